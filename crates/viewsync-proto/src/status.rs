@@ -1,0 +1,130 @@
+//! What a group looks like from one server, for whoever has to find out why it is stuck.
+
+use serde::{Deserialize, Serialize};
+
+use crate::name::Name;
+use crate::view::{Member, View, ViewId};
+
+/// One group, as one server sees it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The group's name.
+    pub group: Name,
+    /// The servers that may be in it.
+    pub roster: Vec<Name>,
+    /// What this server is doing in it.
+    pub phase: Phase,
+    /// This server's current member, if it is one.
+    pub me: Option<Member>,
+    /// The view that this server is in or, as a learner, follows.
+    pub view: Option<View>,
+    /// The last view whose start this server's application state reflects, if it has any state.
+    pub state_as_of: Option<ViewId>,
+    /// The servers that are holding things up. Empty when all is well.
+    pub waiting_for: Vec<Wait>,
+    /// How long the oldest event that the application has not acknowledged has been waiting.
+    pub lag_ms: u64,
+    /// How long this member's oldest unstable send has been out.
+    pub oldest_unstable_ms: u64,
+    /// Message and snapshot bytes that the protocol holds for this group.
+    pub memory_bytes: u64,
+    /// Totals since this server joined the group.
+    pub counters: Counters,
+    /// The latest views that this server installed, oldest first.
+    pub recent_views: Vec<ViewChange>,
+}
+
+/// What a server is doing in a group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Not a member, and it has found no primary to join. It refuses sends.
+    Seeking,
+    /// Fetching state from a donor. It refuses sends.
+    Learning,
+    /// A member that can reach a majority.
+    Primary,
+    /// A member in the middle of a view change. Sends wait.
+    Flushing,
+    /// A member that cannot reach a majority. It refuses sends.
+    Minority,
+    /// It has left the group.
+    Left,
+}
+
+/// A server that is holding a group up.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    /// Which one.
+    pub server: Name,
+    /// What is wrong with it.
+    pub why: Why,
+}
+
+/// Why a server is being waited for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Why {
+    /// Its process has ended or been restarted, or it has given up its place.
+    Crashed,
+    /// It does not answer: down, paused or cut off.
+    Silent,
+    /// Its application is behind.
+    Lagging,
+    /// It is configured with another roster, which blocks forming anew.
+    RosterDiffers,
+    /// It is the donor, and the state has not all arrived.
+    Donating,
+}
+
+/// Running totals for one group.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Sends that were taken in.
+    pub sent: u64,
+    /// Sends reported stable.
+    pub stable: u64,
+    /// Sends refused, at once or later.
+    pub refused: u64,
+    /// Sends reported in doubt.
+    pub in_doubt: u64,
+    /// Messages handed to the application.
+    pub delivered: u64,
+    /// Views installed.
+    pub views: u64,
+    /// Time spent wedged in flushes.
+    pub flush_micros: u64,
+}
+
+/// One installed view and what led to it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewChange {
+    /// The view.
+    pub id: ViewId,
+    /// How many members it has.
+    pub size: usize,
+    /// Who came and went. Empty in an epoch's first view, and after a flush that found everyone well.
+    pub changes: Vec<(Name, Change)>,
+    /// From this server's wedge to its install.
+    pub flush_micros: u64,
+    /// How long ago it was installed.
+    pub age_ms: u64,
+}
+
+/// Why a server came into a view or went out of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// It had caught up and was admitted.
+    Joined,
+    /// It asked to leave.
+    Left,
+    /// Its process ended.
+    Crashed,
+    /// It stopped answering.
+    Silent,
+    /// Its application fell behind a majority that kept up.
+    Lagging,
+    /// It could not talk to some of the other members.
+    BrokenLink,
+}

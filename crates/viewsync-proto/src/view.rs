@@ -1,0 +1,126 @@
+//! Members, epochs and views: the story that a group agrees on.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::name::Name;
+
+/// The most servers that a roster, and so a view, can hold.
+pub const MAX_MEMBERS: usize = 128;
+
+/// One unbroken stay of a server in a group.
+///
+/// A restarted or excluded server comes back as a new member, and never speaks as its old self.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Member {
+    /// The server's name.
+    pub server: Name,
+    /// Drawn at random when the server's process starts.
+    pub process: u64,
+    /// Tells apart the stays of one process.
+    pub stay: u32,
+}
+
+/// One unbroken chain of views. It changes only when a group is formed anew.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch {
+    /// Higher than that of every epoch which the founding servers knew of.
+    pub round: u64,
+    /// Random, so that servers which have forgotten everything cannot reuse an epoch.
+    pub nonce: u64,
+}
+
+/// Names one view of a group.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ViewId {
+    /// The chain that the view belongs to.
+    pub epoch: Epoch,
+    /// 1 for an epoch's first view, and one more for each successor.
+    pub number: u64,
+}
+
+impl ViewId {
+    pub(crate) fn next(self) -> ViewId {
+        ViewId { epoch: self.epoch, number: self.number.saturating_add(1) }
+    }
+}
+
+/// What became of earlier data when an epoch began.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Origin {
+    /// No server remembered an earlier epoch, in memory or on disk.
+    FirstStart,
+    /// The founder provably belonged to the old epoch's last view, so it had every stable message.
+    NothingLost,
+    /// Messages that were reported stable in an earlier epoch may be missing.
+    MayHaveLost,
+}
+
+/// Who is in a group, as agreed by its members.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct View {
+    /// Which view this is.
+    pub id: ViewId,
+    /// The members, oldest first, in the same order everywhere. The first one that is still alive
+    /// leads the next flush.
+    pub members: Vec<Member>,
+    /// How this view's epoch began.
+    pub origin: Origin,
+    /// Unstable bytes that all senders together may have out: what the smallest member can hold.
+    pub(crate) window_bytes: u64,
+}
+
+impl View {
+    /// The fewest members that are more than half.
+    pub fn majority(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+
+    /// Where this member stands in [`View::members`].
+    pub fn rank_of(&self, member: &Member) -> Option<usize> {
+        self.members.iter().position(|listed| listed == member)
+    }
+
+    pub(crate) fn rank_of_server(&self, server: &Name) -> Option<usize> {
+        self.members.iter().position(|listed| listed.server == *server)
+    }
+
+    /// Whether a view that came off the wire is one that the protocol could have made.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        (1..=MAX_MEMBERS).contains(&self.members.len())
+            && (self.members.iter().enumerate())
+                .all(|(rank, member)| self.rank_of_server(&member.server) == Some(rank))
+    }
+}
+
+impl fmt::Display for Member {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{:x}.{}", self.server, self.process, self.stay)
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:x}", self.round, self.nonce)
+    }
+}
+
+impl fmt::Display for ViewId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}#{}", self.epoch, self.number)
+    }
+}
+
+macro_rules! debug_as_display {
+    ($($name:ty),*) => {$(
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+    )*};
+}
+debug_as_display!(Member, Epoch, ViewId);
