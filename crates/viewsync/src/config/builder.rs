@@ -1,0 +1,141 @@
+//! Describing a fleet in code.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use crate::pending::Delivery;
+use viewsync_proto::{BadName, Name};
+
+use super::Fleet;
+use super::error::ConfigError;
+use super::file::{FleetFile, GroupEntry, ServerEntry, TlsEntry};
+use super::spec::{Auth, Settings};
+
+/// Builds a [`Fleet`]. Calls may come in any order, and mistakes are reported by
+/// [`build`](FleetBuilder::build).
+#[derive(Debug, Clone, Default)]
+#[must_use]
+pub struct FleetBuilder {
+    cluster: String,
+    insecure: bool,
+    settings: Settings,
+    tls: Option<TlsEntry>,
+    auth: Auth,
+    servers: BTreeMap<String, ServerEntry>,
+    groups: BTreeMap<String, (Vec<String>, GroupEntry)>,
+    app: toml::Table,
+}
+
+impl FleetBuilder {
+    pub(super) fn new(cluster: &str) -> FleetBuilder {
+        FleetBuilder { cluster: cluster.to_owned(), ..FleetBuilder::default() }
+    }
+
+    /// Adds a server, and the `host:port` that its peers dial.
+    pub fn server(mut self, name: impl AsRef<str>, address: impl ToString) -> Self {
+        self.server_entry(name).address = address.to_string();
+        self
+    }
+
+    /// Sets what a server binds for its peers, if that is not the address they dial.
+    pub fn listen(mut self, server: impl AsRef<str>, address: impl ToString) -> Self {
+        self.server_entry(server).listen = Some(address.to_string());
+        self
+    }
+
+    /// Sets where a server's sidecar or cache serves clients.
+    pub fn client(mut self, server: impl AsRef<str>, address: impl ToString) -> Self {
+        self.server_entry(server).client = Some(address.to_string());
+        self
+    }
+
+    /// Sets where a server serves status, metrics and operator commands.
+    pub fn http(mut self, server: impl AsRef<str>, address: impl ToString) -> Self {
+        self.server_entry(server).http = Some(address.to_string());
+        self
+    }
+
+    /// Adds a group, and the servers that may be in it.
+    pub fn group(
+        mut self,
+        name: impl AsRef<str>,
+        roster: impl IntoIterator<Item: AsRef<str>>,
+    ) -> Self {
+        self.group_entry(name).0 = roster.into_iter().map(|name| name.as_ref().into()).collect();
+        self
+    }
+
+    /// Sets when a group's messages are handed to the application.
+    pub fn delivery(mut self, group: impl AsRef<str>, delivery: Delivery) -> Self {
+        self.group_entry(group).1.delivery = delivery;
+        self
+    }
+
+    /// Sets a group's table for the application.
+    pub fn group_app(mut self, group: impl AsRef<str>, app: toml::Table) -> Self {
+        self.group_entry(group).1.app = app;
+        self
+    }
+
+    /// Sets the top-level table for the application.
+    pub fn app(self, app: toml::Table) -> Self {
+        FleetBuilder { app, ..self }
+    }
+
+    /// Replaces the default settings.
+    pub fn settings(self, settings: Settings) -> Self {
+        FleetBuilder { settings, ..self }
+    }
+
+    /// Turns on TLS, with the certificates in this directory. See [`tls`](crate::tls).
+    pub fn tls_dir(self, dir: impl Into<PathBuf>) -> Self {
+        FleetBuilder { tls: Some(TlsEntry { dir: dir.into() }), ..self }
+    }
+
+    /// Sets where the tokens of clients and operators are kept.
+    pub fn auth(self, auth: Auth) -> Self {
+        FleetBuilder { auth, ..self }
+    }
+
+    /// Allows ports off the loopback address without TLS or tokens. Anyone who can reach them can
+    /// then read and change everything.
+    pub fn insecure(self, insecure: bool) -> Self {
+        FleetBuilder { insecure, ..self }
+    }
+
+    /// Checks the description.
+    pub fn build(self) -> Result<Fleet, ConfigError> {
+        let mut file = FleetFile {
+            cluster: name_at(&["cluster"], &self.cluster)?,
+            insecure: self.insecure,
+            settings: self.settings,
+            tls: self.tls,
+            auth: self.auth,
+            servers: BTreeMap::new(),
+            groups: BTreeMap::new(),
+            app: self.app,
+        };
+        for (name, entry) in self.servers {
+            file.servers.insert(name_at(&["servers"], &name)?, entry);
+        }
+        for (name, (roster, mut entry)) in self.groups {
+            for server in roster {
+                entry.roster.push(name_at(&["groups", &name, "roster"], &server)?);
+            }
+            file.groups.insert(name_at(&["groups"], &name)?, entry);
+        }
+        Fleet::checked(file)
+    }
+
+    fn server_entry(&mut self, name: impl AsRef<str>) -> &mut ServerEntry {
+        self.servers.entry(name.as_ref().to_owned()).or_default()
+    }
+
+    fn group_entry(&mut self, name: impl AsRef<str>) -> &mut (Vec<String>, GroupEntry) {
+        self.groups.entry(name.as_ref().to_owned()).or_default()
+    }
+}
+
+fn name_at(key: &[&str], text: &str) -> Result<Name, ConfigError> {
+    text.parse().map_err(|bad: BadName| ConfigError::at(key, bad.to_string()))
+}

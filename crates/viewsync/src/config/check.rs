@@ -1,0 +1,101 @@
+//! What makes a fleet valid, beyond its syntax.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use viewsync_proto::MAX_MEMBERS;
+
+use super::error::ConfigError;
+use super::file::FleetFile;
+use super::spec::host_of;
+
+const EVICT_AFTER_MS: RangeInclusive<u64> = 10..=3_600_000;
+/// At the least, a few of the largest messages must fit.
+const GROUP_BUDGET_MIB: RangeInclusive<u64> = 1..=1 << 20;
+
+pub(super) fn check(file: &FleetFile) -> Result<(), ConfigError> {
+    check_settings(file)?;
+    check_paths(file)?;
+    check_servers(file)?;
+    check_groups(file)
+}
+
+fn check_settings(file: &FleetFile) -> Result<(), ConfigError> {
+    for (key, value, range) in [
+        ("evict_after_ms", file.settings.evict_after_ms, EVICT_AFTER_MS),
+        ("group_budget_mib", file.settings.group_budget_mib, GROUP_BUDGET_MIB),
+    ] {
+        if !range.contains(&value) {
+            let problem = format!("must be from {} to {}, not {value}", range.start(), range.end());
+            return Err(ConfigError::at(&["settings", key], problem));
+        }
+    }
+    Ok(())
+}
+
+fn check_paths(file: &FleetFile) -> Result<(), ConfigError> {
+    for (key, path) in [
+        (["tls", "dir"], file.tls.as_ref().map(|tls| &tls.dir)),
+        (["auth", "client_token_file"], file.auth.client_token_file.as_ref()),
+        (["auth", "operator_token_file"], file.auth.operator_token_file.as_ref()),
+    ] {
+        if path.is_some_and(|path| path.to_str().is_none_or(str::is_empty)) {
+            return Err(ConfigError::at(&key, "must be a path in UTF-8, and not empty"));
+        }
+    }
+    Ok(())
+}
+
+fn check_servers(file: &FleetFile) -> Result<(), ConfigError> {
+    if file.servers.is_empty() {
+        let problem = "there are none: add a [servers.NAME] table with an `address`";
+        return Err(ConfigError::at(&["servers"], problem));
+    }
+    let mut owners = BTreeMap::new();
+    for (name, server) in &file.servers {
+        for (key, address) in [
+            ("address", Some(&server.address)),
+            ("listen", server.listen.as_ref()),
+            ("client", server.client.as_ref()),
+            ("http", server.http.as_ref()),
+        ] {
+            if let Some(address) = address.filter(|address| host_of(address).is_none()) {
+                let problem = format!(
+                    "{address:?} is not host:port, as in \"a.example:7001\" or \"[::1]:7001\""
+                );
+                return Err(ConfigError::at(&["servers", name, key], problem));
+            }
+        }
+        if let Some(owner) = owners.insert(&server.address, name) {
+            let problem = format!("server {owner} has it too: give each server its own");
+            return Err(ConfigError::at(&["servers", name, "address"], problem));
+        }
+        if file.tls.is_some() && name.eq_ignore_ascii_case("ca") {
+            let problem = "its certificate would be the authority's file: choose another name";
+            return Err(ConfigError::at(&["servers", name], problem));
+        }
+    }
+    Ok(())
+}
+
+fn check_groups(file: &FleetFile) -> Result<(), ConfigError> {
+    for (name, group) in &file.groups {
+        let bad_roster = |problem| Err(ConfigError::at(&["groups", name, "roster"], problem));
+        let size = group.roster.len();
+        if !(1..=MAX_MEMBERS).contains(&size) {
+            return bad_roster(format!("must list from 1 to {MAX_MEMBERS} servers, not {size}"));
+        }
+        let mut seen = BTreeSet::new();
+        for server in &group.roster {
+            if !file.servers.contains_key(server) {
+                return bad_roster(format!(
+                    "there is no server {server}: add [servers.{server}], or take it off the roster"
+                ));
+            }
+            if !seen.insert(server) {
+                return bad_roster(format!("lists {server} twice: remove one"));
+            }
+        }
+    }
+    Ok(())
+}

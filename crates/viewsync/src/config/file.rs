@@ -1,0 +1,84 @@
+//! A fleet as it is written down, before it has been checked.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use crate::pending::Delivery;
+use serde::{Deserialize, Serialize};
+use viewsync_proto::Name;
+
+use super::spec::{Auth, GroupSpec, ServerSpec, Settings};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct FleetFile {
+    pub cluster: Name,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub insecure: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub settings: Settings,
+    pub tls: Option<TlsEntry>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub auth: Auth,
+    #[serde(default)]
+    pub servers: BTreeMap<Name, ServerEntry>,
+    #[serde(default)]
+    pub groups: BTreeMap<Name, GroupEntry>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub app: toml::Table,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct TlsEntry {
+    pub dir: PathBuf,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ServerEntry {
+    pub address: String,
+    pub listen: Option<String>,
+    pub client: Option<String>,
+    pub http: Option<String>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct GroupEntry {
+    pub roster: Vec<Name>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub delivery: Delivery,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub app: toml::Table,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+impl ServerEntry {
+    pub fn named(self, name: Name) -> ServerSpec {
+        let ServerEntry { address, listen, client, http } = self;
+        ServerSpec { name, address, listen, client, http }
+    }
+}
+
+impl From<&ServerSpec> for ServerEntry {
+    fn from(spec: &ServerSpec) -> ServerEntry {
+        let ServerSpec { name: _, address, listen, client, http } = spec.clone();
+        ServerEntry { address, listen, client, http }
+    }
+}
+
+impl GroupEntry {
+    pub fn named(self, name: Name) -> GroupSpec {
+        GroupSpec { name, roster: self.roster, delivery: self.delivery, app: self.app }
+    }
+}
+
+impl From<&GroupSpec> for GroupEntry {
+    fn from(spec: &GroupSpec) -> GroupEntry {
+        GroupEntry { roster: spec.roster.clone(), delivery: spec.delivery, app: spec.app.clone() }
+    }
+}

@@ -1,0 +1,161 @@
+//! The fleet: which servers exist, where they are, and which groups they may be in.
+
+mod builder;
+mod check;
+mod error;
+mod file;
+mod spec;
+mod token;
+
+use std::path::Path;
+
+use viewsync_proto::Name;
+
+pub use builder::FleetBuilder;
+pub use error::ConfigError;
+use file::FleetFile;
+pub use spec::{Auth, GroupSpec, ServerSpec, Settings};
+pub use token::Token;
+
+/// A valid description of a cluster. Every server is given the same one.
+///
+/// ```
+/// let fleet = viewsync::Fleet::from_toml(r#"
+///     cluster = "tidewell"
+///     servers.a.address = "127.0.0.1:7001"
+///     servers.b.address = "127.0.0.1:7002"
+///     groups.seats.roster = ["a", "b"]
+/// "#)?;
+/// assert_eq!(fleet.groups_of("a").count(), 1);
+/// # Ok::<(), viewsync::ConfigError>(())
+/// ```
+#[derive(Debug, Clone, PartialEq)]
+pub struct Fleet {
+    cluster: Name,
+    insecure: bool,
+    settings: Settings,
+    tls_dir: Option<std::path::PathBuf>,
+    auth: Auth,
+    /// Sorted by name.
+    servers: Vec<ServerSpec>,
+    /// Sorted by name.
+    groups: Vec<GroupSpec>,
+    app: toml::Table,
+}
+
+impl Fleet {
+    /// Starts describing a fleet in code.
+    pub fn builder(cluster: impl AsRef<str>) -> FleetBuilder {
+        FleetBuilder::new(cluster.as_ref())
+    }
+
+    /// Reads a fleet file. Relative paths in it are taken from the file's own directory.
+    pub fn load(path: impl AsRef<Path>) -> Result<Fleet, ConfigError> {
+        let path = path.as_ref();
+        let unreadable = |error| ConfigError::new(format!("cannot be read: {error}")).in_file(path);
+        let text = std::fs::read_to_string(path).map_err(unreadable)?;
+        let mut fleet = Fleet::from_toml(&text).map_err(|error| error.in_file(path))?;
+
+        let absolute = std::path::absolute(path).map_err(unreadable)?;
+        let Auth { client_token_file, operator_token_file } = &mut fleet.auth;
+        for path in [&mut fleet.tls_dir, client_token_file, operator_token_file] {
+            if let (Some(path), Some(base)) = (path, absolute.parent()) {
+                *path = base.join(&path);
+            }
+        }
+        Ok(fleet)
+    }
+
+    /// Parses the text of a fleet file. Relative paths in it stay as they are.
+    pub fn from_toml(text: &str) -> Result<Fleet, ConfigError> {
+        let file: FleetFile =
+            toml::from_str(text).map_err(|error| ConfigError::from_toml(&error, text))?;
+        Fleet::checked(file).map_err(|error| error.located_in(text))
+    }
+
+    /// The text of a fleet file that describes this fleet.
+    pub fn to_toml(&self) -> String {
+        let file = FleetFile {
+            cluster: self.cluster.clone(),
+            insecure: self.insecure,
+            settings: self.settings.clone(),
+            tls: self.tls_dir.clone().map(|dir| file::TlsEntry { dir }),
+            auth: self.auth.clone(),
+            servers: self.servers.iter().map(|spec| (spec.name.clone(), spec.into())).collect(),
+            groups: self.groups.iter().map(|spec| (spec.name.clone(), spec.into())).collect(),
+            app: self.app.clone(),
+        };
+        toml::to_string(&file).expect("a fleet's numbers fit TOML and its paths are UTF-8")
+    }
+
+    fn checked(file: FleetFile) -> Result<Fleet, ConfigError> {
+        check::check(&file)?;
+        Ok(Fleet {
+            cluster: file.cluster,
+            insecure: file.insecure,
+            settings: file.settings,
+            tls_dir: file.tls.map(|tls| tls.dir),
+            auth: file.auth,
+            servers: file.servers.into_iter().map(|(name, entry)| entry.named(name)).collect(),
+            groups: file.groups.into_iter().map(|(name, entry)| entry.named(name)).collect(),
+            app: file.app,
+        })
+    }
+
+    /// The cluster's name. Servers of different clusters refuse each other.
+    pub fn cluster(&self) -> &Name {
+        &self.cluster
+    }
+
+    /// Whether ports may be opened off the loopback address without TLS or tokens.
+    pub fn insecure(&self) -> bool {
+        self.insecure
+    }
+
+    /// The protocol's settings.
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// Where the certificates are, if the fleet uses TLS.
+    pub fn tls_dir(&self) -> Option<&Path> {
+        self.tls_dir.as_deref()
+    }
+
+    /// The tokens that clients and operators must present.
+    pub fn auth(&self) -> &Auth {
+        &self.auth
+    }
+
+    /// Every server, sorted by name.
+    pub fn servers(&self) -> &[ServerSpec] {
+        &self.servers
+    }
+
+    /// The server of this name.
+    pub fn server(&self, name: &str) -> Option<&ServerSpec> {
+        let index = self.servers.binary_search_by(|spec| str::cmp(&spec.name, name)).ok()?;
+        Some(&self.servers[index])
+    }
+
+    /// Every group, sorted by name.
+    pub fn groups(&self) -> &[GroupSpec] {
+        &self.groups
+    }
+
+    /// The group of this name.
+    pub fn group(&self, name: &str) -> Option<&GroupSpec> {
+        let index = self.groups.binary_search_by(|spec| str::cmp(&spec.name, name)).ok()?;
+        Some(&self.groups[index])
+    }
+
+    /// The groups whose rosters list this server.
+    pub fn groups_of<'a>(&'a self, server: &'a str) -> impl Iterator<Item = &'a GroupSpec> {
+        self.groups.iter().filter(move |group| group.lists(server))
+    }
+
+    /// The top-level `[app]` table, which is the application's to interpret.
+    pub fn app(&self) -> &toml::Table {
+        &self.app
+    }
+}

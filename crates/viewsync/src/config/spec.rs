@@ -1,0 +1,104 @@
+//! The parts that a fleet is made of.
+
+use std::path::PathBuf;
+
+use crate::pending::Delivery;
+use serde::{Deserialize, Serialize};
+use viewsync_proto::Name;
+
+use super::error::ConfigError;
+use super::token::Token;
+
+/// The protocol's settings: `[settings]` in a fleet file. The defaults need no tuning.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// How long a member may be silent, or far behind the rest, before it is evicted. A crash is
+    /// noticed at once, whatever this says.
+    pub evict_after_ms: u64,
+    /// The most message and snapshot bytes that a server holds for one group.
+    pub group_budget_mib: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings { evict_after_ms: 500, group_budget_mib: 64 }
+    }
+}
+
+/// Where the tokens of clients and operators are kept: `[auth]` in a fleet file.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Auth {
+    /// Holds the token for the `client` port.
+    pub client_token_file: Option<PathBuf>,
+    /// Holds the token for the `http` port.
+    pub operator_token_file: Option<PathBuf>,
+}
+
+impl Auth {
+    /// Reads the clients' token, if one is configured.
+    pub fn client_token(&self) -> Result<Option<Token>, ConfigError> {
+        self.client_token_file.as_deref().map(Token::load).transpose()
+    }
+
+    /// Reads the operators' token, if one is configured.
+    pub fn operator_token(&self) -> Result<Option<Token>, ConfigError> {
+        self.operator_token_file.as_deref().map(Token::load).transpose()
+    }
+}
+
+/// One server: `[servers.NAME]` in a fleet file. Each address is `host:port`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct ServerSpec {
+    /// The server's name.
+    pub name: Name,
+    /// What its peers dial.
+    pub address: String,
+    /// What it binds for its peers, if that is not `address`.
+    pub listen: Option<String>,
+    /// Where its sidecar or cache serves clients.
+    pub client: Option<String>,
+    /// Where it serves status, metrics and operator commands.
+    pub http: Option<String>,
+}
+
+impl ServerSpec {
+    /// The hosts in its `address`, `client` and `http`, without ports or brackets.
+    pub fn hosts(&self) -> impl Iterator<Item = &str> {
+        let addresses = [Some(&self.address), self.client.as_ref(), self.http.as_ref()];
+        addresses.into_iter().flatten().filter_map(|address| host_of(address))
+    }
+}
+
+/// One group: `[groups.NAME]` in a fleet file.
+#[derive(Debug, Clone, PartialEq)]
+#[non_exhaustive]
+pub struct GroupSpec {
+    /// The group's name.
+    pub name: Name,
+    /// The servers that may be in it.
+    pub roster: Vec<Name>,
+    /// When a message is handed to the application.
+    pub delivery: Delivery,
+    /// The group's `app` table, which is the application's to interpret.
+    pub app: toml::Table,
+}
+
+impl GroupSpec {
+    /// Whether the roster lists this server.
+    pub fn lists(&self, server: &str) -> bool {
+        self.roster.iter().any(|listed| &**listed == server)
+    }
+}
+
+/// The host of a well-formed `host:port`.
+pub(super) fn host_of(address: &str) -> Option<&str> {
+    let (host, port) = address.rsplit_once(':')?;
+    port.parse::<u16>().ok()?;
+    if address.parse::<std::net::SocketAddr>().is_ok() {
+        return Some(host.trim_matches(['[', ']']));
+    }
+    rustls::pki_types::DnsName::try_from(host).is_ok().then_some(host)
+}

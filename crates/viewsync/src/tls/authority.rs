@@ -1,0 +1,143 @@
+//! A certificate authority for one cluster.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, SanType,
+};
+use viewsync_proto::Name;
+
+use super::files::{self, AUTHORITY, TlsError};
+use crate::config::{Fleet, ServerSpec};
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// How long a server's certificate lasts unless asked otherwise: a year.
+pub const DEFAULT_VALIDITY: Duration = DAY.saturating_mul(365);
+const AUTHORITY_VALIDITY: Duration = DAY.saturating_mul(3650);
+/// Certificates start in the past, so that a server whose clock is behind accepts them.
+const BACKDATING: Duration = DAY;
+
+/// Issues the certificates of a cluster's servers.
+pub struct Authority {
+    certificate_pem: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+/// One server's certificate and private key.
+pub struct Certificate {
+    server: Name,
+    certificate_pem: String,
+    key_pem: String,
+}
+
+impl Authority {
+    /// Makes a new authority, good for ten years.
+    pub fn generate(cluster: &Name) -> Result<Authority, TlsError> {
+        let expires = SystemTime::now() + AUTHORITY_VALIDITY;
+        let mut params = params(Vec::new(), &format!("viewsync {cluster}"), expires)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let key = KeyPair::generate().map_err(TlsError::not_made)?;
+        let certificate_pem = params.self_signed(&key).map_err(TlsError::not_made)?.pem();
+        Ok(Authority { certificate_pem, issuer: Issuer::new(params, key) })
+    }
+
+    /// Reads `ca.key`, and the first certificate in `ca.pem`.
+    pub fn load(dir: &Path) -> Result<Authority, TlsError> {
+        let read =
+            |path| std::fs::read_to_string(path).map_err(|error| TlsError::about(path, error));
+        let (path, key_path) =
+            (files::certificate_path(dir, AUTHORITY), files::key_path(dir, AUTHORITY));
+        let certificate_pem = read(&path)?;
+        let key = KeyPair::from_pem(&read(&key_path)?)
+            .map_err(|error| TlsError::about(&key_path, error))?;
+        let issuer = Issuer::from_ca_cert_pem(&certificate_pem, key)
+            .map_err(|error| TlsError::about(&path, error))?;
+        Ok(Authority { certificate_pem, issuer })
+    }
+
+    /// Reads the authority in this directory, or makes and saves one if there is no trace of any.
+    pub fn load_or_generate(dir: &Path, cluster: &Name) -> Result<Authority, TlsError> {
+        if files::certificate_path(dir, AUTHORITY).exists()
+            || files::key_path(dir, AUTHORITY).exists()
+        {
+            return Authority::load(dir);
+        }
+        let authority = Authority::generate(cluster)?;
+        authority.save(dir)?;
+        Ok(authority)
+    }
+
+    /// Writes `ca.pem` and `ca.key`.
+    pub fn save(&self, dir: &Path) -> Result<(), TlsError> {
+        files::write_pair(dir, AUTHORITY, &self.certificate_pem, &self.issuer.key().serialize_pem())
+    }
+
+    /// Makes a key and a certificate for a server. It is also good for the server's
+    /// [hosts](ServerSpec::hosts) and for loopback, so that stock clients can check it.
+    pub fn issue(
+        &self,
+        cluster: &Name,
+        server: &ServerSpec,
+        expires: SystemTime,
+    ) -> Result<Certificate, TlsError> {
+        let hosts: BTreeSet<_> = server.hosts().chain(["localhost", "127.0.0.1", "::1"]).collect();
+        let mut params =
+            params(hosts.into_iter().map(Into::into).collect(), &server.name, expires)?;
+        let uri = files::identity_uri(cluster, &server.name);
+        params.subject_alt_names.push(SanType::URI(uri.try_into().map_err(TlsError::not_made)?));
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let key = KeyPair::generate().map_err(TlsError::not_made)?;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(TlsError::not_made)?;
+        Ok(Certificate {
+            server: server.name.clone(),
+            certificate_pem: certificate.pem(),
+            key_pem: key.serialize_pem(),
+        })
+    }
+}
+
+impl Certificate {
+    /// Writes `NAME.pem` and `NAME.key`, replacing any that are there.
+    pub fn save(&self, dir: &Path) -> Result<(), TlsError> {
+        files::write_pair(dir, &self.server, &self.certificate_pem, &self.key_pem)
+    }
+}
+
+/// Fills a directory with what a fleet lacks: an authority, and a certificate for each server
+/// that has none. Returns the servers that were given one.
+pub fn issue_missing(fleet: &Fleet, dir: &Path, validity: Duration) -> Result<Vec<Name>, TlsError> {
+    let authority = Authority::load_or_generate(dir, fleet.cluster())?;
+    let expires = SystemTime::now() + validity.min(AUTHORITY_VALIDITY);
+    let mut issued = Vec::new();
+    for server in fleet.servers() {
+        if !files::certificate_path(dir, &server.name).exists() {
+            authority.issue(fleet.cluster(), server, expires)?.save(dir)?;
+            issued.push(server.name.clone());
+        }
+    }
+    Ok(issued)
+}
+
+fn params(
+    hosts: Vec<String>,
+    common_name: &str,
+    expires: SystemTime,
+) -> Result<CertificateParams, TlsError> {
+    let mut params = CertificateParams::new(hosts).map_err(TlsError::not_made)?;
+    if expires > params.not_after {
+        return Err(TlsError::not_made("it would last thousands of years"));
+    }
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    params.not_before = (SystemTime::now().min(expires) - BACKDATING).into();
+    params.not_after = expires.into();
+    Ok(params)
+}

@@ -1,0 +1,237 @@
+//! One server's certificates in use, and replacing them while it runs.
+
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, LazyLock, PoisonError, RwLock};
+use std::time::{Duration, SystemTime};
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor};
+use rustls::crypto::{CryptoProvider, verify_tls12_signature, verify_tls13_signature};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use viewsync_proto::Name;
+
+use super::files::{self, AUTHORITY, TlsError};
+
+/// *ring* builds quickly and anywhere. It has no post-quantum key exchange: see docs/security.md.
+#[allow(deprecated)]
+static PROVIDER: LazyLock<Arc<CryptoProvider>> =
+    LazyLock::new(|| Arc::new(rustls::crypto::ring::default_provider()));
+
+/// A server's certificate, its key, and the authorities that it trusts. Clones share them, and
+/// all follow a [`Server::reload`](crate::Server::reload).
+#[derive(Debug, Clone)]
+pub struct Credentials {
+    cluster: Name,
+    server: Name,
+    current: Arc<RwLock<Arc<Loaded>>>,
+}
+
+#[derive(Debug)]
+struct Loaded {
+    key: Arc<CertifiedKey>,
+    expires: SystemTime,
+    accepting: Arc<ServerConfig>,
+    dialing: Arc<ClientConfig>,
+}
+
+impl Credentials {
+    /// Reads a server's files, and checks that its peers would accept them.
+    pub fn load(dir: &Path, cluster: &Name, server: &Name) -> Result<Credentials, TlsError> {
+        let current = Arc::new(RwLock::new(Arc::new(Loaded::read(dir, cluster, server)?)));
+        Ok(Credentials { cluster: cluster.clone(), server: server.clone(), current })
+    }
+
+    /// For a port that serves clients or operators. It asks for no client certificate, and
+    /// presents whichever certificate is current at each handshake.
+    pub fn server_config(&self) -> Arc<ServerConfig> {
+        let config = ServerConfig::builder_with_provider(PROVIDER.clone())
+            .with_safe_default_protocol_versions()
+            .expect("ring supports the default versions")
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(self.clone()));
+        Arc::new(config)
+    }
+
+    /// When the current certificate runs out.
+    pub fn expires(&self) -> SystemTime {
+        self.current().expires
+    }
+
+    /// Reads the files again, for handshakes from now on. After an error the old ones stay.
+    pub(crate) fn reload(&self, dir: &Path) -> Result<(), TlsError> {
+        let loaded = Arc::new(Loaded::read(dir, &self.cluster, &self.server)?);
+        *self.current.write().unwrap_or_else(PoisonError::into_inner) = loaded;
+        Ok(())
+    }
+
+    /// Answers a peer's handshake, and says which server it has proved to be.
+    pub(crate) async fn accept<S>(&self, stream: S) -> io::Result<(TlsStream<S>, Name)>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        let acceptor = TlsAcceptor::from(self.current().accepting.clone());
+        let stream = acceptor.accept(stream).await?.into();
+        let peer = self.peer_of(&stream)?;
+        Ok((stream, peer))
+    }
+
+    /// Shakes hands with a peer, which must prove to be `server`.
+    pub(crate) async fn connect<S>(&self, stream: S, server: &Name) -> io::Result<TlsStream<S>>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        let connector = TlsConnector::from(self.current().dialing.clone());
+        let unused = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
+        let stream = connector.connect(unused, stream).await?.into();
+        match self.peer_of(&stream)? {
+            peer if peer == *server => Ok(stream),
+            peer => Err(io::Error::other(format!("its certificate is for {peer}, not {server}"))),
+        }
+    }
+
+    fn peer_of<S>(&self, stream: &TlsStream<S>) -> io::Result<Name> {
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        chain.first().and_then(|leaf| files::identity_of(leaf, &self.cluster)).ok_or_else(|| {
+            io::Error::other(format!("its certificate names no server of cluster {}", self.cluster))
+        })
+    }
+
+    fn current(&self) -> Arc<Loaded> {
+        self.current.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+}
+
+impl ResolvesServerCert for Credentials {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.current().key.clone())
+    }
+}
+
+impl Loaded {
+    fn read(dir: &Path, cluster: &Name, server: &Name) -> Result<Loaded, TlsError> {
+        let roots = Arc::new(read_roots(dir)?);
+        let (path, key_path) = (files::certificate_path(dir, server), files::key_path(dir, server));
+        let chain = files::read_certificates(&path)?;
+        let key = PrivateKeyDer::from_pem_file(&key_path)
+            .map_err(|error| TlsError::unreadable(&key_path, error))?;
+        let unusable = |why: &dyn std::fmt::Display| {
+            TlsError::about(&path, format_args!("cannot be used ({why}): issue a new one"))
+        };
+
+        if files::identity_of(&chain[0], cluster).as_ref() != Some(server) {
+            let uri = files::identity_uri(cluster, server);
+            return Err(unusable(&format_args!("it is not for {uri} alone")));
+        }
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone())
+            .build()
+            .map_err(|error| unusable(&error))?;
+        let chain_verifier = Arc::new(ChainVerifier(roots));
+        (verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()))
+            .and_then(|_| chain_verifier.verify(&chain[0], &chain[1..], UnixTime::now()))
+            .map_err(|error| unusable(&error))?;
+        let (_, parsed) =
+            x509_parser::parse_x509_certificate(&chain[0]).map_err(|error| unusable(&error))?;
+        let expires = SystemTime::UNIX_EPOCH
+            + Duration::from_secs(parsed.validity().not_after.timestamp().unsigned_abs());
+        let key = Arc::new(
+            CertifiedKey::from_der(chain, key, &PROVIDER).map_err(|error| unusable(&error))?,
+        );
+        let resolver = Arc::new(SingleCertAndKey::from(key.clone()));
+
+        // No resumption: it would let a certificate outlive its expiry or its authority.
+        let mut accepting = ServerConfig::builder_with_provider(PROVIDER.clone())
+            .with_protocol_versions(&[&TLS13])
+            .expect("ring supports TLS 1.3")
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(resolver.clone());
+        accepting.send_tls13_tickets = 0;
+        let mut dialing = ClientConfig::builder_with_provider(PROVIDER.clone())
+            .with_protocol_versions(&[&TLS13])
+            .expect("ring supports TLS 1.3")
+            .dangerous()
+            .with_custom_certificate_verifier(chain_verifier)
+            .with_client_cert_resolver(resolver);
+        dialing.resumption = Resumption::disabled();
+        Ok(Loaded { key, expires, accepting: Arc::new(accepting), dialing: Arc::new(dialing) })
+    }
+}
+
+/// For reaching a client or operator port: trusts the authorities in `ca.pem` and no others.
+pub fn client_config(dir: &Path) -> Result<Arc<ClientConfig>, TlsError> {
+    let config = ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default versions")
+        .with_root_certificates(read_roots(dir)?)
+        .with_no_client_auth();
+    Ok(Arc::new(config))
+}
+
+fn read_roots(dir: &Path) -> Result<RootCertStore, TlsError> {
+    let path = files::certificate_path(dir, AUTHORITY);
+    let mut roots = RootCertStore::empty();
+    for certificate in files::read_certificates(&path)? {
+        roots.add(certificate).map_err(|error| TlsError::about(&path, error))?;
+    }
+    Ok(roots)
+}
+
+/// Makes every standard check but that of the host name. Servers share hosts, so
+/// [`Credentials::connect`] checks the server's own name in its place.
+#[derive(Debug)]
+struct ChainVerifier(Arc<RootCertStore>);
+
+impl ChainVerifier {
+    fn verify(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<(), rustls::Error> {
+        let leaf = ParsedCertificate::try_from(leaf)?;
+        let algorithms = PROVIDER.signature_verification_algorithms.all;
+        verify_server_cert_signed_by_trust_anchor(&leaf, &self.0, intermediates, now, algorithms)
+    }
+}
+
+impl ServerCertVerifier for ChainVerifier {
+    fn verify_server_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.verify(leaf, intermediates, now).map(|()| ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        leaf: &CertificateDer<'_>,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls12_signature(message, leaf, signed, &PROVIDER.signature_verification_algorithms)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        leaf: &CertificateDer<'_>,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls13_signature(message, leaf, signed, &PROVIDER.signature_verification_algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        PROVIDER.signature_verification_algorithms.supported_schemes()
+    }
+}
