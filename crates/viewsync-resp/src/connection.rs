@@ -1,0 +1,184 @@
+//! One connection's life: commands start in order on one side, and replies leave in order on the
+//! other.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+use crate::admission::{Admission, Probation};
+use crate::handshake::{Handshake, Step};
+use crate::intake::{Incoming, Intake, Lease};
+use crate::limits::BUFFER_BYTES;
+use crate::session::{Reply, Session};
+use crate::value::{Protocol, Value};
+use crate::wire::put_line;
+
+/// How long a client that has stopped sending is given to take its last replies.
+const LINGER: Duration = Duration::from_secs(5);
+
+/// The first byte of a TLS handshake, which starts no command.
+const TLS_HANDSHAKE: u8 = 0x16;
+
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
+
+/// A reply waiting its turn. The queue needs no bound, since all but the last hold a lease.
+type Queued = (Reply, Protocol, Option<Lease>);
+
+pub(crate) async fn run<S: Session>(
+    socket: Box<dyn Socket>,
+    session: S,
+    id: u64,
+    admission: Arc<Admission>,
+    probation: Probation,
+) {
+    let (on_admitted, admitted) = oneshot::channel();
+    let mut handshake = Handshake::new::<S>(admission.clone(), id, on_admitted);
+    let turned_away = if admission.gate.has_token() { None } else { handshake.admit().err() };
+    let dismissed = async {
+        tokio::select! {
+            biased;
+            Ok(()) = admitted => std::future::pending().await,
+            () = probation.failed() => {}
+        }
+    };
+    let served = async {
+        let (input, output) = tokio::io::split(negotiate(socket, &admission).await?);
+        let mut intake = Intake::new(input, admission.clone());
+        let (queue, queued) = mpsc::unbounded_channel();
+        let outlet = Outlet { output, buffer: BytesMut::new(), stall: admission.limits.stall };
+        let mut replies = pin!(outlet.run(queued));
+        if let Some(error) = turned_away {
+            let _ = queue.send((error.into(), Protocol::Resp2, None));
+            drop(queue);
+        } else {
+            // Commands first, so that the replies to one read share one write.
+            tokio::select! {
+                biased;
+                () = start_commands(&mut intake, &mut handshake, session, queue) => {}
+                ended = &mut replies => return ended,
+            }
+        }
+        timeout(LINGER, async { tokio::join!(replies, intake.drain()).0 }).await?
+    };
+    tokio::select! {
+        biased;
+        () = dismissed => tracing::debug!(id, "client did not authenticate"),
+        ended = served => if let Err(error) = ended {
+            tracing::debug!(id, %error, "client connection failed");
+        }
+    }
+}
+
+/// Speaks TLS if it is offered and the client starts with it.
+async fn negotiate(mut socket: Box<dyn Socket>, shared: &Admission) -> io::Result<Box<dyn Socket>> {
+    let Some(config) = shared.gate.tls() else { return Ok(socket) };
+    let first = socket.read_u8().await?;
+    let (input, output) = tokio::io::split(socket);
+    let whole = tokio::io::join(io::Cursor::new([first]).chain(input), output);
+    if first != TLS_HANDSHAKE {
+        return Ok(Box::new(whole));
+    }
+    let accept = TlsAcceptor::from(config).accept(whole);
+    Ok(Box::new(timeout(shared.limits.authenticate_within, accept).await??))
+}
+
+async fn start_commands(
+    intake: &mut Intake<impl AsyncRead + Unpin>,
+    handshake: &mut Handshake,
+    mut session: impl Session,
+    queue: mpsc::UnboundedSender<Queued>,
+) {
+    let last = loop {
+        let (reply, lease) = match intake.next(handshake.is_admitted()).await {
+            Incoming::Command(words, lease) => match handshake.step(words) {
+                Step::Call(command) => (session.call(command).await, lease),
+                Step::Answer(value) => (value.into(), lease),
+                Step::AnswerAndClose(value) => break value,
+            },
+            Incoming::Rejected(error, lease) => (error.into(), lease),
+            Incoming::Fatal(error) => break error,
+            Incoming::Closed => return,
+        };
+        let _ = queue.send((reply, handshake.protocol, Some(lease)));
+    };
+    let _ = queue.send((last.into(), handshake.protocol, None));
+}
+
+struct Outlet<W> {
+    output: W,
+    buffer: BytesMut,
+    stall: Duration,
+}
+
+impl<W: AsyncWrite + Unpin> Outlet<W> {
+    async fn run(mut self, mut queued: mpsc::UnboundedReceiver<Queued>) -> io::Result<()> {
+        while let Some((reply, protocol, _lease)) = self.flush_before(queued.recv()).await? {
+            let value = match reply {
+                Reply::Now(value) => value,
+                Reply::Later(answer) => self.flush_before(answer).await?,
+            };
+            self.write(value, protocol).await?;
+        }
+        self.flush().await?;
+        self.output.shutdown().await
+    }
+
+    /// Waits for something, but never while holding back replies that are ready.
+    async fn flush_before<T>(&mut self, wait: impl Future<Output = T>) -> io::Result<T> {
+        let mut wait = pin!(wait);
+        if let Poll::Ready(ready) = poll_fn(|cx| Poll::Ready(wait.as_mut().poll(cx))).await {
+            return Ok(ready);
+        }
+        self.flush().await?;
+        Ok(wait.await)
+    }
+
+    /// Encodes a piece at a time, so that a large reply never needs a large buffer.
+    async fn write(&mut self, value: Value, protocol: Protocol) -> io::Result<()> {
+        let mut next = Some(value);
+        let mut later = Vec::new();
+        while let Some(value) = next.take().or_else(|| later.pop()) {
+            match &value {
+                Value::Bulk(bytes) if bytes.len() > BUFFER_BYTES => {
+                    put_line(&mut self.buffer, '$', bytes.len());
+                    self.flush().await?;
+                    timeout(self.stall, self.output.write_all(bytes)).await??;
+                    self.buffer.extend_from_slice(b"\r\n");
+                }
+                small => small.encode_head(protocol, &mut self.buffer),
+            }
+            match value {
+                Value::Array(items) => later.extend(items.into_iter().rev()),
+                Value::Map(fields) => {
+                    later.extend(fields.into_iter().rev().flat_map(|(key, value)| [value, key]));
+                }
+                _ => {}
+            }
+            if self.buffer.len() >= BUFFER_BYTES {
+                self.flush().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn flush(&mut self) -> io::Result<()> {
+        if self.buffer.is_empty() {
+            return Ok(());
+        }
+        let write = async {
+            self.output.write_all_buf(&mut self.buffer).await?;
+            self.output.flush().await
+        };
+        timeout(self.stall, write).await?
+    }
+}

@@ -1,0 +1,180 @@
+//! The commands that concern only the connection, which stock clients send as they connect.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::admission::Admission;
+use crate::command::{Command, CommandSpec, Table, unknown, wrong_arity};
+use crate::session::Session;
+use crate::value::{Protocol, Value};
+
+const COMMANDS: &[CommandSpec] = &[
+    CommandSpec::new("hello", -1, "[2|3 [AUTH user token] [SETNAME name]]", "Picks the protocol"),
+    CommandSpec::new("auth", -2, "[user] token", "Authenticates the connection"),
+    CommandSpec::new("ping", -1, "[message]", "Answers PONG, or the message"),
+    CommandSpec::new("echo", 2, "message", "Answers the message"),
+    CommandSpec::new("quit", -1, "", "Closes the connection"),
+    CommandSpec::new("client", -2, "ID|GETNAME|SETNAME name", "Names the connection"),
+    CommandSpec::new("select", 2, "0", "Selects the only database"),
+    CommandSpec::new("command", -1, "[COUNT|LIST|INFO|DOCS [name ...]]", "Describes commands"),
+];
+
+/// Clients decide from this what they may ask for, so it is the Redis whose manners we follow.
+const REDIS_VERSION: &str = "7.0.0";
+const MAX_NAME_BYTES: usize = 256;
+const MAX_WRONG_TOKENS: u32 = 5;
+const NO_AUTH: &str = "NOAUTH Authentication required.";
+
+/// What to do about a command.
+pub(crate) enum Step {
+    Answer(Value),
+    AnswerAndClose(Value),
+    Call(Command),
+}
+
+pub(crate) struct Handshake {
+    admission: Arc<Admission>,
+    table: Table,
+    mode: &'static str,
+    id: u64,
+    name: Option<Bytes>,
+    wrong_tokens: u32,
+    place: Option<OwnedSemaphorePermit>,
+    on_admitted: Option<oneshot::Sender<()>>,
+    pub protocol: Protocol,
+}
+
+impl Handshake {
+    pub fn new<S: Session>(
+        admission: Arc<Admission>,
+        id: u64,
+        on_admitted: oneshot::Sender<()>,
+    ) -> Handshake {
+        Handshake {
+            admission,
+            table: Table([COMMANDS, S::COMMANDS]),
+            mode: S::MODE,
+            id,
+            name: None,
+            wrong_tokens: 0,
+            place: None,
+            on_admitted: Some(on_admitted),
+            protocol: Protocol::Resp2,
+        }
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.place.is_some()
+    }
+
+    /// Takes a place among the clients, or gives the error to close with.
+    pub fn admit(&mut self) -> Result<(), Value> {
+        if self.place.is_none() {
+            let place = self.admission.places.clone().try_acquire_owned();
+            self.place = Some(place.or(Err(Value::error("ERR max number of clients reached")))?);
+            self.on_admitted.take().map(|admitted| admitted.send(()));
+        }
+        Ok(())
+    }
+
+    pub fn step(&mut self, words: Vec<Bytes>) -> Step {
+        // A web page can make a browser post to a loopback port, with commands in the body.
+        if [&b"post"[..], b"host:"].iter().any(|http| words[0].eq_ignore_ascii_case(http)) {
+            return Step::AnswerAndClose(Value::error("ERR this port speaks RESP, not HTTP"));
+        }
+        let command = match self.table.resolve(words) {
+            Ok(command) => command,
+            Err(error) => return Step::Answer(error),
+        };
+        Step::Answer(match (command.name, &command.args[..]) {
+            ("quit", _) => return Step::AnswerAndClose(Value::OK),
+            ("hello", args) => return self.hello(args).map_or_else(|step| step, Step::Answer),
+            ("auth", [_]) if !self.admission.gate.has_token() => {
+                Value::error("ERR AUTH called, but this server has no token configured")
+            }
+            ("auth", [token] | [_, token]) => match self.authenticate(token) {
+                Ok(()) => Value::OK,
+                Err(step) => return step,
+            },
+            _ if !self.is_admitted() => Value::error(NO_AUTH),
+            ("ping", []) => Value::simple("PONG"),
+            ("ping" | "echo", [message]) => Value::Bulk(message.clone()),
+            ("ping" | "auth", _) => wrong_arity(command.name),
+            ("select", [index]) if index == "0" => Value::OK,
+            ("select", _) => Value::error("ERR DB index is out of range"),
+            ("client", [verb, args @ ..]) => self.client(verb, args),
+            ("command", args) => self.table.describe(args),
+            _ => return Step::Call(command),
+        })
+    }
+
+    fn authenticate(&mut self, token: &[u8]) -> Result<(), Step> {
+        if self.admission.gate.accepts(token) {
+            return self.admit().map_err(Step::AnswerAndClose);
+        }
+        self.wrong_tokens += 1;
+        let error = Value::error("WRONGPASS invalid username-password pair or user is disabled.");
+        Err(if self.wrong_tokens < MAX_WRONG_TOKENS {
+            Step::Answer(error)
+        } else {
+            Step::AnswerAndClose(error)
+        })
+    }
+
+    fn hello(&mut self, args: &[Bytes]) -> Result<Value, Step> {
+        let fail = |text| Err(Step::Answer(Value::error(text)));
+        let (protocol, mut options) = match args {
+            [] => (self.protocol, args),
+            [version, options @ ..] if version == "2" => (Protocol::Resp2, options),
+            [version, options @ ..] if version == "3" => (Protocol::Resp3, options),
+            _ => return fail("NOPROTO unsupported protocol version"),
+        };
+        loop {
+            options = match options {
+                [] => break,
+                [option, _user, token, rest @ ..] if option.eq_ignore_ascii_case(b"auth") => {
+                    self.authenticate(token)?;
+                    rest
+                }
+                [option, name, rest @ ..] if option.eq_ignore_ascii_case(b"setname") => {
+                    self.set_name(name).map_err(Step::Answer)?;
+                    rest
+                }
+                _ => return fail("ERR syntax error in HELLO option"),
+            };
+        }
+        if !self.is_admitted() {
+            return fail(NO_AUTH);
+        }
+        self.protocol = protocol;
+        Ok(Value::map([
+            ("server", Value::bulk("viewsync")),
+            ("version", Value::bulk(REDIS_VERSION)),
+            ("proto", Value::Integer(protocol as i64)),
+            ("id", Value::Integer(self.id as i64)),
+            ("mode", Value::bulk(self.mode)),
+            ("role", Value::bulk("master")),
+            ("modules", Value::array([])),
+        ]))
+    }
+
+    fn client(&mut self, verb: &[u8], args: &[Bytes]) -> Value {
+        match (&verb.to_ascii_lowercase()[..], args) {
+            (b"id", []) => Value::Integer(self.id as i64),
+            (b"getname", []) => self.name.clone().map_or(Value::Null, Value::Bulk),
+            (b"setname", [name]) => self.set_name(name).err().unwrap_or(Value::OK),
+            (b"setinfo", [_, _]) => Value::OK,
+            _ => unknown("subcommand", verb),
+        }
+    }
+
+    fn set_name(&mut self, name: &Bytes) -> Result<(), Value> {
+        if name.len() > MAX_NAME_BYTES || !name.iter().all(u8::is_ascii_graphic) {
+            return Err(Value::error("ERR a client's name must be short, with no spaces"));
+        }
+        self.name = (!name.is_empty()).then(|| name.clone());
+        Ok(())
+    }
+}

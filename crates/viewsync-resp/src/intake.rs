@@ -1,0 +1,143 @@
+//! Reading one connection's commands, no faster than there is memory to hold them.
+
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
+
+use crate::admission::Admission;
+use crate::limits::{BUFFER_BYTES, OWN_BYTES, STRANGER_COMMAND_BYTES};
+use crate::request::{Request, RequestParser, size_of_command};
+use crate::value::Value;
+
+/// A guess at what a reply costs while it waits its turn.
+const REPLY_BYTES: usize = 256;
+
+/// The memory that a command may use. It is given back when the command has been answered.
+pub(crate) struct Lease(OwnedSemaphorePermit, Option<OwnedSemaphorePermit>);
+
+pub(crate) enum Incoming {
+    Command(Vec<Bytes>, Lease),
+    /// An error to answer with, after which the connection can go on.
+    Rejected(Value, Lease),
+    /// An error to answer with, after which it cannot.
+    Fatal(Value),
+    Closed,
+}
+
+pub(crate) struct Intake<R> {
+    socket: R,
+    buffer: BytesMut,
+    parser: RequestParser,
+    admission: Arc<Admission>,
+    own: Arc<Semaphore>,
+    /// How much more this connection may borrow from the shared budget.
+    credit: Arc<Semaphore>,
+}
+
+impl<R: AsyncRead + Unpin> Intake<R> {
+    pub fn new(socket: R, admission: Arc<Admission>) -> Intake<R> {
+        Intake {
+            socket,
+            buffer: BytesMut::new(),
+            parser: RequestParser::default(),
+            own: Arc::new(Semaphore::new(OWN_BYTES)),
+            credit: Arc::new(Semaphore::new(admission.limits.pipeline_bytes)),
+            admission,
+        }
+    }
+
+    pub async fn next(&mut self, admitted: bool) -> Incoming {
+        let max = match admitted {
+            true => self.admission.limits.command_bytes,
+            false => STRANGER_COMMAND_BYTES,
+        };
+        let mut large: Option<(Lease, Instant)> = None;
+        loop {
+            match self.parser.parse(&mut self.buffer, max) {
+                Ok(Some(Request::Command(words))) => {
+                    let bytes = size_of_command(&words) + REPLY_BYTES;
+                    let lease = match large {
+                        Some((lease, _)) => lease.shrink_to(bytes),
+                        None => self.lease(bytes, admitted).await,
+                    };
+                    return Incoming::Command(words, lease);
+                }
+                Ok(Some(Request::TooLarge)) => {
+                    drop(large);
+                    let error = Value::error(format!("ERR command is larger than {max} bytes"));
+                    return match admitted {
+                        true => Incoming::Rejected(error, self.lease(REPLY_BYTES, true).await),
+                        false => Incoming::Fatal(error),
+                    };
+                }
+                Ok(None) => {}
+                Err(error) => return Incoming::Fatal(Value::error(format!("ERR {error}"))),
+            }
+            // Borrow for the worst case in one go. Connections that borrowed bit by bit could
+            // each hold part of the budget while waiting for the others' parts.
+            if large.is_none() && self.parser.declared_bytes() > OWN_BYTES {
+                let lease = self.borrow(max + REPLY_BYTES).await;
+                large = Some((lease, Instant::now() + self.admission.limits.stall));
+            }
+            let open = match &large {
+                None => self.fill().await,
+                Some((_, deadline)) => match timeout_at(*deadline, self.fill()).await {
+                    Ok(open) => open,
+                    Err(_) => return Incoming::Fatal(Value::error("ERR command took too long")),
+                },
+            };
+            if !open {
+                return Incoming::Closed;
+            }
+        }
+    }
+
+    /// Discards input until the client closes. Closing with unread input resets the connection,
+    /// which can cost the client the error that says why.
+    pub async fn drain(&mut self) {
+        self.buffer.clear();
+        while self.fill().await {
+            self.buffer.clear();
+        }
+    }
+
+    /// The parser leaves less than a buffer unconsumed, so there is always room to read.
+    async fn fill(&mut self) -> bool {
+        let room = BUFFER_BYTES - self.buffer.len();
+        self.buffer.reserve(room);
+        matches!(self.socket.read_buf(&mut (&mut self.buffer).limit(room)).await, Ok(1..))
+    }
+
+    async fn lease(&mut self, bytes: usize, admitted: bool) -> Lease {
+        if bytes > OWN_BYTES {
+            return self.borrow(bytes).await;
+        }
+        let own = acquire(self.own.clone(), bytes);
+        tokio::select! {
+            biased;
+            permit = own => Lease(permit, None),
+            lease = self.borrow(bytes), if admitted => lease,
+        }
+    }
+
+    async fn borrow(&mut self, bytes: usize) -> Lease {
+        let credit = acquire(self.credit.clone(), bytes).await;
+        Lease(credit, Some(acquire(self.admission.memory.clone(), bytes).await))
+    }
+}
+
+impl Lease {
+    fn shrink_to(mut self, bytes: usize) -> Lease {
+        for permit in std::iter::once(&mut self.0).chain(&mut self.1) {
+            drop(permit.split(permit.num_permits().saturating_sub(bytes)));
+        }
+        self
+    }
+}
+
+async fn acquire(from: Arc<Semaphore>, bytes: usize) -> OwnedSemaphorePermit {
+    from.acquire_many_owned(bytes as u32).await.expect("the semaphores are never closed")
+}

@@ -1,0 +1,48 @@
+//! A server for the Redis protocol (RESP2 and RESP3) that stock clients can use, and that no
+//! client can make hold more than its [`Limits`] allow.
+//!
+//! The crate looks after sockets, TLS, authentication, pipelining, and the commands that concern
+//! only the connection: `HELLO`, `AUTH`, `PING`, `ECHO`, `QUIT`, `CLIENT`, `SELECT` and `COMMAND`.
+//! The caller supplies a table of its own commands, and a [`Session`] for each connection.
+//!
+//! ```no_run
+//! use viewsync_resp::{Command, CommandSpec, Limits, Listener, Reply, Security, Session, Value};
+//!
+//! struct Counter(i64);
+//!
+//! impl Session for Counter {
+//!     const COMMANDS: &[CommandSpec] = &[CommandSpec::new("count", 1, "", "Counts its calls")];
+//!
+//!     async fn call(&mut self, _: Command) -> Reply {
+//!         self.0 += 1;
+//!         Value::Integer(self.0).into()
+//!     }
+//! }
+//!
+//! # async fn run() -> Result<(), viewsync_resp::ListenError> {
+//! let mut listener = Listener::new(Limits::default(), Security::default());
+//! listener.bind_tcp("127.0.0.1:6379").await?;
+//! listener.serve(|| Counter(0)).await;
+//! # Ok(()) }
+//! ```
+
+mod admission;
+mod command;
+mod connection;
+mod handshake;
+mod intake;
+mod limits;
+mod listener;
+mod request;
+mod session;
+mod value;
+mod wire;
+
+pub use admission::{Gate, Security, Unprotected};
+pub use command::{Command, CommandSpec};
+pub use limits::Limits;
+pub use listener::{ListenError, Listener};
+pub use request::{Request, RequestParser, encode_command};
+pub use session::{Reply, Session};
+pub use value::{Protocol, Value};
+pub use wire::ProtocolError;

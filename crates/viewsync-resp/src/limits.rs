@@ -1,0 +1,50 @@
+//! What clients may cost the server.
+
+use std::time::Duration;
+
+/// What a connection may hold in commands without borrowing from the shared budget. Because it is
+/// never shared, a client with small commands is served whatever the others do.
+pub(crate) const OWN_BYTES: usize = 16 << 10;
+
+/// The size of a connection's read and write buffers, and so the longest inline command.
+pub(crate) const BUFFER_BYTES: usize = 16 << 10;
+
+/// The largest command before authentication: enough for `HELLO 3 AUTH user token SETNAME name`.
+pub(crate) const STRANGER_COMMAND_BYTES: usize = 4 << 10;
+
+/// Bounds on the memory, time and number of clients.
+///
+/// Memory is at most `shared_bytes`, plus about 100 KiB for each connection (and TLS's buffers).
+#[derive(Debug, Clone)]
+pub struct Limits {
+    /// Authenticated connections. One more is told so, and closed.
+    pub clients: usize,
+    /// Connections that have yet to authenticate. One more closes the oldest, so that holding
+    /// connections open cannot lock out those who know the token.
+    pub strangers: usize,
+    /// The time from connecting to having authenticated, TLS included.
+    pub authenticate_within: Duration,
+    /// The largest command, counting 64 bytes extra for each argument. A larger one is answered
+    /// with an error and skipped.
+    pub command_bytes: usize,
+    /// Unanswered commands of one connection. Beyond this it is not read from.
+    pub pipeline_bytes: usize,
+    /// Unanswered commands of all connections together.
+    pub shared_bytes: usize,
+    /// How long a client may take to finish a large command, or to take a buffer of replies.
+    pub stall: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            clients: 2048,
+            strangers: 256,
+            authenticate_within: Duration::from_secs(10),
+            command_bytes: 320 << 10,
+            pipeline_bytes: 4 << 20,
+            shared_bytes: 64 << 20,
+            stall: Duration::from_secs(30),
+        }
+    }
+}

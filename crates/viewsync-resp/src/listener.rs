@@ -1,0 +1,185 @@
+//! The sockets that clients connect to.
+
+use std::future::poll_fn;
+use std::io;
+use std::net::SocketAddr;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, UnixListener};
+use tokio::task::JoinSet;
+
+use crate::admission::{Admission, Gate, Security, Unprotected};
+use crate::connection::{self, Socket};
+use crate::limits::Limits;
+use crate::session::Session;
+
+const BACKLOG: u32 = 1024;
+/// A client whose machine has vanished is noticed after this, and a few unanswered probes.
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(5);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Accepting fails when descriptors run out, and would fail again at once.
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+
+/// Why a socket could not be opened.
+#[derive(Debug, thiserror::Error)]
+pub enum ListenError {
+    /// Anybody could have connected.
+    #[error(transparent)]
+    Unprotected(#[from] Unprotected),
+    /// The system refused.
+    #[error("cannot listen for clients on {0}")]
+    Io(String, #[source] io::Error),
+}
+
+/// Any number of TCP and Unix sockets, under one set of limits.
+pub struct Listener {
+    admission: Arc<Admission>,
+    doors: Vec<Door>,
+}
+
+enum Door {
+    Tcp(TcpListener),
+    Unix(UnixListener, PathBuf),
+}
+
+impl Listener {
+    /// A listener with no sockets yet.
+    ///
+    /// # Panics
+    ///
+    /// If the limits leave no room for two of the largest commands.
+    pub fn new(limits: Limits, security: Security) -> Listener {
+        assert!(2 * limits.command_bytes <= limits.pipeline_bytes.min(limits.shared_bytes));
+        let admission = Arc::new(Admission::new(limits, Gate::new(security)));
+        Listener { admission, doors: Vec::new() }
+    }
+
+    /// A handle for changing the token or the certificates later.
+    pub fn gate(&self) -> Gate {
+        self.admission.gate.clone()
+    }
+
+    /// Listens on the first address of `host:port` that can be bound, and says which that was.
+    ///
+    /// # Errors
+    ///
+    /// If there is none, or if it is off loopback and the [`Security`] does not allow that.
+    pub async fn bind_tcp(&mut self, address: &str) -> Result<SocketAddr, ListenError> {
+        let failed = |error| ListenError::Io(address.to_owned(), error);
+        let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+        for candidate in tokio::net::lookup_host(address).await.map_err(failed)? {
+            self.admission.gate.open(candidate)?;
+            match listen_tcp(candidate) {
+                Ok(listener) => {
+                    let bound = listener.local_addr().map_err(failed)?;
+                    self.doors.push(Door::Tcp(listener));
+                    return Ok(bound);
+                }
+                Err(error) => last_error = error,
+            }
+        }
+        Err(failed(last_error))
+    }
+
+    /// Listens on a Unix socket that its owner and group may use. One that a dead process left
+    /// behind is replaced.
+    ///
+    /// # Errors
+    ///
+    /// If the path is in use or cannot be made.
+    pub fn bind_unix(&mut self, path: &Path) -> Result<(), ListenError> {
+        let listener = listen_unix(path)
+            .map_err(|error| ListenError::Io(path.display().to_string(), error))?;
+        self.doors.push(Door::Unix(listener, path.to_owned()));
+        Ok(())
+    }
+
+    /// Serves each connection on a task of its own. Never returns: dropping the future closes the
+    /// sockets and every connection.
+    pub async fn serve<S: Session>(mut self, mut new_session: impl FnMut() -> S) {
+        let mut connections = JoinSet::new();
+        for id in 1.. {
+            let accepted = poll_fn(|cx| self.poll_accept(cx)).await;
+            while connections.try_join_next().is_some() {}
+            match accepted {
+                Ok(socket) => {
+                    let probation = self.admission.start_probation(id);
+                    let shared = self.admission.clone();
+                    connections.spawn(connection::run(
+                        socket,
+                        new_session(),
+                        id,
+                        shared,
+                        probation,
+                    ));
+                    // Let it start, and a displaced one close, before taking another descriptor.
+                    tokio::task::yield_now().await;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client");
+                    tokio::time::sleep(ACCEPT_BACKOFF).await;
+                }
+            }
+        }
+    }
+
+    fn poll_accept(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Box<dyn Socket>>> {
+        for index in 0..self.doors.len() {
+            if let Poll::Ready(accepted) = self.doors[index].poll_accept(cx) {
+                // A flood at one door must not starve the others.
+                self.doors.rotate_left(index + 1);
+                return Poll::Ready(accepted);
+            }
+        }
+        Poll::Pending
+    }
+}
+
+impl Door {
+    fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<Box<dyn Socket>>> {
+        Poll::Ready(Ok(match self {
+            Door::Unix(listener, _) => Box::new(ready!(listener.poll_accept(cx))?.0),
+            Door::Tcp(listener) => {
+                let (socket, _) = ready!(listener.poll_accept(cx))?;
+                let probes =
+                    TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL);
+                // These fail only on a connection that is already dead, which reading will show.
+                let _ = socket.set_nodelay(true);
+                let _ = SockRef::from(&socket).set_tcp_keepalive(&probes);
+                Box::new(socket)
+            }
+        }))
+    }
+}
+
+impl Drop for Door {
+    fn drop(&mut self) {
+        if let Door::Unix(_, path) = self {
+            let _ = std::fs::remove_file(path);
+        }
+    }
+}
+
+fn listen_tcp(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+fn listen_unix(path: &Path) -> io::Result<UnixListener> {
+    let abandoned = path.symlink_metadata().is_ok_and(|file| file.file_type().is_socket())
+        && std::os::unix::net::UnixStream::connect(path)
+            .is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused);
+    if abandoned {
+        std::fs::remove_file(path)?;
+    }
+    let listener = UnixListener::bind(path)?;
+    std::fs::set_permissions(path, std::fs::Permissions::from_mode(0o660))?;
+    Ok(listener)
+}

@@ -1,0 +1,201 @@
+//! Reading commands off the wire, in whatever pieces they arrive.
+
+use bytes::{Buf, Bytes, BytesMut};
+
+use crate::wire::{self, ProtocolError, put_bulk, put_line};
+
+/// What an argument costs beyond its bytes, so that a flood of empty ones is not free.
+const ARGUMENT_OVERHEAD: usize = 64;
+
+// Lengths beyond these are taken for garbage, and not for a command that is worth skipping.
+const MAX_DECLARED_BYTES: usize = 512 << 20;
+const MAX_DECLARED_ARGUMENTS: usize = 1 << 20;
+
+/// What a client sent.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Request {
+    /// A command's name and then its arguments. Each has its own allocation, so keeping one does
+    /// not keep a read buffer alive.
+    Command(Vec<Bytes>),
+    /// A command beyond the limit. It is reported as soon as that is known; its rest is skipped.
+    TooLarge,
+}
+
+/// Parses commands, both arrays of bulk strings and inline ones. It consumes input as it goes, and
+/// allocates only for bytes that have arrived.
+#[derive(Debug, Default)]
+pub struct RequestParser {
+    state: State,
+    words: Vec<Bytes>,
+    word: Vec<u8>,
+    words_left: usize,
+    size: usize,
+    skipping: bool,
+}
+
+#[derive(Debug, Default, Clone, Copy)]
+enum State {
+    #[default]
+    Start,
+    Length,
+    Body(usize),
+    BodyEnd,
+}
+
+impl RequestParser {
+    /// Takes bytes off the front of `input` until they complete a request or run out.
+    ///
+    /// # Errors
+    ///
+    /// If the bytes are not a command. The parser is of no further use.
+    pub fn parse(
+        &mut self,
+        input: &mut BytesMut,
+        max_bytes: usize,
+    ) -> Result<Option<Request>, ProtocolError> {
+        loop {
+            let request = match self.state {
+                State::Start | State::Length => {
+                    let Some((line, used)) = wire::line(input)? else { return Ok(None) };
+                    let request = match self.state {
+                        State::Start => self.start(line, max_bytes)?,
+                        _ => self.start_word(line, max_bytes)?,
+                    };
+                    input.advance(used);
+                    request
+                }
+                State::Body(left) => {
+                    let here = left.min(input.len());
+                    if !self.skipping {
+                        self.word.extend_from_slice(&input[..here]);
+                    }
+                    input.advance(here);
+                    if here < left {
+                        self.state = State::Body(left - here);
+                        return Ok(None);
+                    }
+                    self.state = State::BodyEnd;
+                    None
+                }
+                State::BodyEnd => match input[..] {
+                    [] | [b'\r'] => return Ok(None),
+                    [b'\r', b'\n', ..] => {
+                        input.advance(2);
+                        self.finish_word()
+                    }
+                    _ => return Err(ProtocolError("bulk string longer than declared")),
+                },
+            };
+            if request.is_some() {
+                return Ok(request);
+            }
+        }
+    }
+
+    /// The size that the unfinished command has declared so far.
+    pub(crate) fn declared_bytes(&self) -> usize {
+        if self.skipping { 0 } else { self.size }
+    }
+
+    fn start(&mut self, line: &[u8], max_bytes: usize) -> Result<Option<Request>, ProtocolError> {
+        let Some(digits) = line.strip_prefix(b"*") else {
+            let words = split_inline(line)?;
+            return Ok(match size_of_command(&words) {
+                0 => None,
+                size if size > max_bytes => Some(Request::TooLarge),
+                _ => Some(Request::Command(words)),
+            });
+        };
+        self.words_left = wire::number(digits)
+            .filter(|&count| count <= MAX_DECLARED_ARGUMENTS)
+            .ok_or(ProtocolError("invalid multibulk length"))?;
+        if self.words_left > 0 {
+            self.state = State::Length;
+        }
+        Ok(self.grow(self.words_left * ARGUMENT_OVERHEAD, max_bytes))
+    }
+
+    fn start_word(&mut self, line: &[u8], max: usize) -> Result<Option<Request>, ProtocolError> {
+        let digits = line.strip_prefix(b"$").ok_or(ProtocolError("expected '$'"))?;
+        let length = wire::number(digits)
+            .filter(|&length| length <= MAX_DECLARED_BYTES)
+            .ok_or(ProtocolError("invalid bulk length"))?;
+        self.state = State::Body(length);
+        Ok(self.grow(length, max))
+    }
+
+    fn grow(&mut self, bytes: usize, max_bytes: usize) -> Option<Request> {
+        self.size = self.size.saturating_add(bytes);
+        if self.skipping || self.size <= max_bytes {
+            return None;
+        }
+        self.skipping = true;
+        self.words = Vec::new();
+        Some(Request::TooLarge)
+    }
+
+    fn finish_word(&mut self) -> Option<Request> {
+        if !self.skipping {
+            self.words.push(std::mem::take(&mut self.word).into_boxed_slice().into());
+        }
+        self.words_left -= 1;
+        if self.words_left > 0 {
+            self.state = State::Length;
+            return None;
+        }
+        let done = std::mem::take(self);
+        (!done.skipping).then_some(Request::Command(done.words))
+    }
+}
+
+pub(crate) fn size_of_command(words: &[Bytes]) -> usize {
+    words.iter().map(|word| word.len() + ARGUMENT_OVERHEAD).sum()
+}
+
+/// Splits at white space, except within quotes. Double quotes allow backslash escapes.
+fn split_inline(line: &[u8]) -> Result<Vec<Bytes>, ProtocolError> {
+    const UNBALANCED: ProtocolError = ProtocolError("unbalanced quotes in request");
+    let mut words = Vec::new();
+    let mut bytes = line.iter().copied().peekable();
+    while bytes.peek().is_some() {
+        if bytes.next_if(u8::is_ascii_whitespace).is_some() {
+            continue;
+        }
+        let mut word = Vec::new();
+        if let Some(quote) = bytes.next_if(|byte| b"\"'".contains(byte)) {
+            loop {
+                match bytes.next().ok_or(UNBALANCED)? {
+                    byte if byte == quote => break,
+                    b'\\' if quote == b'"' => word.push(unescape(&mut bytes).ok_or(UNBALANCED)?),
+                    byte => word.push(byte),
+                }
+            }
+            if bytes.peek().is_some_and(|byte| !byte.is_ascii_whitespace()) {
+                return Err(UNBALANCED);
+            }
+        } else {
+            word.extend(bytes.by_ref().take_while(|byte| !byte.is_ascii_whitespace()));
+        }
+        words.push(word.into());
+    }
+    Ok(words)
+}
+
+fn unescape(bytes: &mut impl Iterator<Item = u8>) -> Option<u8> {
+    Some(match bytes.next()? {
+        b'n' => b'\n',
+        b'r' => b'\r',
+        b't' => b'\t',
+        b'x' => {
+            let mut digit = || char::from(bytes.next()?).to_digit(16);
+            (digit()? * 16 + digit()?) as u8
+        }
+        other => other,
+    })
+}
+
+/// Appends a command as a client sends it: its name, then its arguments.
+pub fn encode_command(words: &[impl AsRef<[u8]>], out: &mut BytesMut) {
+    put_line(out, '*', words.len());
+    words.iter().for_each(|word| put_bulk(out, word.as_ref()));
+}

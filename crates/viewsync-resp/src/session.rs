@@ -1,0 +1,44 @@
+//! What the caller supplies for each connection.
+
+use std::pin::Pin;
+
+use crate::command::{Command, CommandSpec};
+use crate::value::Value;
+
+/// The state of one connection. It is dropped as soon as the client is known to have gone.
+pub trait Session: Send + 'static {
+    /// The commands that [`Session::call`] takes. Any other is answered with an error.
+    const COMMANDS: &'static [CommandSpec];
+
+    /// What `HELLO` reports: `standalone` or `cluster`.
+    const MODE: &'static str = "standalone";
+
+    /// Starts a command of an authenticated client.
+    ///
+    /// Commands start in order, and the next does not start until this returns (earlier replies
+    /// still go out meanwhile). So wait here to push back on the client or to keep an order, and
+    /// return [`Reply::later`] to have many commands in flight.
+    fn call(&mut self, command: Command) -> impl Future<Output = Reply> + Send;
+}
+
+/// The answer to a command. Answers go out in the order of their commands.
+pub enum Reply {
+    /// The answer is known.
+    Now(Value),
+    /// The future is first polled once all earlier replies are done, so anything that should
+    /// overlap with them must have been set going already.
+    Later(Pin<Box<dyn Future<Output = Value> + Send>>),
+}
+
+impl Reply {
+    /// Boxes a future as [`Reply::Later`].
+    pub fn later(answer: impl Future<Output = Value> + Send + 'static) -> Reply {
+        Reply::Later(Box::pin(answer))
+    }
+}
+
+impl From<Value> for Reply {
+    fn from(value: Value) -> Reply {
+        Reply::Now(value)
+    }
+}
