@@ -1,0 +1,227 @@
+//! The other end of the operator port: asking many servers at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Bytes;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
+use hyper::{Method, Request};
+use hyper_util::rt::TokioIo;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use viewsync::tls::rustls::pki_types::ServerName;
+use viewsync::tls::tokio_rustls::TlsConnector;
+use viewsync::{Fleet, GroupSpec, Name, ServerStatus, Token};
+
+use crate::error::Error;
+use crate::overview::{Answers, GroupOverview, Overview};
+use crate::reload::Reloaded;
+
+/// Few enough to fit a limit of 1,024 open files, and enough that 600 dead servers take five
+/// timeouts.
+const AT_ONCE: usize = 128;
+/// Room for the status of a server in hundreds of the largest groups.
+const MAX_ANSWER_BYTES: usize = 16 << 20;
+
+/// Why a server gave no answer, or the answer with which it refused.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    /// It could not be asked, or did not answer in time.
+    #[error("{0}")]
+    Unreachable(String),
+    /// It said no.
+    #[error("{0}")]
+    Refused(String),
+}
+
+fn unreachable(problem: impl ToString) -> RequestError {
+    RequestError::Unreachable(problem.to_string())
+}
+
+/// An operator's word that servers are gone for good, so that a group may form anew without them.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Forced {
+    /// The group.
+    pub group: Name,
+    /// The servers that will never come back with their state.
+    pub gone: Vec<Name>,
+}
+
+/// Talks to the operator ports that a fleet lists, with the fleet's authority and token.
+#[derive(Clone)]
+pub struct Client {
+    fleet: Arc<Fleet>,
+    tls: Option<TlsConnector>,
+    token: Option<Token>,
+    timeout: Duration,
+}
+
+impl Client {
+    /// Reads the fleet's `ca.pem` and operator token, if it has them. Each server gets `timeout` to
+    /// answer.
+    pub fn new(fleet: impl Into<Arc<Fleet>>, timeout: Duration) -> Result<Client, Error> {
+        let fleet = fleet.into();
+        let token = fleet.auth().operator_token()?;
+        Client::with_token(fleet, token, timeout)
+    }
+
+    pub(crate) fn with_token(
+        fleet: Arc<Fleet>,
+        token: Option<Token>,
+        timeout: Duration,
+    ) -> Result<Client, Error> {
+        let tls = fleet.tls_dir().map(viewsync::tls::client_config).transpose()?.map(Into::into);
+        Ok(Client { fleet, tls, token, timeout })
+    }
+
+    /// The fleet whose servers it talks to.
+    pub fn fleet(&self) -> &Fleet {
+        &self.fleet
+    }
+
+    /// Asks the rosters of these groups for their status, and merges the answers.
+    pub async fn overview(&self, groups: &[GroupSpec]) -> Overview {
+        self.overview_knowing(groups, None).await
+    }
+
+    /// As [`Client::overview`], for a server that need not ask itself.
+    pub(crate) async fn overview_knowing(
+        &self,
+        groups: &[GroupSpec],
+        own: Option<ServerStatus>,
+    ) -> Overview {
+        let mut servers: BTreeSet<_> = groups.iter().flat_map(|group| &group.roster).collect();
+        let own = own.filter(|own| servers.remove(&own.server));
+        let mut replies = self.ask_each(servers, Method::GET, "/status", Bytes::new()).await;
+        replies.extend(own.map(|own| (own.server.clone(), Ok(own))));
+
+        let cluster = self.fleet.cluster().clone();
+        let (mut answers, mut unreachable) = (Answers::new(), BTreeMap::new());
+        let (servers, mut peer_problems) = (replies.len(), BTreeMap::<_, BTreeMap<_, _>>::new());
+        for (server, reply) in replies {
+            let problem = match reply {
+                Ok(status) if status.server == server && status.cluster == cluster => {
+                    for peer in status.peers.into_iter().filter(|peer| !peer.connected) {
+                        let Some(problem) = peer.problem else { continue };
+                        peer_problems
+                            .entry(server.clone())
+                            .or_default()
+                            .insert(peer.server, problem);
+                    }
+                    answers.insert(server, status.groups);
+                    continue;
+                }
+                Ok(other) => {
+                    format!("{} of cluster {} is at its address", other.server, other.cluster)
+                }
+                Err(error) => error.to_string(),
+            };
+            unreachable.insert(server, problem);
+        }
+        let merge = |spec: &GroupSpec| GroupOverview::merge(&spec.name, &spec.roster, &answers);
+        let mut groups: Vec<_> = groups.iter().map(merge).collect();
+        groups.sort_by(|a, b| (a.health, &a.group).cmp(&(b.health, &b.group)));
+        Overview { cluster, servers, unreachable, peer_problems, groups }
+    }
+
+    /// Tells each of these servers to read its own copy of the fleet file again.
+    pub async fn reload(&self, servers: &[Name]) -> BTreeMap<Name, Result<Reloaded, RequestError>> {
+        self.ask_each(servers, Method::POST, "/reload", Bytes::new()).await
+    }
+
+    /// Gives each of these servers an operator's word. The group forms anew shortly after every
+    /// server that is not gone has been given it.
+    pub async fn force(
+        &self,
+        servers: &[Name],
+        forced: &Forced,
+    ) -> BTreeMap<Name, Result<(), RequestError>> {
+        let body = serde_json::to_vec(forced).expect("names are strings");
+        self.ask_each(servers, Method::POST, "/force", body.into()).await
+    }
+
+    async fn ask_each<T: DeserializeOwned + Send + 'static>(
+        &self,
+        servers: impl IntoIterator<Item = &Name>,
+        method: Method,
+        path: &'static str,
+        body: Bytes,
+    ) -> BTreeMap<Name, Result<T, RequestError>> {
+        let turns = Arc::new(Semaphore::new(AT_ONCE));
+        let mut asking = JoinSet::new();
+        for server in servers.into_iter().cloned() {
+            let (client, turns, method, body) =
+                (self.clone(), turns.clone(), method.clone(), body.clone());
+            asking.spawn(async move {
+                let _turn = turns.acquire().await;
+                let timeout = client.timeout;
+                let reply = tokio::time::timeout(timeout, client.ask(&server, method, path, body));
+                let late = |_| Err(unreachable(format_args!("no answer in {timeout:?}")));
+                let reply = reply.await.unwrap_or_else(late);
+                (server, reply)
+            });
+        }
+        asking.join_all().await.into_iter().collect()
+    }
+
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        server: &Name,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<T, RequestError> {
+        let address = self.fleet.server(server).and_then(|spec| spec.http.as_deref());
+        let address = address.ok_or_else(|| unreachable("no `http` address in the fleet file"))?;
+        let mut request = (Request::builder().method(method).uri(path))
+            .header(HOST, address)
+            .header(CONTENT_TYPE, "application/json");
+        if let Some(token) = &self.token {
+            request = request.header(AUTHORIZATION, format!("Bearer {}", token.reveal()));
+        }
+        let request = request.body(Full::new(body)).map_err(unreachable)?;
+
+        let stream = TcpStream::connect(address).await.map_err(|error| match error.kind() {
+            kind @ std::io::ErrorKind::ConnectionRefused => unreachable(kind),
+            _ => unreachable(error),
+        })?;
+        let _ = stream.set_nodelay(true);
+        let answer = match &self.tls {
+            None => exchange(stream, request).await?,
+            Some(tls) => {
+                let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
+                let host = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
+                let stream = tls.connect(host.map_err(unreachable)?, stream).await;
+                exchange(stream.map_err(unreachable)?, request).await?
+            }
+        };
+        serde_json::from_slice(&answer)
+            .map_err(|error| unreachable(format_args!("its answer cannot be read: {error}")))
+    }
+}
+
+async fn exchange(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    request: Request<Full<Bytes>>,
+) -> Result<Bytes, RequestError> {
+    let handshake = hyper::client::conn::http1::handshake(TokioIo::new(stream));
+    let (mut sender, connection) = handshake.await.map_err(unreachable)?;
+    let answer = async move {
+        let (head, body) = sender.send_request(request).await.map_err(unreachable)?.into_parts();
+        let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await.map_err(unreachable)?;
+        let body = body.to_bytes();
+        if head.status.is_success() {
+            return Ok(body);
+        }
+        let reason = String::from_utf8_lossy(&body[..body.len().min(1024)]);
+        Err(RequestError::Refused(reason.trim().replace(char::is_control, " ")))
+    };
+    tokio::join!(answer, connection).0
+}

@@ -1,0 +1,182 @@
+//! A local cluster from one command.
+
+use std::fmt::Write as _;
+use std::io::{self, Write as _};
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::{Child, Command};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use viewsync::Fleet;
+
+use crate::error::Error;
+use crate::signals::Termination;
+
+/// How long servers get to leave their groups before they are killed.
+const GRACE: Duration = Duration::from_secs(5);
+
+/// Where ports are chosen from: below those that the kernel hands to outgoing connections, so that
+/// none is taken between choosing it and listening on it, or while its server is down.
+const QUIET_PORTS: std::ops::Range<u16> = 10_000..32_000;
+
+/// The flags of a `dev` subcommand.
+#[derive(Debug, Clone, clap::Args)]
+pub struct DevArgs {
+    /// How many servers to start
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=128))]
+    pub servers: u16,
+    /// The first server's client port; the others follow it
+    #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..))]
+    pub port: u16,
+    /// The first server's status page and metrics; the others follow it [default: any free ports]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub http_port: Option<u16>,
+    /// Write fleet.toml into this directory and leave it there [default: a temporary directory]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+}
+
+impl DevArgs {
+    /// Runs servers `s1` to `sN` on the loopback address until SIGINT or SIGTERM.
+    ///
+    /// Each is a child process, `CURRENT_EXE serve --fleet FILE --name NAME`, whose `serve` takes
+    /// [`ServeArgs`](crate::ServeArgs). None outlives this process, and one that ends does not end
+    /// the others. Every server is on the roster of each of `groups`. `more_toml` is appended to
+    /// the fleet file, for tables such as `[app]`.
+    pub async fn run(&self, groups: &[&str], more_toml: &str) -> Result<(), Error> {
+        let mut termination = Termination::catch().map_err(Error::io("catch signals"))?;
+        let servers = self.choose_ports()?;
+        let temporary = tempfile::Builder::new().prefix("viewsync-dev-").tempdir();
+        let temporary = temporary.map_err(Error::io("make a temporary directory"))?;
+        let dir = self.dir.as_deref().unwrap_or(temporary.path());
+        let file = dir.join("fleet.toml");
+        std::fs::create_dir_all(dir)
+            .and_then(|()| std::fs::write(&file, fleet_toml(&servers, groups) + more_toml))
+            .map_err(Error::io(format!("write {}", file.display())))?;
+        Fleet::load(&file)?;
+
+        let program = std::env::current_exe().map_err(Error::io("find this program"))?;
+        let (stop, stopping) = watch::channel(());
+        let mut running = JoinSet::new();
+        say(format!("fleet file: {}", file.display()));
+        for DevServer { name, client, http, .. } in servers {
+            let child = spawn(&program, &file, &name).map_err(Error::io("start a server"))?;
+            let pid = child.id().unwrap_or_default();
+            say(format!(
+                "{name}  pid {pid}  clients 127.0.0.1:{client}  status http://127.0.0.1:{http}/"
+            ));
+            let stopping = stopping.clone();
+            running.spawn(async move { (name, supervise(child, stopping).await) });
+        }
+
+        loop {
+            tokio::select! {
+                () = termination.requested() => break,
+                ended = running.join_next() => match ended {
+                    Some(Ok((name, Ok(status)))) => say(format!(
+                        "{name} ended ({status}). To bring it back: {} serve --fleet {} --name {name}",
+                        program.display(),
+                        file.display(),
+                    )),
+                    Some(_) => {}
+                    None => return Err(Error::AllServersEnded),
+                },
+            }
+        }
+        drop(stop);
+        running.join_all().await;
+        Ok(())
+    }
+
+    /// Holds every port until all are chosen, so that no two are the same and a port which is in
+    /// use is reported before anything starts.
+    fn choose_ports(&self) -> Result<Vec<DevServer>, Error> {
+        let (client, _held) = hold(Some(self.port), self.servers)?;
+        let (http, _held) = hold(self.http_port, self.servers)?;
+        let (peer, _held) = hold(None, self.servers)?;
+        let server = |index| DevServer {
+            name: format!("s{}", index + 1),
+            peer: peer + index,
+            client: client + index,
+            http: http + index,
+        };
+        Ok((0..self.servers).map(server).collect())
+    }
+}
+
+struct DevServer {
+    name: String,
+    peer: u16,
+    client: u16,
+    http: u16,
+}
+
+/// The first of `count` consecutive loopback ports that are free now, for tests and local clusters.
+pub fn free_ports(count: u16) -> Result<u16, Error> {
+    Ok(hold(None, count)?.0)
+}
+
+fn hold(first: Option<u16>, count: u16) -> Result<(u16, Vec<TcpListener>), Error> {
+    let Some(first) = first else {
+        let attempt = || hold(Some(fastrand::u16(QUIET_PORTS)), count);
+        return (0..100).find_map(|_| attempt().ok()).map_or_else(attempt, Ok);
+    };
+    let listen = |index| {
+        let port = u32::from(first) + u32::from(index);
+        (u16::try_from(port).map_err(io::Error::other))
+            .and_then(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)))
+            .map_err(Error::io(format!("listen on 127.0.0.1:{port}")))
+    };
+    Ok((first, (0..count).map(listen).collect::<Result<_, _>>()?))
+}
+
+fn fleet_toml(servers: &[DevServer], groups: &[&str]) -> String {
+    let mut toml = String::from("cluster = \"dev\"\n\n");
+    for DevServer { name, peer, client, http } in servers {
+        let _ = writeln!(toml, "[servers.{name}]\naddress = \"127.0.0.1:{peer}\"");
+        let _ = writeln!(toml, "client = \"127.0.0.1:{client}\"\nhttp = \"127.0.0.1:{http}\"\n");
+    }
+    let roster: Vec<_> = servers.iter().map(|server| &server.name).collect();
+    for group in groups {
+        let _ = writeln!(toml, "[groups.{group:?}]\nroster = {roster:?}\n");
+    }
+    toml
+}
+
+fn spawn(program: &Path, fleet: &Path, name: &str) -> io::Result<Child> {
+    Command::new(program)
+        .args(["serve", "--supervised", "--name", name, "--fleet"])
+        .arg(fleet)
+        .stdin(Stdio::piped())
+        // Out of the terminal's reach, or Ctrl-C would reach each server twice.
+        .process_group(0)
+        .kill_on_drop(true)
+        .spawn()
+}
+
+/// Waits for the child to end, and ends it if `stopping` closes first.
+async fn supervise(mut child: Child, mut stopping: watch::Receiver<()>) -> io::Result<ExitStatus> {
+    // The child ends when its input closes, and `wait` would close it.
+    let _lifeline = child.stdin.take();
+    tokio::select! {
+        status = child.wait() => return status,
+        _ = stopping.changed() => {}
+    }
+    if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
+        let _ = kill_process(pid, Signal::TERM);
+        let _ = kill_process(pid, Signal::CONT);
+    }
+    if tokio::time::timeout(GRACE, child.wait()).await.is_err() {
+        child.kill().await?;
+    }
+    child.wait().await
+}
+
+/// Unlike `println!`, carries on when nobody is reading.
+fn say(line: String) {
+    let _ = writeln!(io::stdout(), "{line}");
+}

@@ -1,0 +1,228 @@
+//! What the operator port answers.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::{Bytes, Incoming};
+use hyper::header::{self, HeaderValue};
+use hyper::{Request, StatusCode};
+use serde::Serialize;
+use tokio::runtime::Handle;
+use viewsync::{GroupStatus, Name, Server};
+
+use super::access;
+use crate::client::{Client, Forced};
+use crate::error::Error;
+use crate::metrics::{self, Scrape, Waited};
+use crate::overview::in_primary;
+use crate::reload::{Reloaded, Reloader};
+use crate::words::word;
+
+const JSON: &str = "application/json";
+const TEXT: &str = "text/plain; charset=utf-8";
+const POLICY: &str =
+    "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
+const MAX_BODY_BYTES: usize = 16 << 10;
+/// How long the server's runtime may take to run a task before it counts as stuck.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+/// However many pages are open, a server makes no more than 200 requests a second for them.
+const SURVEY_REST_PER_SERVER: Duration = Duration::from_millis(5);
+const SURVEY_LEAST_REST: Duration = Duration::from_millis(500);
+
+type Response = hyper::Response<Full<Bytes>>;
+
+/// What the operator port knows.
+#[derive(Debug)]
+pub(crate) struct Port {
+    server: Server,
+    /// The runtime that the server runs on.
+    home: Handle,
+    reloader: Mutex<Reloader>,
+    waited: Mutex<Waited>,
+    leaving: AtomicBool,
+    /// The latest overview as JSON, and when it goes stale. Locked while a new one is gathered.
+    survey: tokio::sync::Mutex<Option<(Bytes, Instant)>>,
+}
+
+impl Port {
+    pub(crate) fn new(server: Server, home: Handle, reloader: Reloader) -> Port {
+        Port {
+            server,
+            home,
+            reloader: Mutex::new(reloader),
+            waited: Mutex::default(),
+            leaving: AtomicBool::new(false),
+            survey: tokio::sync::Mutex::default(),
+        }
+    }
+
+    pub(crate) fn server(&self) -> &Server {
+        &self.server
+    }
+
+    pub(crate) fn begin_leaving(&self) {
+        self.leaving.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn reload(&self) -> Result<Reloaded, Error> {
+        lock(&self.reloader).reload()
+    }
+
+    /// To be called once every `period`.
+    pub(crate) fn tick(&self, period: Duration) {
+        let groups = self.server.status().groups;
+        lock(&self.waited).sample(&groups, period);
+        lock(&self.reloader).trim_rosters(&groups);
+    }
+
+    pub(super) async fn respond(&self, request: Request<Incoming>, private: bool) -> Response {
+        let (request, body) = request.into_parts();
+        let method = match request.method.as_str() {
+            "HEAD" => "GET",
+            method => method,
+        };
+        let route = (method, request.uri.path());
+        let token = lock(&self.reloader).token();
+        let access = access::check(&request, private, token.as_ref(), &self.server.fleet());
+        let file = |kind, text: &'static str| reply(StatusCode::OK, kind, text);
+        match (route, access) {
+            (("GET", "/healthz"), _) => self.health().await,
+            (("GET", "/readyz"), access) => self.readiness(access.is_ok()),
+            (("GET", "/"), _) => file("text/html", include_str!("../page/index.html")),
+            (("GET", "/page.css"), _) => file("text/css", include_str!("../page/page.css")),
+            (("GET", "/page.js"), _) => file("text/javascript", include_str!("../page/page.js")),
+            (_, Err((status, why))) => say(status, why),
+            (("GET", "/metrics"), _) => self.metrics(),
+            (("GET", "/status"), _) => json(&self.server.status()),
+            (("GET", "/fleet"), _) => self.overview().await,
+            (("POST", "/reload"), _) => match self.reload() {
+                Ok(reloaded) => json(&reloaded),
+                Err(error) => say(StatusCode::CONFLICT, error),
+            },
+            (("POST", "/force"), _) => self.force(body).await,
+            _ => say(
+                StatusCode::NOT_FOUND,
+                "GET /, /healthz, /readyz, /metrics, /status or /fleet; POST /reload or /force",
+            ),
+        }
+    }
+
+    /// Says nothing about groups: restarting a server that is in a minority would lose its vote.
+    async fn health(&self) -> Response {
+        match tokio::time::timeout(STUCK_AFTER, self.home.spawn(async {})).await {
+            Ok(Ok(())) => say(StatusCode::OK, "ok"),
+            _ => say(StatusCode::SERVICE_UNAVAILABLE, "the server's runtime is not running tasks"),
+        }
+    }
+
+    fn readiness(&self, may_see_why: bool) -> Response {
+        let groups = self.server.status().groups;
+        let fleet = self.server.fleet();
+        let mut problems: Vec<_> = (fleet.groups_of(self.server.name()))
+            .filter_map(|spec| match groups.iter().find(|status| status.group == spec.name) {
+                Some(status) if in_primary(status.phase) => None,
+                Some(status) => Some(format!("{}: {}", spec.name, word(status.phase))),
+                None => Some(format!("{}: not_joined", spec.name)),
+            })
+            .collect();
+        if self.leaving.load(Ordering::Relaxed) {
+            problems.push("shutting down".into());
+        }
+        match (problems.is_empty(), may_see_why) {
+            (true, _) => say(StatusCode::OK, "ready"),
+            (false, true) => say(StatusCode::SERVICE_UNAVAILABLE, problems.join("\n")),
+            (false, false) => say(StatusCode::SERVICE_UNAVAILABLE, "not ready"),
+        }
+    }
+
+    fn not_joined(&self, joined: &[GroupStatus]) -> Vec<Name> {
+        let fleet = self.server.fleet();
+        let listed = fleet.groups_of(self.server.name()).map(|spec| spec.name.clone());
+        listed.filter(|group| joined.iter().all(|status| status.group != *group)).collect()
+    }
+
+    fn metrics(&self) -> Response {
+        let status = self.server.status();
+        let scrape = Scrape {
+            not_joined: self.not_joined(&status.groups),
+            status,
+            waited: lock(&self.waited).clone(),
+            reload_refused: lock(&self.reloader).refused(),
+            certificate_expires: self.server.credentials().map(|ours| ours.expires()),
+        };
+        match scrape.encode() {
+            Ok(body) => reply(StatusCode::OK, metrics::CONTENT_TYPE, body),
+            Err(error) => say(StatusCode::INTERNAL_SERVER_ERROR, error),
+        }
+    }
+
+    async fn overview(&self) -> Response {
+        let mut survey = self.survey.lock().await;
+        if let Some((body, _)) = survey.as_ref().filter(|(_, stale)| Instant::now() < *stale) {
+            return reply(StatusCode::OK, JSON, body.clone());
+        }
+        let (fleet, token) = (self.server.fleet(), lock(&self.reloader).token());
+        let client = match Client::with_token(fleet.clone(), token, SURVEY_TIMEOUT) {
+            Ok(client) => client,
+            Err(error) => return say(StatusCode::INTERNAL_SERVER_ERROR, error),
+        };
+        let overview = client.overview_knowing(fleet.groups(), Some(self.server.status())).await;
+        let rest = (SURVEY_REST_PER_SERVER * overview.servers as u32).max(SURVEY_LEAST_REST);
+        let (body, _) = survey.insert((to_json(&overview), Instant::now() + rest));
+        reply(StatusCode::OK, JSON, body.clone())
+    }
+
+    async fn force(&self, body: Incoming) -> Response {
+        let body = match Limited::new(body, MAX_BODY_BYTES).collect().await {
+            Ok(body) => body.to_bytes(),
+            Err(error) => return say(StatusCode::BAD_REQUEST, error),
+        };
+        let Forced { group, gone } = match serde_json::from_slice(&body) {
+            Ok(forced) => forced,
+            Err(error) => return say(StatusCode::BAD_REQUEST, error),
+        };
+        tracing::warn!(%group, ?gone, "an operator says that servers are gone for good");
+        let server = self.server.clone();
+        match self.home.spawn(async move { server.force(&group, &gone).await }).await {
+            Ok(Ok(())) => json(&()),
+            Ok(Err(error)) => say(StatusCode::CONFLICT, error),
+            Err(error) => say(StatusCode::SERVICE_UNAVAILABLE, error),
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn to_json(value: &impl Serialize) -> Bytes {
+    serde_json::to_vec(value).expect("every key is a string").into()
+}
+
+fn json(value: &impl Serialize) -> Response {
+    reply(StatusCode::OK, JSON, to_json(value))
+}
+
+fn say(status: StatusCode, line: impl std::fmt::Display) -> Response {
+    reply(status, TEXT, format!("{line}\n"))
+}
+
+fn reply(status: StatusCode, kind: &'static str, body: impl Into<Bytes>) -> Response {
+    let mut response = Response::new(Full::new(body.into()));
+    *response.status_mut() = status;
+    let challenge = (header::WWW_AUTHENTICATE, "Bearer");
+    let headers = [
+        (header::CONTENT_TYPE, kind),
+        (header::CACHE_CONTROL, "no-store"),
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    ];
+    let challenge = (status == StatusCode::UNAUTHORIZED).then_some(challenge);
+    for (name, value) in headers.into_iter().chain(challenge) {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}

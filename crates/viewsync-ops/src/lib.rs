@@ -1,0 +1,41 @@
+//! What it takes to run a [`viewsync::Server`] in production: logs, health checks, metrics, a status
+//! page, operator commands, reloading and signals. It uses only the library's public API.
+//!
+//! A program that already has a server and a `main` of its own adds one call:
+//!
+//! ```no_run
+//! # async fn example() -> Result<(), viewsync_ops::Error> {
+//! use viewsync::{Fleet, Server};
+//!
+//! let server = Server::start(Fleet::load("fleet.toml")?, "a").await?;
+//! let _operations = viewsync_ops::Operations::builder(&server).fleet_file("fleet.toml").start()?;
+//! # Ok(()) }
+//! ```
+//!
+//! A new program can take its `serve` and `dev` subcommands whole, from [`ServeArgs`] and
+//! [`DevArgs`]. [`Client`] is the other end of the operator port, which `viewsync status` uses.
+//! `docs/operations.md` describes it all for the person on call.
+
+mod client;
+mod dev;
+mod error;
+mod http;
+mod logging;
+mod metrics;
+mod operations;
+mod overview;
+mod reload;
+mod service;
+mod signals;
+mod words;
+
+pub use client::{Client, Forced, RequestError};
+pub use dev::{DevArgs, free_ports};
+pub use error::Error;
+pub use logging::{LogFormat, init_logging};
+pub use operations::{Operations, OperationsBuilder};
+pub use overview::{Blame, GroupOverview, Health, Overview, Role, ServerInGroup, ViewSummary};
+pub use reload::Reloaded;
+pub use service::{ServeArgs, Service};
+pub use signals::Termination;
+pub use words::word;

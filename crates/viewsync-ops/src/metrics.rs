@@ -1,0 +1,164 @@
+//! One server's state as Prometheus metrics.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use prometheus_client::registry::Registry;
+use viewsync::{GroupStatus, Name, Origin, ServerStatus};
+
+use crate::overview::in_primary;
+use crate::words::word;
+
+pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// How long each group has waited for each server, by reason. Most waits begin and end between two
+/// scrapes, so a gauge alone would miss them.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Waited(BTreeMap<(Name, Name, String), Duration>);
+
+impl Waited {
+    /// Counts whoever is being waited for now as having been waited for throughout `period`.
+    pub(crate) fn sample(&mut self, groups: &[GroupStatus], period: Duration) {
+        self.0.retain(|(group, server, _), _| {
+            groups.iter().any(|status| status.group == *group && status.roster.contains(server))
+        });
+        for status in groups {
+            for wait in &status.waiting_for {
+                let key = (status.group.clone(), wait.server.clone(), word(wait.why));
+                *self.0.entry(key).or_default() += period;
+            }
+        }
+    }
+}
+
+/// Everything that one scrape reports.
+#[derive(Debug)]
+pub(crate) struct Scrape {
+    pub(crate) status: ServerStatus,
+    /// Groups that list this server but that its application has not joined.
+    pub(crate) not_joined: Vec<Name>,
+    pub(crate) waited: Waited,
+    pub(crate) reload_refused: bool,
+    pub(crate) certificate_expires: Option<SystemTime>,
+}
+
+impl Scrape {
+    pub(crate) fn encode(self) -> Result<String, fmt::Error> {
+        let mut registry = Registry::with_prefix("viewsync");
+        registry.register_collector(Box::new(self));
+        let mut body = String::new();
+        text::encode(&mut body, &registry)?;
+        Ok(body)
+    }
+}
+
+type Reading = fn(&GroupStatus) -> f64;
+
+/// The metrics that have one value for each joined group.
+const PER_GROUP: &[(&str, MetricType, &str, Reading)] = &[
+    ("group_epoch", Gauge, "The round of the epoch. It rises when the group is formed anew", |g| {
+        g.view.as_ref().map_or(0, |view| view.id.epoch.round) as f64
+    }),
+    ("group_view", Gauge, "The number of the view in its epoch", |g| {
+        g.view.as_ref().map_or(0, |view| view.id.number) as f64
+    }),
+    ("group_members", Gauge, "Members of the view", |g| {
+        g.view.as_ref().map_or(0, |view| view.members.len()) as f64
+    }),
+    ("group_roster_servers", Gauge, "Servers on the roster", |g| g.roster.len() as f64),
+    ("group_may_have_lost", Gauge, "1 if data may have been lost when this epoch began", |g| {
+        g.view.as_ref().is_some_and(|view| view.origin == Origin::MayHaveLost).into()
+    }),
+    ("group_lag_seconds", Gauge, "Age of the oldest event the application has not finished", |g| {
+        g.lag_ms as f64 / 1e3
+    }),
+    ("group_oldest_unstable_seconds", Gauge, "Age of this server's oldest unstable send", |g| {
+        g.oldest_unstable_ms as f64 / 1e3
+    }),
+    ("group_memory_bytes", Gauge, "Message and snapshot bytes held", |g| g.memory_bytes as f64),
+    ("sends", Counter, "Sends taken in", |g| g.counters.sent as f64),
+    ("sends_stable", Counter, "Sends reported stable", |g| g.counters.stable as f64),
+    ("sends_refused", Counter, "Sends refused, at once or later", |g| g.counters.refused as f64),
+    ("sends_in_doubt", Counter, "Sends reported in doubt", |g| g.counters.in_doubt as f64),
+    ("delivered", Counter, "Messages handed to the application", |g| g.counters.delivered as f64),
+    ("views", Counter, "Views installed", |g| g.counters.views as f64),
+    ("flush_seconds", Counter, "Time spent wedged in view changes", |g| {
+        g.counters.flush_micros as f64 / 1e6
+    }),
+];
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let out = &mut encoder;
+        let groups = &self.status.groups;
+
+        let joined = groups.iter().map(|g| (&*g.group, in_primary(g.phase), word(g.phase)));
+        let absent = self.not_joined.iter().map(|group| (&**group, false, "not_joined".into()));
+        let phases: Vec<_> = joined.chain(absent).collect();
+        let help = "1 if this server is caught up and in the group's primary";
+        let rows = phases.iter().map(|(group, primary, _)| ([("group", *group)], *primary));
+        family(out, "group_primary", Gauge, help, rows)?;
+        let rows = (phases.iter())
+            .map(|(group, _, phase)| ([("group", *group), ("phase", phase.as_str())], true));
+        family(out, "group_phase", Gauge, "What this server is doing in the group", rows)?;
+
+        for (name, kind, help, read) in PER_GROUP {
+            let rows = groups.iter().map(|g| ([("group", &*g.group)], read(g)));
+            family(out, name, *kind, help, rows)?;
+        }
+
+        let waits: Vec<_> = (groups.iter())
+            .flat_map(|g| g.waiting_for.iter().map(|w| (&g.group, &w.server, word(w.why))))
+            .collect();
+        let rows = waits.iter().map(|(group, peer, why)| (blaming(group, peer, why), true));
+        family(out, "group_waiting_for", Gauge, "A server that is holding the group up", rows)?;
+        let rows = (self.waited.0.iter())
+            .map(|((group, peer, why), time)| (blaming(group, peer, why), time.as_secs_f64()));
+        family(out, "group_waited_seconds", Counter, "Time held up by a server, sampled", rows)?;
+
+        let rows = self.status.peers.iter().map(|peer| ([("peer", &*peer.server)], peer.connected));
+        family(out, "peer_connected", Gauge, "1 if there is a connection to this peer", rows)?;
+
+        let (cluster, server) = (&*self.status.cluster, &*self.status.server);
+        let labels =
+            [("cluster", cluster), ("server", server), ("version", env!("CARGO_PKG_VERSION"))];
+        family(out, "server_info", Gauge, "Which server this is", [(labels, true)])?;
+        if let Some(expires) = self.certificate_expires {
+            let help = "When this server's certificate runs out, in Unix time.";
+            let seconds = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+            out.encode_descriptor("certificate_expiry_timestamp_seconds", help, None, Gauge)?
+                .encode_gauge(&seconds)?;
+        }
+        let help = "1 if the latest reload of the fleet file was refused.";
+        out.encode_descriptor("reload_refused", help, None, Gauge)?
+            .encode_gauge(&i64::from(self.reload_refused))
+    }
+}
+
+fn blaming<'a>(group: &'a str, peer: &'a str, why: &'a str) -> [(&'static str, &'a str); 3] {
+    [("group", group), ("peer", peer), ("why", why)]
+}
+
+/// Label values need no escaping: they are names, whose alphabet is narrow, or words of our own.
+fn family<'a, const LABELS: usize>(
+    out: &mut DescriptorEncoder,
+    name: &str,
+    kind: MetricType,
+    help: &str,
+    rows: impl IntoIterator<Item = ([(&'static str, &'a str); LABELS], impl Into<f64>)>,
+) -> fmt::Result {
+    let help = format!("{help}.");
+    let mut family = out.encode_descriptor(name, &help, None, kind)?;
+    for (labels, value) in rows {
+        let mut row = family.encode_family(&labels)?;
+        match kind {
+            Counter => row.encode_counter::<NoLabelSet, _, u64>(&value.into(), None)?,
+            _ => row.encode_gauge(&value.into())?,
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,127 @@
+//! The thread that serves operators.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::oneshot;
+use tokio::time::MissedTickBehavior;
+use viewsync::Server;
+
+use crate::error::Error;
+use crate::http::{self, Port};
+use crate::reload::Reloader;
+
+/// How often waits are sampled and rosters are trimmed: well inside the default `evict_after`.
+const TICK: Duration = Duration::from_millis(200);
+
+/// Describes [`Operations`] before they start.
+#[derive(Debug)]
+#[must_use]
+pub struct OperationsBuilder {
+    server: Server,
+    fleet_file: Option<PathBuf>,
+    listen: Option<String>,
+}
+
+impl OperationsBuilder {
+    /// Reloads this file on SIGHUP and on `viewsync reload`. Without it, SIGHUP is left alone.
+    pub fn fleet_file(self, path: impl Into<PathBuf>) -> Self {
+        OperationsBuilder { fleet_file: Some(path.into()), ..self }
+    }
+
+    /// Binds this `host:port` instead of the server's `http` address.
+    pub fn listen(self, address: impl Into<String>) -> Self {
+        OperationsBuilder { listen: Some(address.into()), ..self }
+    }
+
+    /// Opens the operator port, if there is an address for it. Off the loopback address that takes
+    /// TLS and an operator token, unless the fleet is `insecure`.
+    ///
+    /// # Panics
+    ///
+    /// Unless it is called on the tokio runtime that the server runs on.
+    pub fn start(self) -> Result<Operations, Error> {
+        let OperationsBuilder { server, fleet_file, listen } = self;
+        let fleet = server.fleet();
+        let configured = fleet.server(server.name()).and_then(|spec| spec.http.as_ref());
+        let bind = |address: &String| {
+            TcpListener::bind(address)
+                .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
+                .and_then(|listener| Ok((listener.local_addr()?, listener)))
+                .map_err(Error::io(format!("listen for operators on {address}")))
+        };
+        let (address, listener) = listen.as_ref().or(configured).map(bind).transpose()?.unzip();
+
+        // A runtime of its own, so that a flood of connections or a survey of 600 servers takes no
+        // turns from the protocol, and an application that hogs its runtime can still be looked at.
+        let home = tokio::runtime::Handle::current();
+        let catches_hangup = fleet_file.is_some();
+        let reloader = Reloader::new(&server, &home, fleet_file, address, listen.is_none())?;
+        let port = Arc::new(Port::new(server, home, reloader));
+        let (stop, stopped) = oneshot::channel();
+        let (report, started) = std::sync::mpsc::channel();
+        let served = port.clone();
+        let work = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(async {
+                let hangup = catches_hangup.then(|| signal(SignalKind::hangup())).transpose()?;
+                if let Some(listener) = listener {
+                    tokio::spawn(http::serve(listener.try_into()?, served.clone()));
+                }
+                let _ = report.send(());
+                keep_house(&served, hangup, stopped).await;
+                Ok(())
+            })
+        };
+        let failed = || Error::io("start the operator thread");
+        let thread = std::thread::Builder::new().name("viewsync-ops".into()).spawn(work);
+        let thread = thread.map_err(failed())?;
+        if started.recv().is_err() {
+            let outcome = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            outcome.map_err(failed())?;
+        }
+        Ok(Operations { port, address, _stop: stop })
+    }
+}
+
+/// A server's operator port and the reloading of its fleet file. Both end when this is dropped.
+#[derive(Debug)]
+#[must_use = "the operator port closes when this is dropped"]
+pub struct Operations {
+    port: Arc<Port>,
+    address: Option<SocketAddr>,
+    _stop: oneshot::Sender<()>,
+}
+
+impl Operations {
+    /// Starts describing the operations of this server.
+    pub fn builder(server: &Server) -> OperationsBuilder {
+        OperationsBuilder { server: server.clone(), fleet_file: None, listen: None }
+    }
+
+    /// Where the operator port is, if there is one.
+    pub fn local_addr(&self) -> Option<SocketAddr> {
+        self.address
+    }
+
+    /// Makes `/readyz` fail from now on. Call it before [`Server::shutdown`].
+    pub fn begin_leaving(&self) {
+        self.port.begin_leaving();
+    }
+}
+
+async fn keep_house(port: &Port, mut hangup: Option<Signal>, mut stopped: oneshot::Receiver<()>) {
+    let mut ticks = tokio::time::interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            _ = &mut stopped => return,
+            _ = ticks.tick() => port.tick(TICK),
+            // The outcome is logged, and there is nobody else to tell.
+            Some(()) = async { hangup.as_mut()?.recv().await } => drop(port.reload()),
+        }
+    }
+}

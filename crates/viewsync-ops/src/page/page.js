@@ -1,0 +1,234 @@
+// The status page. It draws the `Overview` that /fleet returns, and asks again every second.
+
+const POLL_MS = 1000;
+const TIMELINE_MS = 5 * 60 * 1000;
+
+const WHY = {
+  crashed: "has crashed or left",
+  silent: "is not answering",
+  lagging: "is lagging",
+  roster_differs: "has another roster",
+  donating: "is sending its state",
+};
+const ADVICE = {
+  no_primary: "Sends are refused. Bring back the servers it is waiting for. If they are gone for good, use viewsync force.",
+  unknown: "None of its servers answered on the operator port. The group itself may be working.",
+  held_up: "Sends are not becoming stable. The member is evicted unless it recovers, or the group cannot do without it.",
+  degraded: "Working, with less room for failures. Absent servers join by themselves once they are running and can be reached.",
+};
+
+let overview = null;
+let heardAt = null;
+
+const byId = (id) => document.getElementById(id);
+const spaced = (word) => word.replaceAll("_", " ");
+const count = (n, noun) => `${n} ${noun}${n === 1 ? "" : "s"}`;
+const link = (group) => `#${group.group}`;
+
+// Text only ever goes in as text nodes, so nothing that a server says can become markup.
+function el(tag, properties, ...children) {
+  const node = Object.assign(document.createElement(tag), properties);
+  node.append(...children.flat(2).filter((child) => child || child === 0));
+  return node;
+}
+const cell = (className, ...children) => el("td", { className }, ...children);
+const quiet = (...children) => el("span", { className: "quiet" }, ...children);
+const badge = (word) => el("span", { className: `badge ${word}` }, spaced(word));
+
+function table(id, headings, rows) {
+  const heading = ([text, className = ""]) => el("th", { className }, text);
+  return el("table", { id }, el("thead", {}, el("tr", {}, headings.map(heading))), el("tbody", {}, rows));
+}
+
+function duration(ms) {
+  if (ms < 1000) return `${ms < 10 ? +ms.toFixed(1) : Math.round(ms)} ms`;
+  if (ms < 90e3) return `${(ms / 1000).toFixed(ms < 10e3 ? 1 : 0)} s`;
+  return ms < 5400e3 ? `${Math.round(ms / 60e3)} min` : `${Math.round(ms / 3600e3)} h`;
+}
+
+const size = (bytes) => (bytes < 2 ** 20 ? `${Math.ceil(bytes / 1024)} KiB` : `${(bytes / 2 ** 20).toFixed(1)} MiB`);
+
+function few(items, limit) {
+  const shown = items.slice(0, limit).flatMap((item, index) => (index ? [", ", item] : [item]));
+  return items.length > limit ? [...shown, ` and ${items.length - limit} more`] : shown;
+}
+
+function cause(view) {
+  if (view.id.number === 1) return "formed";
+  const changes = view.changes.map(([server, change]) => `${server} ${spaced(change)}`);
+  return few(changes, 4).join("") || "no change of members";
+}
+
+function timeline(views) {
+  const ticks = views.filter((view) => view.age_ms < TIMELINE_MS).map((view) => {
+    const failure = view.changes.some(([, change]) => change !== "joined" && change !== "left");
+    const tick = el("i", { className: failure ? "no_primary" : "ok", title: `view ${view.id.number}: ${cause(view)}` });
+    tick.style.right = `${(99 * view.age_ms) / TIMELINE_MS}%`;
+    return tick;
+  });
+  return el("div", { className: "timeline" }, ticks);
+}
+
+// One sick server usually holds up several groups, so the page opens with servers and not groups.
+function culprits() {
+  const found = new Map();
+  for (const group of overview.groups) {
+    for (const { server, why } of group.waiting_for) {
+      if (!found.has(server)) found.set(server, { server, why, groups: [] });
+      found.get(server).groups.push(group);
+    }
+  }
+  return [...found.values()].sort((a, b) => b.groups.length - a.groups.length);
+}
+
+function drawVerdict() {
+  const { groups } = overview;
+  const headline = [
+    ["no_primary", "without a primary"],
+    ["unknown", "not heard from"],
+    ["held_up", "held up"],
+    ["flushing", "changing view"],
+    ["degraded", "short of members"],
+  ].flatMap(([health, text]) => {
+    const n = groups.filter((group) => group.health === health).length;
+    return n ? [`${count(n, "group")} ${text}`] : [];
+  });
+  const blamed = culprits();
+  const lines = blamed.slice(0, 4).map(({ server, why, groups }) => [
+    el("b", {}, server),
+    ` ${WHY[why] ?? why}, holding up `,
+    few(groups.map((group) => el("a", { href: link(group) }, group.group)), 6),
+  ]);
+  if (blamed.length > 4) lines.push(["Also waiting for ", few(blamed.slice(4).map(({ server }) => server), 10)]);
+  const unreachable = Object.keys(overview.unreachable);
+  if (unreachable.length) lines.push(quiet("No status from ", few(unreachable, 10)));
+
+  byId("verdict").className = `card ${groups[0]?.health ?? "ok"}`;
+  byId("verdict").replaceChildren(
+    el("h2", {}, headline.join(", ") || "All is well"),
+    el("ul", {}, lines.map((line) => el("li", {}, [line].flat(2)))),
+  );
+  document.title = `${headline[0] ?? "All is well"} · ${overview.cluster}`;
+}
+
+const blameOf = (group, server) => group.waiting_for.find((blame) => blame.server === server.server);
+
+function groupRow(group, chosen) {
+  const dots = group.servers.map((server) =>
+    el("i", { className: blameOf(group, server) && server.role === "primary" ? "held_up" : server.role, title: `${server.server}: ${spaced(server.role)}` }));
+  const blames = group.waiting_for.map(({ server, why }) => `${server} (${spaced(why)})`);
+  const lag = Math.max(0, ...group.servers.map((server) => server.lag_ms));
+  return el("tr", { className: group === chosen ? "chosen" : "", onclick: () => (location.hash = link(group)) },
+    cell("", el("a", { href: link(group) }, group.group)),
+    cell("", badge(group.health)),
+    cell("number", group.view?.number ?? "–"),
+    cell("", el("span", { className: "count" }, `${group.view?.members.length ?? 0}/${group.servers.length}`), el("span", { className: "dots" }, dots)),
+    cell("blamed wrap", few(blames, 2)),
+    cell(lag ? "number" : "number quiet", duration(lag)),
+    cell("", timeline(group.recent_views)));
+}
+
+function serverRow(group, server) {
+  const blame = blameOf(group, server);
+  const problems = Object.entries(overview.peer_problems[server.server] ?? {})
+    .filter(([peer]) => group.servers.some((other) => other.server === peer) && !(peer in overview.unreachable));
+  const waits = server.role === "primary" ? [] : server.waiting_for.map((wait) => wait.server);
+  const notes = [
+    overview.unreachable[server.server],
+    waits.length && `waiting for ${few(waits, 3).join("")}`,
+    server.roster_differs && "runs another roster",
+    ...problems.slice(0, 1).map(([peer, problem]) => `link to ${peer}: ${problem}`),
+  ].filter(Boolean);
+  const joined = server.role !== "unreachable" && server.role !== "not_joined";
+  return el("tr", { className: blame ? "culprit" : "" },
+    cell("", server.server),
+    cell("", badge(server.role)),
+    cell("number", joined && duration(server.lag_ms)),
+    cell("number", joined && size(server.memory_bytes)),
+    cell("wrap", blame && el("div", { className: "blamed" }, spaced(blame.why)), quiet(notes.join("; "))));
+}
+
+function drawDetail(group) {
+  if (!group) return byId("detail").replaceChildren(quiet("The fleet file has no groups."));
+  const { view } = group;
+  const trouble = (server) => (blameOf(group, server) ? 0 : server.role === "primary" ? 2 : 1);
+  const servers = group.servers.toSorted((a, b) => trouble(a) - trouble(b));
+  const views = group.recent_views.toReversed().map((change) => el("tr", {},
+    cell("number", change.id.number),
+    cell("quiet", `${duration(change.age_ms)} ago`),
+    cell("wrap", cause(change)),
+    cell("number", change.size),
+    cell("number", duration(change.flush_micros / 1000))));
+  byId("detail").replaceChildren(el("div", {},
+    el("div", { className: "heading" }, el("h2", {}, group.group), badge(group.health)),
+    el("p", { className: "quiet" },
+      view ? `View ${view.number} of epoch ${view.epoch}` : "No server is in a view",
+      group.oldest_unstable_ms > 0 && ` · oldest unstable send ${duration(group.oldest_unstable_ms)}`),
+    view?.origin === "may_have_lost" && el("p", { className: "loss" }, "Data may have been lost when this epoch began."),
+    ADVICE[group.health] && el("p", { className: `advice ${group.health}` }, ADVICE[group.health]),
+    el("h3", {}, "Servers"),
+    table("servers", [["Server"], ["Role"], ["Lag", "number"], ["Memory", "number"], [""]], servers.map((server) => serverRow(group, server))),
+    el("h3", {}, "Views"),
+    timeline(group.recent_views),
+    el("div", { className: "axis" }, el("span", {}, "5 min ago"), el("span", {}, "now")),
+    table("views", [["View", "number"], ["When"], ["Why"], ["Size", "number"], ["Flush", "number"]], views)));
+}
+
+function draw() {
+  if (!overview) return;
+  const wanted = byId("filter").value.trim().toLowerCase();
+  const matches = (name) => name.toLowerCase().includes(wanted);
+  const shown = overview.groups.filter((group) => matches(group.group) || group.servers.some(({ server }) => matches(server)));
+  const chosen = overview.groups.find((group) => link(group) === location.hash) ?? shown[0] ?? overview.groups[0];
+  const answering = overview.servers - Object.keys(overview.unreachable).length;
+  const focused = document.activeElement.closest("#rows a")?.hash;
+
+  byId("cluster").textContent = overview.cluster;
+  byId("tally").textContent = `${count(overview.groups.length, "group")} · ${answering} of ${count(overview.servers, "server")} answering`;
+  drawVerdict();
+  // The map stays in name order, so that a group keeps its place while the table is re-sorted.
+  byId("map").replaceChildren(...shown.toSorted((a, b) => a.group.localeCompare(b.group)).map((group) =>
+    el("a", { href: link(group), tabIndex: -1, title: `${group.group}: ${spaced(group.health)}`, className: group.health + (group === chosen ? " chosen" : "") })));
+  byId("rows").replaceChildren(...shown.map((group) => groupRow(group, chosen)));
+  byId("no-match").hidden = shown.length > 0;
+  drawDetail(chosen);
+  if (focused) byId("rows").querySelector(`a[href="${focused}"]`)?.focus({ preventScroll: true });
+}
+
+async function refresh() {
+  const token = sessionStorage.getItem("token");
+  const headers = token ? { authorization: `Bearer ${token}` } : {};
+  const response = await fetch("fleet", { headers, signal: AbortSignal.timeout(20e3) });
+  const locked = response.status === 401;
+  if (!locked && !response.ok) throw new Error(await response.text());
+  byId("login").hidden = !locked;
+  byId("fleet").hidden = locked;
+  byId("login-problem").textContent = locked && token ? "That token was refused." : "";
+  if (locked) return "locked";
+  overview = await response.json();
+  heardAt = new Date();
+  // Redrawing would take away text that somebody is about to copy.
+  if (getSelection().isCollapsed) draw();
+  else return "paused while text is selected";
+  return `live · ${heardAt.toLocaleTimeString()}`;
+}
+
+async function poll() {
+  try {
+    // Each refresh costs a request to every server, which a hidden tab has no use for.
+    if (!document.hidden) byId("freshness").textContent = await refresh();
+    document.body.className = "";
+  } catch (error) {
+    document.body.className = "stale";
+    byId("freshness").textContent = `No answer${heardAt ? ` since ${heardAt.toLocaleTimeString()}` : ""}: ${error.message}`;
+  }
+  setTimeout(poll, POLL_MS);
+}
+
+byId("login").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", byId("token").value.trim());
+};
+byId("filter").oninput = draw;
+onhashchange = draw;
+poll();

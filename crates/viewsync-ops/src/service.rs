@@ -1,0 +1,101 @@
+//! A whole server process, from its flags to its last log line.
+
+use std::path::PathBuf;
+
+use viewsync::{Fleet, Server};
+
+use crate::error::Error;
+use crate::logging::{LogFormat, init_logging};
+use crate::operations::Operations;
+use crate::signals::{Termination, end_with_parent};
+
+/// The flags of a `serve` subcommand.
+#[derive(Debug, Clone, clap::Args)]
+pub struct ServeArgs {
+    /// The fleet file
+    #[arg(long, short, env = "VIEWSYNC_FLEET", default_value = "fleet.toml", value_name = "FILE")]
+    pub fleet: PathBuf,
+    /// Which of the fleet's servers this is
+    #[arg(long)]
+    pub name: String,
+    /// Where to remember epochs, and to spill messages while catching up
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+    /// Bind the operator port here instead of at this server's `http` address
+    #[arg(long, value_name = "HOST:PORT")]
+    pub http_listen: Option<String>,
+    /// How to write logs
+    #[arg(long, value_enum, default_value_t)]
+    pub log_format: LogFormat,
+    /// End when the parent process does. `dev` gives this to its children.
+    #[arg(long, hide = true)]
+    supervised: bool,
+}
+
+impl ServeArgs {
+    /// Sets up logs and signals, and starts the server and its [`Operations`].
+    pub async fn start(&self) -> Result<Service, Error> {
+        if self.supervised {
+            end_with_parent();
+        }
+        init_logging(self.log_format);
+        let termination = Termination::catch().map_err(Error::io("catch signals"))?;
+
+        let mut server = Server::builder(Fleet::load(&self.fleet)?, &self.name);
+        if let Some(dir) = &self.data_dir {
+            server = server.data_dir(dir);
+        }
+        let server = server.start().await?;
+        let mut operations = Operations::builder(&server).fleet_file(&self.fleet);
+        if let Some(address) = &self.http_listen {
+            operations = operations.listen(address);
+        }
+        let operations = operations.start()?;
+        tracing::info!(
+            server = %server.name(),
+            peers = %server.local_addr(),
+            http = operations.local_addr().map(tracing::field::display),
+            version = env!("CARGO_PKG_VERSION"),
+            "started"
+        );
+        Ok(Service { server, operations, termination })
+    }
+}
+
+/// A running server, with its operator port and its signals.
+#[derive(Debug)]
+pub struct Service {
+    server: Server,
+    operations: Operations,
+    termination: Termination,
+}
+
+impl Service {
+    /// The server. Follow [`Server::watch_fleet`] to join the groups that a reload adds.
+    pub fn server(&self) -> &Server {
+        &self.server
+    }
+
+    /// Runs until SIGTERM or SIGINT, and then [shuts down](Service::shutdown).
+    pub async fn run(mut self) {
+        self.terminated().await;
+        self.shutdown().await;
+    }
+
+    /// Waits for SIGTERM or SIGINT, after which `/readyz` fails. For a program that has clients to
+    /// see off before it shuts down. Cancel-safe.
+    pub async fn terminated(&mut self) {
+        self.termination.requested().await;
+        self.operations.begin_leaving();
+    }
+
+    /// Leaves every group gracefully, unless another signal says not to wait. The application must
+    /// go on taking its events meanwhile.
+    pub async fn shutdown(mut self) {
+        self.operations.begin_leaving();
+        tokio::select! {
+            () = self.server.shutdown() => tracing::info!(server = %self.server.name(), "stopped"),
+            () = self.termination.requested() => tracing::warn!("stopped without waiting to leave"),
+        }
+    }
+}

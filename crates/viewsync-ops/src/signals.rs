@@ -1,0 +1,42 @@
+//! The ways in which a process is told to end.
+
+use std::io;
+
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+/// Catches SIGTERM and SIGINT from the moment it is made, so that neither ends the process.
+#[derive(Debug)]
+pub struct Termination {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl Termination {
+    /// Installs the handlers. Must be called inside a tokio runtime.
+    pub fn catch() -> io::Result<Termination> {
+        Ok(Termination {
+            terminate: signal(SignalKind::terminate())?,
+            interrupt: signal(SignalKind::interrupt())?,
+        })
+    }
+
+    /// Waits for the next of either signal. Cancel-safe.
+    pub async fn requested(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}
+
+/// Ends this process when its parent ends, however that happens. The parent holds the other end of
+/// standard input.
+pub(crate) fn end_with_parent() {
+    // A stopped process cannot notice its input closing, so the kernel is asked too where it can be.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
+    std::thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        std::process::exit(1);
+    });
+}
