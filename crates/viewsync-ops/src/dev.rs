@@ -23,6 +23,8 @@ const GRACE: Duration = Duration::from_secs(5);
 /// none is taken between choosing it and listening on it, or while its server is down.
 const QUIET_PORTS: std::ops::Range<u16> = 10_000..32_000;
 
+const HEADING: &str = "# Written by `dev`, which replaces it each time it starts.";
+
 /// The flags of a `dev` subcommand.
 #[derive(Debug, Clone, clap::Args)]
 pub struct DevArgs {
@@ -55,7 +57,7 @@ impl DevArgs {
         let dir = self.dir.as_deref().unwrap_or(temporary.path());
         let file = dir.join("fleet.toml");
         std::fs::create_dir_all(dir)
-            .and_then(|()| std::fs::write(&file, fleet_toml(&servers, groups) + more_toml))
+            .and_then(|()| write_over_our_own(&file, &(fleet_toml(&servers, groups) + more_toml)))
             .map_err(Error::io(format!("write {}", file.display())))?;
         Fleet::load(&file)?;
 
@@ -135,7 +137,7 @@ fn hold(first: Option<u16>, count: u16) -> Result<(u16, Vec<TcpListener>), Error
 }
 
 fn fleet_toml(servers: &[DevServer], groups: &[&str]) -> String {
-    let mut toml = String::from("cluster = \"dev\"\n\n");
+    let mut toml = format!("{HEADING}\ncluster = \"dev\"\n\n");
     for DevServer { name, peer, client, http } in servers {
         let _ = writeln!(toml, "[servers.{name}]\naddress = \"127.0.0.1:{peer}\"");
         let _ = writeln!(toml, "client = \"127.0.0.1:{client}\"\nhttp = \"127.0.0.1:{http}\"\n");
@@ -145,6 +147,13 @@ fn fleet_toml(servers: &[DevServer], groups: &[&str]) -> String {
         let _ = writeln!(toml, "[groups.{group:?}]\nroster = {roster:?}\n");
     }
     toml
+}
+
+fn write_over_our_own(file: &Path, text: &str) -> io::Result<()> {
+    if std::fs::read_to_string(file).is_ok_and(|old| !old.starts_with(HEADING)) {
+        return Err(io::Error::other("it is somebody's own fleet file: choose another directory"));
+    }
+    std::fs::write(file, text)
 }
 
 fn spawn(program: &Path, fleet: &Path, name: &str) -> io::Result<Child> {

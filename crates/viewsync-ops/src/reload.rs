@@ -23,7 +23,28 @@ pub struct Reloaded {
     /// For each group, the servers that the file takes off its roster but that have not left yet.
     /// Each comes off by itself once it has.
     pub lingering: BTreeMap<Name, Vec<Name>>,
+    /// Of the servers and rosters in the file that was read.
+    fingerprint: u32,
 }
+
+impl Reloaded {
+    /// Whether the file that the server read has the same servers and rosters as this fleet. If
+    /// not, the usual reason is that the new file has not reached its machine.
+    pub fn agrees_with(&self, fleet: &Fleet) -> bool {
+        self.fingerprint == fingerprint(fleet)
+    }
+}
+
+/// FNV-1a, because unlike the standard library's hash it is the same in every build.
+fn fingerprint(fleet: &Fleet) -> u32 {
+    let servers = fleet.servers().iter().map(|spec| format!("{} {};", spec.name, spec.address));
+    let groups =
+        fleet.groups().iter().map(|spec| format!("{} {};", spec.name, spec.roster.join(" ")));
+    (servers.chain(groups).flat_map(String::into_bytes))
+        .fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
+}
+
+type Lingering = BTreeMap<Name, Vec<Name>>;
 
 /// The configuration in force, and the means to replace it.
 #[derive(Debug)]
@@ -34,7 +55,7 @@ pub(crate) struct Reloader {
     port: Option<SocketAddr>,
     port_is_from_fleet: bool,
     /// The fleet as the file has it, while the server runs one with lingering servers put back.
-    wanted: Option<(Arc<Fleet>, Reloaded)>,
+    wanted: Option<(Arc<Fleet>, Lingering)>,
     token: Option<Token>,
     refused: bool,
 }
@@ -74,8 +95,8 @@ impl Reloader {
         let outcome = self.try_reload();
         self.refused = outcome.is_err();
         match &outcome {
-            Ok(Reloaded { lingering }) if lingering.is_empty() => tracing::info!("reloaded"),
-            Ok(Reloaded { lingering }) => {
+            Ok(Reloaded { lingering, .. }) if lingering.is_empty() => tracing::info!("reloaded"),
+            Ok(Reloaded { lingering, .. }) => {
                 tracing::info!(?lingering, "reloaded; some stay on rosters until they have left");
             }
             Err(error) => tracing::error!(%error, "reload refused; the old fleet stays"),
@@ -92,8 +113,9 @@ impl Reloader {
         }
         let token = operator_token(&wanted, self.port)?;
         wanted.auth().client_token()?;
-        let reloaded = lingering(&wanted, self.server.name(), &self.server.status().groups);
-        self.apply(wanted, &reloaded)?;
+        let lingering = lingering(&wanted, self.server.name(), &self.server.status().groups);
+        let reloaded = Reloaded { lingering, fingerprint: fingerprint(&wanted) };
+        self.apply(wanted, &reloaded.lingering)?;
         self.token = token;
         Ok(reloaded)
     }
@@ -106,7 +128,7 @@ impl Reloader {
             return;
         }
         match self.apply(wanted.clone(), &now) {
-            Ok(()) => tracing::info!(lingering = ?now.lingering, "rosters trimmed"),
+            Ok(()) => tracing::info!(lingering = ?now, "rosters trimmed"),
             Err(error) => {
                 tracing::error!(%error, "rosters could not be trimmed; reload to try again");
                 (self.wanted, self.refused) = (None, true);
@@ -114,14 +136,14 @@ impl Reloader {
         }
     }
 
-    fn apply(&mut self, wanted: Arc<Fleet>, reloaded: &Reloaded) -> Result<(), Error> {
+    fn apply(&mut self, wanted: Arc<Fleet>, lingering: &Lingering) -> Result<(), Error> {
         let _home = self.home.enter();
-        if reloaded.lingering.is_empty() {
+        if lingering.is_empty() {
             self.server.reload(wanted)?;
             self.wanted = None;
         } else {
-            self.server.reload(put_back(&wanted, &self.server.fleet(), reloaded)?)?;
-            self.wanted = Some((wanted, reloaded.clone()));
+            self.server.reload(put_back(&wanted, &self.server.fleet(), lingering)?)?;
+            self.wanted = Some((wanted, lingering.clone()));
         }
         Ok(())
     }
@@ -140,7 +162,7 @@ fn operator_token(fleet: &Fleet, port: Option<SocketAddr>) -> Result<Option<Toke
 }
 
 /// The servers that `wanted` drops from groups which `me` stays in, and that may yet be members.
-fn lingering(wanted: &Fleet, me: &str, groups: &[GroupStatus]) -> Reloaded {
+fn lingering(wanted: &Fleet, me: &str, groups: &[GroupStatus]) -> Lingering {
     let of_group = |status: &GroupStatus| {
         let spec = wanted.group(&status.group).filter(|spec| spec.lists(me))?;
         let dropped = status.roster.iter().filter(|server| !spec.lists(server));
@@ -148,7 +170,7 @@ fn lingering(wanted: &Fleet, me: &str, groups: &[GroupStatus]) -> Reloaded {
             dropped.filter(|server| may_be_member(status, server)).cloned().collect();
         (!kept.is_empty()).then(|| (status.group.clone(), kept))
     };
-    Reloaded { lingering: groups.iter().filter_map(of_group).collect() }
+    groups.iter().filter_map(of_group).collect()
 }
 
 fn may_be_member(status: &GroupStatus, server: &Name) -> bool {
@@ -163,11 +185,11 @@ fn may_be_member(status: &GroupStatus, server: &Name) -> bool {
 }
 
 /// `wanted`, with the lingering servers as `running` describes them.
-fn put_back(wanted: &Fleet, running: &Fleet, reloaded: &Reloaded) -> Result<Fleet, Error> {
+fn put_back(wanted: &Fleet, running: &Fleet, lingering: &Lingering) -> Result<Fleet, Error> {
     const WELL_FORMED: &str = "a fleet writes itself as TOML, with its servers and rosters";
     let table = |fleet: &Fleet| toml::from_str::<Table>(&fleet.to_toml()).expect(WELL_FORMED);
     let (mut merged, running) = (table(wanted), table(running));
-    for (group, servers) in &reloaded.lingering {
+    for (group, servers) in lingering {
         for server in servers.iter().map(|server| &**server) {
             let Some(entry) = running["servers"].get(server) else { continue };
             let listed = merged["servers"].as_table_mut().expect(WELL_FORMED);
