@@ -1,0 +1,35 @@
+//! The `viewsync` program.
+
+mod sidecar;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// View-synchronous group communication: a sidecar for any language, and the tools to operate it.
+#[derive(Parser)]
+#[command(name = "viewsync", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run one server of a fleet, for clients that speak the Redis protocol
+    Serve(sidecar::ServeArgs),
+    /// Run a cluster on this machine, with a channel `chat` and a group `demo`
+    Dev(viewsync_ops::DevArgs),
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> ExitCode {
+    let result = match Cli::parse().command {
+        Command::Serve(args) => sidecar::serve(args).await.map(|()| ExitCode::SUCCESS),
+        Command::Dev(args) => sidecar::dev(args).await.map(|()| ExitCode::SUCCESS),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

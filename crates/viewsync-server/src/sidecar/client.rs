@@ -1,0 +1,173 @@
+//! One connection to the sidecar, and what each of its commands does.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use viewsync::{Name, Phase, Refusal};
+use viewsync_resp::{Command, CommandSpec, Reply, Session, Value};
+
+use super::channel::{Channels, Cursor};
+use super::request::{self, Batch, Message, Request};
+use super::seat::{Membership, Seats};
+use super::stream::{Stream, not_joined};
+use super::{replies, snapshots};
+
+/// A client that has just restarted may join before its old connection is seen to have closed.
+const SEAT_PATIENCE: Duration = Duration::from_secs(1);
+
+pub struct Client {
+    seats: Arc<Seats>,
+    channels: Arc<Channels>,
+    streams: HashMap<Name, Stream>,
+    cursors: HashMap<Name, Cursor>,
+}
+
+impl Session for Client {
+    const COMMANDS: &[CommandSpec] = request::COMMANDS;
+
+    async fn call(&mut self, command: Command) -> Reply {
+        match command.name {
+            "info" => self.info().into(),
+            "groups" => self.groups().into(),
+            _ => self.call_on_group(command).await.unwrap_or_else(Reply::Now),
+        }
+    }
+}
+
+impl Client {
+    pub fn new(seats: Arc<Seats>, channels: Arc<Channels>) -> Client {
+        Client { seats, channels, streams: HashMap::new(), cursors: HashMap::new() }
+    }
+
+    async fn call_on_group(&mut self, command: Command) -> Result<Reply, Value> {
+        let (group, request) = request::parse(command)?;
+        if self.streams.get(&group).is_some_and(Stream::is_finished) {
+            self.streams.remove(&group);
+        }
+        match request {
+            Request::Next(batch) => return self.next(group, batch),
+            Request::Read(batch) => return Ok(self.stream(&group)?.read(batch)),
+            Request::Send { message, resolve } => return self.send(&group, message, resolve).await,
+            Request::Submit(message) => {
+                let ticket = self.stream(&group)?.submit(message).map_err(replies::not_sent)?;
+                return Ok(replies::number(ticket).into());
+            }
+            Request::Barrier(view) => {
+                let barrier = self.membership(&group)?.group.barrier(view);
+                let answer = async { barrier.await.map_or_else(replies::refused, |()| Value::OK) };
+                return Ok(Reply::later(answer));
+            }
+            Request::Join => self.join(group).await?,
+            Request::Leave => self.stream(&group)?.leave(),
+            Request::Ack(position) => self.stream(&group)?.acknowledge(position)?,
+            Request::Snapshot(id, step) => {
+                let membership = self.seats.membership(&group).ok_or_else(snapshots::cancelled)?;
+                membership.snapshots.step(id, step).await?;
+            }
+        }
+        Ok(Value::OK.into())
+    }
+
+    async fn join(&mut self, group: Name) -> Result<(), Value> {
+        self.check_joinable(&group)?;
+        if self.streams.get(&group).is_some_and(|stream| !stream.is_leaving()) {
+            return Err(Value::error("BUSY this connection has already joined the group"));
+        }
+        self.streams.remove(&group);
+        let claim = (tokio::time::timeout(SEAT_PATIENCE, self.seats.claim(&group)).await)
+            .or(Err(Value::error("BUSY another connection is this server's member")))?;
+        let (membership, events) = (self.seats.join(&claim).await)
+            .map_err(|error| Value::error(format!("ERR cannot join: {error}")))?;
+        self.streams.insert(group, Stream::new(membership, events, claim));
+        Ok(())
+    }
+
+    fn next(&mut self, group: Name, batch: Batch) -> Result<Reply, Value> {
+        if !self.streams.contains_key(&group) {
+            if let Some(cursor) = self.cursors.get(&group).filter(|cursor| cursor.is_open()) {
+                return Ok(cursor.next(batch));
+            }
+            if let Some(cursor) = self.channels.cursor(&group) {
+                return Ok(self.cursors.entry(group).insert_entry(cursor).get().next(batch));
+            }
+        }
+        Ok(self.stream(&group)?.next(batch))
+    }
+
+    /// Waits here for room, which keeps the connection's sends in order and pushes back on it.
+    async fn send(
+        &mut self,
+        group: &Name,
+        message: Message,
+        resolve: bool,
+    ) -> Result<Reply, Value> {
+        if self.streams.contains_key(group) {
+            return Err(Value::error(
+                "ERR SEND would wait for this connection to acknowledge its own message: \
+                 use SUBMIT, or another connection",
+            ));
+        }
+        let group = &self.membership(group)?.group;
+        let sent = match message.view {
+            Some(view) => group.send_in(view, &message.payload).await,
+            None => group.send(&message.payload).await,
+        };
+        let receipt = sent.map_err(replies::not_sent)?;
+        Ok(Reply::later(async move {
+            replies::outcome(if resolve { receipt.resolved().await } else { receipt.await })
+        }))
+    }
+
+    fn stream(&mut self, group: &Name) -> Result<&mut Stream, Value> {
+        if !self.streams.contains_key(group) {
+            self.check_joinable(group)?;
+        }
+        self.streams.get_mut(group).ok_or_else(not_joined)
+    }
+
+    fn membership(&self, group: &Name) -> Result<Arc<Membership>, Value> {
+        self.seats.membership(group).ok_or_else(|| match self.seats.exists(group) {
+            true => replies::refused(Refusal::NotMember),
+            false => no_group(group),
+        })
+    }
+
+    fn check_joinable(&self, group: &Name) -> Result<(), Value> {
+        if self.channels.contains(group) {
+            return Err(Value::error(format!("ERR {group} is a channel: just use SEND and NEXT")));
+        }
+        if self.seats.exists(group) { Ok(()) } else { Err(no_group(group)) }
+    }
+
+    fn groups(&self) -> Value {
+        let server = &self.seats.server;
+        let (fleet, joined) = (server.fleet(), server.status().groups);
+        Value::array(fleet.groups_of(server.name()).map(|spec| {
+            let status = joined.iter().find(|status| status.group == spec.name);
+            let view = status.and_then(|status| status.view.as_ref());
+            let kind = if self.channels.contains(&spec.name) { "channel" } else { "group" };
+            Value::map([
+                ("name", Value::bulk(spec.name.to_string())),
+                ("kind", Value::bulk(kind)),
+                ("phase", Value::bulk(replies::phase(status.map_or(Phase::Left, |it| it.phase)))),
+                ("view", view.map_or(Value::Null, |view| Value::bulk(view.id.to_string()))),
+                ("members", view.map_or(Value::array([]), replies::members)),
+            ])
+        }))
+    }
+
+    fn info(&self) -> Value {
+        Value::bulk(format!(
+            "# Server\r\nviewsync_version:{}\r\nprocess_id:{}\r\ncluster:{}\r\nserver:{}\r\nloading:0\r\n",
+            env!("CARGO_PKG_VERSION"),
+            std::process::id(),
+            self.seats.server.fleet().cluster(),
+            self.seats.server.name(),
+        ))
+    }
+}
+
+fn no_group(group: &Name) -> Value {
+    Value::error(format!("NOGROUP no group {group} has this server on its roster"))
+}

@@ -1,0 +1,103 @@
+//! `viewsync serve`: groups for programs in any language, over the Redis protocol.
+//!
+//! `docs/sidecar.md` describes the commands. [`request`] reads them and [`replies`] words the
+//! answers; a [`client`] is one connection. A connection that joins takes the server's [`seat`] in
+//! that group and reads its [`stream`]. In a [`channel`], the sidecar takes the seat itself.
+
+mod channel;
+mod client;
+mod replies;
+mod request;
+mod seat;
+mod snapshots;
+mod stream;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use viewsync::Server;
+use viewsync_resp::{Gate, Limits, Listener, Security};
+
+use channel::Channels;
+use client::Client;
+use seat::Seats;
+
+/// How long clients get, after the groups have been left, to read their last events and outcomes.
+const FAREWELL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct ServeArgs {
+    #[command(flatten)]
+    service: viewsync_ops::ServeArgs,
+    /// Serve clients on this HOST:PORT [default: the server's `client` in the fleet file]
+    #[arg(long, value_name = "ADDRESS")]
+    client: Option<String>,
+    /// Serve clients on this Unix socket too
+    #[arg(long, value_name = "PATH")]
+    socket: Option<PathBuf>,
+}
+
+pub async fn serve(args: ServeArgs) -> anyhow::Result<()> {
+    let service = args.service.start().await?;
+    let server = service.server().clone();
+
+    let address = args.client.or_else(|| server.fleet().server(server.name())?.client.clone());
+    ensure!(
+        address.is_some() || args.socket.is_some(),
+        "clients have nowhere to connect: set `client` under [servers.{}], or pass --client or --socket",
+        server.name()
+    );
+    let mut listener = Listener::new(Limits::default(), security(&server)?);
+    if let Some(path) = &args.socket {
+        listener.bind_unix(path)?;
+    }
+    if let Some(address) = &address {
+        listener.bind_tcp(address).await?;
+    }
+
+    let seats = Arc::new(Seats::new(server.clone()));
+    let channels = Arc::new(Channels::new(seats.clone()));
+    let gate = listener.gate();
+    tokio::select! {
+        biased;
+        () = follow_reloads(&server, &channels, gate) => {}
+        () = listener.serve(|| Client::new(seats.clone(), channels.clone())) => {}
+        () = async {
+            service.run().await;
+            tokio::time::sleep(FAREWELL).await;
+        } => {}
+    }
+    Ok(())
+}
+
+pub async fn dev(args: viewsync_ops::DevArgs) -> anyhow::Result<()> {
+    let (first, last) = (args.port, args.port.saturating_add(args.servers - 1));
+    println!("listen:  redis-cli -p {last} -r -1 NEXT chat");
+    println!("talk:    redis-cli -p {first} SEND chat hello");
+    Ok(args.run(&["chat", "demo"], "[groups.chat.app]\nchannel = true\n").await?)
+}
+
+fn security(server: &Server) -> anyhow::Result<Security> {
+    let fleet = server.fleet();
+    let token = fleet.auth().client_token().context("cannot read the clients' token")?;
+    Ok(Security {
+        token: token.map(|token| token.reveal().to_owned()),
+        tls: server.credentials().map(|credentials| credentials.server_config()),
+        insecure: fleet.insecure(),
+    })
+}
+
+/// Never returns: clients are served until the server has shut down, and a little longer.
+async fn follow_reloads(server: &Server, channels: &Channels, gate: Gate) {
+    let mut fleets = server.watch_fleet();
+    channels.follow(&server.fleet());
+    while fleets.changed().await.is_ok() {
+        channels.follow(&server.fleet());
+        if let Err(error) = security(server).and_then(|new| Ok(gate.replace(new)?)) {
+            tracing::error!("the clients' old token stays in force: {error:#}");
+        }
+    }
+    std::future::pending().await
+}

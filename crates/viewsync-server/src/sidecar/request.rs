@@ -1,0 +1,172 @@
+//! The sidecar's commands and their syntax.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use viewsync::{Epoch, Name, ViewId};
+use viewsync_resp::{Command, CommandSpec, Value};
+
+const READING: &str = "group [COUNT n] [TIMEOUT ms]";
+
+pub const COMMANDS: &[CommandSpec] = &[
+    CommandSpec::new("join", 2, "group", "Makes this connection the server's member"),
+    CommandSpec::new("leave", 2, "group", "Starts leaving the group"),
+    CommandSpec::new("next", -2, READING, "Acknowledges earlier events and waits for more"),
+    CommandSpec::new("read", -2, READING, "Waits for events, acknowledging none"),
+    CommandSpec::new("ack", 3, "group position", "Acknowledges events up to a position"),
+    CommandSpec::new("send", -3, "group payload [VIEW id] [RESOLVE]", "Sends, and waits to know"),
+    CommandSpec::new("submit", -3, "group payload [VIEW id]", "Sends; the outcome is an event"),
+    CommandSpec::new("barrier", 3, "group view", "Confirms that a view is still current"),
+    CommandSpec::new("snapshot", -4, "group id PART bytes|END parts|ABORT", "Gives a snapshot"),
+    CommandSpec::new("groups", 1, "", "Lists this server's groups"),
+    CommandSpec::new("info", -1, "", "Describes this server"),
+];
+
+/// What a command asks of the group that it names.
+pub enum Request {
+    Join,
+    Leave,
+    Next(Batch),
+    Read(Batch),
+    Ack(u64),
+    Send { message: Message, resolve: bool },
+    Submit(Message),
+    Barrier(ViewId),
+    Snapshot(u64, SnapshotStep),
+}
+
+pub struct Message {
+    pub payload: Bytes,
+    pub view: Option<ViewId>,
+}
+
+pub enum SnapshotStep {
+    Part(Bytes),
+    End { parts: u64 },
+    Abort,
+}
+
+/// How many events a reader wants, and how long it will wait for the first.
+#[derive(Clone, Copy)]
+pub struct Batch {
+    count: usize,
+    timeout: Option<Duration>,
+}
+
+impl Batch {
+    const MAX_EVENTS: usize = 1024;
+    const ENOUGH_BYTES: usize = 64 << 10;
+
+    /// Whether a reply with this many events, and bytes of payload, may take another event.
+    pub fn has_room(&self, events: usize, bytes: usize) -> bool {
+        events < self.count && bytes < Batch::ENOUGH_BYTES
+    }
+
+    /// Completes when the reader has waited long enough.
+    pub async fn expired(&self) {
+        match self.timeout {
+            None => std::future::pending().await,
+            Some(Duration::ZERO) => {}
+            Some(timeout) => tokio::time::sleep(timeout).await,
+        }
+    }
+}
+
+/// Reads a command whose first argument is a group.
+pub fn parse(command: Command) -> Result<(Name, Request), Value> {
+    let mut args = Args(command.args.into_iter());
+    let group = args.parse("the group must be a name")?;
+    let request = match command.name {
+        "join" => Request::Join,
+        "leave" => Request::Leave,
+        "next" => Request::Next(args.batch()?),
+        "read" => Request::Read(args.batch()?),
+        "ack" => Request::Ack(args.parse("the position must be a number")?),
+        "barrier" => Request::Barrier(args.view()?),
+        "snapshot" => Request::Snapshot(args.parse("the id must be a number")?, args.step()?),
+        "send" => args.message().map(|(message, resolve)| Request::Send { message, resolve })?,
+        "submit" => match args.message()? {
+            (message, false) => Request::Submit(message),
+            (_, true) => return Err(syntax("RESOLVE is an option of SEND")),
+        },
+        other => unreachable!("{other} names no group"),
+    };
+    match args.keyword() {
+        None => Ok((group, request)),
+        Some(_) => Err(syntax("too many arguments")),
+    }
+}
+
+struct Args(std::vec::IntoIter<Bytes>);
+
+impl Args {
+    fn bytes(&mut self) -> Result<Bytes, Value> {
+        self.0.next().ok_or_else(|| syntax("an argument is missing"))
+    }
+
+    fn keyword(&mut self) -> Option<Vec<u8>> {
+        self.0.next().map(|word| word.to_ascii_lowercase())
+    }
+
+    fn parse<T: FromStr>(&mut self, problem: &str) -> Result<T, Value> {
+        let word = self.bytes()?;
+        str::from_utf8(&word).ok().and_then(|text| text.parse().ok()).ok_or_else(|| syntax(problem))
+    }
+
+    fn view(&mut self) -> Result<ViewId, Value> {
+        parse_view(&self.bytes()?).ok_or_else(|| syntax("give a view's id as its event gave it"))
+    }
+
+    fn batch(&mut self) -> Result<Batch, Value> {
+        let mut batch = Batch { count: Batch::MAX_EVENTS, timeout: None };
+        while let Some(option) = self.keyword() {
+            match &option[..] {
+                b"count" => {
+                    let count: std::num::NonZeroUsize = self.parse("COUNT must be positive")?;
+                    batch.count = count.get().min(Batch::MAX_EVENTS);
+                }
+                b"timeout" => {
+                    let millis: u32 = self.parse("TIMEOUT must be a number of milliseconds")?;
+                    batch.timeout = Some(Duration::from_millis(millis.into()));
+                }
+                _ => return Err(syntax("expected COUNT or TIMEOUT")),
+            }
+        }
+        Ok(batch)
+    }
+
+    /// Also says whether `RESOLVE` was given.
+    fn message(&mut self) -> Result<(Message, bool), Value> {
+        let (mut message, mut resolve) = (Message { payload: self.bytes()?, view: None }, false);
+        while let Some(option) = self.keyword() {
+            match &option[..] {
+                b"view" => message.view = Some(self.view()?),
+                b"resolve" => resolve = true,
+                _ => return Err(syntax("unknown option (quote a payload that has spaces)")),
+            }
+        }
+        Ok((message, resolve))
+    }
+
+    fn step(&mut self) -> Result<SnapshotStep, Value> {
+        match self.keyword().as_deref() {
+            Some(b"part") => Ok(SnapshotStep::Part(self.bytes()?)),
+            Some(b"end") => Ok(SnapshotStep::End { parts: self.parse("END takes a count")? }),
+            Some(b"abort") => Ok(SnapshotStep::Abort),
+            _ => Err(syntax("expected PART, END or ABORT")),
+        }
+    }
+}
+
+/// The inverse of [`ViewId`]'s `Display`.
+fn parse_view(word: &[u8]) -> Option<ViewId> {
+    let (epoch, number) = str::from_utf8(word).ok()?.split_once('#')?;
+    let (round, nonce) = epoch.split_once('-')?;
+    let epoch = Epoch { round: round.parse().ok()?, nonce: u64::from_str_radix(nonce, 16).ok()? };
+    Some(ViewId { epoch, number: number.parse().ok()? })
+}
+
+fn syntax(problem: &str) -> Value {
+    Value::error(format!("ERR syntax error: {problem}"))
+}

@@ -1,0 +1,77 @@
+//! Snapshots that a member has been asked for, and that any connection may supply.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use viewsync::{MAX_MEMBERS, SnapshotError, SnapshotWriter};
+use viewsync_resp::Value;
+
+use super::replies;
+use super::request::SnapshotStep;
+
+/// Never reused, so that a late part cannot land in a later member's snapshot.
+static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+
+#[derive(Default)]
+pub struct Snapshots {
+    open: Mutex<BTreeMap<u64, Arc<tokio::sync::Mutex<Progress>>>>,
+}
+
+struct Progress {
+    /// `None` once the snapshot is over. Dropping it unfinished aborts the snapshot.
+    writer: Option<SnapshotWriter>,
+    parts: u64,
+}
+
+impl Snapshots {
+    pub fn open(&self, writer: SnapshotWriter) -> u64 {
+        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
+        let mut open = self.open.lock().unwrap();
+        open.insert(id, Arc::new(Progress { writer: Some(writer), parts: 0 }.into()));
+        // There cannot be this many learners, so the oldest is one that the client ignored.
+        if open.len() > MAX_MEMBERS {
+            open.pop_first();
+        }
+        id
+    }
+
+    /// Waits while the learner is too far behind to take another part.
+    pub async fn step(&self, id: u64, step: SnapshotStep) -> Result<(), Value> {
+        let progress = self.open.lock().unwrap().get(&id).cloned().ok_or_else(cancelled)?;
+        let mut progress = progress.lock().await;
+        let result = progress.step(step).await;
+        if progress.writer.is_none() {
+            self.open.lock().unwrap().remove(&id);
+        }
+        result
+    }
+}
+
+impl Progress {
+    async fn step(&mut self, step: SnapshotStep) -> Result<(), Value> {
+        let mut writer = self.writer.take().ok_or_else(cancelled)?;
+        match step {
+            SnapshotStep::Part(part) => {
+                writer.write(part).await.map_err(|error| match error {
+                    SnapshotError::TooLarge => replies::too_large(),
+                    _ => cancelled(),
+                })?;
+                *self = Progress { writer: Some(writer), parts: self.parts + 1 };
+            }
+            SnapshotStep::End { parts } if parts == self.parts => writer.finish(),
+            // A part that was rejected in a pipeline, or sent twice by a client's retry, must not
+            // become a joiner's state.
+            SnapshotStep::End { parts } => {
+                let problem = format!("CANCELLED {} parts arrived, not {parts}", self.parts);
+                return Err(Value::error(problem));
+            }
+            SnapshotStep::Abort => {}
+        }
+        Ok(())
+    }
+}
+
+pub fn cancelled() -> Value {
+    Value::error("CANCELLED this snapshot is not wanted any more")
+}

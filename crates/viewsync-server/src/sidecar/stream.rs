@@ -1,0 +1,228 @@
+//! The events of a member whose application is a client.
+//!
+//! Nothing is queued here. An event is taken from the library only to go into a reply, and is
+//! acknowledged only when the client says so. So a slow client is exactly a slow member, and the
+//! group's budget is the only buffer.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, Weak};
+
+use futures_util::FutureExt;
+use futures_util::stream::{self, BoxStream, SelectAll, StreamExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use viewsync::{Events, Mark, Outcome, Receipt, SendError};
+use viewsync_resp::{Reply, Value};
+
+use super::replies;
+use super::request::{Batch, Message};
+use super::seat::{Claim, Membership};
+
+const MAX_UNACKNOWLEDGED: usize = 1 << 16;
+const MAX_TICKETS: usize = 1 << 14;
+
+/// The outcome events of one `SUBMIT`: one, or two if it is in doubt first.
+type Outcomes = BoxStream<'static, Value>;
+
+/// Held by the connection that joined. Dropping it leaves the group.
+pub struct Stream {
+    shared: Arc<Shared>,
+    /// Its closing also tells a waiting read that the client has gone.
+    submitted: mpsc::UnboundedSender<Outcomes>,
+    tickets: Arc<Semaphore>,
+    last_ticket: u64,
+    leaving: bool,
+}
+
+/// What a read in progress shares with the commands that start meanwhile.
+struct Shared {
+    membership: Arc<Membership>,
+    ledger: Mutex<Ledger>,
+    source: tokio::sync::Mutex<Source>,
+}
+
+/// Which events have gone to the client, numbered from 1.
+#[derive(Default)]
+struct Ledger {
+    position: u64,
+    unacknowledged: VecDeque<(u64, Mark)>,
+    /// Whether `left`, the last event, is among them.
+    finished: bool,
+}
+
+struct Source {
+    /// `None` once the group has been left.
+    seated: Option<(Events, Claim)>,
+    submitted: mpsc::UnboundedReceiver<Outcomes>,
+    outcomes: SelectAll<Outcomes>,
+}
+
+impl Stream {
+    pub fn new(membership: Arc<Membership>, events: Events, claim: Claim) -> Stream {
+        let (sender, submitted) = mpsc::unbounded_channel();
+        let source =
+            Source { seated: Some((events, claim)), submitted, outcomes: SelectAll::new() };
+        Stream {
+            shared: Arc::new(Shared {
+                membership,
+                ledger: Mutex::default(),
+                source: source.into(),
+            }),
+            submitted: sender,
+            tickets: Arc::new(Semaphore::new(MAX_TICKETS)),
+            last_ticket: 0,
+            leaving: false,
+        }
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaving
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.shared.ledger.lock().unwrap().finished
+    }
+
+    pub fn leave(&mut self) {
+        if !std::mem::replace(&mut self.leaving, true) {
+            let group = self.shared.membership.group.clone();
+            tokio::spawn(async move { group.leave().await });
+        }
+    }
+
+    pub fn next(&self, batch: Batch) -> Reply {
+        self.in_turn(async move |shared| {
+            let position = shared.ledger.lock().unwrap().position;
+            shared.acknowledge(position)?;
+            shared.read(batch).await.map(Value::Array)
+        })
+    }
+
+    pub fn read(&self, batch: Batch) -> Reply {
+        self.in_turn(async move |shared| {
+            let events = Value::Array(shared.read(batch).await?);
+            Ok(Value::array([replies::number(shared.ledger.lock().unwrap().position), events]))
+        })
+    }
+
+    /// Takes effect at once, since a read that is waiting may be waiting for this.
+    pub fn acknowledge(&self, position: u64) -> Result<(), Value> {
+        self.shared.acknowledge(position)
+    }
+
+    /// Never waits for room, which may be waiting for this very client to read its events.
+    pub fn submit(&mut self, Message { payload, view }: Message) -> Result<u64, SendError> {
+        let place = self.tickets.clone().try_acquire_owned().or(Err(SendError::Full))?;
+        let group = &self.shared.membership.group;
+        let receipt = match view {
+            Some(view) => group.try_send_in(view, &payload),
+            None => group.try_send(&payload),
+        }?;
+        self.last_ticket += 1;
+        let _ = self.submitted.send(outcomes(self.last_ticket, receipt, place));
+        Ok(self.last_ticket)
+    }
+
+    /// Reads that are still queued when the client goes must not keep its member in the group.
+    fn in_turn<F>(&self, read: impl FnOnce(Arc<Shared>) -> F + Send + 'static) -> Reply
+    where
+        F: Future<Output = Result<Value, Value>> + Send,
+    {
+        let shared: Weak<Shared> = Arc::downgrade(&self.shared);
+        Reply::later(async move {
+            let Some(shared) = shared.upgrade() else { return not_joined() };
+            read(shared).await.unwrap_or_else(|error| error)
+        })
+    }
+}
+
+impl Shared {
+    fn acknowledge(&self, position: u64) -> Result<(), Value> {
+        let mut ledger = self.ledger.lock().unwrap();
+        if position > ledger.position {
+            return Err(Value::error(format!(
+                "ERR only {} events have been read",
+                ledger.position
+            )));
+        }
+        let done = ledger.unacknowledged.partition_point(|&(at, _)| at <= position);
+        if let Some((_, mark)) = ledger.unacknowledged.drain(..done).next_back() {
+            self.membership.group.acknowledge(mark);
+        }
+        Ok(())
+    }
+
+    async fn read(&self, batch: Batch) -> Result<Vec<Value>, Value> {
+        if self.ledger.lock().unwrap().unacknowledged.len() >= MAX_UNACKNOWLEDGED {
+            return Err(Value::error("FULL too many events are unacknowledged: ACK, and retry"));
+        }
+        let mut source = self.source.lock().await;
+        let mut taken = tokio::select! {
+            biased;
+            first = self.take(&mut source) => Some(first.ok_or_else(not_joined)?),
+            () = batch.expired() => None,
+        };
+        let (mut events, mut bytes) = (Vec::new(), 0);
+        while let Some((event, size)) = taken.take() {
+            events.push(event);
+            bytes += size;
+            if batch.has_room(events.len(), bytes) {
+                taken = self.take(&mut source).now_or_never().flatten();
+            }
+        }
+        Ok(events)
+    }
+
+    /// The next event and its payload's size; or `None` if there will be no more. Cancel-safe.
+    async fn take(&self, source: &mut Source) -> Option<(Value, usize)> {
+        let Source { seated, submitted, outcomes } = source;
+        let (event, mark) = loop {
+            let Some((events, _)) = seated else {
+                outcomes.extend(std::iter::from_fn(|| submitted.try_recv().ok()));
+                let event = match outcomes.next().await {
+                    Some(outcome) => outcome,
+                    None if self.finish() => replies::tagged("left", []),
+                    None => return None,
+                };
+                break ((event, 0), None);
+            };
+            // Outcomes go first because there are only so many, while messages may never stop.
+            tokio::select! {
+                biased;
+                new = submitted.recv() => {
+                    outcomes.push(new?);
+                    continue;
+                }
+                Some(outcome) = outcomes.next() => break ((outcome, 0), None),
+                read = events.read_ahead() => if let Some((mark, event)) = read {
+                    let snapshots = &self.membership.snapshots;
+                    break (replies::event(event, |writer| snapshots.open(writer)), Some(mark));
+                }
+            }
+            *seated = None;
+        };
+        let ledger = &mut *self.ledger.lock().unwrap();
+        ledger.position += 1;
+        ledger.unacknowledged.extend(mark.map(|mark| (ledger.position, mark)));
+        Some(event)
+    }
+
+    /// True the first time only.
+    fn finish(&self) -> bool {
+        !std::mem::replace(&mut self.ledger.lock().unwrap().finished, true)
+    }
+}
+
+fn outcomes(ticket: u64, receipt: Receipt, place: OwnedSemaphorePermit) -> Outcomes {
+    let both = stream::unfold(Some((receipt, place, false)), move |state| async move {
+        let (mut receipt, place, doubted) = state?;
+        let outcome = if doubted { receipt.resolved().await } else { (&mut receipt).await };
+        let last = doubted || outcome != Outcome::InDoubt;
+        let event = replies::outcome_event(ticket, outcome, last);
+        Some((event, (!last).then_some((receipt, place, true))))
+    });
+    both.boxed()
+}
+
+pub fn not_joined() -> Value {
+    Value::error("NOTJOINED this connection has not joined the group, or has left it")
+}
