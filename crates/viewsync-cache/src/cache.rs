@@ -1,0 +1,97 @@
+//! All of one server's shards.
+
+use std::fmt::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use viewsync::Server;
+
+use crate::layout::Layout;
+use crate::ledger::RequestId;
+use crate::op::{Op, Reply, error};
+use crate::peers::Peers;
+use crate::shard::Shard;
+use crate::wire::{Request, Route};
+
+pub struct Cache {
+    pub server: Server,
+    pub layout: Layout,
+    /// In the order of the layout's groups.
+    shards: Vec<Arc<Shard>>,
+    origin: u64,
+    requests: AtomicU64,
+}
+
+impl Cache {
+    pub fn new(server: Server) -> anyhow::Result<Cache> {
+        let layout = Layout::of(&server.fleet())?;
+        let peers = Arc::new(Peers::new(server.clone(), layout.fingerprint));
+        let shards = (layout.groups.iter())
+            .map(|(name, _)| Arc::new(Shard::new(name.clone(), server.clone(), peers.clone())))
+            .collect();
+        Ok(Cache { server, layout, shards, origin: fastrand::u64(..), requests: AtomicU64::new(0) })
+    }
+
+    /// Returns only if this server cannot go on.
+    pub async fn run(&self) -> anyhow::Result<()> {
+        let shards =
+            self.shards.iter().zip(&self.layout.groups).map(|(shard, (name, settings))| {
+                let (shard, settings, layout) =
+                    (shard.clone(), settings.clone(), self.layout.fingerprint);
+                let task = tokio::spawn(async move { shard.run(settings, layout).await });
+                async move { task.await?.with_context(|| format!("in group {name}")) }
+            });
+        try_join_all(shards).await.map(drop)
+    }
+
+    pub fn shard(&self, group: &[u8]) -> Option<&Arc<Shard>> {
+        self.shards.iter().find(|shard| shard.name.as_bytes() == group)
+    }
+
+    pub async fn execute(&self, key: Bytes, op: Op) -> Reply {
+        let Some(group) = self.layout.group_of(&key) else {
+            return error("ERR no group has a prefix that this key starts with");
+        };
+        let number = self.requests.fetch_add(1, Ordering::Relaxed);
+        let id = RequestId { origin: self.origin, number };
+        self.shards[group].execute(Request { id, key, op }).await
+    }
+
+    /// The text of `INFO`.
+    pub fn info(&self) -> String {
+        let (mut groups, mut loading, mut used) = (String::new(), false, 0);
+        for shard in &self.shards {
+            let held = shard.replica();
+            let Some(replica) = held.as_ref() else { continue };
+            let (state, view, members) = match replica.route() {
+                Route::Loading => ("loading", 0, 0),
+                Route::Minority => ("minority", 0, 0),
+                Route::Primary(view) => {
+                    let state = if replica.state.halted { "halted" } else { "serving" };
+                    (state, view.id.number, view.members.len())
+                }
+            };
+            let (keys, bytes) = (replica.state.store.keys(), replica.state.store.bytes());
+            loading |= state == "loading";
+            used += bytes;
+            let _ = write!(
+                groups,
+                "group_{}:state={state},view={view},members={members},keys={keys},bytes={bytes}\r\n",
+                shard.name
+            );
+        }
+        format!(
+            "# Server\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\nviewsync_version:{}\r\n\
+             server_name:{}\r\nprocess_id:{}\r\n\r\n# Persistence\r\nloading:{}\r\n\r\n\
+             # Memory\r\nused_memory:{used}\r\n\r\n# Replication\r\nrole:master\r\n\r\n\
+             # Cluster\r\ncluster_enabled:0\r\n\r\n# Groups\r\n{groups}",
+            env!("CARGO_PKG_VERSION"),
+            self.server.name(),
+            std::process::id(),
+            u8::from(loading),
+        )
+    }
+}

@@ -1,0 +1,100 @@
+//! A seat and session cache that speaks the Redis protocol and cannot sell a seat twice, written on
+//! viewsync's public API alone. `docs/cache.md` is its manual.
+//!
+//! To see how the library is used, read [`replica`]: it is the whole recipe. [`state`] has the
+//! messages and snapshots, and [`shard`] sees a request through view changes. The rest is Redis.
+
+mod cache;
+mod client;
+mod command;
+mod layout;
+mod ledger;
+mod op;
+mod peers;
+mod replica;
+mod shard;
+mod state;
+mod store;
+mod tentative;
+mod wire;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use clap::Parser;
+use viewsync::Server;
+use viewsync_ops::{DevArgs, ServeArgs};
+use viewsync_resp::{Gate, Limits, Listener, Security};
+
+use crate::cache::Cache;
+use crate::client::Client;
+use crate::layout::Layout;
+
+/// A replicated seat and session cache that speaks the Redis protocol
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Run one server of a fleet
+    ///
+    /// The data directory defaults to data/NAME beside the fleet file.
+    Serve {
+        #[command(flatten)]
+        args: ServeArgs,
+        /// Bind the client port here instead of at this server's `client` address
+        #[arg(long, value_name = "HOST:PORT")]
+        client_listen: Option<String>,
+    },
+    /// Run several servers on this machine, as one group named "cache"
+    Dev(DevArgs),
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Serve { args, client_listen } => serve(args, client_listen).await,
+        Command::Dev(args) => Ok(args.run(&["cache"], "").await?),
+    }
+}
+
+async fn serve(mut args: ServeArgs, client_listen: Option<String>) -> anyhow::Result<()> {
+    // Without one, a restart of every server would look like a first start, and lose sales quietly.
+    args.data_dir.get_or_insert(args.fleet.with_file_name("data").join(&args.name));
+    let service = args.start().await?;
+    let server = service.server().clone();
+    let cache = Arc::new(Cache::new(server.clone())?);
+
+    let address =
+        client_listen.or(server.fleet().server(server.name()).and_then(|s| s.client.clone()));
+    let address =
+        address.with_context(|| format!("[servers.{}] has no `client`", server.name()))?;
+    let mut listener = Listener::new(Limits::default(), security(&server)?);
+    listener.bind_tcp(&address).await?;
+
+    tokio::select! {
+        () = follow_reloads(&cache, listener.gate()) => Ok(()),
+        () = listener.serve(|| Client::new(cache.clone())) => Ok(()),
+        () = service.run() => Ok(()),
+        ended = cache.run() => ended,
+    }
+}
+
+fn security(server: &Server) -> anyhow::Result<Security> {
+    let fleet = server.fleet();
+    Ok(Security {
+        token: fleet.auth().client_token()?.map(|token| token.reveal().to_owned()),
+        tls: server.credentials().map(|credentials| credentials.server_config()),
+        insecure: fleet.insecure(),
+    })
+}
+
+async fn follow_reloads(cache: &Cache, gate: Gate) {
+    let mut fleets = cache.server.watch_fleet();
+    while fleets.changed().await.is_ok() {
+        if let Err(error) = security(&cache.server).and_then(|new| Ok(gate.replace(new)?)) {
+            tracing::error!(%error, "the client port keeps its old token");
+        }
+        if !Layout::of(&cache.server.fleet()).is_ok_and(|new| new.groups == cache.layout.groups) {
+            tracing::error!("a reload cannot change the cache's groups or their `app` tables");
+        }
+    }
+}

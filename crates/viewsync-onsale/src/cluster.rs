@@ -1,0 +1,177 @@
+//! Six server processes of the system under test, one to a host.
+
+use std::fmt::Write;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use tokio::process::Child;
+use tokio::time::{Instant, sleep};
+
+use crate::front_end::{FrontEnd, PORT};
+use crate::network::{self, HOSTS, address};
+
+const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
+
+/// Every server owns keys, and every server must also forward for a group that it is not in.
+const ROSTERS: [&[usize]; 3] = [&[0, 1, 2], &[3, 4, 5], &[1, 2, 3, 4, 5]];
+
+/// The cache's failure timeout, and otherwise whatever helps Redis to lose little and recover fast.
+const REDIS_CONF: &str = "
+cluster-enabled yes
+cluster-node-timeout 500
+cluster-replica-validity-factor 0
+cluster-require-full-coverage no
+repl-diskless-sync-delay 0
+appendonly yes
+save ''
+protected-mode no
+";
+
+#[derive(Debug, Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum System {
+    /// viewsync-cache: two groups of three and one of five
+    Cache,
+    /// Redis Cluster: three masters with a replica each
+    Redis,
+}
+
+pub struct Cluster {
+    system: System,
+    cache_program: PathBuf,
+    dir: PathBuf,
+    processes: Vec<Child>,
+    probe: FrontEnd,
+}
+
+impl Cluster {
+    pub async fn start(
+        system: System,
+        cache_program: PathBuf,
+        dir: PathBuf,
+    ) -> anyhow::Result<Cluster> {
+        network::build().await?;
+        match system {
+            System::Cache => fs::write(dir.join("fleet.toml"), fleet_file()?)?,
+            System::Redis => fs::write(dir.join("redis.conf"), REDIS_CONF)?,
+        }
+        let probe = FrontEnd::new(Duration::from_secs(1));
+        let mut cluster = Cluster { system, cache_program, dir, processes: Vec::new(), probe };
+        cluster.processes = (0..HOSTS).map(|host| cluster.spawn(host)).collect::<Result<_, _>>()?;
+        if system == System::Redis {
+            let all: String = (0..HOSTS).map(|host| format!(" {}:{PORT}", address(host))).collect();
+            let create =
+                format!("redis-cli --cluster create{all} --cluster-replicas 1 --cluster-yes");
+            network::shell(&format!("sleep 1; {create}")).await?;
+        }
+        cluster.until_whole().await?;
+        Ok(cluster)
+    }
+
+    fn spawn(&self, host: usize) -> anyhow::Result<Child> {
+        let name = format!("s{host}");
+        let log =
+            File::options().create(true).append(true).open(self.dir.join(format!("{name}.log")))?;
+        fs::create_dir_all(self.dir.join(&name))?;
+        let mut command = network::on_host(host);
+        match self.system {
+            System::Cache => command.arg(&self.cache_program).args([
+                "serve",
+                "--name",
+                &name,
+                "--data-dir",
+                &name,
+            ]),
+            System::Redis => command.args(["redis-server", "redis.conf", "--dir", &name]),
+        };
+        Ok(command.current_dir(&self.dir).stdout(log.try_clone()?).stderr(log).spawn()?)
+    }
+
+    pub async fn kill(&mut self, host: usize) -> anyhow::Result<()> {
+        self.check_alive()?;
+        Ok(self.processes[host].kill().await?)
+    }
+
+    pub fn restart(&mut self, host: usize) -> anyhow::Result<()> {
+        self.processes[host] = self.spawn(host)?;
+        Ok(())
+    }
+
+    pub async fn signal(&self, host: usize, signal: &str) -> anyhow::Result<()> {
+        let pid = self.processes[host].id().context("the server has ended")?;
+        network::shell(&format!("kill -{signal} {pid}")).await
+    }
+
+    /// The servers that decide who gets a seat.
+    pub async fn owners(&self) -> Vec<usize> {
+        let mut owners = Vec::new();
+        for host in 0..HOSTS {
+            if self.text(host, &["INFO", "replication"]).await.contains("role:master") {
+                owners.push(host);
+            }
+        }
+        owners
+    }
+
+    /// Waits until every copy of every key is back, so that the next fault is one that the system
+    /// is built to survive.
+    pub async fn until_whole(&mut self) -> anyhow::Result<()> {
+        let began = Instant::now();
+        let mut host = 0;
+        while host < HOSTS {
+            self.check_alive()?;
+            let info = self.text(host, &["INFO"]).await;
+            if self.is_whole_at(host, &info).await {
+                host += 1;
+            } else if began.elapsed() < RECOVERY_LIMIT {
+                host = 0;
+                sleep(Duration::from_millis(50)).await;
+            } else {
+                bail!("s{host} has not recovered after {RECOVERY_LIMIT:?}:\n{info}");
+            }
+        }
+        Ok(())
+    }
+
+    async fn is_whole_at(&self, host: usize, info: &str) -> bool {
+        if self.system == System::Redis {
+            let cluster = self.text(host, &["CLUSTER", "INFO"]).await;
+            return (info.contains("state=online") || info.contains("master_link_status:up"))
+                && cluster.contains("cluster_state:ok")
+                && cluster.contains("cluster_slots_ok:16384");
+        }
+        let mut own = ROSTERS.iter().enumerate().filter(|(_, roster)| roster.contains(&host));
+        own.all(|(group, roster)| {
+            let start = format!("group_g{group}:state=serving,");
+            let members = format!(",members={},", roster.len());
+            info.lines().any(|line| line.starts_with(&start) && line.contains(&members))
+        })
+    }
+
+    fn check_alive(&mut self) -> anyhow::Result<()> {
+        for (host, process) in self.processes.iter_mut().enumerate() {
+            if let Some(status) = process.try_wait()? {
+                bail!("s{host} ended by itself ({status}): see {}/s{host}.log", self.dir.display());
+            }
+        }
+        Ok(())
+    }
+
+    async fn text(&self, host: usize, words: &[&str]) -> String {
+        self.probe.call(host, words).await.ok().flatten().unwrap_or_default()
+    }
+}
+
+fn fleet_file() -> Result<String, std::fmt::Error> {
+    let mut text = String::from("cluster = 'onsale'\ninsecure = true\n");
+    for host in 0..HOSTS {
+        let at = address(host);
+        writeln!(text, "servers.s{host} = {{ address = '{at}:7000', client = '{at}:{PORT}' }}")?;
+    }
+    for (group, roster) in ROSTERS.iter().enumerate() {
+        let names: Vec<_> = roster.iter().map(|host| format!("s{host}")).collect();
+        writeln!(text, "groups.g{group}.roster = {names:?}")?;
+    }
+    Ok(text)
+}

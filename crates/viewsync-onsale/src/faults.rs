@@ -1,0 +1,83 @@
+//! Kills, pauses and cuts, one after another, each aimed at a server that owns keys.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::Cluster;
+use crate::network::{self, HOSTS};
+
+#[derive(Debug, Clone, Copy)]
+enum Fault {
+    Kill,
+    Pause,
+    /// From every other server, both ways.
+    Cut,
+    /// It hears no other server, but they hear it.
+    Deafen,
+    /// It hears the others, but they do not hear it.
+    Mute,
+}
+
+const ROUND: [Fault; 8] = {
+    use Fault::*;
+    [Kill, Pause, Cut, Deafen, Kill, Pause, Cut, Mute]
+};
+
+/// From well under either system's failure timeout to well over a Redis failover.
+const HOLD_MS: std::ops::Range<u64> = 200..2500;
+
+/// Which server is being harmed, or was last.
+#[derive(Clone, Default)]
+pub struct Victim(Arc<AtomicUsize>);
+
+impl Victim {
+    pub fn get(&self) -> usize {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+pub async fn inflict(
+    cluster: &mut Cluster,
+    faults: usize,
+    seed: u64,
+    aim: &Victim,
+) -> anyhow::Result<()> {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let began = Instant::now();
+    for (number, fault) in (1..=faults).zip(ROUND.iter().cycle()) {
+        sleep(Duration::from_millis(random.u64(100..500))).await;
+        let owners = cluster.owners().await;
+        let victim = owners.get(random.u32(..) as usize % owners.len().max(1));
+        let victim = *victim.context("no server owns any keys")?;
+        let others: Vec<usize> = (0..HOSTS).filter(|&host| host != victim).collect();
+        let hold = Duration::from_millis(random.u64(HOLD_MS));
+        aim.0.store(victim, Ordering::Relaxed);
+
+        let at = began.elapsed().as_secs_f64();
+        match fault {
+            Fault::Kill => cluster.kill(victim).await?,
+            Fault::Pause => cluster.signal(victim, "STOP").await?,
+            Fault::Deafen => network::cut(&others, &[victim]).await?,
+            Fault::Mute => network::cut(&[victim], &others).await?,
+            Fault::Cut => {
+                let victim = [victim];
+                tokio::try_join!(network::cut(&others, &victim), network::cut(&victim, &others))?;
+            }
+        }
+        sleep(hold).await;
+        match fault {
+            Fault::Kill => cluster.restart(victim)?,
+            Fault::Pause => cluster.signal(victim, "CONT").await?,
+            Fault::Cut | Fault::Deafen | Fault::Mute => network::heal().await?,
+        }
+        let ended = Instant::now();
+        let what = format!("fault {number} at {at:.1}s: {fault:?} s{victim} for {hold:.1?}");
+        cluster.until_whole().await.with_context(|| what.clone())?;
+        eprintln!("{what}, whole after {:.1?}", ended.elapsed());
+    }
+    Ok(())
+}

@@ -1,0 +1,111 @@
+//! A web server's view of the cluster: one pipelined connection to each server, by a stock client.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use redis::aio::MultiplexedConnection;
+use redis::{AsyncConnectionConfig, RedisError};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use crate::network::{HOSTS, address};
+
+pub const PORT: u16 = 6379;
+
+/// Why a command got no result.
+#[derive(Debug)]
+pub enum Failure {
+    /// The server could not be reached, so nothing was sent.
+    Unreachable,
+    Broken,
+    TimedOut,
+    /// The server's own error, by its first word.
+    Error(String),
+    /// Redis Cluster says that this host has the key.
+    Moved(usize),
+}
+
+impl Failure {
+    /// Whether the command is promised to have had no effect.
+    pub fn is_definite(&self) -> bool {
+        match self {
+            Failure::Unreachable | Failure::Moved(_) => true,
+            Failure::Broken | Failure::TimedOut => false,
+            Failure::Error(code) => code != "INDOUBT",
+        }
+    }
+}
+
+pub type Response = Result<Option<String>, Failure>;
+
+pub struct FrontEnd {
+    connections: [Mutex<Option<MultiplexedConnection>>; HOSTS],
+    /// Where Redis Cluster last said each slot is. Stays empty for the cache, which never redirects.
+    slots: std::sync::Mutex<HashMap<u16, usize>>,
+    patience: Duration,
+}
+
+impl FrontEnd {
+    pub fn new(patience: Duration) -> FrontEnd {
+        FrontEnd { connections: Default::default(), slots: Default::default(), patience }
+    }
+
+    /// Sends a command whose second word is a key to the key's master if that is known, and else to
+    /// any server. Also says which server answered.
+    pub async fn route(&self, words: &[&str]) -> (usize, Response) {
+        let slot = slot_of(words[1]);
+        let known = self.slots.lock().unwrap().get(&slot).copied();
+        let mut host = known.unwrap_or_else(|| fastrand::usize(..HOSTS));
+        let mut response = self.call(host, words).await;
+        if let Err(Failure::Moved(master)) = response {
+            host = master;
+            self.slots.lock().unwrap().insert(slot, master);
+            response = self.call(host, words).await;
+        }
+        if response.is_err() {
+            self.slots.lock().unwrap().remove(&slot);
+        }
+        (host, response)
+    }
+
+    pub async fn call(&self, host: usize, words: &[&str]) -> Response {
+        let called = async {
+            let mut connection = self.connection(host).await.or(Err(Failure::Unreachable))?;
+            match redis::cmd(words[0]).arg(&words[1..]).query_async(&mut connection).await {
+                Ok(result) => Ok(result),
+                Err(error) => Err(self.classify(host, &error).await),
+            }
+        };
+        timeout(self.patience, called).await.unwrap_or(Err(Failure::TimedOut))
+    }
+
+    async fn connection(&self, host: usize) -> Result<MultiplexedConnection, RedisError> {
+        let mut held = self.connections[host].lock().await;
+        if let Some(connection) = &*held {
+            return Ok(connection.clone());
+        }
+        let config =
+            AsyncConnectionConfig::new().set_response_timeout(None).set_connection_timeout(None);
+        let info = redis::IntoConnectionInfo::into_connection_info((address(host), PORT))?
+            .set_tcp_settings(redis::io::tcp::TcpSettings::default().set_nodelay(true));
+        let client = redis::Client::open(info)?;
+        Ok(held.insert(client.get_multiplexed_async_connection_with_config(&config).await?).clone())
+    }
+
+    async fn classify(&self, host: usize, error: &RedisError) -> Failure {
+        let named = |(at, _)| (0..HOSTS).find(|&host| at == format!("{}:{PORT}", address(host)));
+        if let Some(master) = error.redirect_node().and_then(named) {
+            return Failure::Moved(master);
+        }
+        if let Some(code) = error.code() {
+            return Failure::Error(code.into());
+        }
+        *self.connections[host].lock().await = None;
+        Failure::Broken
+    }
+}
+
+/// Redis Cluster's slot for a key with no hash tag.
+fn slot_of(key: &str) -> u16 {
+    crc16::State::<crc16::XMODEM>::calculate(key.as_bytes()) % 16384
+}

@@ -1,0 +1,82 @@
+//! Records reads and writes under faults, one JSON line each, for `porcupine/` to check.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use tokio::time::Instant;
+
+use crate::front_end::FrontEnd;
+use crate::load::Load;
+
+/// Longer than any pause, so that what a server says on waking up is recorded.
+pub const PATIENCE: Duration = Duration::from_secs(15);
+
+/// The search is exponential in how many operations on one key overlap, as they do in a pause.
+const KEYS: u64 = 1000;
+/// An operation with no answer overlaps all that follow it, so keys are retired now and then.
+const OPERATIONS_PER_KEY: u64 = 100;
+
+#[derive(Serialize)]
+struct Operation {
+    server: usize,
+    command: Vec<String>,
+    call_ns: u128,
+    /// `None` if nobody knows whether the command took effect.
+    return_ns: Option<u128>,
+    reply: Option<String>,
+}
+
+fn choose_command(random: &mut fastrand::Rng, number: u64) -> String {
+    let key = format!("{}:{}", number / (KEYS * OPERATIONS_PER_KEY), random.u64(..KEYS));
+    // Far enough apart that no run of INCRs turns one into another.
+    let value = (number + 1) * 1000;
+    match random.u8(..100) {
+        0..45 => format!("GET {key}"),
+        45..70 => format!("INCR {key}"),
+        70..80 => format!("SET {key} {value}"),
+        80..88 => format!("SET {key} {value} NX"),
+        88..95 => format!("SET {key} {value} XX GET"),
+        _ => format!("DEL {key}"),
+    }
+}
+
+/// `None` if the operation is promised to have had no effect. If it had one, the check fails.
+async fn perform(via: Arc<FrontEnd>, line: String, began: Instant) -> Option<Operation> {
+    let words: Vec<&str> = line.split(' ').collect();
+    let call_ns = began.elapsed().as_nanos();
+    let (server, response) = via.route(&words).await;
+    let (return_ns, reply) = match response {
+        Ok(reply) => (Some(began.elapsed().as_nanos()), reply),
+        Err(failure) if failure.is_definite() || words[0] == "GET" => return None,
+        Err(_) => (None, None),
+    };
+    let command = words.into_iter().map(String::from).collect();
+    Some(Operation { server, command, call_ns, return_ns, reply })
+}
+
+pub async fn run(
+    load: &Load,
+    seed: u64,
+    path: &Path,
+    faults: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let (mut random, began) = (fastrand::Rng::with_seed(seed), Instant::now());
+    let mut results = Vec::new();
+    let start = |via, number, _| perform(via, choose_command(&mut random, number), began);
+    load.run(faults, start, |result| results.push(result)).await?;
+
+    let mut file = BufWriter::new(File::create(path)?);
+    for operation in results.iter().flatten() {
+        writeln!(file, "{}", serde_json::to_string(operation)?)?;
+    }
+    file.flush()?;
+    let answered = results.iter().flatten().filter(|done| done.return_ns.is_some()).count();
+    println!("{} operations, {answered} answered: {}", results.len(), path.display());
+    // A system that answered nothing would be linearizable.
+    anyhow::ensure!(answered > results.len() / 2, "too few operations were answered");
+    Ok(())
+}

@@ -1,0 +1,57 @@
+//! Starts operations on a schedule, whether or not earlier ones have been answered.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use crate::front_end::FrontEnd;
+
+const FRONT_ENDS: usize = 8;
+
+pub struct Load {
+    /// Operations a second; or none, to start one whenever there is room.
+    pub rate: Option<u32>,
+    pub at_once: usize,
+    pub at_least: u64,
+    /// How long a front end waits for each reply.
+    pub patience: Duration,
+}
+
+impl Load {
+    /// Calls `start` with each operation's number and due time, until there have been enough and
+    /// the faults are over. Hands what they return to `record`.
+    pub async fn run<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        faults: impl Future<Output = anyhow::Result<()>>,
+        mut start: impl FnMut(Arc<FrontEnd>, u64, Instant) -> F,
+        mut record: impl FnMut(T),
+    ) -> anyhow::Result<()> {
+        let front_ends: Vec<_> =
+            (0..FRONT_ENDS).map(|_| Arc::new(FrontEnd::new(self.patience))).collect();
+        let mut faults = std::pin::pin!(faults);
+        let (mut running, mut started, mut calm) = (JoinSet::new(), 0, false);
+        let began = Instant::now();
+        loop {
+            let due = self.rate.map(|rate| began + Duration::from_secs(started) / rate);
+            let more = (!calm || started < self.at_least) && running.len() < self.at_once;
+            let turn = async {
+                if let Some(due) = due.filter(|&due| due > Instant::now()) {
+                    sleep_until(due).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                ended = &mut faults, if !calm => calm = ended.map(|()| true)?,
+                Some(done) = running.join_next() => record(done?),
+                () = turn, if more => {
+                    let front_end = front_ends[started as usize % FRONT_ENDS].clone();
+                    running.spawn(start(front_end, started, due.unwrap_or_else(Instant::now)));
+                    started += 1;
+                }
+                else => return Ok(()),
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Puts viewsync-cache, or Redis Cluster, through kills, pauses and network cuts under load, and
+//! checks what its clients were told. `docs/cache.md` has the results and how to repeat them.
+//!
+//! It knows the servers only as processes and Redis ports, and needs `unshare`, `ip` and `nft`.
+
+mod cluster;
+mod faults;
+mod front_end;
+mod history;
+mod load;
+mod network;
+mod sale;
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::{Parser, ValueEnum};
+
+use crate::cluster::{Cluster, System};
+use crate::faults::Victim;
+use crate::load::Load;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Test {
+    /// Race buyers for seats, and check that none is sold twice or lost
+    Sale,
+    /// Record mixed reads and writes in DIR/history.jsonl, for Porcupine
+    History,
+}
+
+/// Test viewsync-cache or Redis Cluster under kills, pauses and cuts, in a private network
+#[derive(Parser)]
+struct Args {
+    test: Test,
+    /// A new directory for the servers' logs and data
+    dir: PathBuf,
+    #[arg(long, value_enum, default_value_t = System::Cache)]
+    system: System,
+    /// The cache to test [default: viewsync-cache beside this program]
+    #[arg(long)]
+    program: Option<PathBuf>,
+    /// Go on until there have been this many faults...
+    #[arg(long, default_value_t = 100)]
+    faults: usize,
+    /// ...and this many claims or other operations
+    #[arg(long, default_value_t = 1_000_000)]
+    operations: u64,
+    /// Operations started each second, answered or not
+    #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// Instead of a rate, keep this many operations in flight
+    #[arg(long, conflicts_with = "rate")]
+    flat_out: Option<usize>,
+    /// Chooses the faults and the operations
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+fn main() -> anyhow::Result<()> {
+    let args = Args::parse();
+    network::enter_namespaces()?;
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(4)
+        .enable_all()
+        .build()?
+        .block_on(run(args))
+}
+
+async fn run(args: Args) -> anyhow::Result<()> {
+    let beside = std::env::current_exe()?.with_file_name("viewsync-cache");
+    let program = std::path::absolute(args.program.unwrap_or(beside))?;
+    std::fs::create_dir(&args.dir)
+        .with_context(|| format!("cannot make {}", args.dir.display()))?;
+    let mut cluster = Cluster::start(args.system, program, args.dir.clone()).await?;
+
+    let victim = Victim::default();
+    let faults = faults::inflict(&mut cluster, args.faults, args.seed, &victim);
+    let load = |patience| Load {
+        rate: args.flat_out.is_none().then_some(args.rate),
+        at_once: args.flat_out.unwrap_or(100_000),
+        at_least: args.operations,
+        patience,
+    };
+    println!("{:?}, {} faults, seed {}", args.system, args.faults, args.seed);
+    match args.test {
+        Test::Sale => sale::run(&load(sale::PATIENCE), args.seed, &victim, faults).await?,
+        Test::History => {
+            let path = args.dir.join("history.jsonl");
+            history::run(&load(history::PATIENCE), args.seed, &path, faults).await?;
+        }
+    }
+    cluster.until_whole().await
+}
