@@ -1,5 +1,6 @@
 //! The `viewsync` program.
 
+mod commands;
 mod sidecar;
 
 use std::process::ExitCode;
@@ -20,6 +21,8 @@ enum Command {
     Serve(sidecar::ServeArgs),
     /// Run a cluster on this machine, with a channel `chat` and a group `demo`
     Dev(viewsync_ops::DevArgs),
+    #[command(flatten)]
+    Operate(commands::Command),
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -27,6 +30,7 @@ async fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Serve(args) => sidecar::serve(args).await.map(|()| ExitCode::SUCCESS),
         Command::Dev(args) => sidecar::dev(args).await.map(|()| ExitCode::SUCCESS),
+        Command::Operate(command) => command.run().await,
     };
     result.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

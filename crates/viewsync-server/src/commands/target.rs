@@ -1,0 +1,59 @@
+//! Which fleet a command is about, and how to reach it.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use viewsync::{ConfigError, Fleet, Name};
+use viewsync_ops::{Client, Overview};
+
+/// The exit code for a command that worked and found trouble. 1 is for a command that failed, and
+/// 2 for one that was mistyped.
+pub const TROUBLE: u8 = 3;
+
+#[derive(Debug, clap::Args)]
+pub struct FleetFile {
+    /// The fleet file
+    #[arg(long, short, env = "VIEWSYNC_FLEET", default_value = "fleet.toml", value_name = "FILE")]
+    pub fleet: PathBuf,
+}
+
+impl FleetFile {
+    pub fn load(&self) -> Result<Fleet, ConfigError> {
+        Fleet::load(&self.fleet)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub struct RunningFleet {
+    #[command(flatten)]
+    file: FleetFile,
+    /// How long each server gets to answer
+    #[arg(long, default_value_t = 2000, value_name = "MS")]
+    timeout_ms: u64,
+}
+
+impl RunningFleet {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        Ok(Client::new(self.file.load()?, Duration::from_millis(self.timeout_ms))?)
+    }
+}
+
+/// Of these groups, or of all if none is named.
+pub async fn overview(client: &Client, groups: &[Name]) -> anyhow::Result<Overview> {
+    let fleet = client.fleet();
+    let find = |name: &Name| {
+        fleet.group(name).cloned().with_context(|| format!("the fleet file has no group {name}"))
+    };
+    let named = groups.iter().map(find).collect::<Result<Vec<_>, _>>()?;
+    Ok(client.overview(if named.is_empty() { fleet.groups() } else { &named }).await)
+}
+
+/// These servers, or all if none is named.
+pub fn servers(fleet: &Fleet, named: &[Name]) -> anyhow::Result<Vec<Name>> {
+    match named.iter().find(|name| fleet.server(name).is_none()) {
+        Some(name) => anyhow::bail!("the fleet file has no server {name}"),
+        None if named.is_empty() => Ok(fleet.servers().iter().map(|s| s.name.clone()).collect()),
+        None => Ok(named.to_vec()),
+    }
+}

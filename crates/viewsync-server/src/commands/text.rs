@@ -1,0 +1,68 @@
+//! Laying things out for a terminal.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+use std::io::{self, Write};
+
+use viewsync::Name;
+
+/// Unlike `println!`, carries on when the reader has gone, so that `| head` keeps the exit code.
+pub fn say(text: impl Display) {
+    let _ = writeln!(io::stdout(), "{text}");
+}
+
+/// Columns as wide as their widest cell.
+pub struct Table<const COLUMNS: usize>(Vec<[String; COLUMNS]>);
+
+impl<const COLUMNS: usize> Table<COLUMNS> {
+    pub fn new(headings: [&str; COLUMNS], rows: impl Iterator<Item = [String; COLUMNS]>) -> Self {
+        Table([headings.map(String::from)].into_iter().chain(rows).collect())
+    }
+}
+
+impl<const COLUMNS: usize> Display for Table<COLUMNS> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let width = |column: usize| self.0.iter().map(|row| row[column].len()).max().unwrap_or(0);
+        let widths: [usize; COLUMNS] = std::array::from_fn(width);
+        let line = |row: &[String; COLUMNS]| {
+            let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+            cells.collect::<String>().trim_end().to_owned()
+        };
+        f.write_str(&self.0.iter().map(line).collect::<Vec<_>>().join("\n"))
+    }
+}
+
+/// A list, cut short after `limit` items.
+pub fn few(items: impl IntoIterator<Item: Display>, limit: usize) -> String {
+    let mut items = items.into_iter();
+    let shown: Vec<_> = items.by_ref().take(limit).map(|item| item.to_string()).collect();
+    match items.count() {
+        0 => shown.join(", "),
+        more => format!("{} and {more} more", shown.join(", ")),
+    }
+}
+
+/// "1 group", "2 groups".
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+pub fn duration(ms: u64) -> String {
+    match ms {
+        0..1_000 => format!("{ms}ms"),
+        1_000..90_000 => format!("{:.1}s", ms as f64 / 1e3),
+        90_000..5_400_000 => format!("{}min", ms / 60_000),
+        _ => format!("{}h", ms / 3_600_000),
+    }
+}
+
+/// One line for each different problem, however many servers have it.
+pub fn say_problems<'a>(label: &str, problems: impl IntoIterator<Item = (&'a Name, impl Display)>) {
+    let mut servers = BTreeMap::<_, Vec<_>>::new();
+    for (server, problem) in problems {
+        servers.entry(problem.to_string()).or_default().push(server);
+    }
+    for (problem, servers) in servers {
+        say(format_args!("{label} {}: {problem}", few(servers, 8)));
+    }
+}
