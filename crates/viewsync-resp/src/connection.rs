@@ -92,10 +92,10 @@ async fn negotiate(mut socket: Box<dyn Socket>, shared: &Admission) -> io::Resul
     Ok(Box::new(timeout(shared.limits.authenticate_within, accept).await??))
 }
 
-async fn start_commands(
+async fn start_commands<S: Session>(
     intake: &mut Intake<impl AsyncRead + Unpin>,
     handshake: &mut Handshake,
-    mut session: impl Session,
+    mut session: S,
     queue: mpsc::UnboundedSender<Queued>,
 ) {
     let last = loop {
@@ -108,6 +108,11 @@ async fn start_commands(
             Incoming::Rejected(error, lease) => (error.into(), lease),
             Incoming::Fatal(error) => break error,
             Incoming::Closed => return,
+        };
+        let lease = match &reply {
+            Reply::Now(value) => intake.cover(value, lease).await,
+            Reply::Later(_) if S::KEEPS_ARGUMENTS => lease,
+            Reply::Later(_) => lease.without_arguments(),
         };
         let _ = queue.send((reply, handshake.protocol, Some(lease)));
     };

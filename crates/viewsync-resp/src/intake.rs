@@ -78,7 +78,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             }
             // Borrow for the worst case in one go. Connections that borrowed bit by bit could
             // each hold part of the budget while waiting for the others' parts.
-            if large.is_none() && self.parser.declared_bytes() > OWN_BYTES {
+            if large.is_none() && self.parser.held_bytes() > OWN_BYTES {
                 let lease = self.borrow(max + REPLY_BYTES).await;
                 large = Some((lease, Instant::now() + self.admission.limits.stall));
             }
@@ -93,6 +93,17 @@ impl<R: AsyncRead + Unpin> Intake<R> {
                 return Incoming::Closed;
             }
         }
+    }
+
+    /// Makes a command's lease cover its reply instead. A reply that outgrew its command is held
+    /// against the connection's own memory, so few of them can wait for a client that does not read.
+    pub async fn cover(&mut self, reply: &Value, lease: Lease) -> Lease {
+        let bytes = reply.size();
+        if bytes <= lease.0.num_permits() {
+            return lease;
+        }
+        drop(lease);
+        Lease(acquire(self.own.clone(), bytes.min(OWN_BYTES)).await, None)
     }
 
     /// Discards input until the client closes. Closing with unread input resets the connection,
@@ -130,6 +141,10 @@ impl<R: AsyncRead + Unpin> Intake<R> {
 }
 
 impl Lease {
+    pub fn without_arguments(self) -> Lease {
+        self.shrink_to(REPLY_BYTES)
+    }
+
     fn shrink_to(mut self, bytes: usize) -> Lease {
         for permit in std::iter::once(&mut self.0).chain(&mut self.1) {
             drop(permit.split(permit.num_permits().saturating_sub(bytes)));

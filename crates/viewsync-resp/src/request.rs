@@ -67,6 +67,10 @@ impl RequestParser {
                 State::Body(left) => {
                     let here = left.min(input.len());
                     if !self.skipping {
+                        if self.word.capacity() - self.word.len() < here {
+                            // Doubles, but never beyond the declared length.
+                            self.word.reserve_exact(self.word.len().clamp(here, left));
+                        }
                         self.word.extend_from_slice(&input[..here]);
                     }
                     input.advance(here);
@@ -92,9 +96,13 @@ impl RequestParser {
         }
     }
 
-    /// The size that the unfinished command has declared so far.
-    pub(crate) fn declared_bytes(&self) -> usize {
-        if self.skipping { 0 } else { self.size }
+    /// The size of as much of the unfinished command as has arrived.
+    pub(crate) fn held_bytes(&self) -> usize {
+        match self.state {
+            _ if self.skipping => 0,
+            State::Body(left) => self.size - left,
+            _ => self.size,
+        }
     }
 
     fn start(&mut self, line: &[u8], max_bytes: usize) -> Result<Option<Request>, ProtocolError> {

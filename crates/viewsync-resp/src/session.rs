@@ -13,6 +13,10 @@ pub trait Session: Send + 'static {
     /// What `HELLO` reports: `standalone` or `cluster`.
     const MODE: &'static str = "standalone";
 
+    /// Whether a command's arguments count against the [`Limits`](crate::Limits) until it is
+    /// answered. Say no if [`Session::call`] always hands them to something with its own bound.
+    const KEEPS_ARGUMENTS: bool = true;
+
     /// Starts a command of an authenticated client.
     ///
     /// Commands start in order, and the next does not start until this returns (earlier replies

@@ -77,6 +77,18 @@ impl Value {
         }
     }
 
+    /// About how much memory this value holds.
+    pub(crate) fn size(&self) -> usize {
+        size_of::<Value>()
+            + match self {
+                Value::Simple(text) | Value::Error(text) => text.len(),
+                Value::Bulk(bytes) => bytes.len(),
+                Value::Integer(_) | Value::Null => 0,
+                Value::Array(items) => items.iter().map(Value::size).sum(),
+                Value::Map(fields) => fields.iter().map(|(k, v)| k.size() + v.size()).sum(),
+            }
+    }
+
     /// Appends all but the items of an array or a map.
     pub(crate) fn encode_head(&self, protocol: Protocol, out: &mut BytesMut) {
         match (self, protocol) {

@@ -25,6 +25,8 @@ pub struct Client {
 
 impl Session for Client {
     const COMMANDS: &[CommandSpec] = request::COMMANDS;
+    // A payload is in its group's budget once sent, so a stuck group takes nothing from the others.
+    const KEEPS_ARGUMENTS: bool = false;
 
     async fn call(&mut self, command: Command) -> Reply {
         match command.name {

@@ -31,9 +31,9 @@ const FAREWELL: Duration = Duration::from_millis(200);
 pub struct ServeArgs {
     #[command(flatten)]
     service: viewsync_ops::ServeArgs,
-    /// Serve clients on this HOST:PORT [default: the server's `client` in the fleet file]
-    #[arg(long, value_name = "ADDRESS")]
-    client: Option<String>,
+    /// Bind the client port here instead of at this server's `client` address
+    #[arg(long, value_name = "HOST:PORT")]
+    client_listen: Option<String>,
     /// Serve clients on this Unix socket too
     #[arg(long, value_name = "PATH")]
     socket: Option<PathBuf>,
@@ -43,10 +43,11 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<()> {
     let service = args.service.start().await?;
     let server = service.server().clone();
 
-    let address = args.client.or_else(|| server.fleet().server(server.name())?.client.clone());
+    let address =
+        args.client_listen.or_else(|| server.fleet().server(server.name())?.client.clone());
     ensure!(
         address.is_some() || args.socket.is_some(),
-        "clients have nowhere to connect: set `client` under [servers.{}], or pass --client or --socket",
+        "clients have nowhere to connect: set `client` under [servers.{}], or pass --socket",
         server.name()
     );
     let mut listener = Listener::new(Limits::default(), security(&server)?);

@@ -1,0 +1,96 @@
+//! Sidecar processes `s0`, `s1`, ... that share a group `g` and a channel `chat`.
+
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+
+use tempfile::TempDir;
+
+use crate::client::{Client, PATIENCE, eventually};
+
+/// For tests in which nobody should be evicted, however busy the machine is.
+pub const NO_EVICTION: &str = "[settings]\nevict_after_ms = 20000\n";
+pub const EVICTION: &str = "[settings]\nevict_after_ms = 2000\n";
+
+pub struct Cluster {
+    dir: TempDir,
+    first_port: u16,
+    size: u16,
+    pub servers: Vec<Child>,
+}
+
+impl Cluster {
+    pub fn start(size: u16, more_toml: &str) -> Cluster {
+        let mut cluster = Cluster::prepare(size, more_toml);
+        cluster.spawn();
+        cluster
+    }
+
+    pub fn prepare(size: u16, more_toml: &str) -> Cluster {
+        let first_port = viewsync_ops::free_ports(2 * size).unwrap();
+        let cluster = Cluster { dir: TempDir::new().unwrap(), first_port, size, servers: vec![] };
+        cluster.configure(more_toml);
+        cluster
+    }
+
+    pub fn configure(&self, more_toml: &str) {
+        let mut toml = format!("cluster = \"test\"\n{more_toml}\n");
+        for index in 0..self.size {
+            let (client, peer) = (self.first_port + index, self.first_port + self.size + index);
+            toml += &format!("[servers.s{index}]\naddress = \"127.0.0.1:{peer}\"\n");
+            toml += &format!("client = \"127.0.0.1:{client}\"\n");
+        }
+        let roster: Vec<_> = (0..self.size).map(|index| format!("s{index}")).collect();
+        toml += &format!("[groups.g]\nroster = {roster:?}\n");
+        toml += &format!("[groups.chat]\nroster = {roster:?}\napp.channel = true\n");
+        std::fs::write(self.path("fleet.toml"), toml).unwrap();
+    }
+
+    pub fn spawn(&mut self) {
+        self.servers = (0..self.size).map(|index| self.command(index).spawn().unwrap()).collect();
+        // The Unix socket is bound first, so it is ready too.
+        (0..self.size).for_each(|index| drop(self.tcp(index)));
+    }
+
+    pub fn command(&self, index: u16) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_viewsync"));
+        command.current_dir(self.dir.path());
+        command.args(["serve", "--name", &format!("s{index}"), "--socket", &format!("s{index}")]);
+        command.stderr(std::fs::File::create(self.path(&format!("s{index}.log"))).unwrap());
+        command
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn tcp(&self, index: u16) -> TcpStream {
+        let address = ("127.0.0.1", self.first_port + index);
+        let socket = eventually("the client port", || TcpStream::connect(address).ok());
+        socket.set_nodelay(true).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket
+    }
+
+    pub fn connect(&self, index: u16) -> Client {
+        Client::new(self.tcp(index))
+    }
+
+    pub fn signal(&self, index: usize, signal: rustix::process::Signal) {
+        let pid = rustix::process::Pid::from_child(&self.servers[index]);
+        rustix::process::kill_process(pid, signal).unwrap();
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for server in &mut self.servers {
+            let _ = server.kill();
+            let _ = server.wait();
+        }
+        for index in (0..self.size).filter(|_| std::thread::panicking()) {
+            let log = std::fs::read_to_string(self.path(&format!("s{index}.log")));
+            eprintln!("--- s{index}\n{}", log.unwrap_or_default());
+        }
+    }
+}

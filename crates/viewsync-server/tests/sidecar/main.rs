@@ -1,0 +1,9 @@
+//! The sidecar as its clients see it, on real processes.
+
+mod channels;
+mod client;
+mod cluster;
+mod hostile;
+mod members;
+mod replica;
+mod security;

@@ -1,0 +1,198 @@
+//! The promises, as they reach clients.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use viewsync_resp::Value;
+
+use crate::client::{Client, STABLE, assert_error, eventually, words};
+use crate::cluster::{Cluster, EVICTION, NO_EVICTION};
+use crate::replica::{Replica, three};
+
+/// Starts a send, and gives a check that it has not been answered yet.
+fn start_send(cluster: &Cluster, line: &str) -> (Client, impl Fn() + use<>) {
+    let socket = cluster.tcp(0);
+    let mut sender = Client::new(socket.try_clone().unwrap());
+    sender.start(line);
+    let assert_unanswered = move || {
+        std::thread::sleep(Duration::from_millis(300));
+        socket.set_nonblocking(true).unwrap();
+        assert_eq!(socket.peek(&mut [0]).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
+        socket.set_nonblocking(false).unwrap();
+    };
+    (sender, assert_unanswered)
+}
+
+#[test]
+fn pipelined_sends_reach_everyone_in_order() {
+    let cluster = Cluster::start(3, NO_EVICTION);
+    let replicas = three(&cluster);
+    let payloads: Vec<_> = (0..5000).map(|number| format!("m{number}")).collect();
+    let mut sender = cluster.connect(1);
+    payloads.iter().for_each(|payload| sender.start(&format!("SEND g {payload}")));
+    payloads.iter().for_each(|_| assert_eq!(sender.reply(), Some(STABLE)));
+    for replica in &replicas {
+        assert!(replica.state() == payloads);
+        assert!(replica.sees("message")[1].starts_with("s1/"));
+    }
+}
+
+#[test]
+fn a_send_is_stable_only_once_every_client_has_acknowledged_it() {
+    let cluster = Cluster::start(3, NO_EVICTION);
+    let [_a, _b, c] = three(&cluster);
+    let mut c = c.stop();
+
+    let (mut sender, assert_unanswered) = start_send(&cluster, "SEND g one");
+    c.read_until("g", "message");
+    assert_unanswered();
+    c.call("NEXT g TIMEOUT 0");
+    assert_eq!(sender.reply(), Some(STABLE));
+
+    sender.start("SEND g two");
+    let read = words(c.call("READ g"));
+    assert_eq!((&read[1][..], &read[3][..]), ("message", "two"));
+    let position: u64 = read[0].parse().unwrap();
+    c.call("READ g TIMEOUT 0");
+    assert_eq!(c.call(&format!("ACK g {}", position - 1)), Value::OK);
+    assert_error(c.call(&format!("ACK g {}", position + 1)), "ERR only");
+    assert_unanswered();
+    // The acknowledgement overtakes a read that is waiting.
+    c.start("READ g");
+    c.start(&format!("ACK g {position}"));
+    assert_eq!(sender.reply(), Some(STABLE));
+}
+
+#[test]
+fn a_stalled_client_is_evicted_and_comes_back_with_the_state() {
+    let cluster = Cluster::start(3, EVICTION);
+    let [a, _b, c] = three(&cluster);
+    let stalled = c.stop();
+    assert_eq!(cluster.connect(0).call("SEND g missed"), STABLE);
+    a.view_of(2);
+
+    let c = Replica::resume(stalled);
+    c.sees("excluded");
+    c.view_of(3);
+    assert_eq!(c.sees("snapshot-part")[1], "missed");
+    assert_eq!(c.state(), ["missed"]);
+}
+
+#[test]
+fn a_client_that_goes_away_has_left_without_delivering() {
+    let cluster = Cluster::start(3, NO_EVICTION);
+    let [a, _b, c] = three(&cluster);
+    let mut c = c.stop();
+    let (mut sender, _) = start_send(&cluster, "SEND g unread");
+    c.read_until("g", "message");
+    c.start("READ g");
+    drop(c);
+    a.view_of(2);
+    assert_eq!(sender.reply(), Some(STABLE));
+    assert_error(cluster.connect(2).call("SEND g ghost"), "REFUSED not-member");
+
+    let c = Replica::join(&cluster, 2);
+    c.view_of(3);
+    assert_eq!(c.state(), ["unread"]);
+}
+
+#[test]
+fn ties_and_barriers_hold_only_in_their_view() {
+    let cluster = Cluster::start(3, NO_EVICTION);
+    let [a, b, c] = three(&cluster);
+    let (old, mut client) = (a.view_of(3), cluster.connect(0));
+    assert_eq!(client.call(&format!("SEND g early VIEW {old}")), STABLE);
+    assert_eq!(client.call(&format!("BARRIER g {old}")), Value::OK);
+    drop(c.stop());
+    let new = a.view_of(2);
+    assert_error(client.call(&format!("SEND g late VIEW {old}")), "REFUSED view-ended");
+    assert_error(client.call(&format!("BARRIER g {old}")), "REFUSED view-ended");
+    assert_eq!(client.call(&format!("SEND g fresh view {new} resolve")), STABLE);
+    assert_eq!(b.state(), ["early", "fresh"]);
+}
+
+#[test]
+fn a_minority_refuses_and_resolves_its_doubts_afterwards() {
+    let cluster = Cluster::start(3, EVICTION);
+    let [a, _b, _c] = three(&cluster);
+    let view = a.view_of(3);
+    assert_eq!(cluster.connect(0).call("SEND g warm"), STABLE);
+    let mut member = a.stop();
+    [1, 2].into_iter().for_each(|index| cluster.signal(index, Signal::STOP));
+    assert_eq!(member.call("SUBMIT g doubted"), Value::Integer(1));
+    let outcome = member.read_until("g", "outcome").pop().unwrap();
+    assert_eq!(outcome, ["outcome", "1", "in-doubt", "pending"]);
+    let mut client = cluster.connect(0);
+    assert_error(client.call("SEND g refused"), "REFUSED minority");
+    assert_error(client.call(&format!("BARRIER g {view}")), "REFUSED minority");
+
+    let a = Replica::resume(member);
+    [1, 2].into_iter().for_each(|index| cluster.signal(index, Signal::CONT));
+    assert_eq!(a.sees("outcome"), ["outcome", "1", "stable", ""]);
+}
+
+#[test]
+fn one_connection_can_submit_leave_and_join_again() {
+    let cluster = Cluster::start(3, NO_EVICTION);
+    let [a, b, _c] = three(&cluster);
+    let mut member = a.stop();
+    assert_error(member.call("SEND g deadlock"), "ERR SEND would wait");
+    assert_error(member.call("JOIN g"), "BUSY");
+    assert_error(cluster.connect(0).call("JOIN g"), "BUSY");
+    assert_error(cluster.connect(0).call("NEXT g"), "NOTJOINED");
+
+    assert_eq!(member.call("SUBMIT g last"), Value::Integer(1));
+    assert_eq!(member.call("LEAVE g"), Value::OK);
+    let events = member.read_until("g", "left");
+    assert!(events.iter().any(|event| event == &["outcome", "1", "stable", ""]), "{events:?}");
+    assert!(events.iter().any(|event| event == &["excluded"]), "{events:?}");
+    assert_error(member.call("NEXT g"), "NOTJOINED");
+    b.view_of(2);
+
+    assert_eq!(member.call("JOIN g"), Value::OK);
+    let a = Replica::resume(member);
+    a.view_of(3);
+    assert_eq!(a.state(), ["last"]);
+}
+
+#[test]
+fn a_snapshot_with_a_part_missing_never_becomes_state() {
+    let cluster = Cluster::start(3, NO_EVICTION);
+    let [a, b, c] = three(&cluster);
+    drop(c.stop());
+    [&a, &b].into_iter().for_each(|replica| drop(replica.view_of(2)));
+    let mut donors = [a.stop(), b.stop()];
+    let joiner = Replica::join(&cluster, 2);
+    let mut give = |parts: [&str; 2]| {
+        let (donor, id) = eventually("a request for a snapshot", || {
+            (0..2).find_map(|donor| {
+                let events = donors[donor].events("NEXT g TIMEOUT 0");
+                let wanted = events.into_iter().find(|event| event[0] == "snapshot-wanted");
+                wanted.map(|mut event| (donor, event.remove(1)))
+            })
+        });
+        for part in parts {
+            donors[donor].call(&format!("SNAPSHOT g {id} PART {part}"));
+        }
+        donors[donor].call(&format!("SNAPSHOT g {id} END 2"))
+    };
+    assert_error(give(["torn", &"x".repeat(1 << 20)]), "CANCELLED 1 parts arrived");
+    let largest = "y".repeat(viewsync::MAX_MESSAGE_BYTES);
+    assert_eq!(give(["whole", &largest]), Value::OK);
+    let _donors = donors.map(Replica::resume);
+    joiner.view_of(3);
+    assert!(joiner.state() == ["whole", &largest]);
+}
+
+#[test]
+fn sigterm_tells_the_member_that_it_has_left() {
+    let mut cluster = Cluster::start(3, NO_EVICTION);
+    let [a, _b, c] = three(&cluster);
+    cluster.signal(2, Signal::TERM);
+    c.sees("excluded");
+    c.sees("left");
+    a.view_of(2);
+    assert!(eventually("the exit", || cluster.servers[2].try_wait().unwrap()).success());
+    assert!(!cluster.path("s2").exists());
+}
