@@ -47,7 +47,7 @@ PYTHON
 url() { echo "http://127.0.0.1:$((port + 3 + $1))"; }
 show() { curl -fsS --noproxy '*' -m 20 "$(url "$1")"; }
 
-target/release/viewsync dev --servers 3 --port "$port" >"$run/dev.log" 2>&1 &
+target/release/viewsync dev --servers 3 --port "$port" --group demo >"$run/dev.log" 2>&1 &
 
 echo "two terminals talk through a channel"
 chatting() { redis-cli -p "$1" SEND chat anyone | grep -x STABLE; }

@@ -19,8 +19,8 @@ struct Cli {
 enum Command {
     /// Run one server of a fleet, for clients that speak the Redis protocol
     Serve(sidecar::ServeArgs),
-    /// Run a cluster on this machine, with a channel `chat` and a group `demo`
-    Dev(viewsync_ops::DevArgs),
+    /// Run a cluster on this machine, with a channel `chat` to talk through
+    Dev(sidecar::DevArgs),
     #[command(flatten)]
     Operate(commands::Command),
 }

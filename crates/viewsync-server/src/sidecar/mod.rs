@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use viewsync::Server;
+use viewsync::{Name, Server};
 use viewsync_resp::{Gate, Limits, Listener, Security};
 
 use channel::Channels;
@@ -28,6 +28,7 @@ use seat::Seats;
 const FAREWELL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
+#[group(skip)]
 pub struct ServeArgs {
     #[command(flatten)]
     service: viewsync_ops::ServeArgs,
@@ -37,6 +38,16 @@ pub struct ServeArgs {
     /// Serve clients on this Unix socket too
     #[arg(long, value_name = "PATH")]
     socket: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct DevArgs {
+    #[command(flatten)]
+    cluster: viewsync_ops::DevArgs,
+    /// Also make a group for programs to join, with every server on its roster (repeatable)
+    #[arg(long = "group", value_name = "NAME")]
+    groups: Vec<Name>,
 }
 
 pub async fn serve(args: ServeArgs) -> anyhow::Result<()> {
@@ -73,11 +84,15 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub async fn dev(args: viewsync_ops::DevArgs) -> anyhow::Result<()> {
-    let (first, last) = (args.port, args.port.saturating_add(args.servers - 1));
+pub async fn dev(DevArgs { cluster, groups }: DevArgs) -> anyhow::Result<()> {
+    let groups: Vec<&str> = groups.iter().map(|name| &**name).collect();
+    ensure!(!groups.contains(&"chat"), "`chat` is the channel: give the group another name");
+    let (first, last) = (cluster.port, cluster.port.saturating_add(cluster.servers - 1));
     println!("listen:  redis-cli -p {last} -r -1 NEXT chat");
     println!("talk:    redis-cli -p {first} SEND chat hello");
-    Ok(args.run(&["chat", "demo"], "[groups.chat.app]\nchannel = true\n").await?)
+    Ok(cluster
+        .run(&[&["chat"], &groups[..]].concat(), "[groups.chat.app]\nchannel = true\n")
+        .await?)
 }
 
 fn security(server: &Server) -> anyhow::Result<Security> {
