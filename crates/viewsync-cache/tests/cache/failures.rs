@@ -1,0 +1,131 @@
+//! What clients see when servers crash, pause, leave and come back.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use crate::fleet::{Fleet, eventually};
+
+const THREE: &str = "groups.g.roster = ['s0', 's1', 's2']";
+const ALL_THREE: &str = "members=3";
+
+struct StopOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+#[test]
+fn losing_an_owner_neither_fails_nor_repeats_a_write() {
+    // The default would let a busy test machine evict the very servers that must stay.
+    let mut fleet = Fleet::start(4, &format!("{THREE}\nsettings.evict_after_ms = 2000"));
+    fleet.until(0..3, ALL_THREE);
+    let (stop, rounds) = (&AtomicBool::new(false), &[AtomicU64::new(0), AtomicU64::new(0)]);
+    std::thread::scope(|scope| {
+        let _stop = StopOnDrop(stop);
+        // Through a member, and through a server that is not in the group.
+        for (server, rounds) in [0, 3].into_iter().zip(rounds) {
+            let mut client = fleet.client(server);
+            scope.spawn(move || {
+                while !stop.load(Relaxed) {
+                    let replies =
+                        client.pipeline((0..100).map(|key| format!("INCR {server}:{key}")));
+                    assert_eq!(replies, vec![format!(":{}", rounds.load(Relaxed) + 1); 100]);
+                    rounds.fetch_add(1, Relaxed);
+                }
+            });
+        }
+        for (turn, signal) in ["KILL", "STOP", "TERM", "KILL", "KILL", "KILL"].iter().enumerate() {
+            let victim = 1 + turn % 2;
+            fleet.signal(victim, signal);
+            fleet.until([0], "members=2");
+            for rounds in rounds {
+                let before = rounds.load(Relaxed);
+                eventually("writes to go on", || rounds.load(Relaxed) > before + 2);
+            }
+            match *signal {
+                "STOP" => fleet.signal(victim, "CONT"),
+                "TERM" => {
+                    assert!(fleet.exit_status(victim).success());
+                    fleet.restart(victim);
+                }
+                _ => fleet.restart(victim),
+            }
+            fleet.until(0..3, ALL_THREE);
+        }
+    });
+}
+
+#[test]
+fn a_restarted_server_answers_only_once_it_has_every_key() {
+    let mut fleet = Fleet::start(3, THREE);
+    fleet.until(0..3, ALL_THREE);
+    let value = "v".repeat(1000);
+    fleet.client(0).pipeline((0..5000).map(|key| format!("SET {key} {value} EX 9000")));
+    for server in 0..3 {
+        fleet.restart(server);
+        let values = fleet.client(server).pipeline((0..5000).map(|key| format!("GET {key}")));
+        assert!(values.iter().all(|got| *got == value));
+        fleet.until(0..3, ALL_THREE);
+    }
+    fleet.client(0).transcript("TTL 0 => :8...");
+}
+
+#[test]
+fn a_minority_answers_with_errors() {
+    let fleet = Fleet::start(4, THREE);
+    fleet.until(0..3, ALL_THREE);
+    fleet.client(3).transcript("SET seat ann => OK");
+    [1, 2].into_iter().for_each(|server| fleet.signal(server, "STOP"));
+    fleet.until([0], "state=minority");
+    for server in [0, 3] {
+        fleet.client(server).transcript("GET seat => CLUSTERDOWN... \n DEL seat => CLUSTERDOWN...");
+    }
+    [1, 2].into_iter().for_each(|server| fleet.signal(server, "CONT"));
+    let mut outsider = fleet.client(3);
+    eventually("the seat to be readable", || outsider.say("GET seat") == "ann");
+}
+
+#[test]
+fn a_group_that_may_have_lost_data_waits_for_an_operator() {
+    let mut fleet = Fleet::start(
+        3,
+        "auth.operator_token_file = 'operator.token'
+         groups.seats.roster = ['s0', 's1', 's2']
+         groups.sessions.roster = ['s0', 's1', 's2']
+         groups.sessions.app = { prefix = 'session:', on_loss = 'carry_on' }",
+    );
+    fleet.client(0).transcript("SET seat ann NX => OK \n SET session:1 ann => OK");
+    // A server notes the epoch on its disk in the background.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    (0..3).for_each(|server| fleet.kill(server));
+    (0..3).for_each(|server| fleet.restart(server));
+    let halted = "SET seat bob NX => HALTED... \n GET seat => HALTED... \n GET session:1 => nil";
+    (0..3).for_each(|server| fleet.client(server).transcript(halted));
+
+    // A joiner learns from the snapshot that the group is halted, and later that it is not.
+    fleet.until(0..3, "halted,");
+    fleet.restart(1);
+    fleet.client(1).transcript(halted);
+    fleet.client(1).transcript(
+        "
+        RESUME seats => NOPERM...
+        RESUME seats client-secret => NOPERM...
+        RESUME stalls operator-secret => ERR no such group
+        RESUME seats operator-secret => OK
+        SET seat bob NX => OK
+        ",
+    );
+    fleet.restart(2);
+    (0..3).for_each(|server| fleet.client(server).transcript("GET seat => bob"));
+}
+
+#[test]
+fn a_server_that_would_look_for_keys_elsewhere_does_not_join() {
+    let mut fleet = Fleet::start(3, THREE);
+    fleet.until(0..3, ALL_THREE);
+    fleet.configure(&format!("{THREE}\ngroups.g.app.prefix = 'seat:'"));
+    fleet.restart(2);
+    assert!(!fleet.exit_status(2).success());
+    assert!(fleet.log(2).contains("other groups or prefixes"));
+}

@@ -1,0 +1,165 @@
+//! Cache processes that a test can signal, kill and restart.
+
+use std::fmt::Write;
+use std::process::{Child, Command, ExitStatus};
+use std::time::{Duration, Instant};
+
+use redis::{Connection, RedisResult, Value};
+use tempfile::TempDir;
+
+const GENEROUS: Duration = Duration::from_secs(60);
+pub const CLIENT_TOKEN: &str = "client-secret";
+
+/// Servers `s0`, `s1` and so on.
+pub struct Fleet {
+    pub dir: TempDir,
+    first_port: u16,
+    processes: Vec<Option<Child>>,
+}
+
+pub struct Client(pub Connection);
+
+impl Fleet {
+    /// `toml` is all of the fleet file but the servers.
+    pub fn start(servers: u16, toml: &str) -> Fleet {
+        let first_port = viewsync_ops::free_ports(2 * servers).unwrap();
+        let processes = (0..servers).map(|_| None).collect();
+        let mut fleet = Fleet { dir: TempDir::new().unwrap(), first_port, processes };
+        std::fs::write(fleet.dir.path().join("client.token"), CLIENT_TOKEN).unwrap();
+        std::fs::write(fleet.dir.path().join("operator.token"), "operator-secret").unwrap();
+        fleet.configure(toml);
+        (0..servers.into()).for_each(|server| fleet.restart(server));
+        fleet
+    }
+
+    pub fn configure(&self, toml: &str) {
+        let mut text =
+            format!("cluster = 'test'\nauth.client_token_file = 'client.token'\n{toml}\n");
+        for server in 0..self.processes.len() {
+            let port = self.port(server);
+            let peer_port = port + 1;
+            writeln!(text, "servers.s{server}.client = '127.0.0.1:{port}'").unwrap();
+            writeln!(text, "servers.s{server}.address = '127.0.0.1:{peer_port}'").unwrap();
+        }
+        let path = self.dir.path().join("fleet.toml");
+        std::fs::write(&path, text).unwrap();
+        let fleet = viewsync::Fleet::load(&path).unwrap();
+        if let Some(dir) = fleet.tls_dir() {
+            viewsync::tls::issue_missing(&fleet, dir, 100 * GENEROUS).unwrap();
+        }
+    }
+
+    fn port(&self, server: usize) -> u16 {
+        self.first_port + 2 * server as u16
+    }
+
+    pub fn restart(&mut self, server: usize) {
+        self.kill(server);
+        let mut command = Command::new(env!("CARGO_BIN_EXE_viewsync-cache"));
+        command.args(["serve", "--name", &format!("s{server}")]).current_dir(&self.dir);
+        let log = self.dir.path().join(format!("s{server}.log"));
+        let log = std::fs::File::options().create(true).append(true).open(log).unwrap();
+        self.processes[server] = Some(command.stderr(log).spawn().unwrap());
+    }
+
+    pub fn kill(&mut self, server: usize) {
+        if let Some(mut process) = self.processes[server].take() {
+            process.kill().unwrap();
+            process.wait().unwrap();
+        }
+    }
+
+    pub fn signal(&self, server: usize, signal: &str) {
+        let kill = format!("kill -{signal} {}", self.processes[server].as_ref().unwrap().id());
+        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+    }
+
+    pub fn exit_status(&mut self, server: usize) -> ExitStatus {
+        let process = self.processes[server].as_mut().unwrap();
+        eventually("the server to end", || process.try_wait().unwrap().is_some());
+        process.wait().unwrap()
+    }
+
+    pub fn log(&self, server: usize) -> String {
+        std::fs::read_to_string(self.dir.path().join(format!("s{server}.log"))).unwrap_or_default()
+    }
+
+    pub fn client(&self, server: usize) -> Client {
+        let url = format!("redis://:{CLIENT_TOKEN}@127.0.0.1:{}", self.port(server));
+        let client = redis::Client::open(url).unwrap();
+        eventually("the client port to open", || client.get_connection().is_ok());
+        let connection = client.get_connection().unwrap();
+        connection.set_read_timeout(Some(GENEROUS)).unwrap();
+        Client(connection)
+    }
+
+    /// Waits until `INFO` says this on each of the servers.
+    pub fn until(&self, servers: impl IntoIterator<Item = usize>, text: &str) {
+        for server in servers {
+            let mut client = self.client(server);
+            eventually(&format!("{text} on s{server}"), || client.say("INFO").contains(text));
+        }
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        for server in 0..self.processes.len() {
+            self.kill(server);
+            if std::thread::panicking() {
+                eprintln!("--- s{server}\n{}", self.log(server));
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Sends words separated by spaces, and shows the reply much as `redis-cli` would.
+    pub fn say(&mut self, line: &str) -> String {
+        self.pipeline([line]).remove(0)
+    }
+
+    pub fn pipeline(&mut self, lines: impl IntoIterator<Item = impl AsRef<str>>) -> Vec<String> {
+        let mut pipeline = redis::pipe();
+        for line in lines {
+            let words: Vec<_> = line.as_ref().split(' ').collect();
+            pipeline.cmd(words[0]).arg(&words[1..]);
+        }
+        self.0.send_packed_command(&pipeline.get_packed_pipeline()).unwrap();
+        (0..pipeline.len()).map(|_| show(self.0.recv_response())).collect()
+    }
+
+    /// Checks lines of the form `COMMAND => REPLY`. A reply that ends in `...` need only start so.
+    #[track_caller]
+    pub fn transcript(&mut self, lines: &str) {
+        for line in lines.trim().lines() {
+            let (command, expected) = line.trim().split_once(" => ").unwrap();
+            let reply = self.say(command);
+            let start = expected.strip_suffix("...");
+            let matches = start.map_or(reply == expected, |start| reply.starts_with(start));
+            assert!(matches, "{command:.80}: got {reply:.200}, not {expected:.200}");
+        }
+    }
+}
+
+fn show(reply: RedisResult<Value>) -> String {
+    match reply.unwrap() {
+        Value::Nil => "nil".into(),
+        Value::Okay => "OK".into(),
+        Value::Int(number) => format!(":{number}"),
+        Value::SimpleString(text) => text,
+        Value::BulkString(bytes) => String::from_utf8(bytes).unwrap(),
+        Value::Array(items) => Vec::from_iter(items.into_iter().map(Ok).map(show)).join(","),
+        Value::ServerError(error) => format!("{} {}", error.code(), error.details().unwrap_or("")),
+        other => panic!("unexpected reply {other:?}"),
+    }
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < GENEROUS, "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

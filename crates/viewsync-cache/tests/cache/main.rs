@@ -1,0 +1,6 @@
+//! The cache as real processes on loopback, through a stock client. Cuts need a network of their
+//! own, and are in `viewsync-onsale`.
+
+mod commands;
+mod failures;
+mod fleet;
