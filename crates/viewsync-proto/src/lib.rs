@@ -1,11 +1,31 @@
 //! The viewsync protocol as pure state machines: input and time in, actions out.
+//!
+//! There is no I/O, clock or thread here, and all randomness comes from one seed. The `viewsync`
+//! library drives a [`Node`] with real sockets, and the simulator drives the very same code with
+//! imaginary ones. `docs/protocol.md` explains the protocol apart from the code.
 
+mod action;
+mod chunk;
+mod event;
+mod group;
+mod link;
 mod name;
+mod node;
+mod ranks;
+mod settings;
 mod status;
 mod time;
 mod view;
+mod wire;
 
+pub use action::{
+    Action, BarrierId, Closed, ConnectionId, ForceError, GroupId, JoinError, Outcome, Refusal,
+    SendError, SnapshotError, SnapshotId, Ticket,
+};
+pub use event::{Event, Messages};
 pub use name::{BadName, Name};
-pub use status::{Change, Counters, GroupStatus, Phase, ViewChange, Wait, Why};
+pub use node::Node;
+pub use settings::{Config, Delivery, GroupConfig, MAX_MESSAGE_BYTES, Settings, Spill};
+pub use status::{Change, Counters, GroupStatus, PeerStatus, Phase, ViewChange, Wait, Why};
 pub use time::Time;
 pub use view::{Epoch, MAX_MEMBERS, Member, Origin, View, ViewId};

@@ -128,3 +128,14 @@ pub enum Change {
     /// It could not talk to some of the other members.
     BrokenLink,
 }
+
+/// The connection to one other server.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// The other server.
+    pub server: Name,
+    /// Whether there is a connection on which it answers.
+    pub connected: bool,
+    /// What went wrong last, if it is not connected.
+    pub problem: Option<String>,
+}

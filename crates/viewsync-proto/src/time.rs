@@ -20,6 +20,13 @@ impl Time {
     pub const fn as_micros(self) -> u64 {
         self.0
     }
+
+    /// The first later moment that is a whole number of periods from the clock's start. Timers that
+    /// are rounded like this fire together, and so cost one wake-up.
+    pub(crate) fn next_multiple_of(self, period: Duration) -> Time {
+        let period = (period.as_micros() as u64).max(1);
+        Time((self.0 / period + 1).saturating_mul(period))
+    }
 }
 
 impl Add<Duration> for Time {

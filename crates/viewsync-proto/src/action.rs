@@ -1,0 +1,180 @@
+//! What a node asks of whoever drives it, and how it answers calls.
+
+use crate::name::Name;
+use crate::settings::MAX_MESSAGE_BYTES;
+use crate::view::{Epoch, MAX_MEMBERS};
+
+macro_rules! ids {
+    ($($(#[$doc:meta])* $name:ident,)*) => {$(
+        $(#[$doc])*
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub(crate) u64);
+    )*};
+}
+
+ids! {
+    /// Names one connection. Never reused by a node.
+    ConnectionId,
+    /// Names a group from `join` to `forget`. Never reused by a node.
+    GroupId,
+    /// Names consecutive sends that share an outcome. Tickets of a group rise.
+    Ticket,
+    /// Names barriers of a group that share a result.
+    BarrierId,
+    /// Names one request for a snapshot of a group.
+    SnapshotId,
+}
+
+/// Something for the driver to do.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Action {
+    /// Connect to a server, then call `handle_connected` or `handle_closed`. The node times the
+    /// attempt out itself.
+    Dial {
+        /// The name that the connection goes by.
+        connection: ConnectionId,
+        /// Whom to connect to.
+        server: Name,
+    },
+    /// Drop a connection, or the attempt to make it.
+    Close(ConnectionId),
+    /// `poll_transmit` has bytes. Not repeated until it has returned false.
+    Transmit(ConnectionId),
+    /// `poll_event` has an event. Not repeated until it has returned `None`.
+    Readable(GroupId),
+    /// A send or snapshot part that found no room should be tried again.
+    Room(GroupId),
+    /// What became of some sends.
+    Outcome {
+        /// Where they were sent.
+        group: GroupId,
+        /// Which sends.
+        ticket: Ticket,
+        /// What is known of them.
+        outcome: Outcome,
+        /// False only for [`Outcome::InDoubt`] that one more outcome will follow.
+        last: bool,
+    },
+    /// A barrier is over.
+    Barrier {
+        /// Where it ran.
+        group: GroupId,
+        /// Which one.
+        barrier: BarrierId,
+        /// `Ok` if the view was still current when the barrier began.
+        result: Result<(), Refusal>,
+    },
+    /// Keep this on disk if possible. It only tells a first start from a loss of all data.
+    Remember {
+        /// The group.
+        group: GroupId,
+        /// The epoch that this server has taken part in.
+        epoch: Epoch,
+    },
+}
+
+/// How a connection ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Closed {
+    /// The host answered a dial by saying that nothing listens there. This is taken as a crash.
+    Refused,
+    /// Anything else.
+    Broken,
+}
+
+/// What became of a send.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Outcome {
+    /// Every member that survives into the next view has delivered it.
+    Stable,
+    /// Nobody has delivered it or ever will, so it is safe to try again.
+    Refused(Refusal),
+    /// The sender lost its majority, or was excluded, before it could know.
+    InDoubt,
+}
+
+/// Why a send or a barrier was refused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// This member cannot reach a majority of its view.
+    #[error("this server cannot reach a majority of the group")]
+    Minority,
+    /// This server is joining, has been excluded, or is leaving.
+    #[error("this server is not a member of the group at the moment")]
+    NotMember,
+    /// The view that it was tied to is over.
+    #[error("the view has ended")]
+    ViewEnded,
+}
+
+/// Why a send was not taken in.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum SendError {
+    /// It could never have been delivered.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// It is larger than [`MAX_MESSAGE_BYTES`].
+    #[error(
+        "a message of {bytes} bytes is too large: split it into parts of at most {MAX_MESSAGE_BYTES}"
+    )]
+    TooLarge {
+        /// Its size.
+        bytes: usize,
+    },
+    /// Too many earlier sends are still waiting.
+    #[error("the group's send queue is full: wait for room")]
+    Full,
+}
+
+/// Why a part of a snapshot was not taken.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum SnapshotError {
+    /// The learner has not yet applied enough of the earlier parts.
+    #[error("the learner is behind: wait for room")]
+    Full,
+    /// Nobody wants this snapshot any more.
+    #[error("the snapshot is no longer wanted")]
+    Cancelled,
+    /// The part is larger than [`MAX_MESSAGE_BYTES`].
+    #[error("a snapshot part is too large: write at most {MAX_MESSAGE_BYTES} bytes at a time")]
+    TooLarge,
+}
+
+/// Why a group could not be joined, or its roster changed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum JoinError {
+    /// This server takes part in it already.
+    #[error("group {0} has been joined already: leave it first")]
+    AlreadyJoined(Name),
+    /// The roster does not list this server.
+    #[error("server {server} is not on the roster of group {group}: add it there")]
+    NotOnRoster {
+        /// This server.
+        server: Name,
+        /// The group.
+        group: Name,
+    },
+    /// The roster lists more than [`MAX_MEMBERS`] servers.
+    #[error("the roster of group {0} lists more than {MAX_MEMBERS} servers: split the group")]
+    RosterTooLong(Name),
+    /// Two names have the same 64-bit digest, which stands for the group on the wire.
+    #[error("the names of groups {0} and {1} cannot be told apart on the wire: rename one")]
+    NamesCollide(Name, Name),
+}
+
+/// Why a group cannot be forced to form anew.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ForceError {
+    /// There is nothing to force.
+    #[error("the group has a primary, so there is nothing to force")]
+    HasPrimary,
+    /// This server takes no part in the group.
+    #[error("this server takes no part in the group")]
+    NotJoined,
+    /// A server that was named as gone is not on the roster.
+    #[error("{0} is not on the group's roster")]
+    NotOnRoster(Name),
+    /// A server that was named as gone still answers.
+    #[error("{0} still answers, so it is not gone: stop it for good first")]
+    StillAnswers(Name),
+}

@@ -1,0 +1,130 @@
+//! A chunk: a run of one sender's messages that travels, is acknowledged and is cut as a unit.
+//!
+//! All bookkeeping is per chunk, so the busier a group is, the less each message costs.
+
+use bytes::Bytes;
+
+use crate::settings::MAX_MESSAGE_BYTES;
+
+const PREFIX_BYTES: usize = size_of::<u32>();
+/// What the queue entries and allocations that refer to a chunk take, so that a flood of empty
+/// messages fills a window too.
+const OVERHEAD_BYTES: usize = 192;
+pub(crate) const MAX_CHUNK_BYTES: usize = MAX_MESSAGE_BYTES + PREFIX_BYTES;
+
+/// Messages, each behind its length.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Chunk {
+    bytes: Bytes,
+    count: usize,
+}
+
+impl Chunk {
+    /// Checks and copies what came off the wire. A slice of the read buffer would be cheaper, but
+    /// could keep far more memory alive than the budget has counted.
+    pub fn parse(bytes: &[u8]) -> Option<Chunk> {
+        if bytes.len() > MAX_CHUNK_BYTES {
+            return None;
+        }
+        let (mut rest, mut count) = (bytes, 0);
+        while !rest.is_empty() {
+            (_, rest) = split_message(rest)?;
+            count += 1;
+        }
+        Some(Chunk { bytes: Bytes::copy_from_slice(bytes), count })
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// What it counts for against a window or a budget.
+    pub fn cost(&self) -> usize {
+        cost_of(self.bytes.len())
+    }
+
+    /// The message at `offset`, which is moved past it.
+    #[inline]
+    pub fn read(&self, offset: &mut usize) -> Option<&[u8]> {
+        let (message, _) = split_message(&self.bytes[*offset..])?;
+        *offset += PREFIX_BYTES + message.len();
+        Some(message)
+    }
+}
+
+pub(crate) fn cost_of(bytes: usize) -> usize {
+    bytes + OVERHEAD_BYTES
+}
+
+#[inline]
+fn split_message(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (prefix, rest) = bytes.split_first_chunk()?;
+    rest.split_at_checked(u32::from_le_bytes(*prefix) as usize)
+}
+
+/// A chunk that still takes messages.
+#[derive(Debug)]
+pub(crate) struct OpenChunk {
+    bytes: Vec<u8>,
+    count: usize,
+}
+
+impl OpenChunk {
+    pub fn with_capacity(bytes: usize) -> OpenChunk {
+        OpenChunk { bytes: Vec::with_capacity(bytes), count: 0 }
+    }
+
+    pub fn fits(&self, message: &[u8], limit: usize) -> bool {
+        self.bytes.len() + PREFIX_BYTES + message.len() <= limit
+    }
+
+    /// Returns how much the chunk grew.
+    #[inline]
+    pub fn push(&mut self, message: &[u8]) -> usize {
+        self.bytes.extend_from_slice(&(message.len() as u32).to_le_bytes());
+        self.bytes.extend_from_slice(message);
+        self.count += 1;
+        PREFIX_BYTES + message.len()
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Gives back the room that was set aside for more messages.
+    pub fn trim(&mut self) {
+        self.bytes.shrink_to_fit();
+    }
+
+    pub fn close(self) -> Chunk {
+        Chunk { bytes: self.bytes.into_boxed_slice().into(), count: self.count }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_come_out_as_they_went_in() {
+        let mut open = OpenChunk::with_capacity(0);
+        let messages: [&[u8]; 3] = [b"seat 4", b"", b"seat 5"];
+        for message in messages {
+            open.push(message);
+        }
+        let chunk = Chunk::parse(open.close().bytes()).unwrap();
+        let mut offset = 0;
+        assert_eq!(std::iter::from_fn(|| chunk.read(&mut offset)).collect::<Vec<_>>(), messages);
+        assert_eq!(chunk.count(), 3);
+    }
+
+    #[test]
+    fn a_length_that_runs_past_the_end_is_refused() {
+        assert!(Chunk::parse(&[9, 0, 0, 0, 1, 2]).is_none());
+        assert!(Chunk::parse(&[0, 0]).is_none());
+    }
+}

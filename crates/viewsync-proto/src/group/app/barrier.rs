@@ -1,0 +1,92 @@
+//! Barriers: proof that this member's view was still current at some moment after a call.
+//!
+//! A successor needs a majority that has wedged. So if a majority shows that it had not, after the
+//! barrier began, no successor had been decided when it began. One round is out at a time, and all
+//! the barriers that begin meanwhile share the next.
+
+use std::collections::VecDeque;
+
+use crate::action::{Action, BarrierId, Refusal};
+use crate::group::context::Context;
+use crate::ranks::{Rank, Ranks};
+use crate::time::Time;
+use crate::view::View;
+use crate::wire::InView;
+
+struct Round {
+    id: BarrierId,
+    confirmed: Ranks,
+    ask_at: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Barriers {
+    /// The ids of the latest barrier to begin, to be put in a round, and to pass.
+    begun: u64,
+    started: u64,
+    passed: u64,
+    round: Option<Round>,
+    /// Those that the application waits for. The others are the gate's, which carry over from view
+    /// to view: the gate only needs to know that this member is still in.
+    awaited: VecDeque<BarrierId>,
+}
+
+impl Barriers {
+    pub fn begin(&mut self) -> BarrierId {
+        self.begun = self.started + 1;
+        BarrierId(self.begun)
+    }
+
+    pub fn begin_for_application(&mut self) -> BarrierId {
+        let id = self.begin();
+        if self.awaited.back() != Some(&id) {
+            self.awaited.push_back(id);
+        }
+        id
+    }
+
+    pub fn has_passed(&self, id: BarrierId) -> bool {
+        id.0 <= self.passed
+    }
+
+    pub fn handle_checked(&mut self, from: Rank, id: u64) {
+        if let Some(round) = self.round.as_mut().filter(|round| round.id.0 == id) {
+            round.confirmed.insert(from);
+        }
+    }
+
+    /// Only for a member that is not wedged.
+    pub fn poll(&mut self, cx: &mut Context, view: &View, me: Rank) {
+        loop {
+            if self.round.is_none() && self.begun > self.passed {
+                self.started += 1;
+                let id = BarrierId(self.started);
+                self.round = Some(Round { id, confirmed: Ranks::only(me), ask_at: cx.now });
+            }
+            let Some(round) = &mut self.round else { return };
+            if round.confirmed.len() < view.majority() {
+                if cx.every(cx.beat(), &mut round.ask_at) {
+                    let rest = Ranks::all(view.members.len()) - round.confirmed;
+                    cx.send_to_ranks(view, rest, InView::Check(round.id.0));
+                }
+                return;
+            }
+            (self.passed, self.round) = (round.id.0, None);
+            self.answer(cx, self.passed, Ok(()));
+        }
+    }
+
+    /// The view is over, or its majority out of reach.
+    pub fn refuse(&mut self, cx: &mut Context, why: Refusal) {
+        self.answer(cx, u64::MAX, Err(why));
+        // An id that has been answered is not given out again.
+        (self.started, self.round) = (self.started.max(self.begun), None);
+    }
+
+    fn answer(&mut self, cx: &mut Context, up_to: u64, result: Result<(), Refusal>) {
+        while let Some(&barrier) = self.awaited.front().filter(|id| id.0 <= up_to) {
+            self.awaited.pop_front();
+            cx.act(Action::Barrier { group: cx.charter.id, barrier, result });
+        }
+    }
+}

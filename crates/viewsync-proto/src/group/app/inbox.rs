@@ -1,0 +1,294 @@
+//! Events on their way to the application, and what follows when it acknowledges them.
+//!
+//! The protocol never waits for the application, so this queue may span several views. Each view
+//! stands in it as a gate: it is handed out only after everything before it has been acknowledged
+//! and a barrier begun after that has passed. Without the gate, a member that was dropped while
+//! paused could wake, deliver a message that had been reported stable without it, and then claim to
+//! have survived into the next view.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::barrier::Barriers;
+use crate::action::{BarrierId, SnapshotId};
+use crate::chunk::{self, Chunk};
+use crate::event::{Event, Messages};
+use crate::ranks::Rank;
+use crate::time::Time;
+use crate::view::{View, ViewId};
+use crate::wire::StateMark;
+
+/// What an acknowledgement means to the protocol.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Done {
+    View(ViewId),
+    Chunk { view: ViewId, sender: Rank, number: u64 },
+    SnapshotPart,
+    SnapshotEnd,
+}
+
+struct Entry {
+    /// `None` for what the application need not see, but which must keep its place in the order.
+    event: Option<Event>,
+    /// What the application's state reflects once it has come this far.
+    mark: Option<StateMark>,
+    slip: Slip,
+}
+
+/// What is kept of an entry from when it is taken until it is acknowledged.
+struct Slip {
+    done: Option<Done>,
+    queued_at: Time,
+    bytes: usize,
+    /// The count of acknowledged events at which it is done.
+    count: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Gate {
+    #[default]
+    Shut,
+    Awaiting(BarrierId),
+    Open,
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    waiting: VecDeque<Entry>,
+    taken: VecDeque<Slip>,
+    taken_count: u64,
+    acknowledged_count: u64,
+    bytes: usize,
+    /// For the first view in `waiting`.
+    gate: Gate,
+    /// Whether the application has taken a view of the current stay.
+    in_stay: bool,
+    minority: bool,
+    /// A minority that the application has yet to hear of, even if it is over: it explains refusals.
+    minority_untold: bool,
+    told_minority: bool,
+    snapshots_untaken: usize,
+    state: Option<StateMark>,
+    /// Whether the driver has been told that there is something to take.
+    announced: bool,
+    pub delivered_messages: u64,
+}
+
+impl Inbox {
+    fn push(
+        &mut self,
+        now: Time,
+        event: Option<Event>,
+        mark: Option<StateMark>,
+        done: Option<Done>,
+        bytes: usize,
+    ) {
+        self.bytes += bytes;
+        self.waiting.push_back(Entry {
+            event,
+            mark,
+            slip: Slip { done, queued_at: now, bytes, count: 0 },
+        });
+    }
+
+    pub fn push_event(&mut self, now: Time, event: Event) {
+        self.push(now, Some(event), None, None, 0);
+    }
+
+    pub fn push_view(&mut self, now: Time, view: Arc<View>, me: Rank) {
+        let (mark, done) = (StateMark { view: view.id, as_member: true }, Done::View(view.id));
+        self.push(now, Some(Event::View { view, me }), Some(mark), Some(done), 0);
+    }
+
+    pub fn push_chunk(
+        &mut self,
+        now: Time,
+        view: &Arc<View>,
+        sender: Rank,
+        number: u64,
+        chunk: &Chunk,
+    ) {
+        let done = Done::Chunk { view: view.id, sender, number };
+        self.push(
+            now,
+            messages(view, sender, chunk).map(Event::Messages),
+            None,
+            Some(done),
+            chunk.cost(),
+        );
+    }
+
+    pub fn push_replay(&mut self, now: Time, view: &Arc<View>, sender: Rank, chunk: &Chunk) {
+        self.push(now, messages(view, sender, chunk).map(Event::Replay), None, None, chunk.cost());
+    }
+
+    pub fn push_snapshot_request(&mut self, now: Time, id: SnapshotId) {
+        self.snapshots_untaken += 1;
+        self.push_event(now, Event::SnapshotWanted(id));
+    }
+
+    pub fn push_snapshot_part(&mut self, now: Time, part: Bytes) {
+        let bytes = chunk::cost_of(part.len());
+        self.push(now, Some(Event::SnapshotPart(part)), None, Some(Done::SnapshotPart), bytes);
+    }
+
+    /// From here on, a learner's state reflects everything before `view`.
+    pub fn push_learnt(&mut self, now: Time, view: ViewId) {
+        self.push(now, None, Some(StateMark { view, as_member: false }), None, chunk::cost_of(0));
+    }
+
+    pub fn push_snapshot_end(&mut self, now: Time, view: ViewId) {
+        let mark = StateMark { view, as_member: false };
+        self.push(now, Some(Event::SnapshotEnd), Some(mark), Some(Done::SnapshotEnd), 0);
+    }
+
+    /// Ends a stay or a transfer. What the application has not taken yet, it never sees.
+    pub fn cut_short(&mut self, now: Time) {
+        self.waiting.retain(|entry| matches!(entry.event, Some(Event::Excluded)));
+        self.taken.iter_mut().for_each(|slip| (slip.done, slip.bytes) = (None, 0));
+        (self.bytes, self.gate, self.snapshots_untaken) = (0, Gate::Shut, 0);
+        (self.minority, self.minority_untold, self.told_minority) = (false, false, false);
+        if std::mem::take(&mut self.in_stay) {
+            self.push_event(now, Event::Excluded);
+        }
+    }
+
+    pub fn set_minority(&mut self, minority: bool) {
+        self.minority_untold |= minority && !self.minority && !self.told_minority;
+        self.minority = minority;
+    }
+
+    /// The next event. News of a minority jumps the queue, since no gate opens without a majority.
+    pub fn take(&mut self) -> Option<Event> {
+        if self.has_minority_news() {
+            self.minority_untold = false;
+            self.told_minority = !self.told_minority;
+            self.taken_count += 1;
+            return Some(if self.told_minority { Event::Minority } else { Event::Primary });
+        }
+        self.pass_silent_entries();
+        if !self.has_entry_to_take() {
+            self.announced = false;
+            return None;
+        }
+        self.taken_count += 1;
+        let event = self.advance()?;
+        match &event {
+            Event::View { .. } => {
+                (self.gate, self.in_stay, self.told_minority) = (Gate::Shut, true, false);
+                self.minority_untold = self.minority;
+            }
+            Event::Messages(messages) => self.delivered_messages += messages.remaining() as u64,
+            Event::SnapshotWanted(_) => self.snapshots_untaken -= 1,
+            Event::Reset => self.state = None,
+            _ => {}
+        }
+        Some(event)
+    }
+
+    fn advance(&mut self) -> Option<Event> {
+        let Entry { event, mark, slip } = self.waiting.pop_front()?;
+        self.state = mark.or(self.state);
+        self.taken.push_back(Slip { count: self.taken_count, ..slip });
+        event
+    }
+
+    fn pass_silent_entries(&mut self) {
+        while self.waiting.front().is_some_and(|entry| entry.event.is_none()) {
+            self.advance();
+        }
+    }
+
+    fn has_minority_news(&self) -> bool {
+        self.in_stay && (self.minority_untold || self.told_minority != self.minority)
+    }
+
+    fn has_entry_to_take(&self) -> bool {
+        !self.waiting.is_empty() && (self.view_at_front().is_none() || self.gate == Gate::Open)
+    }
+
+    fn view_at_front(&self) -> Option<ViewId> {
+        match &self.waiting.front()?.event {
+            Some(Event::View { view, .. }) => Some(view.id),
+            _ => None,
+        }
+    }
+
+    /// True once each time that there comes to be something to take.
+    pub fn announce(&mut self) -> bool {
+        let news = !self.announced && (self.has_minority_news() || self.has_entry_to_take());
+        self.announced |= news;
+        news
+    }
+
+    pub fn acknowledge(&mut self, count: u64) {
+        self.acknowledged_count = count.clamp(self.acknowledged_count, self.taken_count);
+    }
+
+    /// The next thing that acknowledgements have settled.
+    pub fn next_done(&mut self) -> Option<Done> {
+        self.pass_silent_entries();
+        while self.taken.front()?.count <= self.acknowledged_count {
+            let slip = self.taken.pop_front()?;
+            self.bytes -= slip.bytes;
+            if slip.done.is_some() {
+                return slip.done;
+            }
+        }
+        None
+    }
+
+    /// Moves the gate along. Returns the view whose gate has just opened.
+    pub fn work_gate(&mut self, barriers: &mut Barriers) -> Option<ViewId> {
+        let view = self.view_at_front().filter(|_| self.taken.is_empty())?;
+        match self.gate {
+            Gate::Shut => self.gate = Gate::Awaiting(barriers.begin()),
+            Gate::Awaiting(barrier) if barriers.has_passed(barrier) => {
+                self.gate = Gate::Open;
+                return Some(view);
+            }
+            Gate::Awaiting(_) | Gate::Open => {}
+        }
+        None
+    }
+
+    /// How long the application has kept its oldest event waiting. A shut gate is not its fault.
+    pub fn lag(&self, now: Time) -> Duration {
+        let waiting = self.waiting.front().filter(|_| self.has_entry_to_take());
+        let oldest = self.taken.front().or(waiting.map(|entry| &entry.slip));
+        oldest.map_or(Duration::ZERO, |slip| now - slip.queued_at)
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.waiting.is_empty() && self.taken.is_empty()
+    }
+
+    pub fn is_in_stay(&self) -> bool {
+        self.in_stay
+    }
+
+    /// Until the application has heard that a minority is over, it may still be building on sends
+    /// that were refused, so it must not get new ones through.
+    pub fn is_in_minority(&self) -> bool {
+        self.minority || self.minority_untold || self.told_minority
+    }
+
+    pub fn snapshots_untaken(&self) -> usize {
+        self.snapshots_untaken
+    }
+
+    pub fn state(&self) -> Option<StateMark> {
+        self.state
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+fn messages(view: &Arc<View>, sender: Rank, chunk: &Chunk) -> Option<Messages> {
+    (chunk.count() > 0).then(|| Messages::new(view.clone(), sender, chunk.clone()))
+}

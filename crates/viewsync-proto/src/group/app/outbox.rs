@@ -1,0 +1,212 @@
+//! This member's sends, from the call to the outcome.
+//!
+//! A send waits here until it is sealed into a chunk and numbered in a view. Before that it can
+//! still be refused, since nobody has seen it. After that it can only become stable, or be in doubt.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::action::{Action, Outcome, Refusal, SendError, Ticket};
+use crate::chunk::{self, OpenChunk};
+use crate::group::context::Context;
+use crate::group::stream::Streams;
+use crate::ranks::Rank;
+use crate::settings::Settings;
+use crate::status::Counters;
+use crate::time::Time;
+use crate::view::ViewId;
+
+/// Sends that will make one chunk, and so share their fate.
+struct Batch {
+    ticket: Ticket,
+    tie: Option<ViewId>,
+    chunk: OpenChunk,
+    cost: usize,
+}
+
+struct Sealed {
+    ticket: Ticket,
+    view: ViewId,
+    number: u64,
+    count: u64,
+    cost: usize,
+    at: Time,
+    doubted: bool,
+}
+
+pub(crate) struct Outbox {
+    limit_bytes: usize,
+    chunk_bytes: usize,
+    waiting: VecDeque<Batch>,
+    waiting_bytes: usize,
+    sealed: VecDeque<Sealed>,
+    /// Includes chunks of earlier views, which receivers still hold for their applications.
+    sealed_bytes: usize,
+    /// The size of the last chunk: a good guess at the next one's.
+    typical_bytes: usize,
+    last_ticket: u64,
+    /// Whether a send has been turned away for lack of room.
+    awaited: bool,
+    pub counters: Counters,
+}
+
+impl Outbox {
+    pub fn new(settings: &Settings) -> Outbox {
+        Outbox {
+            limit_bytes: settings.outbox_bytes().max(1),
+            chunk_bytes: settings.chunk_bytes(),
+            waiting: VecDeque::new(),
+            waiting_bytes: 0,
+            sealed: VecDeque::new(),
+            sealed_bytes: 0,
+            typical_bytes: 0,
+            last_ticket: 0,
+            awaited: false,
+            counters: Counters::default(),
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.waiting_bytes < self.limit_bytes
+    }
+
+    #[inline]
+    pub fn push(&mut self, payload: &[u8], tie: Option<ViewId>) -> Result<Ticket, SendError> {
+        if !self.has_room() {
+            return Err(SendError::Full);
+        }
+        let takes = |batch: &Batch| {
+            batch.ticket.0 == self.last_ticket
+                && batch.tie == tie
+                && batch.chunk.fits(payload, self.chunk_bytes)
+        };
+        if !self.waiting.back().is_some_and(takes) {
+            self.open_batch(tie);
+        }
+        let batch = self.waiting.back_mut().expect("a batch has just been opened");
+        let grown = batch.chunk.push(payload);
+        batch.cost += grown;
+        self.waiting_bytes += grown;
+        self.awaited |= self.waiting_bytes >= self.limit_bytes;
+        self.counters.sent += 1;
+        Ok(batch.ticket)
+    }
+
+    fn open_batch(&mut self, tie: Option<ViewId>) {
+        let cost = chunk::cost_of(0);
+        if let Some(last) = self.waiting.back_mut() {
+            self.typical_bytes = last.cost - cost;
+            last.chunk.trim();
+        }
+        self.last_ticket += 1;
+        let chunk = OpenChunk::with_capacity(self.typical_bytes.min(self.chunk_bytes));
+        self.waiting.push_back(Batch { ticket: Ticket(self.last_ticket), tie, chunk, cost });
+        self.waiting_bytes += cost;
+    }
+
+    /// Numbers waiting sends in `view`, as far as the window allows. The last batch can still grow,
+    /// and is left to do so unless `all` is set.
+    pub fn seal(
+        &mut self,
+        cx: &mut Context,
+        view: ViewId,
+        streams: &mut Streams,
+        me: Rank,
+        all: bool,
+    ) {
+        while self.waiting.len() > usize::from(!all)
+            && self.sealed_bytes < streams.share_bytes()
+            && let Some(Batch { ticket, tie, chunk, cost }) = self.waiting.pop_front()
+        {
+            debug_assert!(tie.is_none_or(|tie| tie == view), "refused when their view ended");
+            let chunk = chunk.close();
+            let count = chunk.count() as u64;
+            self.typical_bytes = chunk.bytes().len();
+            let number = streams.push(me, chunk);
+            self.sealed.push_back(Sealed {
+                ticket,
+                view,
+                number,
+                count,
+                cost,
+                at: cx.now,
+                doubted: false,
+            });
+            self.waiting_bytes -= cost;
+            self.sealed_bytes += cost;
+        }
+        self.offer_room(cx);
+    }
+
+    /// Reports everything up to chunk `stable` of `view`. Its chunk 1 vouches for all earlier views.
+    pub fn settle(&mut self, cx: &mut Context, view: ViewId, stable: u64) {
+        while stable >= Streams::VIEW_CHUNK
+            && let Some(sealed) =
+                self.sealed.front().filter(|s| s.view != view || s.number <= stable)
+        {
+            report(cx, sealed.ticket, Outcome::Stable, true);
+            self.counters.stable += sealed.count;
+            self.sealed_bytes -= sealed.cost;
+            self.sealed.pop_front();
+        }
+    }
+
+    /// A view has ended. Sends that were tied to it and not yet sealed must not go out in the next.
+    pub fn refuse_tied(&mut self, cx: &mut Context) {
+        self.refuse(cx, Refusal::ViewEnded, |batch| batch.tie.is_some());
+    }
+
+    pub fn lose_majority(&mut self, cx: &mut Context) {
+        self.doubt(cx, false);
+        self.refuse(cx, Refusal::Minority, |_| true);
+    }
+
+    pub fn end_stay(&mut self, cx: &mut Context) {
+        self.doubt(cx, true);
+        (self.sealed, self.sealed_bytes) = Default::default();
+        self.refuse(cx, Refusal::NotMember, |_| true);
+    }
+
+    fn doubt(&mut self, cx: &mut Context, last: bool) {
+        for sealed in self.sealed.iter_mut().filter(|sealed| last || !sealed.doubted) {
+            report(cx, sealed.ticket, Outcome::InDoubt, last);
+            if !std::mem::replace(&mut sealed.doubted, true) {
+                self.counters.in_doubt += sealed.count;
+            }
+        }
+    }
+
+    fn refuse(&mut self, cx: &mut Context, why: Refusal, applies: impl Fn(&Batch) -> bool) {
+        self.waiting.retain(|batch| {
+            if applies(batch) {
+                report(cx, batch.ticket, Outcome::Refused(why), true);
+                self.counters.refused += batch.chunk.count() as u64;
+                self.waiting_bytes -= batch.cost;
+            }
+            !applies(batch)
+        });
+        self.offer_room(cx);
+    }
+
+    fn offer_room(&mut self, cx: &mut Context) {
+        if self.has_room() && std::mem::take(&mut self.awaited) {
+            cx.act(Action::Room(cx.charter.id));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.sealed.is_empty()
+    }
+
+    pub fn waiting_bytes(&self) -> usize {
+        self.waiting_bytes
+    }
+
+    pub fn oldest_unstable(&self, now: Time) -> Duration {
+        self.sealed.front().map_or(Duration::ZERO, |sealed| now - sealed.at)
+    }
+}
+
+fn report(cx: &mut Context, ticket: Ticket, outcome: Outcome, last: bool) {
+    cx.act(Action::Outcome { group: cx.charter.id, ticket, outcome, last });
+}

@@ -1,0 +1,256 @@
+//! Who is well, as one member of one view sees it.
+//!
+//! In calm, a member watches only its neighbours, which costs next to nothing. One that sees trouble
+//! raises an alert, and while that lasts everyone sends its opinion to everyone. So nobody is
+//! evicted on one observer's word, yet the all-to-all traffic is paid for only when it is needed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tracing::debug;
+
+use super::verdict::Verdict;
+use crate::group::context::Context;
+use crate::ranks::{Rank, Ranks};
+use crate::time::Time;
+use crate::view::View;
+use crate::wire::{InView, Opinion, Pace, Tone};
+
+/// In beats: how long an opinion counts, and how long an alert outlasts the last alarm.
+const FRESH_BEATS: u32 = 3;
+
+/// What the rest of the member has to say about itself.
+pub(crate) struct Introspection {
+    pub neighbours: Ranks,
+    /// Whether it is waiting for something that should take only a round trip or two.
+    pub unsettled: bool,
+    pub lag: Duration,
+    pub wedged: bool,
+    pub wants_change: bool,
+}
+
+struct Alert {
+    since: Time,
+    until: Time,
+    broadcast_at: Time,
+}
+
+pub(crate) struct Detector {
+    view: Arc<View>,
+    me: Rank,
+    heard_at: Vec<Time>,
+    opinions: Vec<Option<(Time, Opinion)>>,
+    /// Those who have said that they are not the member which the view lists.
+    gone: Ranks,
+    mine: Opinion,
+    alert: Option<Alert>,
+    unsettled_since: Option<Time>,
+    behind_since: Option<Time>,
+    bad_links_since: Option<Time>,
+    /// Those who have asked for our opinion.
+    askers: Ranks,
+    minority: bool,
+    verdict: Verdict,
+}
+
+impl Detector {
+    pub fn new(now: Time, view: Arc<View>, me: Rank) -> Detector {
+        Detector {
+            heard_at: vec![now; view.members.len()],
+            opinions: vec![None; view.members.len()],
+            view,
+            me,
+            gone: Ranks::NONE,
+            mine: Opinion::default(),
+            alert: None,
+            unsettled_since: None,
+            behind_since: None,
+            bad_links_since: None,
+            askers: Ranks::NONE,
+            minority: false,
+            verdict: Verdict::default(),
+        }
+    }
+
+    fn others(&self) -> Ranks {
+        Ranks::all(self.view.members.len()) - Ranks::only(self.me)
+    }
+
+    /// Any frame of this view is a sign of life.
+    pub fn hear(&mut self, now: Time, from: Rank) {
+        self.heard_at[from] = now;
+    }
+
+    pub fn handle_gone(&mut self, from: Rank) {
+        self.gone.insert(from);
+    }
+
+    pub fn handle_opinion(&mut self, cx: &Context, from: Rank, opinion: Opinion, tone: Tone) {
+        self.opinions[from] = Some((cx.now, opinion));
+        match tone {
+            Tone::Alarmed => self.raise_alert(cx),
+            Tone::Asking if self.alert.is_none() => self.askers.insert(from),
+            Tone::Asking | Tone::Telling => {}
+        }
+    }
+
+    fn raise_alert(&mut self, cx: &Context) {
+        let until = cx.now + FRESH_BEATS * cx.beat();
+        let begin = || {
+            debug!(group = %cx.charter.name, "went on alert");
+            Alert { since: cx.now, until, broadcast_at: cx.now }
+        };
+        self.alert.get_or_insert_with(begin).until = until;
+    }
+
+    /// This server has been stalled, so the silence and the lag that it has seen prove nothing.
+    pub fn restart_clocks(&mut self, now: Time) {
+        self.alert.iter_mut().for_each(|alert| alert.since = now);
+        self.opinions.fill(None);
+        (self.unsettled_since, self.behind_since, self.bad_links_since) = (None, None, None);
+    }
+
+    /// Forms this member's opinion afresh, tells whom it concerns, and reaches a verdict.
+    pub fn review(&mut self, cx: &mut Context, inside: &Introspection) {
+        let formed = self.form_opinion(cx, inside);
+        let before = std::mem::replace(&mut self.mine, formed);
+        self.opinions[self.me] = Some((cx.now, self.mine));
+        self.judge_minority(cx);
+        self.judge_others(cx);
+
+        let troubled = self.is_troubled(cx, inside);
+        if troubled {
+            self.raise_alert(cx);
+        }
+        self.alert.take_if(|alert| alert.until <= cx.now);
+        let mut listeners = std::mem::take(&mut self.askers);
+        // News goes at once, but only to whoever will act on it: a crash is seen by everyone at the
+        // same moment, and telling everyone would hold up the flush. A promise tells of a wedge.
+        if (Opinion { wedged: self.mine.wedged, ..before }) != self.mine {
+            listeners = listeners | self.first_in_line().map_or(Ranks::NONE, Ranks::only);
+        }
+        let mut tone = Tone::Telling;
+        if let Some(alert) = &mut self.alert {
+            if cx.every(cx.beat(), &mut alert.broadcast_at) {
+                listeners = self.others();
+                tone = if troubled { Tone::Alarmed } else { Tone::Asking };
+            }
+            cx.is_due(cx.now.next_multiple_of(cx.beat() / 4));
+        }
+        if !listeners.is_empty() {
+            cx.send_to_ranks(&self.view, listeners, InView::Opinion(self.mine, tone));
+        }
+    }
+
+    fn form_opinion(&mut self, cx: &mut Context, inside: &Introspection) -> Opinion {
+        let has_crashed = |&rank: &Rank| cx.links.has_crashed(&self.view.members[rank]);
+        let crashed = self.gone | self.others().iter().filter(has_crashed).collect();
+        // Raising the alert took about two beats, which count towards `evict_after`.
+        let listening = cx.evict_after().saturating_sub(2 * cx.beat());
+        let silent = self.unheard(cx.now, listening, cx.evict_after()) - crashed;
+        let pace = match held_for(&mut self.behind_since, inside.lag > cx.beat(), cx.now) {
+            None => Pace::KeepingUp,
+            Some(time) if time + cx.beat() < cx.evict_after() => Pace::Behind,
+            Some(_) => Pace::Lagging,
+        };
+        Opinion { crashed, silent, pace, wedged: inside.wedged, wants_change: inside.wants_change }
+    }
+
+    /// Those not heard for `quiet`, once the alert has given them `listening` to speak.
+    fn unheard(&self, now: Time, listening: Duration, quiet: Duration) -> Ranks {
+        if self.alert.as_ref().is_none_or(|alert| now - alert.since < listening) {
+            return Ranks::NONE;
+        }
+        self.others().iter().filter(|&rank| now - self.heard_at[rank] >= quiet).collect()
+    }
+
+    fn is_troubled(&mut self, cx: &mut Context, inside: &Introspection) -> bool {
+        let beat = cx.beat();
+        let mut unanswered = false;
+        for rank in inside.neighbours.iter() {
+            unanswered |= cx.links.watch(cx.now, &self.view.members[rank].server) >= beat * 3 / 4;
+        }
+        let Opinion { crashed, wedged, wants_change, .. } = self.mine;
+        let unsettled = inside.unsettled || wedged || wants_change || !crashed.is_empty();
+        held_for(&mut self.unsettled_since, unsettled, cx.now);
+        let overdue = self.unsettled_since.is_some_and(|since| cx.is_due(since + beat));
+        unanswered
+            || overdue
+            || self.minority
+            || self.mine.pace != Pace::KeepingUp
+            || !self.unheard(cx.now, 2 * beat, 2 * beat).is_empty()
+    }
+
+    fn judge_minority(&mut self, cx: &Context) {
+        let hears_me =
+            |&rank: &Rank| self.fresh(cx, rank).is_none_or(|o| !o.silent.contains(self.me));
+        // To leave a minority takes positive evidence, not just clocks that were restarted.
+        let lately = |&rank: &Rank| !self.minority || cx.now - self.heard_at[rank] < 2 * cx.beat();
+        let in_reach = (self.others() - self.suspects()).iter().filter(hears_me).filter(lately);
+        self.minority = in_reach.count() + 1 < self.view.majority();
+    }
+
+    fn judge_others(&mut self, cx: &mut Context) {
+        let opinions: Vec<_> = (0..self.opinions.len()).map(|rank| self.fresh(cx, rank)).collect();
+        self.verdict = Verdict::reach(&opinions);
+        held_for(&mut self.bad_links_since, !self.verdict.badly_linked.is_empty(), cx.now);
+    }
+
+    fn fresh(&self, cx: &Context, rank: Rank) -> Option<Opinion> {
+        let (at, opinion) = self.opinions[rank]?;
+        (cx.now - at < FRESH_BEATS * cx.beat() && !self.mine.crashed.contains(rank))
+            .then_some(opinion)
+    }
+
+    /// Those whose fresh opinion satisfies `holds`.
+    pub fn who(&self, cx: &Context, holds: impl Fn(Opinion) -> bool) -> Ranks {
+        (0..self.opinions.len()).filter(|&rank| self.fresh(cx, rank).is_some_and(&holds)).collect()
+    }
+
+    /// Asks these members for a fresh opinion.
+    pub fn ask(&self, cx: &mut Context, ranks: Ranks) {
+        cx.send_to_ranks(&self.view, ranks, InView::Opinion(self.mine, Tone::Asking));
+    }
+
+    /// The verdict on what has been heard so far.
+    pub fn provisional_verdict(&self) -> Verdict {
+        self.verdict
+    }
+
+    /// The verdict to act on. The first accusations of a silent member look like broken links, and
+    /// so does packet loss, so these have to last.
+    pub fn verdict(&self, cx: &Context) -> Verdict {
+        match self.bad_links_since {
+            Some(since) if cx.now - since >= 2 * cx.beat() => self.verdict,
+            _ => Verdict { badly_linked: Ranks::NONE, ..self.verdict },
+        }
+    }
+
+    /// Those whom this member finds crashed or silent.
+    pub fn suspects(&self) -> Ranks {
+        self.mine.crashed | self.mine.silent
+    }
+
+    pub fn crashed(&self) -> Ranks {
+        self.mine.crashed
+    }
+
+    /// Those who have let an alert go unanswered, if not yet for long enough to be accused.
+    pub fn quiet(&self, cx: &Context) -> Ranks {
+        self.unheard(cx.now, cx.beat() / 2, 2 * cx.beat())
+    }
+
+    fn first_in_line(&self) -> Option<Rank> {
+        (Ranks::all(self.view.members.len()) - self.suspects() - self.verdict.out()).first()
+    }
+
+    pub fn is_minority(&self) -> bool {
+        self.minority
+    }
+}
+
+/// How long `holds` has been true without a break.
+fn held_for(since: &mut Option<Time>, holds: bool, now: Time) -> Option<Duration> {
+    *since = holds.then(|| since.unwrap_or(now));
+    since.map(|since| now - since)
+}

@@ -1,0 +1,201 @@
+//! Leading a view change: when to start a ballot, and driving it to a decision.
+
+use tracing::debug;
+
+use super::proposal::Promises;
+use crate::group::context::Context;
+use crate::group::failure::{Detector, Verdict};
+use crate::ranks::{Rank, Ranks};
+use crate::time::Time;
+use crate::view::View;
+use crate::wire::{Ballot, InView, Promise, Proposal};
+
+/// However far down the ranks a member is, it waits no more turns than this.
+const MOST_TURNS: usize = 8;
+
+enum Phase {
+    Preparing(Promises),
+    Accepting(Proposal, Ranks),
+}
+
+struct Attempt {
+    ballot: Ballot,
+    phase: Phase,
+    phase_began: Time,
+    repeat_at: Time,
+}
+
+/// What the coordinator needs of the member that it runs in.
+pub(crate) enum Step {
+    /// This member's own acceptor is to be handed what the others have been sent.
+    Vote(InView),
+    Decided(Proposal),
+}
+
+#[derive(Default)]
+pub(crate) struct Coordinator {
+    attempt: Option<Attempt>,
+    highest_round: u64,
+    reason_since: Option<Time>,
+    not_before: Time,
+    ask_at: Time,
+}
+
+impl Coordinator {
+    pub fn handle_promise(&mut self, from: Rank, ballot: Ballot, promise: Promise) {
+        if let Some(Phase::Preparing(promises)) = self.phase_of(ballot) {
+            promises.insert(from, promise);
+        }
+    }
+
+    pub fn handle_accepted(&mut self, from: Rank, ballot: Ballot) {
+        if let Some(Phase::Accepting(_, accepted)) = self.phase_of(ballot) {
+            accepted.insert(from);
+        }
+    }
+
+    fn phase_of(&mut self, ballot: Ballot) -> Option<&mut Phase> {
+        self.attempt
+            .as_mut()
+            .filter(|attempt| attempt.ballot == ballot)
+            .map(|attempt| &mut attempt.phase)
+    }
+
+    /// Somebody has promised this ballot.
+    pub fn observe(&mut self, cx: &mut Context, ballot: Ballot) {
+        self.highest_round = self.highest_round.max(ballot.round);
+        if self.attempt.take_if(|attempt| attempt.ballot < ballot).is_some() {
+            debug!("gave way to a rival coordinator");
+            self.not_before = cx.now + cx.beat() + cx.jitter(cx.beat());
+        }
+    }
+
+    /// `promised` is this member's own latest promise, and when its coordinator was last heard.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        me: Rank,
+        detector: &Detector,
+        promised: Option<(Ballot, Time)>,
+    ) -> Option<Step> {
+        if self.attempt.is_none()
+            && self.has_reason(cx, view, me, detector)
+            && self.is_my_turn(cx, view, me, detector, promised)
+        {
+            self.highest_round = self.highest_round.saturating_add(1);
+            let ballot = Ballot { round: self.highest_round, coordinator: me };
+            self.enter(cx, ballot, Phase::Preparing(Promises::new(view)));
+        }
+        self.drive(cx, view, me, detector)
+    }
+
+    fn enter(&mut self, cx: &Context, ballot: Ballot, phase: Phase) {
+        self.attempt = Some(Attempt { ballot, phase, phase_began: cx.now, repeat_at: cx.now });
+    }
+
+    /// Ask before wedging: a member that is cut off, or has just woken, must not disturb the rest.
+    fn has_reason(&mut self, cx: &mut Context, view: &View, me: Rank, detector: &Detector) -> bool {
+        let everyone = Ranks::all(view.members.len());
+        let out = detector.verdict(cx).out();
+        let needed = !out.is_empty() && (everyone - out).len() >= view.majority()
+            || !detector.who(cx, |opinion| opinion.wedged).is_empty();
+        let wanted = !detector.who(cx, |opinion| opinion.wants_change).is_empty();
+        self.reason_since = (needed || wanted).then(|| self.reason_since.unwrap_or(cx.now));
+        if self.reason_since.is_none() || out.contains(me) {
+            return false;
+        }
+        // A join or a leave can wait until the flush is sure to be quick.
+        let heard = detector.who(cx, |_| true);
+        let enough = heard.len() >= if needed { view.majority() } else { everyone.len() };
+        let first = (everyone - out - detector.suspects()).first() == Some(me);
+        if !enough && first && cx.every(cx.beat(), &mut self.ask_at) {
+            detector.ask(cx, everyone - heard);
+        }
+        enough
+    }
+
+    fn is_my_turn(
+        &self,
+        cx: &mut Context,
+        view: &View,
+        me: Rank,
+        detector: &Detector,
+        promised: Option<(Ballot, Time)>,
+    ) -> bool {
+        let able =
+            Ranks::all(view.members.len()) - detector.suspects() - detector.verdict(cx).out();
+        let mut from = self.reason_since.unwrap_or(cx.now);
+        if let Some((ballot, heard_at)) = promised
+            && ballot.coordinator != me
+            && able.contains(ballot.coordinator)
+        {
+            // It may be waiting this long for a straggler.
+            from = from.max(heard_at + cx.evict_after() + cx.beat());
+        }
+        let turns = able.iter().take_while(|&rank| rank < me).take(MOST_TURNS).count() as u32;
+        cx.is_due((from + turns * cx.beat()).max(self.not_before))
+    }
+
+    fn drive(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        me: Rank,
+        detector: &Detector,
+    ) -> Option<Step> {
+        let Attempt { ballot, phase, phase_began, repeat_at } = self.attempt.as_mut()?;
+        let everyone = Ranks::all(view.members.len());
+        let (answered, request): (_, &dyn Fn() -> InView) = match &*phase {
+            Phase::Preparing(promises) => {
+                let (reporters, mut verdict) = (promises.reporters(), detector.verdict(cx));
+                let absent = everyone - reporters - verdict.out() - detector.crashed();
+                let timed_out = cx.is_due(*phase_began + cx.evict_after());
+                let settled = timed_out || (absent - detector.suspects()).is_empty();
+                if settled && reporters.len() >= view.majority() && reporters.contains(me) {
+                    if !absent.is_empty() {
+                        verdict = detector.provisional_verdict();
+                    }
+                    if !absent.is_empty() && verdict.out().contains(me) {
+                        debug!("stood down: the bad links are this coordinator's own");
+                        return self.abandon(cx, 3);
+                    }
+                    let verdict =
+                        Verdict { crashed: verdict.crashed | detector.crashed(), ..verdict };
+                    let (ballot, proposal) = (*ballot, promises.propose(view, me, &verdict));
+                    self.enter(cx, ballot, Phase::Accepting(proposal, Ranks::NONE));
+                    return self.drive(cx, view, me, detector);
+                } else if timed_out {
+                    debug!("abandoned a ballot that no majority promised");
+                    return self.abandon(cx, 1);
+                }
+                (reporters, &|| InView::Prepare(*ballot))
+            }
+            Phase::Accepting(proposal, accepted) => {
+                if accepted.len() >= view.majority() {
+                    return Some(Step::Decided(proposal.clone()));
+                }
+                let holder_died =
+                    proposal.holders.iter().any(|&rank| detector.crashed().contains(rank));
+                let patience = if holder_died { cx.beat() / 4 } else { cx.evict_after() };
+                if cx.is_due(*phase_began + patience) {
+                    debug!("abandoned a ballot whose cut no majority could fetch");
+                    return self.abandon(cx, 0);
+                }
+                (*accepted, &|| InView::Accept(*ballot, Box::new(proposal.clone())))
+            }
+        };
+        if !cx.every(cx.beat(), repeat_at) {
+            return None;
+        }
+        cx.send_to_ranks(view, everyone - answered, request());
+        (!answered.contains(me)).then(|| Step::Vote(request()))
+    }
+
+    fn abandon(&mut self, cx: &mut Context, beats: u32) -> Option<Step> {
+        self.attempt = None;
+        self.not_before = cx.now + beats * cx.beat() + cx.jitter(cx.beat() / 4);
+        cx.is_due(self.not_before.max(cx.now + std::time::Duration::from_micros(1)));
+        None
+    }
+}

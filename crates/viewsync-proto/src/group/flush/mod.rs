@@ -1,0 +1,14 @@
+//! The view change: single-decree Paxos among the members of a view, on its successor and its cut.
+//!
+//! There is no special case for a crash in a flush. It is just a higher ballot.
+
+mod acceptor;
+mod closed;
+mod coordinator;
+mod proposal;
+mod repair;
+
+pub(crate) use acceptor::Acceptor;
+pub(crate) use closed::ClosedView;
+pub(crate) use coordinator::{Coordinator, Step};
+pub(crate) use repair::{Repair, serve_fetch};

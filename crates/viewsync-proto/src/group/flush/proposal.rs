@@ -1,0 +1,132 @@
+//! From a majority's promises to the value that a coordinator proposes.
+
+use std::sync::Arc;
+
+use tracing::debug;
+
+use crate::group::failure::Verdict;
+use crate::ranks::{Rank, Ranks};
+use crate::status::Change;
+use crate::view::{MAX_MEMBERS, View};
+use crate::wire::{Promise, Proposal, Sponsored};
+
+/// The promises of one ballot, by rank.
+pub(super) struct Promises(Vec<Option<Promise>>);
+
+impl Promises {
+    pub fn new(view: &View) -> Promises {
+        Promises(vec![None; view.members.len()])
+    }
+
+    pub fn insert(&mut self, from: Rank, promise: Promise) {
+        self.0[from] = Some(promise);
+    }
+
+    pub fn reporters(&self) -> Ranks {
+        self.iter().map(|(rank, _)| rank).collect()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (Rank, &Promise)> + Clone {
+        self.0.iter().enumerate().filter_map(|(rank, promise)| Some((rank, promise.as_ref()?)))
+    }
+
+    /// There must be a majority of them. `me` is the coordinator.
+    pub fn propose(&self, view: &View, me: Rank, verdict: &Verdict) -> Proposal {
+        let accepted = self.iter().filter_map(|(_, promise)| promise.accepted.as_ref());
+        let mut proposal = match accepted.max_by_key(|(ballot, _)| ballot) {
+            Some((_, proposal)) => {
+                debug!("took up a value that an earlier ballot may have decided");
+                proposal.clone()
+            }
+            None => self.fresh_proposal(view, verdict),
+        };
+        proposal.holders = self.holders(&proposal.cut, me, verdict.out());
+        proposal
+    }
+
+    fn fresh_proposal(&self, view: &View, verdict: &Verdict) -> Proposal {
+        let senders = 0..view.members.len();
+        let leaving: Ranks = self.iter().filter(|(_, p)| p.leaving).map(|(rank, _)| rank).collect();
+        // Only a reporter can be kept: the cut must cover all that a kept member has delivered.
+        let mut kept = self.reporters() - leaving - verdict.out();
+        let reserves =
+            (leaving - verdict.out()).iter().chain((self.reporters() & verdict.out()).iter());
+        for rank in reserves.take(view.majority().saturating_sub(kept.len())) {
+            debug!("kept a member only to make up a majority");
+            kept.insert(rank);
+        }
+        let joiners = self.admissible(view, kept);
+        let kept_promises = self.iter().filter(|&(rank, _)| kept.contains(rank)).map(|(_, p)| p);
+        let newcomers = kept_promises.clone().map(|p| (&p.held, p.window_bytes));
+        let next_holdings = newcomers.chain(joiners.iter().map(|j| (&j.position, j.window_bytes)));
+
+        let members =
+            kept.iter().map(|rank| &view.members[rank]).chain(joiners.iter().map(|j| &j.member));
+        let dropped = (Ranks::all(senders.len()) - kept).iter().map(|rank| {
+            let asked = leaving.contains(rank).then_some(Change::Left);
+            (
+                view.members[rank].server.clone(),
+                asked.or(verdict.reason(rank)).unwrap_or(Change::Silent),
+            )
+        });
+        let next = View {
+            id: view.id.next(),
+            members: members.cloned().collect(),
+            origin: view.origin,
+            window_bytes: next_holdings.clone().map(|(_, window)| window).min().unwrap_or(0),
+        };
+        let most_held = |sender: Rank| self.iter().map(|(_, p)| p.held[sender]).max().unwrap_or(0);
+        let least_held =
+            |sender: Rank| next_holdings.clone().map(|(held, _)| held[sender]).min().unwrap_or(0);
+        Proposal {
+            next: Arc::new(next),
+            cut: senders.clone().map(most_held).collect(),
+            base: senders.map(least_held).collect(),
+            holders: Vec::new(),
+            changes: dropped
+                .chain(joiners.iter().map(|j| (j.member.server.clone(), Change::Joined)))
+                .collect(),
+        }
+    }
+
+    /// A learner has only what its donor holds, and the donor has reported, so it has nothing outside
+    /// the cut. What it lacks, every reporter must still be able to give it.
+    fn admissible(&self, view: &View, kept: Ranks) -> Vec<&Sponsored> {
+        // Fewer joiners than kept members, so that joiners who never arrive cannot outvote them.
+        let room = (kept.len() - 1).max(1).min(MAX_MEMBERS - kept.len());
+        let mut joiners: Vec<&Sponsored> = Vec::new();
+        for learner in self.iter().flat_map(|(_, promise)| &promise.learners) {
+            let server = &learner.member.server;
+            let servable = self.iter().all(|(_, promise)| {
+                promise
+                    .discarded
+                    .iter()
+                    .zip(&learner.position)
+                    .all(|(discarded, has)| discarded <= has)
+            });
+            if !servable {
+                debug!("passed over a learner that had fallen behind the history");
+            } else if joiners.len() < room
+                && view.rank_of_server(server).is_none()
+                && joiners.iter().all(|joiner| joiner.member.server != *server)
+            {
+                joiners.push(learner);
+            }
+        }
+        joiners
+    }
+
+    /// As few different holders as come easily, since each costs every fetcher a round of writes.
+    fn holders(&self, cut: &[u64], me: Rank, out: Ranks) -> Vec<Rank> {
+        let mut chosen = Ranks::only(me);
+        let holder = |(sender, &last): (Rank, &u64)| {
+            let able: Ranks =
+                self.iter().filter(|(_, p)| p.held[sender] >= last).map(|(rank, _)| rank).collect();
+            let holder =
+                (able & chosen).first().or((able - out).first()).or(able.first()).unwrap_or(me);
+            chosen.insert(holder);
+            holder
+        };
+        cut.iter().enumerate().map(holder).collect()
+    }
+}

@@ -1,0 +1,136 @@
+//! Fetching the chunks of a cut from whoever holds them. Their sender may well be dead.
+
+use tracing::debug;
+
+use crate::chunk::{self, Chunk, MAX_CHUNK_BYTES};
+use crate::group::context::Context;
+use crate::group::stream::Streams;
+use crate::link::Lane;
+use crate::name::Name;
+use crate::ranks::Rank;
+use crate::time::Time;
+use crate::view::{MAX_MEMBERS, View};
+use crate::wire::{InView, Malformed, Message, Pieces, Proposal, Want};
+
+pub(crate) struct Repair {
+    cut: Vec<u64>,
+    /// For each sender, the server to ask: the proposal's hint until somebody else has helped.
+    sources: Vec<Result<Name, Rank>>,
+    /// Servers outside the view that may hold its chunks: its successor's joiners.
+    joiners: Vec<Name>,
+    /// The servers that owe an answer.
+    asked: Vec<Name>,
+    /// When a chunk last came. `None` before the first request.
+    progressed_at: Option<Time>,
+    search_at: Time,
+}
+
+impl Repair {
+    pub fn new(proposal: &Proposal) -> Repair {
+        Repair {
+            cut: proposal.cut.clone(),
+            sources: proposal.holders.iter().copied().map(Err).collect(),
+            joiners: proposal.joiners().cloned().collect(),
+            asked: Vec::new(),
+            progressed_at: None,
+            search_at: Time::NEVER,
+        }
+    }
+
+    pub fn progressed_at(&self) -> Option<Time> {
+        self.progressed_at
+    }
+
+    /// Asks for what is missing. Returns whether nothing is.
+    pub fn poll(&mut self, cx: &mut Context, view: &View, streams: &Streams) -> bool {
+        if streams.holds(&self.cut) {
+            return true;
+        }
+        if self.progressed_at.is_none() {
+            debug!("fetching chunks of a cut");
+            self.note_progress(cx);
+        }
+        let missing = (self.cut.iter().enumerate())
+            .filter(|&(sender, &last)| streams.held(sender) < last)
+            .map(|(sender, &last)| Want { sender, first: streams.held(sender) + 1, last });
+        let source = |want: &Want| {
+            self.sources[want.sender].as_ref().unwrap_or_else(|&rank| &view.members[rank].server)
+        };
+        for server in missing.clone().map(|want| source(&want)) {
+            if !self.asked.contains(server) {
+                self.asked.push(server.clone());
+                let wants = missing.clone().filter(|want| source(want) == server).collect();
+                cx.send_in(view.id, server, InView::Fetch(wants));
+            }
+        }
+        // The sources do not answer. Ask everyone for one chunk of each stream, and go on with
+        // whoever has it.
+        if cx.every(cx.beat(), &mut self.search_at) {
+            debug!("searching for another holder of a cut");
+            let wants: Vec<_> = missing.map(|want| Want { last: want.first, ..want }).collect();
+            let message = Message::InView(view.id, InView::Fetch(wants));
+            for server in view.members.iter().map(|member| &member.server).chain(&self.joiners) {
+                cx.send(server, &message);
+            }
+        }
+        false
+    }
+
+    fn note_progress(&mut self, cx: &Context) {
+        self.progressed_at = Some(cx.now);
+        self.search_at = cx.now + cx.beat();
+    }
+
+    pub fn handle_repair(
+        &mut self,
+        cx: &Context,
+        streams: &mut Streams,
+        from: &Name,
+        pieces: Pieces,
+    ) -> Result<(), Malformed> {
+        for piece in pieces {
+            let piece = piece?;
+            let sender = Rank::from(piece.tag);
+            let needed = self.cut.get(sender).is_some_and(|&last| piece.number <= last)
+                && piece.number.checked_sub(1) == Some(streams.held(sender));
+            if !needed {
+                continue;
+            }
+            if !streams.is_within_flush_limit(chunk::cost_of(MAX_CHUNK_BYTES)) {
+                return Err(Malformed("a cut is larger than any window"));
+            }
+            streams.push(
+                sender,
+                Chunk::parse(piece.bytes).ok_or(Malformed("a chunk does not parse"))?,
+            );
+            self.sources[sender] = Ok(from.clone());
+            self.note_progress(cx);
+        }
+        self.asked.retain(|server| server != from);
+        Ok(())
+    }
+}
+
+/// Answers with as much as fits in a frame. The fetcher asks again for the rest.
+pub(crate) fn serve_fetch(
+    cx: &mut Context,
+    view: &View,
+    streams: &Streams,
+    to: &Name,
+    wants: &[Want],
+) {
+    let mut frame = cx.frame(&Message::InView(view.id, InView::Repair));
+    let empty = frame.len();
+    for &Want { sender, first, last } in wants.iter().take(MAX_MEMBERS) {
+        for number in first..=last {
+            let Some(chunk) = streams.get(sender, number).filter(|_| !frame.is_full()) else {
+                break;
+            };
+            frame.push(sender as u8, number, chunk.bytes());
+        }
+    }
+    let lane = Lane::Repair(cx.charter.key);
+    if frame.len() > empty && cx.links.has_room(to, lane) {
+        cx.links.send_bulk(to, lane, frame);
+    }
+}

@@ -1,0 +1,274 @@
+//! Feeding learners, and putting them forward when they are level.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tracing::debug;
+
+use super::damping::Damping;
+use super::feed::Item;
+use crate::action::{Action, SnapshotError, SnapshotId};
+use crate::chunk::{Chunk, cost_of};
+use crate::group::context::Context;
+use crate::group::stream::Streams;
+use crate::link::Lane;
+use crate::name::Name;
+use crate::ranks::Rank;
+use crate::settings::MAX_MESSAGE_BYTES;
+use crate::status::Change;
+use crate::time::Time;
+use crate::view::{Member, View};
+use crate::wire::{Message, Proposal, Report, Sponsored, Transfer};
+
+/// More learners than this are better off with another donor.
+const MOST_LEARNERS: usize = 4;
+/// In beats: how long a learner may be silent.
+const PATIENCE_BEATS: u32 = 20;
+/// In beats: a view of one or two has no slack, so it cannot afford to be choosy.
+const LONGEST_PROBATION_WITHOUT_SLACK: u32 = 8;
+
+struct Feed {
+    transfer: u64,
+    learner: Member,
+    window_bytes: u64,
+    /// `None` once the application has finished it.
+    snapshot: Option<SnapshotId>,
+    /// The items that the learner has not yet received. The first is number `report.received`.
+    items: VecDeque<(u8, Bytes)>,
+    bytes: usize,
+    /// How many of them are on their way.
+    sent: usize,
+    /// The costs of the parts that the learner's application has not yet applied.
+    parts: VecDeque<usize>,
+    parts_bytes: usize,
+    parts_limit_bytes: usize,
+    awaited: bool,
+    report: Report,
+    heard_at: Time,
+    ready_since: Option<Time>,
+    sponsored: bool,
+}
+
+impl Feed {
+    fn push(&mut self, item: &Item) {
+        let item = item.encode();
+        self.bytes += cost_of(item.1.len());
+        self.items.push_back(item);
+    }
+
+    fn transmit(&mut self, cx: &mut Context) {
+        let lane = Lane::Feed(cx.charter.key);
+        while self.sent < self.items.len() && cx.links.has_room(&self.learner.server, lane) {
+            let mut frame = cx.frame(&Message::Transfer(self.transfer, Transfer::Feed));
+            while let Some((tag, bytes)) = self.items.get(self.sent).filter(|_| !frame.is_full()) {
+                frame.push(*tag, self.report.received + self.sent as u64, bytes);
+                self.sent += 1;
+            }
+            cx.links.send_bulk(&self.learner.server, lane, frame);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Donor {
+    feeds: Vec<Feed>,
+    damping: Damping,
+    last_snapshot: u64,
+    /// Whether a feed was dropped while the application waited to write to it.
+    room_due: bool,
+}
+
+impl Donor {
+    pub fn has_place(&self, untaken_requests: usize) -> bool {
+        self.feeds.len().max(untaken_requests) < MOST_LEARNERS
+    }
+
+    /// Begins a feed at the last chunks that have been queued for the application.
+    pub fn begin(
+        &mut self,
+        cx: &Context,
+        transfer: u64,
+        learner: Member,
+        window_bytes: u64,
+        view: &Arc<View>,
+        streams: &Streams,
+    ) -> SnapshotId {
+        self.drop_feeds(|feed| feed.learner.server == learner.server);
+        self.last_snapshot += 1;
+        let mut feed = Feed {
+            transfer,
+            learner,
+            window_bytes,
+            snapshot: Some(SnapshotId(self.last_snapshot)),
+            items: VecDeque::new(),
+            bytes: 0,
+            sent: 0,
+            parts: VecDeque::new(),
+            parts_bytes: 0,
+            parts_limit_bytes: (window_bytes.min(cx.host.settings.window_bytes()) / 16).max(1)
+                as usize,
+            awaited: false,
+            report: Report::default(),
+            heard_at: cx.now,
+            ready_since: None,
+            sponsored: false,
+        };
+        feed.push(&Item::Start(view.clone(), streams.all_queued()));
+        self.feeds.push(feed);
+        SnapshotId(self.last_snapshot)
+    }
+
+    fn drop_feeds(&mut self, mut ends: impl FnMut(&Feed) -> bool) {
+        for feed in self.feeds.extract_if(.., |feed| ends(feed)) {
+            self.room_due |= feed.awaited;
+        }
+    }
+
+    pub fn record_chunk(&mut self, sender: Rank, chunk: &Chunk) {
+        self.feeds.iter_mut().for_each(|feed| feed.push(&Item::Chunk(sender, chunk.clone())));
+    }
+
+    /// A view has ended, and all its chunks have been recorded.
+    pub fn record_decision(&mut self, cx: &Context, decision: &Proposal) {
+        self.drop_feeds(|feed| decision.next.rank_of_server(&feed.learner.server).is_some());
+        for feed in &mut self.feeds {
+            feed.push(&Item::Decided(Box::new(decision.clone())));
+            // If it was passed over, trying again at once would be a storm of views.
+            if std::mem::take(&mut feed.sponsored) {
+                feed.ready_since = None;
+            }
+        }
+        for (server, change) in &decision.changes {
+            if !matches!(change, Change::Joined | Change::Left)
+                && cx.charter.roster.contains(server)
+            {
+                self.damping.strike(cx.now, cx.beat(), server);
+            }
+        }
+    }
+
+    fn writing(&mut self, id: SnapshotId) -> Option<&mut Feed> {
+        self.feeds.iter_mut().find(|feed| feed.snapshot == Some(id))
+    }
+
+    pub fn write_snapshot(&mut self, id: SnapshotId, part: Bytes) -> Result<(), SnapshotError> {
+        let feed = self.writing(id).ok_or(SnapshotError::Cancelled)?;
+        if part.len() > MAX_MESSAGE_BYTES {
+            return Err(SnapshotError::TooLarge);
+        } else if feed.parts_bytes >= feed.parts_limit_bytes {
+            feed.awaited = true;
+            return Err(SnapshotError::Full);
+        }
+        feed.parts.push_back(cost_of(part.len()));
+        feed.parts_bytes += cost_of(part.len());
+        feed.push(&Item::Part(part));
+        Ok(())
+    }
+
+    pub fn finish_snapshot(&mut self, id: SnapshotId) {
+        if let Some(feed) = self.writing(id) {
+            feed.snapshot = None;
+            feed.push(&Item::End);
+        }
+    }
+
+    pub fn abort_snapshot(&mut self, id: SnapshotId) {
+        self.drop_feeds(|feed| feed.snapshot == Some(id));
+    }
+
+    /// False if there is no such feed.
+    pub fn handle_report(&mut self, now: Time, from: &Name, transfer: u64, report: Report) -> bool {
+        let theirs = |feed: &&mut Feed| feed.transfer == transfer && feed.learner.server == *from;
+        let Some(feed) = self.feeds.iter_mut().find(theirs) else { return false };
+        while feed.report.received < report.received
+            && let Some((_, bytes)) = feed.items.pop_front()
+        {
+            feed.bytes -= cost_of(bytes.len());
+            feed.sent = feed.sent.saturating_sub(1);
+            feed.report.received += 1;
+        }
+        while feed.report.applied_parts < report.applied_parts
+            && let Some(cost) = feed.parts.pop_front()
+        {
+            feed.parts_bytes -= cost;
+            feed.report.applied_parts += 1;
+        }
+        feed.ready_since = report.ready.is_some().then(|| feed.ready_since.unwrap_or(now));
+        (feed.report.ready, feed.heard_at) = (report.ready, now);
+        true
+    }
+
+    pub fn handle_withdraw(&mut self, from: &Name, transfer: u64) {
+        self.drop_feeds(|feed| feed.transfer == transfer && feed.learner.server == *from);
+    }
+
+    pub fn handle_reconnect(&mut self, server: &Name) {
+        self.feeds
+            .iter_mut()
+            .filter(|feed| feed.learner.server == *server)
+            .for_each(|feed| feed.sent = 0);
+    }
+
+    pub fn end_stay(&mut self) {
+        self.drop_feeds(|_| true);
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        self.drop_feeds(|feed| {
+            let lost = cx.links.has_crashed(&feed.learner)
+                || cx.now - feed.heard_at > PATIENCE_BEATS * cx.beat();
+            let behind = feed.bytes.saturating_sub(feed.parts_bytes)
+                > cx.host.settings.feed_bytes() + MAX_MESSAGE_BYTES;
+            if lost || behind {
+                debug!(learner = %feed.learner, behind, "gave up on a learner");
+            }
+            lost || behind
+        });
+        for feed in &mut self.feeds {
+            feed.transmit(cx);
+            self.room_due |=
+                feed.parts_bytes < feed.parts_limit_bytes && std::mem::take(&mut feed.awaited);
+        }
+        if std::mem::take(&mut self.room_due) {
+            cx.act(Action::Room(cx.charter.id));
+        }
+    }
+
+    /// Decides whom to put forward in this view. Returns whether there is anyone.
+    pub fn review(&mut self, cx: &mut Context, view: &View, streams: &Streams) -> bool {
+        for feed in &mut self.feeds {
+            let mut probation = self.damping.probation(cx.now, cx.beat(), &feed.learner.server);
+            if view.members.len() < 3 {
+                probation = probation.min(LONGEST_PROBATION_WITHOUT_SLACK * cx.beat());
+            }
+            let ready = (feed.report.ready.as_ref()).is_some_and(|(id, position)| {
+                *id == view.id && position.len() == view.members.len()
+            });
+            let level = feed.bytes <= streams.history_limit_bytes() / 2;
+            let proven = feed.ready_since.is_some_and(|since| cx.is_due(since + probation));
+            feed.sponsored = ready && (feed.sponsored || level && proven);
+        }
+        self.feeds.iter().any(|feed| feed.sponsored)
+    }
+
+    /// For a promise in the view last reviewed.
+    pub fn sponsored(&self, view: &View) -> Vec<Sponsored> {
+        let sponsored = |feed: &Feed| {
+            let (_, position) = feed.report.ready.clone().filter(|(id, position)| {
+                feed.sponsored && *id == view.id && position.len() == view.members.len()
+            })?;
+            Some(Sponsored {
+                member: feed.learner.clone(),
+                position,
+                window_bytes: feed.window_bytes,
+            })
+        };
+        self.feeds.iter().filter_map(sponsored).collect()
+    }
+
+    /// Feeds share their chunks, so the longest stands for all of them.
+    pub fn bytes(&self) -> usize {
+        self.feeds.iter().map(|feed| feed.bytes).max().unwrap_or(0)
+    }
+}

@@ -1,0 +1,258 @@
+//! Catching up from a donor, with no vote and without holding back anyone's stability.
+//!
+//! Nothing that a learner takes counts until a decision admits it. If its donor is lost before
+//! that, it starts again under a new name.
+
+use std::sync::Arc;
+
+use tracing::debug;
+
+use super::backlog::{Backlog, Overflow};
+use super::feed::Item;
+use crate::chunk::cost_of;
+use crate::event::Event;
+use crate::group::app::{Done, Inbox};
+use crate::group::context::Context;
+use crate::group::stream::Streams;
+use crate::ranks::Ranks;
+use crate::settings::MAX_MESSAGE_BYTES;
+use crate::time::Time;
+use crate::view::{Member, View, ViewId};
+use crate::wire::{InView, Malformed, Pieces, Proposal, Report, Transfer};
+
+/// In beats: how long a donor's application may take over the next part of a snapshot.
+const PATIENCE_BEATS: u32 = 600;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Snapshot {
+    /// The application still has its old state, which may yet be the best there is.
+    Awaited,
+    Arriving,
+    Arrived,
+    Applied,
+}
+
+/// How a learner's attempt ends.
+pub(crate) enum Lesson {
+    Admitted(Box<Proposal>),
+    Abandoned,
+}
+
+pub(crate) struct Learner {
+    pub me: Member,
+    pub donor: Member,
+    pub transfer: u64,
+    /// The view that the queued chunks belong to, and the last one of each sender.
+    pub view: Arc<View>,
+    pub position: Vec<u64>,
+    snapshot: Snapshot,
+    snapshot_moved_at: Time,
+    report: Report,
+    reported: Report,
+    report_at: Time,
+    /// Whether it has said that it is ready in `view`. It may then be admitted at any moment, and
+    /// if it walked away it would be a member that never votes. So it stays until it knows.
+    committed: bool,
+    /// A view that has ended without admitting it.
+    passed_over_in: Option<ViewId>,
+    /// It can learn no more from this donor.
+    stranded: bool,
+}
+
+impl Learner {
+    pub fn begin(cx: &mut Context, view: Arc<View>, donor: Member) -> Learner {
+        let (me, transfer) = (cx.new_member(), cx.host.rng.u64(..));
+        debug!(group = %cx.charter.name, %donor, "began to learn");
+        // Never repeated: if it is lost, the next report is declined and a new attempt begins.
+        let window_bytes = cx.host.settings.window_bytes();
+        cx.send_transfer(
+            &donor.server,
+            transfer,
+            Transfer::Learn { member: me.clone(), window_bytes },
+        );
+        Learner {
+            me,
+            donor,
+            transfer,
+            view,
+            position: Vec::new(),
+            snapshot: Snapshot::Awaited,
+            snapshot_moved_at: cx.now,
+            report: Report::default(),
+            reported: Report::default(),
+            report_at: cx.now + cx.beat(),
+            committed: false,
+            passed_over_in: None,
+            stranded: false,
+        }
+    }
+
+    pub fn committed_in(&self) -> Option<ViewId> {
+        self.committed.then_some(self.view.id)
+    }
+
+    pub fn handle_feed(
+        &mut self,
+        cx: &Context,
+        inbox: &mut Inbox,
+        backlog: &mut Backlog,
+        pieces: Pieces,
+    ) -> Result<(), Malformed> {
+        for piece in pieces {
+            let piece = piece?;
+            if piece.number != self.report.received || self.stranded {
+                continue;
+            }
+            if self.position.is_empty() || !Item::follows_snapshot(piece.tag) {
+                self.take_snapshot_item(cx, inbox, Item::decode(piece.tag, piece.bytes)?)?;
+            } else if let Err(Overflow) = backlog.push(piece.tag, piece.bytes) {
+                debug!("a learner's backlog overflowed");
+                self.stranded = true;
+            }
+            self.report.received += 1;
+        }
+        Ok(())
+    }
+
+    fn take_snapshot_item(
+        &mut self,
+        cx: &Context,
+        inbox: &mut Inbox,
+        item: Item,
+    ) -> Result<(), Malformed> {
+        let expected = !self.position.is_empty()
+            && self.snapshot < Snapshot::Arrived
+            && inbox.bytes() <= cx.host.settings.feed_bytes() + cost_of(MAX_MESSAGE_BYTES);
+        if expected && self.snapshot == Snapshot::Awaited {
+            self.snapshot = Snapshot::Arriving;
+            inbox.push_event(cx.now, Event::Reset);
+        }
+        match item {
+            Item::Start(view, position) if self.position.is_empty() => {
+                (self.view, self.position) = (view, position)
+            }
+            Item::Part(part) if expected => inbox.push_snapshot_part(cx.now, part),
+            Item::End if expected => {
+                self.snapshot = Snapshot::Arrived;
+                inbox.push_snapshot_end(cx.now, self.view.id);
+            }
+            _ => return Err(Malformed("an item of a feed is out of place")),
+        }
+        self.snapshot_moved_at = cx.now;
+        Ok(())
+    }
+
+    pub fn handle_done(&mut self, now: Time, done: Done) {
+        match done {
+            Done::SnapshotPart => self.report.applied_parts += 1,
+            Done::SnapshotEnd => self.snapshot = Snapshot::Applied,
+            Done::View(_) | Done::Chunk { .. } => {}
+        }
+        self.snapshot_moved_at = now;
+    }
+
+    pub fn handle_decline(&mut self, binding_in: Option<ViewId>) {
+        self.stranded = true;
+        self.committed &= binding_in != Some(self.view.id);
+    }
+
+    /// The decision that ends `self.view`, from the feed or from any member.
+    pub fn handle_decision(&mut self, decision: Box<Proposal>) -> Option<Lesson> {
+        if !decision.follows(&self.view) {
+            return None;
+        } else if self.committed && decision.next.rank_of(&self.me).is_some() {
+            return Some(Lesson::Admitted(decision));
+        }
+        self.pass_over();
+        None
+    }
+
+    pub fn pass_over(&mut self) {
+        (self.committed, self.passed_over_in) = (false, Some(self.view.id));
+    }
+
+    /// Returns whether it had not withdrawn already.
+    pub fn withdraw(&mut self) -> bool {
+        !std::mem::replace(&mut self.stranded, true)
+    }
+
+    /// `reaches_all` is whether every member of `self.view` has answered lately.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        inbox: &mut Inbox,
+        backlog: &mut Backlog,
+        reaches_all: bool,
+    ) -> Option<Lesson> {
+        if let Some(lesson) = self.replay(cx, inbox, backlog) {
+            return Some(lesson);
+        }
+        self.stranded |= cx.links.has_crashed(&self.donor)
+            || cx.links.watch(cx.now, &self.donor.server) >= cx.evict_after()
+            || self.snapshot < Snapshot::Arrived
+                && inbox.is_drained()
+                && cx.now - self.snapshot_moved_at > PATIENCE_BEATS * cx.beat();
+        let beat = cx.every(cx.beat(), &mut self.report_at);
+        if self.stranded {
+            if beat || !self.committed {
+                cx.send_transfer(&self.donor.server, self.transfer, Transfer::Withdraw);
+            }
+            if beat && self.committed {
+                debug!("a ready learner has lost its donor, and asks how the view ends");
+                cx.send_to_ranks(&self.view, Ranks::all(self.view.members.len()), InView::Behind);
+            }
+            return (!self.committed).then_some(Lesson::Abandoned);
+        }
+        let level = self.snapshot == Snapshot::Applied
+            && backlog.is_empty()
+            && inbox.lag(cx.now) < cx.beat() / 2;
+        // While it waits for the feed to bring the next view, it stays ready in the last, which
+        // commits it to nothing but keeps its probation running.
+        let ready = level && reaches_all;
+        self.committed |= ready && self.passed_over_in != Some(self.view.id);
+        self.report.ready = ready.then(|| (self.view.id, self.position.clone()));
+        if beat || self.report != self.reported {
+            self.reported = self.report.clone();
+            cx.send_transfer(
+                &self.donor.server,
+                self.transfer,
+                Transfer::Report(self.report.clone()),
+            );
+        }
+        None
+    }
+
+    /// Moves the backlog to the application, as fast as it takes it.
+    fn replay(&mut self, cx: &Context, inbox: &mut Inbox, backlog: &mut Backlog) -> Option<Lesson> {
+        while self.snapshot >= Snapshot::Arrived
+            && !self.stranded
+            && inbox.bytes() <= cx.host.settings.replay_bytes()
+        {
+            let item = match backlog.pop() {
+                Ok(None) => break,
+                Ok(Some((tag, bytes))) => Item::decode(tag, &bytes).ok(),
+                Err(Overflow) => None,
+            };
+            match item {
+                Some(Item::Chunk(sender, chunk)) if sender < self.position.len() => {
+                    self.position[sender] = self.position[sender].saturating_add(1);
+                    inbox.push_replay(cx.now, &self.view, sender, &chunk);
+                }
+                Some(Item::Decided(decision))
+                    if decision.follows(&self.view) && decision.cut == self.position =>
+                {
+                    let next = decision.next.clone();
+                    if let Some(lesson) = self.handle_decision(decision) {
+                        return Some(lesson);
+                    }
+                    debug!("a learner followed its donor into another view");
+                    inbox.push_learnt(cx.now, next.id);
+                    self.position = vec![Streams::VIEW_CHUNK; next.members.len()];
+                    self.view = next;
+                }
+                _ => self.stranded = true,
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,11 @@
+//! Joining: all the slow work happens before the view change, and holds nobody up.
+
+mod backlog;
+mod damping;
+mod donor;
+mod feed;
+mod learner;
+
+pub(crate) use backlog::Backlog;
+pub(crate) use donor::Donor;
+pub(crate) use learner::{Learner, Lesson};

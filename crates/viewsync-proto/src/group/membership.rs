@@ -1,0 +1,263 @@
+//! One member in one view: the steady state until it wedges, and then its part in the flush.
+
+use std::sync::Arc;
+
+use super::app::{App, Done};
+use super::context::Context;
+use super::failure::{Detector, Introspection};
+use super::flush::{Acceptor, Coordinator, Step, serve_fetch};
+use super::join::Donor;
+use super::stream::{Spread, Streams};
+use crate::link::Source;
+use crate::name::Name;
+use crate::ranks::Rank;
+use crate::settings::Delivery;
+use crate::time::Time;
+use crate::view::View;
+use crate::wire::{Ballot, InView, Malformed, Pieces, Promise, Proposal};
+
+pub(super) struct Membership {
+    pub view: Arc<View>,
+    pub me: Rank,
+    pub streams: Streams,
+    pub acceptor: Acceptor,
+    pub detector: Detector,
+    /// It has nothing more to send, and asks to be left out of the next view.
+    pub leaving: bool,
+    spread: Spread,
+    coordinator: Coordinator,
+    wants_change: bool,
+    /// Failure detection is kept off the path of ordinary messages: it runs on news, and on a timer.
+    review_at: Time,
+}
+
+impl Membership {
+    pub fn new(cx: &Context, view: Arc<View>, me: Rank) -> Membership {
+        Membership {
+            streams: Streams::new(&view, cx.host.settings.window_bytes()),
+            acceptor: Acceptor::default(),
+            detector: Detector::new(cx.now, view.clone(), me),
+            leaving: false,
+            spread: Spread::new(view.clone(), me),
+            coordinator: Coordinator::default(),
+            wants_change: false,
+            review_at: cx.now,
+            view,
+            me,
+        }
+    }
+
+    pub fn is_wedged(&self) -> bool {
+        self.acceptor.wedged_at().is_some()
+    }
+
+    pub fn review_soon(&mut self) {
+        self.review_at = Time::default();
+    }
+
+    pub fn handle_reconnect(&mut self, server: &Name) {
+        if let Some(rank) = self.view.rank_of_server(server) {
+            self.spread.handle_reconnect(rank);
+            self.review_soon();
+        }
+    }
+
+    pub fn handle_done(&mut self, done: Done) {
+        match done {
+            Done::View(view) if view == self.view.id => self.streams.mark_view_delivered(),
+            Done::Chunk { view, sender, number } if view == self.view.id => {
+                self.streams.mark_delivered(sender, number)
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        app: &mut App,
+        donor: &Donor,
+        source: &Source,
+        body: InView,
+        pieces: Pieces,
+    ) -> Result<(), Malformed> {
+        let rank = self.view.rank_of_server(&source.server);
+        let member = rank.filter(|&rank| source.is(&self.view.members[rank]));
+        match (body, member) {
+            // Joiners fetch and serve too, though they are not members of this view.
+            (InView::Fetch(wants), _) => {
+                serve_fetch(cx, &self.view, &self.streams, &source.server, &wants)
+            }
+            (InView::Repair, _) => {
+                if let Some(repair) = self.acceptor.repair() {
+                    repair.handle_repair(cx, &mut self.streams, &source.server, pieces)?;
+                }
+            }
+            (InView::Gone, _) => {
+                rank.into_iter().for_each(|rank| self.detector.handle_gone(rank));
+                self.review_soon();
+            }
+            (InView::Behind, _) | (_, None) => {}
+            (body, Some(from)) => {
+                self.detector.hear(cx.now, from);
+                self.handle_member(cx, app, donor, from, body, pieces)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_member(
+        &mut self,
+        cx: &mut Context,
+        app: &mut App,
+        donor: &Donor,
+        from: Rank,
+        body: InView,
+        pieces: Pieces,
+    ) -> Result<(), Malformed> {
+        match body {
+            InView::Data(_) | InView::Resume { .. } | InView::Check(_) if self.is_wedged() => {}
+            InView::Data(data) => self.spread.handle_data(&mut self.streams, from, data, pieces)?,
+            InView::Resume { held, answer } if held.len() == self.streams.len() => {
+                self.spread.handle_resume(cx, &self.streams, from, &held, answer);
+            }
+            InView::Check(id) => cx.send_to_rank(&self.view, from, InView::Checked(id)),
+            InView::Checked(id) => app.barriers.handle_checked(from, id),
+            InView::Opinion(opinion, tone) => {
+                self.detector.handle_opinion(cx, from, opinion, tone);
+                self.review_soon();
+            }
+            vote => self.handle_vote(cx, donor, from, vote)?,
+        }
+        Ok(())
+    }
+
+    fn handle_vote(
+        &mut self,
+        cx: &mut Context,
+        donor: &Donor,
+        from: Rank,
+        vote: InView,
+    ) -> Result<(), Malformed> {
+        self.review_soon();
+        let answer = match vote {
+            InView::Prepare(ballot) if ballot.coordinator == from => {
+                self.coordinator.observe(cx, ballot);
+                Some(match self.acceptor.promise(cx, &self.view, ballot) {
+                    Ok(()) => InView::Promise(ballot, Box::new(self.promise(cx, donor))),
+                    Err(higher) => InView::Outbid(higher),
+                })
+            }
+            InView::Accept(ballot, proposal)
+                if ballot.coordinator == from && proposal.follows(&self.view) =>
+            {
+                self.coordinator.observe(cx, ballot);
+                self.acceptor.consider(cx, &self.view, ballot, *proposal).err().map(InView::Outbid)
+            }
+            InView::Promise(ballot, promise) if promise.fits(&self.view) => {
+                self.coordinator.handle_promise(from, ballot, *promise);
+                None
+            }
+            InView::Accepted(ballot) => {
+                self.coordinator.handle_accepted(from, ballot);
+                None
+            }
+            InView::Outbid(ballot) => {
+                self.coordinator.observe(cx, ballot);
+                None
+            }
+            _ => return Err(Malformed("a message does not fit its view")),
+        };
+        answer.map_or(Ok(()), |answer| self.send_vote(cx, donor, from, answer))
+    }
+
+    fn send_vote(
+        &mut self,
+        cx: &mut Context,
+        donor: &Donor,
+        to: Rank,
+        vote: InView,
+    ) -> Result<(), Malformed> {
+        if to == self.me {
+            return self.handle_vote(cx, donor, to, vote);
+        }
+        cx.send_to_rank(&self.view, to, vote);
+        Ok(())
+    }
+
+    fn promise(&self, cx: &Context, donor: &Donor) -> Promise {
+        Promise {
+            held: self.streams.all_held(),
+            discarded: self.streams.all_discarded(),
+            accepted: self.acceptor.accepted().cloned(),
+            learners: donor.sponsored(&self.view),
+            leaving: self.leaving,
+            window_bytes: cx.host.settings.window_bytes(),
+        }
+    }
+
+    /// Returns the decision, if this member has just reached one as coordinator.
+    pub fn poll(&mut self, cx: &mut Context, app: &mut App, donor: &mut Donor) -> Option<Proposal> {
+        let wants_change = donor.review(cx, &self.view, &self.streams) || self.leaving;
+        if std::mem::replace(&mut self.wants_change, wants_change) != wants_change {
+            self.review_soon();
+        }
+        loop {
+            if let Some(ballot @ Ballot { coordinator, .. }) =
+                self.acceptor.poll(cx, &self.view, &self.streams)
+            {
+                self.send_vote(cx, donor, coordinator, InView::Accepted(ballot)).ok();
+            }
+            if !cx.is_due(self.review_at) {
+                break;
+            }
+            match self.review(cx, app) {
+                Some(Step::Decided(decision)) => return Some(decision),
+                Some(Step::Vote(vote)) => drop(self.handle_vote(cx, donor, self.me, vote)),
+                None => {}
+            }
+        }
+        app.set_minority(cx, self.detector.is_minority());
+        if !self.is_wedged() {
+            self.run_streams(cx, app, donor);
+        }
+        None
+    }
+
+    fn review(&mut self, cx: &mut Context, app: &App) -> Option<Step> {
+        let inside = Introspection {
+            neighbours: self.spread.neighbours(),
+            unsettled: !self.spread.unresumed().is_empty(),
+            lag: app.inbox.lag(cx.now),
+            wedged: self.is_wedged(),
+            wants_change: self.wants_change,
+        };
+        self.review_at = cx.now.next_multiple_of(cx.beat());
+        let cx =
+            &mut Context { deadline: &mut self.review_at, host: cx.host, links: cx.links, ..*cx };
+        self.detector.review(cx, &inside);
+        self.coordinator.poll(cx, &self.view, self.me, &self.detector, self.acceptor.promised())
+    }
+
+    fn run_streams(&mut self, cx: &mut Context, app: &mut App, donor: &mut Donor) {
+        let Membership { view, me, streams, spread, .. } = self;
+        spread.agree(streams);
+        app.outbox.settle(cx, view.id, streams.agreed(*me).delivered);
+        app.outbox.seal(cx, view.id, streams, *me, spread.is_ready_for_more(streams));
+        spread.agree(streams);
+        for sender in 0..streams.len() {
+            let last = match cx.charter.delivery {
+                Delivery::OnReceipt => u64::MAX,
+                Delivery::Safe => streams.agreed(sender).held,
+            };
+            while let Some((number, chunk)) = streams.next_to_queue(sender, last) {
+                app.inbox.push_chunk(cx.now, view, sender, number, chunk);
+                donor.record_chunk(sender, chunk);
+            }
+        }
+        app.work_gate(cx);
+        app.barriers.poll(cx, view, *me);
+        app.work_gate(cx);
+        spread.transmit(cx, streams);
+    }
+}

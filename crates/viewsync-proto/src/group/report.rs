@@ -1,0 +1,147 @@
+//! What a group tells operators: a line for each view, and its status on request.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::anew::Finding;
+use super::context::Context;
+use super::{Group, Role};
+use crate::name::Name;
+use crate::ranks::Ranks;
+use crate::status::{Change, Counters, GroupStatus, Phase, ViewChange, Wait, Why};
+use crate::time::Time;
+use crate::view::View;
+use crate::wire::Pace;
+
+const RECENT_VIEWS: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Journal {
+    recent: VecDeque<(Time, ViewChange)>,
+    views: u64,
+    flushing: Duration,
+}
+
+impl Journal {
+    pub fn record(
+        &mut self,
+        cx: &Context,
+        view: &View,
+        changes: &[(Name, Change)],
+        flush: Duration,
+    ) {
+        let (size, flush_micros) = (view.members.len(), flush.as_micros() as u64);
+        let cause = || match changes {
+            [] if view.id.number == 1 => format!("founded: {:?}", view.origin),
+            [] => "everyone turned out to be well".to_owned(),
+            _ => changes
+                .iter()
+                .map(|(server, change)| format!("{server}: {change:?}"))
+                .collect::<Vec<_>>()
+                .join(", "),
+        };
+        tracing::info!(
+            target: "viewsync::view",
+            group = %cx.charter.name, epoch = %view.id.epoch, view = view.id.number, size, cause = cause(), flush_micros,
+            "installed a view"
+        );
+        if self.recent.len() == RECENT_VIEWS {
+            self.recent.pop_front();
+        }
+        self.recent.push_back((
+            cx.now,
+            ViewChange { id: view.id, size, changes: changes.to_vec(), flush_micros, age_ms: 0 },
+        ));
+        self.views += 1;
+        self.flushing += flush;
+    }
+}
+
+impl Group {
+    pub fn status(&self, cx: &Context) -> GroupStatus {
+        let millis = |span: Duration| span.as_millis() as u64;
+        let (phase, me) = match &self.role {
+            Role::Seeking => (Phase::Seeking, None),
+            Role::Learning(_) => (Phase::Learning, None),
+            Role::Installing(installing) => (Phase::Flushing, Some(installing.me)),
+            Role::Member(member) if member.is_wedged() => (Phase::Flushing, Some(member.me)),
+            Role::Member(member) => (Phase::Primary, Some(member.me)),
+            Role::Left => (Phase::Left, None),
+        };
+        let view = self.known.as_deref().filter(|_| !matches!(phase, Phase::Seeking | Phase::Left));
+        let aged = |(at, change): &(Time, ViewChange)| ViewChange {
+            age_ms: millis(cx.now - *at),
+            ..change.clone()
+        };
+        GroupStatus {
+            group: cx.charter.name.clone(),
+            roster: cx.charter.roster.clone(),
+            phase: if self.app.is_minority() { Phase::Minority } else { phase },
+            me: view.zip(me).map(|(view, me)| view.members[me].clone()),
+            view: view.cloned(),
+            state_as_of: self.app.inbox.state().map(|state| state.view),
+            waiting_for: self.waiting_for(cx),
+            lag_ms: millis(self.app.inbox.lag(cx.now)),
+            oldest_unstable_ms: millis(self.app.outbox.oldest_unstable(cx.now)),
+            memory_bytes: self.memory_bytes() as u64,
+            counters: Counters {
+                delivered: self.app.inbox.delivered_messages,
+                views: self.journal.views,
+                flush_micros: self.journal.flushing.as_micros() as u64,
+                ..self.app.outbox.counters
+            },
+            recent_views: self.journal.recent.iter().map(aged).collect(),
+        }
+    }
+
+    fn waiting_for(&self, cx: &Context) -> Vec<Wait> {
+        let mut waits = Vec::new();
+        match &self.role {
+            Role::Member(member) => {
+                let detector = &member.detector;
+                let mut blame = |ranks: Ranks, why| {
+                    waits.extend(ranks.iter().map(|rank| Wait {
+                        server: member.view.members[rank].server.clone(),
+                        why,
+                    }));
+                };
+                blame(detector.crashed(), Why::Crashed);
+                blame((detector.suspects() | detector.quiet(cx)) - detector.crashed(), Why::Silent);
+                blame(detector.who(cx, |opinion| opinion.pace != Pace::KeepingUp), Why::Lagging);
+            }
+            Role::Learning(learner) => {
+                waits.push(Wait { server: learner.donor.server.clone(), why: Why::Donating })
+            }
+            Role::Seeking | Role::Installing(_) => {}
+            Role::Left => return waits,
+        }
+        if !self.has_primary()
+            && !matches!(self.role, Role::Learning(_))
+            && let Finding::Wait(more) = self.finding(cx)
+        {
+            let known = waits.clone();
+            waits.extend(
+                more.into_iter()
+                    .filter(|wait| known.iter().all(|known| known.server != wait.server)),
+            );
+        }
+        waits
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let current = match &self.role {
+            Role::Member(member) => member.streams.bytes(),
+            _ => 0,
+        };
+        let closed = self
+            .closed
+            .as_ref()
+            .and_then(|closed| closed.streams.as_ref())
+            .map_or(0, |s| s.bytes());
+        // The inbox mostly refers to the same chunks as the streams.
+        (current + closed).max(self.app.inbox.bytes())
+            + self.app.outbox.waiting_bytes()
+            + self.donor.bytes()
+            + self.backlog.bytes()
+    }
+}

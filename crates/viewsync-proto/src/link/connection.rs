@@ -1,0 +1,93 @@
+//! One connection, and what is waiting to go out on it.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::name::Name;
+use crate::time::Time;
+use crate::wire::{Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Hello};
+
+/// A peer that leaves this much of our control traffic unread loses its connection.
+const MAX_URGENT_BYTES: usize = 1 << 20;
+/// One frame of a lane can wait while the one before it is written. More would only delay the others.
+const FRAMES_PER_LANE: usize = 2;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    Dialling,
+    AwaitingHello,
+    Open,
+    /// Turned away, but kept for a moment so that our hello reaches the peer and tells it why.
+    Lingering,
+}
+
+/// Bulk traffic that takes turns with the rest on a connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Data(GroupKey),
+    Repair(GroupKey),
+    Feed(GroupKey),
+}
+
+pub(super) struct Connection {
+    pub stage: Stage,
+    /// Whom we dialled, or whose certificate or hello came.
+    pub peer: Option<Name>,
+    /// The peer's process: from its hello or, before that, the last one known when we dialled.
+    pub process: Option<u64>,
+    pub dialled: bool,
+    pub generation: u64,
+    /// When it is closed, unless it is open by then.
+    pub deadline: Time,
+    pub deframer: Deframer,
+    pub output: Output,
+}
+
+#[derive(Default)]
+pub(super) struct Output {
+    /// Heartbeats and votes, which go ahead of all bulk.
+    urgent: Vec<u8>,
+    bulk: VecDeque<(Lane, Frame)>,
+    /// Whether the driver has been told that there is something to write.
+    pub announced: bool,
+    /// Whether some lane is waiting for room.
+    pub awaited: bool,
+}
+
+impl Output {
+    pub fn push_hello(&mut self, hello: &Hello) {
+        hello.encode(&mut self.urgent);
+    }
+
+    /// False if the peer has stopped reading.
+    pub fn push_urgent(&mut self, frame: Frame) -> bool {
+        frame.finish(|bytes| self.urgent.extend_from_slice(&bytes));
+        self.urgent.len() <= MAX_URGENT_BYTES
+    }
+
+    pub fn has_room(&mut self, lane: Lane) -> bool {
+        let room = self.bulk.iter().filter(|(other, _)| *other == lane).count() < FRAMES_PER_LANE;
+        self.awaited |= !room;
+        room
+    }
+
+    pub fn push_bulk(&mut self, lane: Lane, frame: Frame) {
+        self.bulk.push_back((lane, frame));
+    }
+
+    /// Moves whole frames to `out`. Returns whether there were any.
+    pub fn drain(&mut self, out: &mut VecDeque<Bytes>) -> bool {
+        let mut bytes = self.urgent.len();
+        if bytes > 0 {
+            out.push_back(std::mem::take(&mut self.urgent).into());
+        }
+        while bytes < FRAME_TARGET_BYTES
+            && let Some((_, frame)) = self.bulk.pop_front()
+        {
+            bytes += frame.len();
+            frame.finish(|segment| out.push_back(segment));
+        }
+        bytes > 0
+    }
+}

@@ -1,0 +1,197 @@
+//! Making connections, and choosing one when there are two.
+//!
+//! Either side dials, since either may be the one that needs to know whether the other has crashed.
+//! Each dial has a generation above any that its maker has seen, and both sides keep the connection
+//! of the highest generation, so they settle on the same one without talking about it.
+
+use std::time::Duration;
+
+use tracing::{debug, warn};
+
+use super::connection::{Connection, Stage};
+use super::{Links, Notice};
+use crate::action::{Action, Closed, ConnectionId};
+use crate::name::Name;
+use crate::time::Time;
+use crate::wire::Hello;
+
+/// Short enough that a healed cut is noticed well inside the five seconds of promise 5.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const LINGER: Duration = Duration::from_millis(200);
+
+impl Links {
+    pub(super) fn dial(&mut self, now: Time, server: &Name) {
+        let id = self.add_connection(now, Stage::Dialling, Some(server.clone()));
+        let (Some(peer), Some(connection)) =
+            (self.peers.get_mut(server), self.connections.get_mut(&id))
+        else {
+            return;
+        };
+        peer.generation = peer.generation.saturating_add(1);
+        peer.dial = Some(id);
+        (connection.generation, connection.process) = (peer.generation, peer.process);
+        self.actions.push_back(Action::Dial { connection: id, server: server.clone() });
+    }
+
+    pub fn handle_accepted(&mut self, now: Time, identity: Option<Name>) -> ConnectionId {
+        self.add_connection(now, Stage::AwaitingHello, identity)
+    }
+
+    fn add_connection(&mut self, now: Time, stage: Stage, peer: Option<Name>) -> ConnectionId {
+        self.last_id += 1;
+        let deadline = now + HANDSHAKE_TIMEOUT;
+        self.deadline = self.deadline.min(deadline);
+        let connection = Connection {
+            stage,
+            peer,
+            process: None,
+            dialled: stage == Stage::Dialling,
+            generation: 0,
+            deadline,
+            deframer: Default::default(),
+            output: Default::default(),
+        };
+        self.connections.insert(ConnectionId(self.last_id), connection);
+        ConnectionId(self.last_id)
+    }
+
+    pub fn handle_connected(&mut self, now: Time, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(&id)
+            && connection.stage == Stage::Dialling
+        {
+            connection.stage = Stage::AwaitingHello;
+            connection.deadline = now + HANDSHAKE_TIMEOUT;
+            let generation = connection.generation;
+            self.say_hello(id, generation);
+        }
+    }
+
+    fn say_hello(&mut self, id: ConnectionId, generation: u64) {
+        let hello = Hello { generation, ..self.me.clone() };
+        self.write(id, |output| output.push_hello(&hello));
+    }
+
+    pub(super) fn handle_hello(&mut self, now: Time, id: ConnectionId, body: &[u8]) {
+        let Some(connection) = self.connections.get(&id) else { return };
+        let (dialled, expected) = (connection.dialled, connection.peer.clone());
+        let hello = Hello::decode(body);
+        let claimed = hello.as_ref().ok().map(|hello| hello.server.clone());
+        let checked = hello.and_then(|hello| self.check(hello, expected.as_ref()));
+        if !dialled {
+            let known = checked.as_ref().ok().and_then(|hello| self.peers.get(&hello.server));
+            self.say_hello(id, known.map_or(0, |peer| peer.generation));
+        }
+        match checked {
+            Ok(hello) => self.open(now, id, hello),
+            Err(problem) => self.turn_away(now, id, expected.or(claimed), problem),
+        }
+    }
+
+    fn check(&self, hello: Hello, expected: Option<&Name>) -> Result<Hello, String> {
+        if hello.cluster != self.me.cluster {
+            Err(format!(
+                "it is in cluster {} and this server in {}: correct `cluster` or the address",
+                hello.cluster, self.me.cluster
+            ))
+        } else if let Some(expected) = expected.filter(|&name| *name != hello.server) {
+            Err(format!(
+                "it says that it is {}, not {expected}: correct the address or the certificate",
+                hello.server
+            ))
+        } else if !self.peers.contains_key(&hello.server) {
+            Err("it shares no group with this server".to_owned())
+        } else {
+            Ok(hello)
+        }
+    }
+
+    fn turn_away(&mut self, now: Time, id: ConnectionId, server: Option<Name>, problem: String) {
+        debug!(?server, problem, "turned a connection away");
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.stage = Stage::Lingering;
+            connection.deadline = now + LINGER;
+            self.deadline = self.deadline.min(connection.deadline);
+        }
+        if let Some(server) = server
+            && let Some(peer) = self.peers.get_mut(&server)
+            && peer.problem.as_ref() != Some(&problem)
+            && peer.dial == Some(id)
+        {
+            warn!(%server, "cannot talk to a peer: {problem}");
+            peer.problem = Some(problem);
+        }
+    }
+
+    fn open(&mut self, now: Time, id: ConnectionId, hello: Hello) {
+        let (Some(peer), Some(connection)) =
+            (self.peers.get_mut(&hello.server), self.connections.get_mut(&id))
+        else {
+            return;
+        };
+        if !connection.dialled {
+            connection.generation = hello.generation;
+        }
+        connection.peer = Some(hello.server.clone());
+        connection.process = Some(hello.process);
+        connection.stage = Stage::Open;
+        peer.generation = peer.generation.max(hello.generation);
+        peer.dial.take_if(|dial| *dial == id);
+
+        // Between equal generations, the dial of the server whose name sorts first wins.
+        let i_sort_first = self.me.server < hello.server;
+        let precedence = |c: &Connection| (c.generation, c.dialled == i_sort_first);
+        let offered = precedence(connection);
+        let rival = peer.current.and_then(|current| self.connections.get(&current));
+        if rival.is_some_and(|c| c.process == Some(hello.process) && precedence(c) > offered) {
+            debug!("kept the better of two connections");
+            return self.close(now, id);
+        }
+        let replaced = peer.current.replace(id);
+        peer.meet(hello.process);
+        peer.hear(now);
+        peer.opened_at = now;
+        peer.problem = None;
+        if let Some(replaced) = replaced {
+            self.close(now, replaced);
+        }
+        self.notices.push_back(Notice::Connected(hello.server));
+    }
+
+    pub fn close(&mut self, now: Time, id: ConnectionId) {
+        if self.connections.contains_key(&id) {
+            self.actions.push_back(Action::Close(id));
+            self.handle_closed(now, id, Closed::Broken);
+        }
+    }
+
+    pub fn handle_closed(&mut self, now: Time, id: ConnectionId, how: Closed) {
+        let Some(Connection { peer: Some(server), process, stage, .. }) =
+            self.connections.remove(&id)
+        else {
+            return;
+        };
+        let Some(peer) = self.peers.get_mut(&server) else { return };
+        if peer.current == Some(id) {
+            peer.lose(now, &mut self.rng);
+        } else if peer.dial.take_if(|dial| *dial == id).is_none() {
+            return;
+        } else if how == Closed::Refused || stage == Stage::Lingering {
+            peer.give_time(now, &mut self.rng);
+        } else {
+            peer.back_off(now, &mut self.rng);
+        }
+        self.deadline = self.deadline.min(peer.redial_at);
+
+        // A refusal says nothing of a process that has said hello since we dialled.
+        if how == Closed::Refused && process == peer.process {
+            peer.problem = Some("nothing listens at its address".to_owned());
+            if let Some(process) = process.filter(|&process| !peer.has_ended(process)) {
+                debug!(%server, "a refused dial shows that a peer has crashed");
+                peer.mark_ended(process);
+                let half_open = peer.current;
+                self.notices.push_back(Notice::Crashed(server));
+                half_open.into_iter().for_each(|id| self.close(now, id));
+            }
+        }
+    }
+}

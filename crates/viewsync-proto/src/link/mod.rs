@@ -1,0 +1,262 @@
+//! One connection to each peer, shared by all groups.
+//!
+//! A frame is lost only together with its connection, and nothing is queued for a peer that has
+//! none. Groups are told when a new one opens, and repeat whatever is still needed. So a dead peer
+//! costs no memory, and there is no second layer of acknowledgements.
+
+mod connection;
+mod handshake;
+mod peer;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tracing::debug;
+
+pub(crate) use self::connection::Lane;
+use self::connection::{Connection, Output, Stage};
+use self::peer::Peer;
+use crate::action::{Action, ConnectionId};
+use crate::name::Name;
+use crate::settings::Config;
+use crate::status::PeerStatus;
+use crate::time::Time;
+use crate::view::Member;
+use crate::wire::{
+    self, Frame, GroupKey, Head, Hello, MAX_HELLO_BYTES, Malformed, Message, Pieces,
+};
+
+/// Peers that no group watches are pinged this often, so that a flush finds the path to them warm.
+const KEEPALIVE: Duration = Duration::from_secs(8);
+/// After a cut, TCP waits ever longer to retransmit. A new connection notices the healing sooner.
+const REDIAL_UNANSWERED: Duration = Duration::from_secs(1);
+
+/// Something about the links that groups need to hear.
+pub(crate) enum Notice {
+    /// There is a new connection, so frames on the last one may have been lost.
+    Connected(Name),
+    Crashed(Name),
+    /// A lane that was full may have room.
+    Drained,
+}
+
+/// Where a frame came from.
+pub(crate) struct Source {
+    pub server: Name,
+    pub process: u64,
+}
+
+impl Source {
+    pub fn is(&self, member: &Member) -> bool {
+        self.process == member.process && self.server == member.server
+    }
+}
+
+pub(crate) struct Links {
+    me: Hello,
+    beat: Duration,
+    rng: fastrand::Rng,
+    peers: BTreeMap<Name, Peer>,
+    connections: BTreeMap<ConnectionId, Connection>,
+    last_id: u64,
+    pub deadline: Time,
+    pub notices: VecDeque<Notice>,
+    pub actions: VecDeque<Action>,
+}
+
+impl Links {
+    pub fn new(config: &Config, process: u64, rng: fastrand::Rng) -> Links {
+        let (cluster, server) = (config.cluster.clone(), config.server.clone());
+        Links {
+            me: Hello { cluster, server, process, generation: 0 },
+            beat: config.settings.beat(),
+            rng,
+            peers: BTreeMap::new(),
+            connections: BTreeMap::new(),
+            last_id: 0,
+            deadline: Time::NEVER,
+            notices: VecDeque::new(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Keeps connections to these servers, and to no others.
+    pub fn set_peers(&mut self, now: Time, mut wanted: BTreeSet<Name>) {
+        wanted.remove(&self.me.server);
+        let mut unwanted = Vec::new();
+        self.peers.retain(|server, peer| {
+            let keep = wanted.remove(server);
+            unwanted.extend(peer.current.into_iter().chain(peer.dial).filter(|_| !keep));
+            keep
+        });
+        unwanted.into_iter().for_each(|id| self.close(now, id));
+        for server in wanted {
+            self.peers.insert(server, Peer::default());
+            self.deadline = now;
+        }
+    }
+
+    pub fn poll(&mut self, now: Time) {
+        if now < self.deadline {
+            return;
+        }
+        let pending = |c: &Connection| (c.stage != Stage::Open).then_some(c.deadline);
+        let late = self.connections.iter().filter(|(_, c)| pending(c).is_some_and(|at| at <= now));
+        for id in late.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.close(now, id);
+        }
+        // On a whole beat, so that this shares its wake-up with the groups' own.
+        let mut next = now.next_multiple_of(5 * self.beat);
+        for server in self.peers.keys().cloned().collect::<Vec<_>>() {
+            self.ping_if_quiet(now, &server, KEEPALIVE);
+            let peer = &self.peers[&server];
+            let stuck = peer.current.is_none() || peer.unanswered_for(now) >= REDIAL_UNANSWERED;
+            if stuck && peer.dial.is_none() {
+                if peer.redial_at <= now {
+                    self.dial(now, &server);
+                } else {
+                    next = next.min(peer.redial_at);
+                }
+            }
+        }
+        self.deadline = self.connections.values().filter_map(pending).fold(next, Time::min);
+    }
+
+    /// This server has been stalled, so the silence that it has seen proves nothing.
+    pub fn restart_clocks(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.pinged = None);
+    }
+
+    /// Passes each group message in `bytes` to `deliver`.
+    pub fn handle_bytes(
+        &mut self,
+        now: Time,
+        id: ConnectionId,
+        mut bytes: &[u8],
+        mut deliver: impl FnMut(&mut Links, &Source, GroupKey, Message, Pieces) -> Result<(), Malformed>,
+    ) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        // Taken out, since handling a frame may write to this very connection, or close it.
+        let mut deframer = std::mem::take(&mut connection.deframer);
+        let mut read = || {
+            while let Some(connection) = self.connections.get(&id) {
+                match (connection.stage, &connection.peer, connection.process) {
+                    (Stage::AwaitingHello, ..) => {
+                        let Some(body) = deframer.next(&mut bytes, Some(MAX_HELLO_BYTES))? else {
+                            break;
+                        };
+                        self.handle_hello(now, id, body);
+                    }
+                    (Stage::Open, Some(server), Some(process)) => {
+                        let source = Source { server: server.clone(), process };
+                        if let Some(peer) = self.peers.get_mut(server) {
+                            peer.hear(now);
+                        }
+                        while let Some(body) = deframer.next(&mut bytes, None)? {
+                            match wire::parse(body)? {
+                                (Head::Ping, _) => {
+                                    self.send(&source.server, Frame::new(&Head::Pong))
+                                }
+                                (Head::Pong, _) => {}
+                                (Head::Group(key, message), pieces) => {
+                                    deliver(self, &source, key, message, pieces)?;
+                                }
+                            }
+                        }
+                        break;
+                    }
+                    _ => break,
+                }
+            }
+            Ok(())
+        };
+        if let Err(Malformed(problem)) = read() {
+            debug!(problem, "closed a connection over a malformed frame");
+            self.close(now, id);
+        } else if let Some(connection) = self.connections.get_mut(&id) {
+            connection.deframer = deframer;
+        }
+    }
+
+    pub fn is_open(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_some_and(|connection| connection.stage == Stage::Open)
+    }
+
+    pub fn poll_transmit(&mut self, id: ConnectionId, out: &mut VecDeque<Bytes>) -> bool {
+        let Some(Connection { output, .. }) = self.connections.get_mut(&id) else { return false };
+        output.announced = output.drain(out);
+        if std::mem::take(&mut output.awaited) {
+            self.notices.push_back(Notice::Drained);
+        }
+        output.announced
+    }
+
+    fn write<T>(&mut self, id: ConnectionId, write: impl FnOnce(&mut Output) -> T) -> Option<T> {
+        let output = &mut self.connections.get_mut(&id)?.output;
+        if !std::mem::replace(&mut output.announced, true) {
+            self.actions.push_back(Action::Transmit(id));
+        }
+        Some(write(output))
+    }
+
+    fn current(&self, server: &Name) -> Option<ConnectionId> {
+        self.peers.get(server)?.current
+    }
+
+    /// Sends a small frame ahead of all bulk, or drops it if there is no connection.
+    pub fn send(&mut self, server: &Name, frame: Frame) {
+        if let Some(id) = self.current(server)
+            && self.write(id, |output| output.push_urgent(frame)) == Some(false)
+        {
+            debug!(%server, "closed a connection that was not being read");
+            self.close(self.peers[server].heard_at, id);
+        }
+    }
+
+    /// If not, a [`Notice`] follows when there may be.
+    pub fn has_room(&mut self, server: &Name, lane: Lane) -> bool {
+        let connection = self.current(server).and_then(|id| self.connections.get_mut(&id));
+        connection.is_some_and(|connection| connection.output.has_room(lane))
+    }
+
+    pub fn send_bulk(&mut self, server: &Name, lane: Lane, frame: Frame) {
+        if let Some(id) = self.current(server) {
+            self.write(id, |output| output.push_bulk(lane, frame));
+        }
+    }
+
+    /// Call once a beat. Returns how long the server has owed us a sign of life.
+    pub fn watch(&mut self, now: Time, server: &Name) -> Duration {
+        self.ping_if_quiet(now, server, self.beat);
+        self.peers.get(server).map_or(Duration::ZERO, |peer| peer.unanswered_for(now))
+    }
+
+    fn ping_if_quiet(&mut self, now: Time, server: &Name, quiet: Duration) {
+        let Some(peer) = self.peers.get_mut(server) else { return };
+        let (first, last) = peer.pinged.unwrap_or((now, Time::default()));
+        if now - peer.heard_at >= quiet && now - last >= quiet / 2 {
+            peer.pinged = Some((first, now));
+            self.send(server, Frame::new(&Head::Ping));
+        }
+    }
+
+    pub fn has_crashed(&self, member: &Member) -> bool {
+        self.peers.get(&member.server).is_some_and(|peer| peer.has_ended(member.process))
+    }
+
+    /// The process at the other end of the open connection, if there is one.
+    pub fn process_of(&self, server: &Name) -> Option<u64> {
+        self.peers.get(server).and_then(|peer| peer.current.and(peer.process))
+    }
+
+    pub fn status(&self, now: Time) -> Vec<PeerStatus> {
+        let status = |(server, peer): (&Name, &Peer)| {
+            let connected = peer.current.is_some() && peer.unanswered_for(now) < REDIAL_UNANSWERED;
+            let problem =
+                || peer.problem.clone().unwrap_or_else(|| "it does not answer".to_owned());
+            PeerStatus { server: server.clone(), connected, problem: (!connected).then(problem) }
+        };
+        self.peers.iter().map(status).collect()
+    }
+}

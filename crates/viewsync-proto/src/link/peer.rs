@@ -1,0 +1,86 @@
+//! What is known of one other server: whether it answers, and whether its process has ended.
+
+use std::time::Duration;
+
+use crate::action::ConnectionId;
+use crate::time::Time;
+
+const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
+/// A crash closes a process's sockets one by one, so the first redial may still reach its listener.
+const IMMEDIATE_REDIALS: u32 = 3;
+const ENDED_PROCESSES_KEPT: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Peer {
+    /// The open connection.
+    pub current: Option<ConnectionId>,
+    /// Our attempt at a new one.
+    pub dial: Option<ConnectionId>,
+    /// The highest generation of any connection between us.
+    pub generation: u64,
+    /// The process that last said hello.
+    pub process: Option<u64>,
+    ended: Vec<u64>,
+    pub opened_at: Time,
+    pub heard_at: Time,
+    /// When the oldest unanswered ping, and the newest, were sent.
+    pub pinged: Option<(Time, Time)>,
+    pub redial_at: Time,
+    failures: u32,
+    pub problem: Option<String>,
+}
+
+impl Peer {
+    pub fn has_ended(&self, process: u64) -> bool {
+        self.ended.contains(&process)
+    }
+
+    pub fn mark_ended(&mut self, process: u64) {
+        if !self.has_ended(process) {
+            self.ended.insert(0, process);
+            self.ended.truncate(ENDED_PROCESSES_KEPT);
+        }
+    }
+
+    /// Two processes never run under one name, so a new one shows that the last has ended.
+    pub fn meet(&mut self, process: u64) {
+        if let Some(last) = self.process.replace(process) {
+            self.mark_ended(last);
+        }
+        self.ended.retain(|&ended| ended != process);
+    }
+
+    pub fn hear(&mut self, now: Time) {
+        self.heard_at = now;
+        self.pinged = None;
+    }
+
+    pub fn unanswered_for(&self, now: Time) -> Duration {
+        self.pinged.map_or(Duration::ZERO, |(first, _)| now - first)
+    }
+
+    /// An open connection has closed.
+    pub fn lose(&mut self, now: Time, rng: &mut fastrand::Rng) {
+        self.current = None;
+        if now - self.opened_at > SLOWEST_REDIAL {
+            self.failures = 0;
+        }
+        self.back_off(now, rng);
+    }
+
+    pub fn back_off(&mut self, now: Time, rng: &mut fastrand::Rng) {
+        self.failures = self.failures.saturating_add(1);
+        self.redial_at = match self.failures.checked_sub(IMMEDIATE_REDIALS + 1) {
+            None => now,
+            Some(doublings) => {
+                let wait = Duration::from_millis(2 << doublings.min(16)).min(SLOWEST_REDIAL);
+                now + wait.mul_f64(0.5 + rng.f64() / 2.0)
+            }
+        };
+    }
+
+    /// There is no hurry with a server that is down: it dials everyone when it starts.
+    pub fn give_time(&mut self, now: Time, rng: &mut fastrand::Rng) {
+        self.redial_at = now + SLOWEST_REDIAL.mul_f64(1.0 + rng.f64());
+    }
+}

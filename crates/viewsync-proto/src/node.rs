@@ -1,0 +1,348 @@
+//! One server: its links and its groups, behind the interface that a driver sees.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+
+use crate::action::{
+    Action, BarrierId, Closed, ConnectionId, ForceError, GroupId, JoinError, Refusal, SendError,
+    SnapshotError, SnapshotId, Ticket,
+};
+use crate::event::Event;
+use crate::group::{Charter, Context, Group, Host};
+use crate::link::Links;
+use crate::name::Name;
+use crate::settings::{Config, GroupConfig};
+use crate::status::{GroupStatus, PeerStatus};
+use crate::time::Time;
+use crate::view::{MAX_MEMBERS, ViewId};
+use crate::wire::{self, GroupKey};
+
+struct Slot {
+    charter: Charter,
+    group: Group,
+    deadline: Time,
+    /// Whether anything has happened to it since it was last polled.
+    touched: bool,
+}
+
+impl Slot {
+    fn split<'a>(
+        &'a mut self,
+        now: Time,
+        host: &'a mut Host,
+        links: &'a mut Links,
+    ) -> (&'a mut Group, Context<'a>) {
+        (
+            &mut self.group,
+            Context { now, charter: &self.charter, host, links, deadline: &mut self.deadline },
+        )
+    }
+}
+
+/// One server's side of the protocol, for any number of groups.
+///
+/// A driver repeats three steps:
+///
+/// 1. Pass in whatever has happened, with the `handle_*` methods and the application's calls.
+/// 2. Call [`Node::poll`], if [`Node::needs_poll`] says so or [`Node::next_deadline`] has come.
+///    The more inputs share one poll, the fewer writes they cause.
+/// 3. Carry out everything that [`Node::poll_action`] returns.
+///
+/// Calls that name a connection or a group which no longer exists are harmless.
+pub struct Node {
+    host: Host,
+    links: Links,
+    groups: BTreeMap<GroupId, Slot>,
+    by_key: BTreeMap<GroupKey, GroupId>,
+    last_group: u64,
+    touched: bool,
+    polled_at: Time,
+    deadline: Time,
+}
+
+impl Node {
+    /// A server that is in no group yet.
+    pub fn new(config: Config, now: Time) -> Node {
+        let mut rng = fastrand::Rng::with_seed(config.seed);
+        let process = rng.u64(..);
+        let links = Links::new(&config, process, rng.fork());
+        let Config { server, settings, .. } = config;
+        Node {
+            host: Host {
+                server,
+                process,
+                settings,
+                rng,
+                actions: VecDeque::new(),
+                last_stay: 0,
+                peers_changed: false,
+            },
+            links,
+            groups: BTreeMap::new(),
+            by_key: BTreeMap::new(),
+            last_group: 0,
+            touched: false,
+            polled_at: now,
+            deadline: Time::NEVER,
+        }
+    }
+
+    /// Does whatever the inputs so far, and the time, call for.
+    pub fn poll(&mut self, now: Time) {
+        let now = now.max(self.polled_at);
+        if now - self.next_deadline().max(self.polled_at) > self.host.settings.beat() {
+            tracing::debug!("this server was stalled, and accuses nobody for it");
+            self.links.restart_clocks();
+            self.groups.values_mut().for_each(|slot| slot.group.restart_clocks(now));
+        }
+        self.polled_at = now;
+        loop {
+            self.update_peers(now);
+            self.links.poll(now);
+            while let Some(notice) = self.links.notices.pop_front() {
+                for slot in self.groups.values_mut() {
+                    slot.touched = true;
+                    let (group, mut cx) = slot.split(now, &mut self.host, &mut self.links);
+                    group.handle_notice(&mut cx, &notice);
+                }
+            }
+            self.deadline = Time::NEVER;
+            for slot in self.groups.values_mut() {
+                if std::mem::take(&mut slot.touched) || slot.deadline <= now {
+                    slot.deadline = now.next_multiple_of(self.host.settings.beat());
+                    let (group, mut cx) = slot.split(now, &mut self.host, &mut self.links);
+                    group.poll(&mut cx);
+                }
+                self.deadline = self.deadline.min(slot.deadline);
+            }
+            if !self.host.peers_changed && self.links.deadline > now {
+                break;
+            }
+        }
+        self.touched = false;
+    }
+
+    fn update_peers(&mut self, now: Time) {
+        if std::mem::take(&mut self.host.peers_changed) {
+            let peers = self
+                .groups
+                .values()
+                .flat_map(|slot| slot.charter.roster.iter().chain(slot.group.peers()));
+            self.links.set_peers(now, peers.cloned().collect());
+        }
+    }
+
+    /// Whether a call since the last poll has left work to do.
+    #[inline]
+    pub fn needs_poll(&self) -> bool {
+        self.touched || !self.links.notices.is_empty()
+    }
+
+    /// When to poll again even if nothing happens.
+    pub fn next_deadline(&self) -> Time {
+        self.deadline.min(self.links.deadline)
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.links.actions.pop_front().or_else(|| self.host.actions.pop_front())
+    }
+
+    /// A peer has connected. `identity` is the name in its certificate, if there is one.
+    pub fn handle_accepted(&mut self, now: Time, identity: Option<Name>) -> ConnectionId {
+        self.touched = true;
+        self.links.handle_accepted(now, identity)
+    }
+
+    /// An [`Action::Dial`] has succeeded.
+    pub fn handle_connected(&mut self, now: Time, connection: ConnectionId) {
+        self.touched = true;
+        self.links.handle_connected(now, connection);
+    }
+
+    /// A connection has ended, or a dial has failed.
+    pub fn handle_closed(&mut self, now: Time, connection: ConnectionId, how: Closed) {
+        self.touched = true;
+        self.links.handle_closed(now, connection, how);
+    }
+
+    /// Bytes have arrived, split in any way. They are always all taken: the windows guarantee room,
+    /// so that one stuck group never stops a connection from being read.
+    pub fn handle_bytes(&mut self, now: Time, connection: ConnectionId, bytes: &[u8]) {
+        self.touched = true;
+        let Node { host, groups, by_key, .. } = self;
+        self.links.handle_bytes(now, connection, bytes, |links, source, key, message, pieces| {
+            let Some(slot) = by_key.get(&key).and_then(|id| groups.get_mut(id)) else {
+                return Ok(());
+            };
+            slot.touched = true;
+            let (group, mut cx) = slot.split(now, host, links);
+            group.handle(&mut cx, source, message, pieces)
+        });
+    }
+
+    /// Whether a connection has got past its hello.
+    pub fn is_open(&self, connection: ConnectionId) -> bool {
+        self.links.is_open(connection)
+    }
+
+    /// Appends bytes to write, a few hundred kilobytes at most, or returns false if there are none.
+    /// Call it again only once they have been written, so that votes can overtake bulk.
+    pub fn poll_transmit(&mut self, connection: ConnectionId, out: &mut VecDeque<Bytes>) -> bool {
+        self.links.poll_transmit(connection, out)
+    }
+
+    /// Begins to take part in a group. The node rejoins by itself whenever it is excluded.
+    pub fn join(&mut self, now: Time, config: GroupConfig) -> Result<GroupId, JoinError> {
+        let GroupConfig { name, roster, delivery, remembered, spill } = config;
+        let key = wire::digest([&*name]);
+        match self.by_key.get(&key).map(|id| &self.groups[id].charter.name) {
+            Some(other) if *other == name => return Err(JoinError::AlreadyJoined(name)),
+            Some(other) => return Err(JoinError::NamesCollide(other.clone(), name)),
+            None => {}
+        }
+        let roster = checked_roster(&self.host.server, &name, roster)?;
+        self.last_group += 1;
+        let id = GroupId(self.last_group);
+        let group = Group::new(&self.host.settings, remembered, spill);
+        let charter = Charter { id, name, key, roster, delivery };
+        self.groups.insert(id, Slot { charter, group, deadline: now, touched: true });
+        self.by_key.insert(key, id);
+        self.change_peers(now);
+        Ok(id)
+    }
+
+    /// Replaces a group's roster. To take this server off it, leave the group instead.
+    pub fn set_roster(
+        &mut self,
+        now: Time,
+        group: GroupId,
+        roster: Vec<Name>,
+    ) -> Result<(), JoinError> {
+        if let Some(slot) = self.groups.get_mut(&group) {
+            slot.charter.roster = checked_roster(&self.host.server, &slot.charter.name, roster)?;
+            slot.touched = true;
+            self.change_peers(now);
+        }
+        Ok(())
+    }
+
+    fn change_peers(&mut self, now: Time) {
+        (self.host.peers_changed, self.touched) = (true, true);
+        self.update_peers(now);
+    }
+
+    /// Leaves gracefully. Within a few seconds at worst, the events end with [`Event::Left`].
+    pub fn leave(&mut self, now: Time, group: GroupId) {
+        self.touch(group).into_iter().for_each(|group| group.leave(now));
+    }
+
+    /// Frees a group. Unless it has been left first, that is a crash as far as its members can tell.
+    pub fn forget(&mut self, now: Time, group: GroupId) {
+        if let Some(mut slot) = self.groups.remove(&group) {
+            self.by_key.remove(&slot.charter.key);
+            let (group, mut cx) = slot.split(now, &mut self.host, &mut self.links);
+            group.give_up(&mut cx);
+            self.change_peers(now);
+        }
+    }
+
+    /// Lets the group be formed anew without these servers, in the next ten seconds. If any of them
+    /// ever runs again as its old self, there may be two primaries.
+    pub fn force(&mut self, now: Time, group: GroupId, gone: Vec<Name>) -> Result<(), ForceError> {
+        self.touch(group);
+        let slot = self.groups.get_mut(&group).ok_or(ForceError::NotJoined)?;
+        let (group, mut cx) = slot.split(now, &mut self.host, &mut self.links);
+        group.force(&mut cx, gone)
+    }
+
+    /// Every group, as this server sees it.
+    pub fn status(&mut self, now: Time) -> Vec<GroupStatus> {
+        let status = |slot: &mut Slot| {
+            let (group, cx) = slot.split(now, &mut self.host, &mut self.links);
+            group.status(&cx)
+        };
+        self.groups.values_mut().map(status).collect()
+    }
+
+    /// Every server that this one needs to talk to.
+    pub fn peers(&self, now: Time) -> Vec<PeerStatus> {
+        self.links.status(now)
+    }
+
+    #[inline]
+    fn touch(&mut self, group: GroupId) -> Option<&mut Group> {
+        let slot = self.groups.get_mut(&group)?;
+        (slot.touched, self.touched) = (true, true);
+        Some(&mut slot.group)
+    }
+
+    /// Broadcasts a message. If `tie` names a view, it is delivered in that view or not at all.
+    #[inline]
+    pub fn send(
+        &mut self,
+        group: GroupId,
+        payload: &[u8],
+        tie: Option<ViewId>,
+    ) -> Result<Ticket, SendError> {
+        self.touch(group).ok_or(Refusal::NotMember)?.send(payload, tie)
+    }
+
+    /// False if a send would find the queue full. An [`Action::Room`] follows when it no longer is.
+    pub fn has_room(&self, group: GroupId) -> bool {
+        self.groups.get(&group).is_none_or(|slot| slot.group.has_room())
+    }
+
+    /// Begins to find out whether `view` is still current. An [`Action::Barrier`] gives the answer.
+    pub fn barrier(&mut self, group: GroupId, view: ViewId) -> Result<BarrierId, Refusal> {
+        self.touch(group).ok_or(Refusal::NotMember)?.barrier(view)
+    }
+
+    /// The group's next event. Take one only when the application asks for it: one that has been
+    /// taken counts as seen, and those that have not are dropped if this member is excluded.
+    pub fn poll_event(&mut self, group: GroupId) -> Option<Event> {
+        self.groups.get_mut(&group)?.group.poll_event()
+    }
+
+    /// The application is done with the first so many events that it has ever taken from the group.
+    pub fn acknowledge(&mut self, group: GroupId, events: u64) {
+        self.touch(group).into_iter().for_each(|group| group.acknowledge(events));
+    }
+
+    /// Adds a part to the snapshot that an [`Event::SnapshotWanted`] asked for.
+    pub fn write_snapshot(
+        &mut self,
+        group: GroupId,
+        snapshot: SnapshotId,
+        part: Bytes,
+    ) -> Result<(), SnapshotError> {
+        self.touch(group).ok_or(SnapshotError::Cancelled)?.donor.write_snapshot(snapshot, part)
+    }
+
+    /// The snapshot has no more parts.
+    pub fn finish_snapshot(&mut self, group: GroupId, snapshot: SnapshotId) {
+        self.touch(group).into_iter().for_each(|group| group.donor.finish_snapshot(snapshot));
+    }
+
+    /// The snapshot will not be finished. The learner asks again, perhaps elsewhere.
+    pub fn abort_snapshot(&mut self, group: GroupId, snapshot: SnapshotId) {
+        self.touch(group).into_iter().for_each(|group| group.donor.abort_snapshot(snapshot));
+    }
+}
+
+fn checked_roster(
+    server: &Name,
+    group: &Name,
+    mut roster: Vec<Name>,
+) -> Result<Vec<Name>, JoinError> {
+    roster.sort();
+    roster.dedup();
+    if !roster.contains(server) {
+        Err(JoinError::NotOnRoster { server: server.clone(), group: group.clone() })
+    } else if roster.len() > MAX_MEMBERS {
+        Err(JoinError::RosterTooLong(group.clone()))
+    } else {
+        Ok(roster)
+    }
+}

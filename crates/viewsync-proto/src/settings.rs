@@ -1,0 +1,111 @@
+//! What can be configured, and every timeout and limit that follows from it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::name::Name;
+use crate::view::Epoch;
+
+/// The largest message, and the largest part of a snapshot.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 10;
+
+/// Who a [`Node`](crate::Node) is.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// Servers of different clusters refuse each other.
+    pub cluster: Name,
+    /// This server's name.
+    pub server: Name,
+    /// The only source of randomness. It must be fresh for each process: a restarted server is told
+    /// from its old self by a number drawn from it.
+    pub seed: u64,
+    /// Timeouts and limits.
+    pub settings: Settings,
+}
+
+/// The two knobs. No promise rests on the first, and servers may differ in both.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Settings {
+    /// How long a member may be silent, or behind, before it is evicted.
+    pub evict_after: Duration,
+    /// The most memory that one group's messages and snapshots take in this server, apart from one
+    /// message of the largest size for each member.
+    pub group_budget_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings { evict_after: Duration::from_millis(500), group_budget_bytes: 64 << 20 }
+    }
+}
+
+impl Settings {
+    /// How often a quiet neighbour is pinged, and the unit of every retry.
+    pub(crate) fn beat(&self) -> Duration {
+        (self.evict_after / 5).max(Duration::from_millis(1))
+    }
+
+    /// Unstable chunks of one view. A flush can leave two views' worth: half of the budget.
+    pub(crate) fn window_bytes(&self) -> u64 {
+        self.group_budget_bytes as u64 / 4
+    }
+
+    /// What a donor keeps for its learners, or a learner before it spills.
+    pub(crate) fn feed_bytes(&self) -> usize {
+        self.group_budget_bytes / 4
+    }
+
+    /// Sends that are waiting to be sealed.
+    pub(crate) fn outbox_bytes(&self) -> usize {
+        self.group_budget_bytes / 32
+    }
+
+    /// What a learner queues for its application out of its backlog.
+    pub(crate) fn replay_bytes(&self) -> usize {
+        self.group_budget_bytes / 64
+    }
+
+    /// A chunk takes no more messages once it is this large.
+    pub(crate) fn chunk_bytes(&self) -> usize {
+        (self.group_budget_bytes / 1024).min(64 << 10)
+    }
+}
+
+/// When a group's messages are handed to the application.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Delivery {
+    /// As soon as they arrive. A member that is about to crash or be cut off may see a message that
+    /// the survivors never will.
+    #[default]
+    OnReceipt,
+    /// Only once the survivors are certain to deliver them too. Costs one more round trip.
+    Safe,
+}
+
+/// A group for a [`Node`](crate::Node) to take part in.
+pub struct GroupConfig {
+    /// The group's name.
+    pub name: Name,
+    /// The servers that may be in it, this one included.
+    pub roster: Vec<Name>,
+    /// When this server's application is handed messages.
+    pub delivery: Delivery,
+    /// What [`Action::Remember`](crate::Action::Remember) last asked to be kept.
+    pub remembered: Option<Epoch>,
+    /// Where a learner puts messages that pile up behind a snapshot. Without one, a join starts
+    /// over when they outgrow the budget.
+    pub spill: Option<Box<dyn Spill>>,
+}
+
+/// A queue of records outside memory. It may fail at any time, which only restarts a join.
+pub trait Spill: Send {
+    /// Appends a record. False if the queue is full or broken.
+    fn push(&mut self, record: &[u8]) -> bool;
+    /// Removes the oldest record. `None` if the queue is empty or broken.
+    fn pop(&mut self) -> Option<Bytes>;
+    /// Forgets every record.
+    fn clear(&mut self);
+}

@@ -1,0 +1,225 @@
+//! Frames: `length | head | piece*`.
+//!
+//! The head is a small structured value. Pieces are the bulk (chunks and snapshot parts), laid out
+//! by hand as `tag | number | length | bytes` so that they are neither encoded nor, if large, copied.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::message::Message;
+use crate::chunk::MAX_CHUNK_BYTES;
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+const MAX_HEAD_BYTES: usize = 64 << 10;
+/// A frame takes no more pieces once it is this large, so that others get a turn on the connection.
+pub(crate) const FRAME_TARGET_BYTES: usize = 256 << 10;
+const MAX_FRAME_BYTES: usize = MAX_HEAD_BYTES + FRAME_TARGET_BYTES + MAX_CHUNK_BYTES;
+/// Below this, copying a piece is cheaper than one more entry in a vectored write.
+const COPY_BELOW_BYTES: usize = 4 << 10;
+
+/// Stands for a group's name on the wire.
+pub(crate) type GroupKey = u64;
+
+/// FNV-1a, which unlike the standard library's hashers is the same in every build.
+pub(crate) fn digest<'a>(names: impl IntoIterator<Item = &'a str>) -> u64 {
+    let bytes = names.into_iter().flat_map(|name| name.bytes().chain([0]));
+    bytes.fold(0xcbf2_9ce4_8422_2325, |hash, byte| {
+        (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3)
+    })
+}
+
+/// Generic so that a message can be sent by reference and received by value.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Head<M = Message> {
+    Ping,
+    Pong,
+    Group(GroupKey, M),
+}
+
+/// Something that no correct peer sends. It closes the connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Malformed(pub &'static str);
+
+/// A frame that is being put together.
+#[derive(Debug, Clone)]
+pub(crate) struct Frame {
+    /// Everything but the large pieces' bytes.
+    inline: Vec<u8>,
+    /// Each large piece, and where in `inline` it belongs.
+    large: Vec<(usize, Bytes)>,
+    large_bytes: usize,
+}
+
+impl Frame {
+    pub fn new(head: &Head<&Message>) -> Frame {
+        let mut inline = Vec::with_capacity(256);
+        inline.extend([0; LENGTH_BYTES]);
+        let inline = postcard::to_extend(head, inline).expect("a head always encodes");
+        Frame { inline, large: Vec::new(), large_bytes: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.inline.len() + self.large_bytes
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.len() >= FRAME_TARGET_BYTES
+    }
+
+    pub fn push(&mut self, tag: u8, number: u64, bytes: &Bytes) {
+        self.inline.push(tag);
+        self.inline.extend_from_slice(&number.to_le_bytes());
+        self.inline.extend_from_slice(&(bytes.len() as u32).to_le_bytes());
+        if bytes.len() < COPY_BELOW_BYTES {
+            self.inline.extend_from_slice(bytes);
+        } else {
+            self.large.push((self.inline.len(), bytes.clone()));
+            self.large_bytes += bytes.len();
+        }
+    }
+
+    /// Hands over the frame's bytes, in order.
+    pub fn finish(mut self, mut emit: impl FnMut(Bytes)) {
+        let length = (self.len() - LENGTH_BYTES) as u32;
+        self.inline[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+        let (mut inline, mut emitted) = (Bytes::from(self.inline), 0);
+        for (at, piece) in self.large {
+            emit(inline.split_to(at - emitted));
+            emit(piece);
+            emitted = at;
+        }
+        if !inline.is_empty() {
+            emit(inline);
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Piece<'a> {
+    pub tag: u8,
+    pub number: u64,
+    pub bytes: &'a [u8],
+}
+
+/// The pieces of a frame that has been received.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Pieces<'a>(&'a [u8]);
+
+impl<'a> Pieces<'a> {
+    fn split(&mut self) -> Option<Piece<'a>> {
+        let (&tag, rest) = self.0.split_first()?;
+        let (number, rest) = rest.split_first_chunk()?;
+        let (length, rest) = rest.split_first_chunk()?;
+        let (bytes, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        self.0 = rest;
+        Some(Piece { tag, number: u64::from_le_bytes(*number), bytes })
+    }
+}
+
+impl<'a> Iterator for Pieces<'a> {
+    type Item = Result<Piece<'a>, Malformed>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.0.is_empty() {
+            return None;
+        }
+        Some(self.split().ok_or_else(|| {
+            self.0 = &[];
+            Malformed("a piece runs past the end of its frame")
+        }))
+    }
+}
+
+pub(crate) fn parse(body: &[u8]) -> Result<(Head, Pieces<'_>), Malformed> {
+    // A head takes several times its encoded size in memory, so it gets a tighter limit.
+    let room = &body[..body.len().min(MAX_HEAD_BYTES)];
+    let (head, rest) =
+        postcard::take_from_bytes(room).map_err(|_| Malformed("a frame does not decode"))?;
+    Ok((head, Pieces(&body[room.len() - rest.len()..])))
+}
+
+/// Finds the frames in a byte stream. Only a frame that arrives in several reads is copied.
+#[derive(Debug, Default)]
+pub(crate) struct Deframer {
+    partial: Vec<u8>,
+    /// Whether `partial` is a whole frame that has been returned.
+    spent: bool,
+}
+
+impl Deframer {
+    /// The body of the next whole frame. Takes from `input` what it uses, and all of it on `None`.
+    pub fn next<'a, 'b: 'a>(
+        &'a mut self,
+        input: &mut &'b [u8],
+        limit: Option<usize>,
+    ) -> Result<Option<&'a [u8]>, Malformed> {
+        if std::mem::take(&mut self.spent) {
+            self.partial = Vec::new();
+        }
+        let size = |bytes: &[u8]| match bytes.first_chunk().map(|n| u32::from_le_bytes(*n) as usize)
+        {
+            Some(body) if body > limit.unwrap_or(MAX_FRAME_BYTES) => {
+                Err(Malformed("a frame is too large"))
+            }
+            body => Ok(LENGTH_BYTES + body.unwrap_or(0)),
+        };
+        if self.partial.is_empty()
+            && let Some((frame, rest)) = input.split_at_checked(size(input)?)
+        {
+            *input = rest;
+            return Ok(Some(&frame[LENGTH_BYTES..]));
+        }
+        loop {
+            let missing = size(&self.partial)? - self.partial.len();
+            if missing == 0 {
+                self.spent = true;
+                return Ok(Some(&self.partial[LENGTH_BYTES..]));
+            }
+            if input.is_empty() {
+                return Ok(None);
+            }
+            let (taken, rest) = input.split_at(missing.min(input.len()));
+            self.partial.reserve_exact(missing);
+            self.partial.extend_from_slice(taken);
+            *input = rest;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stream_of(pieces: &[Bytes]) -> Vec<u8> {
+        let mut stream = Vec::new();
+        for _ in 0..2 {
+            let mut frame = Frame::new(&Head::Ping);
+            pieces.iter().for_each(|piece| frame.push(7, 9, piece));
+            frame.finish(|bytes| stream.extend(bytes));
+        }
+        stream
+    }
+
+    #[test]
+    fn frames_survive_any_split() {
+        let pieces = [Bytes::from(vec![1; 5000]), Bytes::new(), Bytes::from(vec![2; 30])];
+        let stream = stream_of(&pieces);
+        for read_size in [1, 3, 4, 5, 1000, stream.len()] {
+            let (mut deframer, mut frames) = (Deframer::default(), 0);
+            for mut read in stream.chunks(read_size) {
+                while let Some(body) = deframer.next(&mut read, None).unwrap() {
+                    let found: Vec<_> = parse(body).unwrap().1.map(|p| p.unwrap().bytes).collect();
+                    assert_eq!(found, pieces);
+                    frames += 1;
+                }
+            }
+            assert_eq!(frames, 2, "with reads of {read_size}");
+        }
+    }
+
+    #[test]
+    fn an_oversized_frame_is_refused_before_it_is_buffered() {
+        let mut input: &[u8] = &u32::MAX.to_le_bytes();
+        assert!(Deframer::default().next(&mut input, None).is_err());
+    }
+}

@@ -1,0 +1,53 @@
+//! The first frame on a connection, in each direction.
+//!
+//! Its first eight bytes keep their meaning in every version, so that any two versions can at least
+//! tell the operator that they have nothing in common.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::name::Name;
+
+const MAGIC: [u8; 4] = *b"VSYN";
+/// The protocol versions that this build speaks.
+const VERSIONS: RangeInclusive<u16> = 1..=1;
+pub(crate) const MAX_HELLO_BYTES: usize = 512;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub cluster: Name,
+    pub server: Name,
+    pub process: u64,
+    /// From the dialler, this connection's generation. From the other side, the highest it has seen.
+    pub generation: u64,
+}
+
+impl Hello {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let mut body = MAGIC.to_vec();
+        body.extend(VERSIONS.start().to_le_bytes());
+        body.extend(VERSIONS.end().to_le_bytes());
+        let body = postcard::to_extend(self, body).expect("a hello always encodes");
+        out.extend((body.len() as u32).to_le_bytes());
+        out.extend(body);
+    }
+
+    /// The error is for the operator.
+    pub fn decode(body: &[u8]) -> Result<Hello, String> {
+        let foreign = || "it does not speak the viewsync protocol: check its address".to_owned();
+        let Some((&[a, b, c, d], rest)) =
+            body.strip_prefix(&MAGIC).and_then(<[u8]>::split_first_chunk)
+        else {
+            return Err(foreign());
+        };
+        let theirs = u16::from_le_bytes([a, b])..=u16::from_le_bytes([c, d]);
+        if theirs.start() > VERSIONS.end() || theirs.end() < VERSIONS.start() {
+            return Err(format!(
+                "it speaks protocol versions {theirs:?} and this server {VERSIONS:?}: upgrade the older one"
+            ));
+        }
+        // Later versions may append fields.
+        postcard::take_from_bytes(rest).map(|(hello, _)| hello).map_err(|_| foreign())
+    }
+}

@@ -1,0 +1,298 @@
+//! Every message of the group protocol.
+//!
+//! Any of them may be lost or repeated. Variants are numbered by their order, so new ones go last.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::name::Name;
+use crate::ranks::{Rank, Ranks};
+use crate::status::Change;
+use crate::view::{Epoch, Member, View, ViewId};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Message {
+    InView(ViewId, InView),
+    /// About one state transfer, which goes by a number that the learner draws.
+    Transfer(u64, Transfer),
+    Anew(Anew),
+}
+
+/// Between the members of one view.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum InView {
+    /// Counters, with chunks as the frame's pieces.
+    Data(Data),
+    /// "I hold this much of each stream. Go on from there."
+    Resume {
+        held: Vec<u64>,
+        answer: bool,
+    },
+    Opinion(Opinion, Tone),
+    /// "Are you still in this view, and not wedged?"
+    Check(u64),
+    Checked(u64),
+    Prepare(Ballot),
+    Promise(Ballot, Box<Promise>),
+    Accept(Ballot, Box<Proposal>),
+    Accepted(Ballot),
+    /// "I have promised this higher ballot."
+    Outbid(Ballot),
+    Decided(Box<Proposal>),
+    /// "I am still in this view. Is it over?"
+    Behind,
+    /// "The view after this one is over too", so whoever is still in this one is out.
+    Superseded,
+    /// "I am not the member that this view lists, and never will be."
+    Gone,
+    Fetch(Vec<Want>),
+    /// Answers `Fetch`, with chunks as the frame's pieces.
+    Repair,
+}
+
+impl InView {
+    /// Whether its author keeps sending it until answered. Only these are told that they are out of
+    /// date, so that the stragglers of an ordinary flush cause no more traffic.
+    pub fn expects_answer(&self) -> bool {
+        matches!(
+            self,
+            InView::Resume { answer: false, .. }
+                | InView::Opinion(_, Tone::Asking | Tone::Alarmed)
+                | InView::Prepare(_)
+                | InView::Accept(..)
+                | InView::Behind
+                | InView::Fetch(_)
+        )
+    }
+}
+
+/// How far a stream has got, at one member or at the least advanced of several.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub held: u64,
+    pub delivered: u64,
+}
+
+impl Progress {
+    pub fn least(self, other: Progress) -> Progress {
+        Progress { held: self.held.min(other.held), delivered: self.delivered.min(other.delivered) }
+    }
+
+    pub fn most(self, other: Progress) -> Progress {
+        Progress { held: self.held.max(other.held), delivered: self.delivered.max(other.delivered) }
+    }
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Data {
+    /// The author's progress in the recipient's stream.
+    pub ack: Progress,
+    /// The whole view's progress in the author's stream.
+    pub agreed: Progress,
+}
+
+/// What one member thinks of the others and of itself.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Opinion {
+    pub crashed: Ranks,
+    pub silent: Ranks,
+    pub pace: Pace,
+    pub wedged: bool,
+    /// It wants to leave, or has a learner to bring in.
+    pub wants_change: bool,
+}
+
+/// How the author's own application is doing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Pace {
+    #[default]
+    KeepingUp,
+    Behind,
+    /// Behind for so long that it should go, unless most others are behind too.
+    Lagging,
+}
+
+/// What an opinion asks of its recipient.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Tone {
+    /// Nothing.
+    Telling,
+    /// To answer with its own, unless it is on alert and sends those anyway.
+    Asking,
+    /// To go on alert.
+    Alarmed,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    pub round: u64,
+    pub coordinator: Rank,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Promise {
+    /// For each sender, the last chunk that the author holds.
+    pub held: Vec<u64>,
+    /// For each sender, the last chunk that the author no longer keeps.
+    pub discarded: Vec<u64>,
+    pub accepted: Option<(Ballot, Proposal)>,
+    pub learners: Vec<Sponsored>,
+    pub leaving: bool,
+    pub window_bytes: u64,
+}
+
+impl Promise {
+    /// Whether it has the shape of a promise made in this view.
+    pub fn fits(&self, view: &View) -> bool {
+        let size = view.members.len();
+        self.held.len() == size
+            && self.discarded.len() == size
+            && self.learners.iter().all(|learner| learner.position.len() == size)
+            && self.accepted.as_ref().is_none_or(|(_, proposal)| proposal.follows(view))
+    }
+}
+
+/// A learner that its donor puts forward.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Sponsored {
+    pub member: Member,
+    /// For each sender, the last chunk that it has.
+    pub position: Vec<u64>,
+    pub window_bytes: u64,
+}
+
+/// The value that a view change decides.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub next: Arc<View>,
+    /// For each sender, its last chunk in the old view.
+    pub cut: Vec<u64>,
+    /// For each sender, a chunk that every member of `next` has. A joiner keeps all that follow it,
+    /// so that anyone who has installed `next` can help anyone who has not.
+    pub base: Vec<u64>,
+    /// For each sender, whom to ask first for missing chunks. Only a hint: it may differ by ballot.
+    pub holders: Vec<Rank>,
+    pub changes: Vec<(Name, Change)>,
+}
+
+impl Proposal {
+    pub fn joiners(&self) -> impl Iterator<Item = &Name> {
+        self.changes
+            .iter()
+            .filter(|(_, change)| *change == Change::Joined)
+            .map(|(server, _)| server)
+    }
+
+    /// Whether it has the shape of a successor to this view.
+    pub fn follows(&self, view: &View) -> bool {
+        let size = view.members.len();
+        self.next.id == view.id.next()
+            && self.next.is_well_formed()
+            && self.cut.len() == size
+            && self.base.len() == size
+            && self.holders.len() == size
+            && self.holders.iter().all(|&holder| holder < size)
+            && self.changes.len() <= size + self.next.members.len()
+    }
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Want {
+    pub sender: Rank,
+    pub first: u64,
+    pub last: u64,
+}
+
+/// Between a learner and its donor.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Transfer {
+    Learn {
+        member: Member,
+        window_bytes: u64,
+    },
+    /// The feed's items are the frame's pieces.
+    Feed,
+    Report(Report),
+    Withdraw,
+    /// "I am not feeding you." If a view is named, also: "and I will not sponsor you in it."
+    Decline(Option<ViewId>),
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// Items of the feed that have arrived.
+    pub received: u64,
+    /// Parts of the snapshot that the application has applied.
+    pub applied_parts: u64,
+    /// If it is ready to be admitted: in which view, and its last chunk of each sender there.
+    pub ready: Option<(ViewId, Vec<u64>)>,
+}
+
+/// Between the servers of a roster, about finding a primary or founding one.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Anew {
+    Inquire,
+    Standing(Box<Standing>),
+    /// The first round. The ballot is the epoch that it would found.
+    Canvass(Epoch),
+    /// `candidate` is the name that the author would take in the new epoch.
+    Answer {
+        ballot: Epoch,
+        candidate: Member,
+        standing: Box<Standing>,
+    },
+    /// The second round.
+    Confirm {
+        ballot: Epoch,
+        candidate: Member,
+        founder: Member,
+    },
+    Confirmed(Epoch),
+    /// An operator has named these servers as gone for good.
+    Force(Vec<Name>),
+}
+
+/// Where a server stands in a group.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub roster_digest: u64,
+    pub place: Place,
+    pub state: Option<StateMark>,
+    /// Whether it has ever taken part in an epoch, as far as its memory or disk can tell.
+    pub remembers: bool,
+    /// The highest round of any epoch or ballot that it knows of.
+    pub highest_round: u64,
+    pub window_bytes: u64,
+}
+
+/// A server's place in the chain of views.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Place {
+    /// The newest view that it knows to exist.
+    pub view: Option<Arc<View>>,
+    /// The member that it answers as, or has undertaken to become.
+    pub me: Option<Member>,
+    /// Whether it is a member, and believes that a majority is within reach.
+    pub primary: bool,
+    pub witness: Option<Witness>,
+}
+
+/// A present or former member of `Place::view` that has accepted no successor to it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Witness {
+    pub member: Member,
+    /// Whether its application had caught up with this stay, and so has every stable message.
+    pub complete: bool,
+    /// The only founder that it has confirmed, if any.
+    pub backed: Option<Member>,
+}
+
+/// How advanced an application's state is. The greater, the better a founder.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct StateMark {
+    /// It reflects everything before this view.
+    pub view: ViewId,
+    /// Whether the application went on into that view as a member.
+    pub as_member: bool,
+}

@@ -1,0 +1,11 @@
+//! What servers say to each other, and how it is laid out in bytes.
+
+mod frame;
+mod hello;
+mod message;
+
+pub(crate) use frame::{
+    Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Pieces, digest, parse,
+};
+pub(crate) use hello::{Hello, MAX_HELLO_BYTES};
+pub(crate) use message::*;
