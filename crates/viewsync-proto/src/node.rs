@@ -266,6 +266,11 @@ impl Node {
         self.groups.values_mut().map(status).collect()
     }
 
+    /// [`GroupStatus::memory_bytes`] alone, cheap enough to check after every poll.
+    pub fn memory_bytes(&self, group: GroupId) -> usize {
+        self.groups.get(&group).map_or(0, |slot| slot.group.memory_bytes())
+    }
+
     /// Every server that this one needs to talk to.
     pub fn peers(&self, now: Time) -> Vec<PeerStatus> {
         self.links.status(now)

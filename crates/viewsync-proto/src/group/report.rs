@@ -128,7 +128,7 @@ impl Group {
         waits
     }
 
-    fn memory_bytes(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         let current = match &self.role {
             Role::Member(member) => member.streams.bytes(),
             _ => 0,

@@ -1,0 +1,366 @@
+//! The application that each server runs in each group: it sends, applies, and gives snapshots.
+//!
+//! It reports all that it sees to the oracle, and itself checks the order of its events.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use viewsync_proto::{
+    BarrierId, Event, GroupId, GroupStatus, MAX_MESSAGE_BYTES, Messages, Name, Node, Origin,
+    Outcome, Refusal, SendError, SnapshotError, SnapshotId, Ticket, Time, View, ViewId,
+};
+
+use crate::agenda::Micros;
+use crate::dice::Dice;
+use crate::marks::{detail, tell};
+use crate::oracle::{Oracle, StayId};
+use crate::refusals::Refusals;
+use crate::state::{MessageId, State};
+use crate::violation::{Checked, broken, require};
+
+/// What an application works with.
+pub(crate) struct Surroundings<'a> {
+    pub now: Micros,
+    /// The same moment on this process's clock.
+    pub clock: Time,
+    pub node: &'a mut Node,
+    pub oracle: &'a mut Oracle,
+    pub dice: &'a mut Dice,
+}
+
+/// Where an application's state stands.
+enum Stage {
+    /// It has never had any state.
+    Blank,
+    /// It was reset, and has these bytes of a snapshot.
+    Loading(Vec<u8>),
+    Replaying,
+    Member {
+        stay: StayId,
+        view: Arc<View>,
+        refusals: Refusals,
+    },
+    /// Its stay is over, and it keeps its state.
+    Excluded,
+    Left,
+}
+
+/// One server's application in one group.
+pub struct App {
+    pub(crate) group: GroupId,
+    name: Name,
+    stage: Stage,
+    state: State,
+    pub(crate) state_from: Option<ViewId>,
+    /// Whether it has heard of an epoch, from its disk or otherwise.
+    remembers: bool,
+    pub(crate) leaving: bool,
+    /// The protocol has announced events that have not been taken.
+    readable: bool,
+    taken: u64,
+    acknowledged: u64,
+    unacknowledged: Vec<(StayId, MessageId)>,
+    tickets: BTreeMap<Ticket, Vec<(StayId, MessageId, Option<ViewId>)>>,
+    /// For each open barrier, a view that had ended before some call of it, if there is one.
+    barriers: BTreeMap<BarrierId, Option<ViewId>>,
+    /// A send was told `Full`, and no room has been announced since.
+    pub(crate) awaiting_room: bool,
+    snapshot_ballast: usize,
+    /// What is left to write of each snapshot, and of those that are waiting for room.
+    snapshots: VecDeque<(SnapshotId, Bytes)>,
+    parked: Vec<(SnapshotId, Bytes)>,
+}
+
+impl App {
+    pub(crate) fn new(group: GroupId, name: Name, remembers: bool, snapshot_ballast: usize) -> App {
+        App {
+            group,
+            name,
+            stage: Stage::Blank,
+            state: State::default(),
+            state_from: None,
+            remembers,
+            leaving: false,
+            readable: false,
+            taken: 0,
+            acknowledged: 0,
+            unacknowledged: Vec::new(),
+            tickets: BTreeMap::new(),
+            barriers: BTreeMap::new(),
+            awaiting_room: false,
+            snapshot_ballast,
+            snapshots: VecDeque::new(),
+            parked: Vec::new(),
+        }
+    }
+
+    /// The view that it is in.
+    pub fn view(&self) -> Option<&Arc<View>> {
+        if let Stage::Member { view, .. } = &self.stage { Some(view) } else { None }
+    }
+
+    /// The messages that it has applied.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Whether it was last told that it is in a minority.
+    pub fn in_minority(&self) -> bool {
+        matches!(&self.stage, Stage::Member { refusals, .. } if refusals.in_minority())
+    }
+
+    pub(crate) fn status(&self, node: &mut Node, clock: Time) -> Option<GroupStatus> {
+        node.status(clock).into_iter().find(|status| status.group == self.name)
+    }
+
+    pub(crate) fn has_left(&self) -> bool {
+        matches!(self.stage, Stage::Left)
+    }
+
+    pub(crate) fn has_work(&self) -> bool {
+        self.readable || self.acknowledged < self.taken || !self.snapshots.is_empty()
+    }
+
+    /// Sends that may yet be told something.
+    pub(crate) fn open_sends(&self) -> impl Iterator<Item = MessageId> {
+        self.tickets.values().flatten().map(|(_, message, _)| *message)
+    }
+
+    pub(crate) fn open_barriers(&self) -> usize {
+        self.barriers.len()
+    }
+
+    pub(crate) fn send(
+        &mut self,
+        at: &mut Surroundings<'_>,
+        bytes: usize,
+        tied: bool,
+    ) -> Checked<Result<MessageId, SendError>> {
+        let message = at.oracle.next_message();
+        let tie = self.view().filter(|_| tied).map(|view| view.id);
+        let result = at.node.send(self.group, &message.to_payload(bytes), tie);
+        detail!("sends {message:?}, {bytes} bytes, tied to {tie:?}: {result:?}");
+        match (&result, &mut self.stage) {
+            (Ok(ticket), Stage::Member { stay, refusals, .. }) => {
+                refusals.accepted(at.now);
+                at.oracle.sent(*stay, bytes, tie);
+                self.tickets.entry(*ticket).or_default().push((*stay, message, tie));
+            }
+            (Ok(_), _) => broken!("exclusion-final", "a send is accepted outside any view"),
+            (Err(SendError::Refused(why)), Stage::Member { refusals, .. }) => {
+                refusals.refused(at.now, *why, tie)?;
+            }
+            (Err(SendError::Refused(_)), _) => {}
+            (Err(SendError::Full), _) => self.awaiting_room = true,
+            (Err(SendError::TooLarge { .. }), _) => {
+                require!(
+                    bytes > MAX_MESSAGE_BYTES,
+                    "refused-for-cause",
+                    "{bytes} bytes are too many"
+                );
+            }
+        }
+        Ok(result.map(|_| message))
+    }
+
+    pub(crate) fn on_outcome(
+        &mut self,
+        at: &mut Surroundings<'_>,
+        ticket: Ticket,
+        outcome: Outcome,
+        last: bool,
+    ) -> Checked {
+        let Some(sends) = self.tickets.remove(&ticket) else {
+            broken!("one-outcome", "{ticket:?} is {outcome:?}, and is not open");
+        };
+        let mut current = None;
+        for &(sender, message, tie) in &sends {
+            detail!("{message:?} is {outcome:?}");
+            let mut look_up = || self.status(at.node, at.clock).and_then(|status| status.view);
+            let view = || current.get_or_insert_with(&mut look_up).clone();
+            at.oracle.answered(message, outcome, last, view)?;
+            if let (Outcome::Refused(why), Stage::Member { stay, refusals, .. }) =
+                (outcome, &mut self.stage)
+                && *stay == sender
+            {
+                refusals.refused(at.now, why, tie)?;
+            }
+        }
+        if !last {
+            self.tickets.insert(ticket, sends);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn begin_barrier(&mut self, at: &mut Surroundings<'_>) {
+        let Some(view) = self.view().map(|view| view.id) else { return };
+        if let Ok(barrier) = at.node.barrier(self.group, view) {
+            detail!("begins {barrier:?} in {view}");
+            let stale = self.barriers.entry(barrier).or_default();
+            *stale = stale.or(at.oracle.is_superseded(view).then_some(view));
+        }
+    }
+
+    pub(crate) fn on_barrier(
+        &mut self,
+        barrier: BarrierId,
+        result: Result<(), Refusal>,
+    ) -> Checked {
+        detail!("{barrier:?} is {result:?}");
+        match (self.barriers.remove(&barrier), result) {
+            (None, _) => broken!("barrier", "{barrier:?} is answered, and is not open"),
+            (Some(Some(view)), Ok(())) => broken!("barrier", "{view} is confirmed after it ended"),
+            _ => Ok(()),
+        }
+    }
+
+    /// Finishes with the events in hand, and takes up to `appetite` more.
+    pub(crate) fn work(&mut self, at: &mut Surroundings<'_>, appetite: usize) -> Checked {
+        if self.acknowledged < self.taken {
+            for (stay, message) in self.unacknowledged.drain(..) {
+                at.oracle.acknowledged(stay, message);
+            }
+            self.acknowledged = self.taken;
+            at.node.acknowledge(self.group, self.acknowledged);
+        }
+        self.write_snapshot(at);
+        for _ in 0..if self.readable { appetite } else { 0 } {
+            let Some(event) = at.node.poll_event(self.group) else {
+                self.readable = false;
+                break;
+            };
+            self.taken += 1;
+            self.on_event(at, event)?;
+        }
+        Ok(())
+    }
+
+    fn write_snapshot(&mut self, at: &mut Surroundings<'_>) {
+        let Some((id, mut rest)) = self.snapshots.pop_front() else { return };
+        if rest.is_empty() {
+            return at.node.finish_snapshot(self.group, id);
+        }
+        let size = rest.len().min(at.dice.spread(256, MAX_MESSAGE_BYTES as u64) as usize);
+        match at.node.write_snapshot(self.group, id, rest.slice(..size)) {
+            Ok(()) => self.snapshots.push_back((id, rest.split_off(size))),
+            Err(SnapshotError::Full) => self.parked.push((id, rest)),
+            Err(_) => {}
+        }
+    }
+
+    pub(crate) fn on_readable(&mut self) {
+        self.readable = true;
+    }
+
+    pub(crate) fn on_room(&mut self) {
+        self.awaiting_room = false;
+        self.snapshots.extend(self.parked.drain(..));
+    }
+
+    pub(crate) fn abort_snapshots(&mut self, node: &mut Node) {
+        for (id, _) in self.snapshots.drain(..).chain(self.parked.drain(..)) {
+            node.abort_snapshot(self.group, id);
+        }
+    }
+
+    fn on_event(&mut self, at: &mut Surroundings<'_>, event: Event) -> Checked {
+        match (event, &mut self.stage) {
+            (Event::View { view, me }, _) => self.on_view(at, view, me)?,
+            (Event::Messages(messages), Stage::Member { stay, .. }) => {
+                let (stay, view) = (*stay, messages.view().id);
+                for message in self.apply(at.oracle, messages)? {
+                    at.oracle.delivered(stay, message, view)?;
+                    self.unacknowledged.push((stay, message));
+                }
+            }
+            (Event::Replay(messages), Stage::Replaying) => drop(self.apply(at.oracle, messages)?),
+            (event @ (Event::Minority | Event::Primary), Stage::Member { refusals, .. }) => {
+                tell!("is told {event:?}");
+                refusals.told_minority(matches!(event, Event::Minority));
+            }
+            (Event::SnapshotWanted(id), Stage::Member { .. }) => {
+                tell!("takes a snapshot");
+                self.snapshots
+                    .push_back((id, self.state.to_snapshot(self.snapshot_ballast).into()));
+            }
+            (Event::Excluded, Stage::Member { .. }) => {
+                tell!("is excluded");
+                self.stage = Stage::Excluded;
+            }
+            (
+                Event::Reset,
+                Stage::Blank | Stage::Loading(_) | Stage::Replaying | Stage::Excluded,
+            ) => {
+                tell!("resets its state");
+                (self.state, self.state_from) = (State::default(), None);
+                self.stage = Stage::Loading(Vec::new());
+            }
+            (Event::SnapshotPart(part), Stage::Loading(bytes)) => bytes.extend_from_slice(&part),
+            (Event::SnapshotEnd, Stage::Loading(bytes)) => {
+                let Some(state) = State::from_snapshot(bytes) else {
+                    broken!("integrity", "a snapshot of {} bytes arrives damaged", bytes.len());
+                };
+                tell!("loads a snapshot");
+                (self.state, self.stage) = (state, Stage::Replaying);
+            }
+            (Event::Left, stage) if self.leaving && !matches!(stage, Stage::Member { .. }) => {
+                tell!("has left");
+                self.stage = Stage::Left;
+            }
+            (event, _) => broken!("event-order", "{event:?} makes no sense here"),
+        }
+        Ok(())
+    }
+
+    fn on_view(&mut self, at: &mut Surroundings<'_>, view: Arc<View>, me: usize) -> Checked {
+        let id = view.id;
+        tell!("is told of view {id} {:?} {:?}", view.members, view.origin);
+        let (old, mut refusals) = match std::mem::replace(&mut self.stage, Stage::Left) {
+            Stage::Member { stay, refusals, .. } => (Some(stay), refusals),
+            Stage::Replaying | Stage::Excluded => (None, Refusals::default()),
+            Stage::Loading(bytes) if bytes.is_empty() && id.number == 1 => {
+                (None, Refusals::default())
+            }
+            _ => broken!("event-order", "{id} is handed to an application with no whole state"),
+        };
+        let remembered = std::mem::replace(&mut self.remembers, true);
+        let amnesia = remembered && (view.origin, id.number) == (Origin::FirstStart, 1);
+        require!(!amnesia, "origin", "{id} is a first start, though a member remembers an epoch");
+        refusals.told_view(id, self.leaving)?;
+        let stay = at.oracle.installed(old, &view, me, &self.state)?;
+        (self.stage, self.state_from) = (Stage::Member { stay, view, refusals }, Some(id));
+        Ok(())
+    }
+
+    fn apply(&mut self, oracle: &Oracle, mut messages: Messages) -> Checked<Vec<MessageId>> {
+        let mut applied = Vec::with_capacity(messages.remaining());
+        while let Some((from, payload)) = messages.next_message() {
+            applied.push(oracle.apply(from, payload, &mut self.state)?);
+        }
+        detail!("applies {applied:?} of {}", messages.view().id);
+        Ok(applied)
+    }
+
+    /// This server was held up until now, which excuses what is late.
+    pub(crate) fn excuse(&mut self, now: Micros) {
+        if let Stage::Member { refusals, .. } = &mut self.stage {
+            refusals.excuse(now);
+        }
+    }
+
+    pub(crate) fn check_debts(&mut self, now: Micros, slow: bool) -> Checked {
+        if slow || self.readable {
+            self.excuse(now);
+        }
+        let Stage::Member { refusals, .. } = &self.stage else { return Ok(()) };
+        refusals.caught_up(now)
+    }
+
+    /// Checks an application with which the run has come to rest.
+    pub(crate) fn finished(&self, oracle: &Oracle) -> Checked {
+        let Stage::Member { stay, view, refusals } = &self.stage else { return Ok(()) };
+        refusals.finished(view.id)?;
+        oracle.finished(*stay, &self.state)
+    }
+}

@@ -1,0 +1,100 @@
+//! Troubles that are no reason to evict anyone, or hardly anyone.
+
+use viewsync_proto::Outcome;
+
+use crate::agenda::{MS, NEVER, SECOND};
+use crate::dice::Dice;
+use crate::expectations::await_that;
+use crate::layout::Load;
+use crate::network::Path;
+use crate::violation::{Checked, require};
+use crate::world::World;
+
+/// One kind of mild trouble, visited on a fleet whose groups are all complete.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Calm {
+    /// Every application is too slow for the load.
+    Overload,
+    /// Pauses of less than half the time after which a silent member is evicted.
+    ShortPauses,
+    Resets,
+    /// Two healthy members cannot talk, in one direction or both.
+    BrokenLink,
+    /// Every application of one group stops, with its windows full. The others must not notice.
+    StuckGroup,
+}
+
+impl Calm {
+    pub const ALL: [Calm; 5] =
+        [Calm::Overload, Calm::ShortPauses, Calm::Resets, Calm::BrokenLink, Calm::StuckGroup];
+
+    pub fn visit(self, world: &mut World, dice: &mut Dice) -> Checked {
+        let before: Vec<usize> = world.groups().map(|group| world.history(group).count()).collect();
+        let (everyone, end) = (world.servers().len(), world.now() + 2 * SECOND);
+        let heavy = Load { gap: 10 * MS, burst: 4, bytes: 1_000 };
+        let mut link = None;
+        match self {
+            Calm::Overload => {
+                let pace = dice.spread(15 * MS, 100 * MS);
+                for (server, group) in world.seats() {
+                    world.set_pace(server, group, pace);
+                }
+                world.set_load(Some(heavy));
+                world.run_for(2 * SECOND)?;
+            }
+            Calm::ShortPauses => {
+                while world.now() < end {
+                    let server = dice.below(everyone);
+                    world.pause(server, false);
+                    world.run_for(dice.between(MS, 200 * MS))?;
+                    world.resume(server);
+                    world.run_for(dice.between(200 * MS, 400 * MS))?;
+                }
+            }
+            Calm::Resets => {
+                while world.now() < end {
+                    world.reset(dice.below(everyone), dice.below(everyone));
+                    world.run_for(dice.between(100 * MS, 300 * MS))?;
+                }
+            }
+            Calm::BrokenLink => {
+                let (one, other) = (dice.below(everyone), dice.below(everyone));
+                world.set_path(one, other, Path::Cut);
+                world.set_path(other, one, dice.pick(&[Path::Cut, Path::Open]));
+                world.run_for(dice.between(2 * SECOND, 8 * SECOND))?;
+                link = Some([one, other]);
+            }
+            Calm::StuckGroup => {
+                world.servers().for_each(|server| world.set_pace(server, 0, NEVER));
+                world.set_load(Some(heavy));
+                world.run_for(SECOND)?;
+                world.set_load(None);
+                world.run_for(SECOND)?;
+                world.groups().skip(1).try_for_each(|group| demand_progress(world, group))?;
+            }
+        }
+
+        for group in world.groups() {
+            let views: Vec<_> = world.history(group).skip(before[group] - 1).collect();
+            let (old, new) = (world.servers_of(views[0]), world.servers_of(views[views.len() - 1]));
+            let lost: Vec<_> = old.into_iter().filter(|server| !new.contains(server)).collect();
+            let excused = views.len() == 2
+                && matches!((&lost[..], link), ([server], Some(ends)) if ends.contains(server));
+            let changes = views.len() - 1;
+            require!(
+                changes == 0 || excused,
+                "calm",
+                "{self:?} cost g{group} {changes} view changes"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn demand_progress(world: &mut World, group: usize) -> Checked {
+    let sent = world.send(world.layout().groups[group].0[0], group, 0, false)?;
+    await_that(world, "groups-apart", SECOND, |world| {
+        let outcome = sent.clone().and_then(|sent| world.outcome(group, sent.ok()?));
+        (outcome != Some(Outcome::Stable)).then(|| format!("a stuck group holds up g{group}"))
+    })
+}

@@ -1,0 +1,66 @@
+//! A server's data directory, which no promise may rest on.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use viewsync_proto::{Epoch, Spill};
+
+use crate::dice::Dice;
+
+/// What a restarted server finds on its disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Disk {
+    /// All that it wrote.
+    Kept,
+    /// A backup that lacks its latest write.
+    Old,
+    /// Nothing.
+    Empty,
+}
+
+impl Disk {
+    pub(crate) fn draw(dice: &mut Dice) -> Disk {
+        dice.pick(&[Disk::Kept, Disk::Kept, Disk::Old, Disk::Empty])
+    }
+
+    pub(crate) fn restore(self, written: &mut Vec<Epoch>) {
+        match self {
+            Disk::Kept => {}
+            Disk::Old => written.truncate(written.len().saturating_sub(1)),
+            Disk::Empty => written.clear(),
+        }
+    }
+}
+
+/// A spill file that fills up, and may fail once.
+pub(crate) struct SpillFile {
+    records: VecDeque<Bytes>,
+    capacity: usize,
+    reads_until_failure: Option<u64>,
+}
+
+impl SpillFile {
+    pub fn new(capacity: usize, reads_until_failure: Option<u64>) -> SpillFile {
+        SpillFile { records: VecDeque::new(), capacity, reads_until_failure }
+    }
+}
+
+impl Spill for SpillFile {
+    fn push(&mut self, record: &[u8]) -> bool {
+        let fits = self.records.len() < self.capacity;
+        if fits {
+            self.records.push_back(Bytes::copy_from_slice(record));
+        }
+        fits
+    }
+
+    fn pop(&mut self) -> Option<Bytes> {
+        let fails = self.reads_until_failure == Some(0);
+        self.reads_until_failure = self.reads_until_failure.and_then(|reads| reads.checked_sub(1));
+        self.records.pop_front().filter(|_| !fails)
+    }
+
+    fn clear(&mut self) {
+        self.records.clear();
+    }
+}

@@ -1,0 +1,143 @@
+//! What must come true in the end. Each function names what is still missing, if anything is.
+
+use viewsync_proto::{Outcome, View};
+
+use crate::agenda::{MS, Micros, SECOND};
+use crate::marks::{server_name, tell};
+use crate::operator::Operator;
+use crate::violation::{Checked, Violation};
+use crate::world::World;
+
+/// How often an expectation is looked at.
+pub(crate) const GLANCE: Micros = 40 * MS;
+
+/// Joining has no promised deadline, and a server that keeps failing is made to wait.
+const PATIENCE: Micros = 120 * SECOND;
+
+/// Runs the world until nothing is missing.
+pub(crate) fn await_that(
+    world: &mut World,
+    promise: &'static str,
+    within: Micros,
+    mut missing: impl FnMut(&World) -> Option<String>,
+) -> Checked {
+    let deadline = world.now() + within;
+    while let Some(what) = missing(world) {
+        if world.now() >= deadline {
+            return Err(overdue(world, promise, within, &what));
+        }
+        world.run_for(GLANCE)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn overdue(
+    world: &mut World,
+    promise: &'static str,
+    after: Micros,
+    what: &str,
+) -> Violation {
+    for (server, group) in world.seats() {
+        if let Some(status) = world.status(server, group) {
+            let members = status.view.map(|view| (view.id, view.members));
+            let (server, waits) = (server_name(server), status.waiting_for);
+            tell!(
+                "{server} is {:?} as {:?} in {members:?}, waiting for {waits:?}",
+                status.phase,
+                status.me
+            );
+        }
+    }
+    Violation { promise, detail: format!("after {} s, {what}", after / SECOND) }
+}
+
+/// Waits until every group has its whole roster in one view.
+pub(crate) fn await_everyone(world: &mut World, operators: &[Operator]) -> Checked {
+    await_that(world, "everyone-returns", PATIENCE, |world| absentee(world, operators))
+}
+
+/// Stops the load, waits until every question has its answer, and checks the end of the run.
+pub(crate) fn come_to_rest(world: &mut World, operators: &[Operator]) -> Checked {
+    world.set_load(None);
+    let missing = |world: &World| absentee(world, operators).or_else(|| unfinished(world));
+    await_that(world, "no-lost-sends", PATIENCE, missing)?;
+    world.check_at_rest()
+}
+
+fn absentee(world: &World, operators: &[Operator]) -> Option<String> {
+    operators.iter().enumerate().find_map(|(group, operator)| {
+        let roster = operator.roster();
+        let Some(view) = world.latest_view(group).filter(|view| view.members.len() == roster.len())
+        else {
+            return Some(format!("g{group} has no view of its whole roster"));
+        };
+        roster.iter().find_map(|&server| not_settled_in(world, server, group, view))
+    })
+}
+
+pub(crate) fn not_settled_in(
+    world: &World,
+    server: usize,
+    group: usize,
+    view: &View,
+) -> Option<String> {
+    let app = world.app(server, group).filter(|app| !app.in_minority() && !app.leaving);
+    let settled = app.and_then(|app| app.view()).is_some_and(|mine| mine.id == view.id);
+    (!settled).then(|| format!("{} is not a primary member of {}", server_name(server), view.id))
+}
+
+fn unfinished(world: &World) -> Option<String> {
+    world.seats().find_map(|(server, group)| {
+        let app = world.app(server, group)?;
+        let what = if let Some(message) = app.open_sends().next() {
+            format!("the outcome of {message:?}")
+        } else if app.open_barriers() > 0 {
+            "a barrier".into()
+        } else if app.awaiting_room {
+            "room".into()
+        } else if app.has_work() {
+            "its application".into()
+        } else {
+            return None;
+        };
+        Some(format!("{} still waits for {what} in g{group}", server_name(server)))
+    })
+}
+
+/// A member that cannot reach a majority must say so, and must have answered its sends.
+pub(crate) fn unaware_minority(world: &World, group: usize) -> Option<String> {
+    world.servers().find_map(|server| {
+        let prompt = world.is_running(server) && world.pace(server, group) == 0;
+        let app = world.app(server, group).filter(|_| prompt)?;
+        if let Some(view) = app.view() {
+            let (reaches, hears) = (side(world, server, true), side(world, server, false));
+            let members = world.servers_of(view).into_iter();
+            if members.filter(|m| reaches.contains(m) && hears.contains(m)).count()
+                >= view.majority()
+            {
+                return None;
+            }
+            if !app.in_minority() {
+                return Some(format!("{} is cut off and reports no minority", server_name(server)));
+            }
+        }
+        let silent =
+            app.open_sends().find(|id| world.outcome(group, *id) != Some(Outcome::InDoubt))?;
+        Some(format!("{} has no majority, and no answer for {silent:?}", server_name(server)))
+    })
+}
+
+/// The running servers that this one can reach, or hear, if need be through others.
+fn side(world: &World, server: usize, outward: bool) -> Vec<usize> {
+    let (mut found, mut next) = (vec![server], 0);
+    while let Some(&near) = found.get(next) {
+        for far in world.servers() {
+            let path = if outward { world.path(near, far) } else { world.path(far, near) };
+            if path.passes() && world.is_running(far) && !found.contains(&far) {
+                found.push(far);
+            }
+        }
+        next += 1;
+    }
+    found
+}

@@ -1,0 +1,92 @@
+//! What a simulated fleet is made of.
+
+use viewsync_proto::Delivery;
+
+use crate::agenda::{MS, Micros};
+use crate::dice::Dice;
+use crate::network::Wiring;
+
+/// The servers, groups and machines of one run. Servers and groups are known by their index.
+#[derive(Debug, Clone)]
+pub struct Layout {
+    /// Each server's memory budget for a group. Its length is the number of servers.
+    pub budgets: Vec<usize>,
+    /// Each group's first roster, and its kind of delivery.
+    pub groups: Vec<(Vec<usize>, Delivery)>,
+    /// The network.
+    pub wiring: Wiring,
+    /// The longest that a process takes to get round to its input.
+    pub turn_delay: Micros,
+    /// Bytes added to every snapshot.
+    pub snapshot_ballast: usize,
+    /// How many records a learner may spill to disk, if it has one.
+    pub spill_records: Option<usize>,
+}
+
+impl Layout {
+    /// One group on a quick and even network.
+    pub fn plain(servers: usize, delivery: Delivery) -> Layout {
+        Layout {
+            budgets: vec![64 << 20; servers],
+            groups: vec![((0..servers).collect(), delivery)],
+            wiring: Wiring { latency: MS, jitter: 0, buffer_bytes: 256 << 10 },
+            turn_delay: 0,
+            snapshot_ballast: 0,
+            spill_records: None,
+        }
+    }
+
+    /// Mostly small groups, because they reach the same corners in a fraction of the time.
+    pub(crate) fn draw(dice: &mut Dice) -> Layout {
+        let sizes = [(1, 1), (2, 2), (3, 3), (4, 4), (5, 5), (6, 7), (8, 12), (13, 40)];
+        let weights = [10, 80, 380, 190, 260, 65, 13, 2];
+        let (least, most) = dice.weighted(&weights.into_iter().zip(sizes).collect::<Vec<_>>());
+        let size = dice.between(least, most) as usize;
+        let servers = size + usize::from(size < 40 && dice.one_in(4));
+        let groups = (0..dice.weighted(&[(17, 1), (2, 2), (1, 3)])).map(|group| {
+            let mut roster = dice.shuffled(0..servers);
+            roster.truncate(if group == 0 { size } else { 1 + dice.below(size) });
+            (roster, if dice.one_in(3) { Delivery::Safe } else { Delivery::OnReceipt })
+        });
+        let groups = groups.collect();
+        let budget = dice.pick(&[2 << 10, 8 << 10, 256 << 10, 8 << 20]) * size.max(4);
+        let latency = dice.spread(20, 8 * MS);
+        Layout {
+            budgets: (0..servers).map(|_| budget * dice.pick(&[1, 1, 1, 2])).collect(),
+            groups,
+            wiring: Wiring {
+                latency,
+                jitter: latency * dice.pick(&[0, 1, 1, 3]),
+                buffer_bytes: dice.pick(&[4 << 10, 64 << 10, 1 << 20]).max(latency as usize * 8),
+            },
+            turn_delay: dice.pick(&[0, 50, 500]),
+            snapshot_ballast: dice.weighted(&[(12, 0), (7, 3_000), (1, 70_000)]),
+            spill_records: dice.pick(&[None, Some(4), Some(10_000)]),
+        }
+    }
+}
+
+/// What applications ask of each group.
+#[derive(Debug, Clone, Copy)]
+pub struct Load {
+    /// The mean time between one server's burst and the next's.
+    pub gap: Micros,
+    /// The most sends in a burst.
+    pub burst: u64,
+    /// The largest message.
+    pub bytes: usize,
+}
+
+impl Load {
+    /// Enough to notice a hitch, and too little to cause one.
+    pub const LIGHT: Load = Load { gap: 100 * MS, burst: 1, bytes: 16 };
+
+    /// Sends take most of a run's time, so a short run gets them more densely than a long one.
+    pub(crate) fn draw(dice: &mut Dice, duration: Micros) -> Load {
+        Load {
+            gap: duration / dice.spread(8, 150),
+            burst: dice.pick(&[1, 3, 8]),
+            bytes: dice.weighted(&[(30, 16), (30, 400), (9, 4_000), (1, 100_000)]),
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! Does harm: at random times, and at the worst ones.
+//!
+//! Each run allows only some kinds of fault and watches only some marks, because a run that has a
+//! little of everything gets deep into nothing.
+
+use std::collections::BTreeMap;
+
+use crate::agenda::{Agenda, MS, Micros, NEVER, SECOND};
+use crate::dice::Dice;
+use crate::disk::Disk;
+use crate::marks::Mark;
+use crate::network::Path;
+use crate::operator::Operator;
+use crate::violation::Checked;
+use crate::world::World;
+
+#[derive(Debug, Clone, Copy)]
+enum Fault {
+    Crash,
+    Vanish,
+    /// Several servers crash together, which is what makes a group form anew.
+    Outage,
+    Pause,
+    SlowApp,
+    Partition,
+    /// Paths to or from the victim are cut, slowed or rejected.
+    BadPaths,
+    Reset,
+    Leave,
+    AbortSnapshots,
+    ChangeRoster,
+    Force,
+    /// No fault, but what makes one count: the victim has something in flight.
+    Send,
+}
+
+const FAULTS: [(u64, Fault); 13] = [
+    (6, Fault::Crash),
+    (2, Fault::Vanish),
+    (2, Fault::Outage),
+    (6, Fault::Pause),
+    (3, Fault::SlowApp),
+    (3, Fault::Partition),
+    (8, Fault::BadPaths),
+    (3, Fault::Reset),
+    (3, Fault::Leave),
+    (1, Fault::AbortSnapshots),
+    (2, Fault::ChangeRoster),
+    (1, Fault::Force),
+    (3, Fault::Send),
+];
+
+enum Plot {
+    StrikeAtRandom,
+    Strike(usize),
+    Restart(usize),
+    Resume(usize),
+    Hurry { server: usize, group: usize },
+    Mend(Vec<(usize, usize)>),
+    Rejoin { server: usize, group: usize },
+    Operate(usize),
+}
+
+pub(crate) struct Nemesis<'a> {
+    world: &'a mut World,
+    operators: &'a mut [Operator],
+    dice: Dice,
+    plots: Agenda<Plot>,
+    faults: Vec<(u64, Fault)>,
+    mean_gap: Micros,
+    /// The longest that a fault lasts, unless it lasts for ever.
+    longest: Micros,
+    /// One in this many marks is a trap.
+    trap_rarity: u64,
+    /// How many more times each mark that has been seen will spring.
+    traps: BTreeMap<Mark, u64>,
+    /// Servers that an operator has declared gone for good.
+    condemned: Vec<usize>,
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(world: &'a mut World, operators: &'a mut [Operator], mut dice: Dice) -> Nemesis<'a> {
+        let mut faults: Vec<_> = FAULTS.into_iter().filter(|_| dice.one_in(2)).collect();
+        faults.push(dice.pick(&FAULTS[..7]));
+        let mut plots = Agenda::new();
+        plots.set_now(world.now());
+        Nemesis {
+            world,
+            operators,
+            plots,
+            faults,
+            mean_gap: dice.spread(30 * MS, SECOND),
+            longest: dice.pick(&[100 * MS, SECOND, 2 * SECOND]),
+            trap_rarity: dice.pick(&[2, 4, 8, 16]),
+            traps: BTreeMap::new(),
+            condemned: Vec::new(),
+            dice,
+        }
+    }
+
+    /// Rages for this long, and leaves in place whatever it has not undone by then.
+    pub fn rage(mut self, duration: Micros) -> Checked {
+        let end = self.world.now() + duration;
+        for server in self.world.servers().filter(|server| !self.world.is_alive(*server)) {
+            self.plots.after(self.dice.spread(1, 200 * MS), Plot::Restart(server));
+        }
+        self.plots.after(self.dice.between(0, duration / 4), Plot::StrikeAtRandom);
+        while self.world.now() < end {
+            let reached = self.world.advance(self.plots.next_due().min(end))?;
+            self.plots.set_now(self.world.now());
+            if let Some((server, mark)) = reached {
+                self.on_mark(server, mark);
+            }
+            while let Some(plot) = self.plots.pop(self.world.now()) {
+                self.carry_out(plot)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn on_mark(&mut self, server: usize, mark: Mark) {
+        let (dice, rarity) = (&mut self.dice, self.trap_rarity);
+        let arm = || if dice.one_in(rarity) { dice.between(1, 3) } else { 0 };
+        let springs = self.traps.entry(mark).or_insert_with(arm);
+        if *springs > 0 && self.dice.one_in(2) {
+            *springs -= 1;
+            // At once, or while the answer to what it has just said is on its way.
+            let round_trips = 4 * self.world.layout().wiring.latency;
+            let delay = if self.dice.one_in(2) { 0 } else { self.dice.spread(1, round_trips) };
+            let victim = if self.dice.one_in(3) { self.anyone() } else { server };
+            self.plots.after(delay, Plot::Strike(victim));
+        }
+    }
+
+    fn carry_out(&mut self, plot: Plot) -> Checked {
+        match plot {
+            Plot::StrikeAtRandom => {
+                self.plots.after(self.dice.between(1, 2 * self.mean_gap), Plot::StrikeAtRandom);
+                let victim = self.anyone();
+                self.strike(victim)?;
+            }
+            Plot::Strike(victim) => self.strike(victim)?,
+            Plot::Restart(server) if self.condemned.contains(&server) => {}
+            Plot::Restart(server) => self.world.start(server, Disk::draw(&mut self.dice)),
+            Plot::Resume(server) => self.world.resume(server),
+            Plot::Hurry { server, group } => self.world.set_pace(server, group, 0),
+            Plot::Mend(paths) => {
+                paths.into_iter().for_each(|(from, to)| self.world.set_path(from, to, Path::Open));
+            }
+            Plot::Rejoin { server, group } => self.world.join(server, group),
+            Plot::Operate(group) => {
+                if self.operators[group].step(self.world, &mut self.dice) {
+                    self.plots.after(self.dice.spread(MS, 100 * MS), Plot::Operate(group));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn strike(&mut self, victim: usize) -> Checked {
+        let group = self.dice.below(self.operators.len());
+        match self.dice.weighted(&self.faults) {
+            Fault::Crash => self.kill(victim, World::crash),
+            Fault::Vanish => self.kill(victim, World::vanish),
+            Fault::Outage => {
+                for server in self.some_with(victim) {
+                    self.kill(server, World::crash);
+                }
+            }
+            Fault::Pause => {
+                self.world.pause(victim, self.dice.one_in(4));
+                self.undo_later(Plot::Resume(victim));
+            }
+            Fault::SlowApp => {
+                let pace = if self.dice.one_in(3) { NEVER } else { self.dice.spread(MS, 400 * MS) };
+                self.world.set_pace(victim, group, pace);
+                self.undo_later(Plot::Hurry { server: victim, group });
+            }
+            Fault::Partition => {
+                let side = self.some_with(victim);
+                let rest = self.world.servers().filter(|server| !side.contains(server)).collect();
+                self.spoil(&side, rest, Path::Cut);
+            }
+            Fault::BadPaths => {
+                let slow = Path::Slow(self.dice.spread(MS, 600 * MS));
+                let path = self.dice.weighted(&[(6, Path::Cut), (3, slow), (1, Path::Rejecting)]);
+                let other = self.anyone();
+                let others = self.some_with(other);
+                self.spoil(&[victim], others, path);
+            }
+            Fault::Reset => {
+                let other = self.anyone();
+                self.some_with(other).into_iter().for_each(|other| self.world.reset(victim, other));
+            }
+            Fault::Leave => {
+                self.world.leave(victim, group);
+                self.undo_later(Plot::Rejoin { server: victim, group });
+            }
+            Fault::AbortSnapshots => self.world.abort_snapshots(victim, group),
+            Fault::ChangeRoster => {
+                self.operators[group].toggle(self.world, &mut self.dice, victim);
+                self.plots.after(0, Plot::Operate(group));
+            }
+            Fault::Force => {
+                let roster = self.operators[group].roster().iter().copied();
+                let gone: Vec<_> = roster.filter(|server| !self.world.is_alive(*server)).collect();
+                if self.world.force(victim, group, &gone) {
+                    self.condemned.extend(gone);
+                }
+            }
+            Fault::Send => {
+                self.world.send(victim, group, 0, self.dice.one_in(2))?;
+                self.world.begin_barrier(victim, group)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn kill(&mut self, victim: usize, how: fn(&mut World, usize)) {
+        how(self.world, victim);
+        self.undo_later(Plot::Restart(victim));
+    }
+
+    /// Spoils the paths between two sets of servers, in one direction or both.
+    fn spoil(&mut self, these: &[usize], those: Vec<usize>, path: Path) {
+        let (out, back) =
+            self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        let pairs = these.iter().flat_map(|&one| those.iter().map(move |&other| (one, other)));
+        let paths = pairs
+            .flat_map(|(one, other)| [out.then_some((one, other)), back.then_some((other, one))]);
+        let paths: Vec<_> = paths.flatten().collect();
+        paths.iter().for_each(|&(from, to)| self.world.set_path(from, to, path));
+        self.undo_later(Plot::Mend(paths));
+    }
+
+    fn undo_later(&mut self, plot: Plot) {
+        let lasts = match self.dice.below(10) {
+            0 => return,
+            1..=4 => self.dice.spread(100, self.longest),
+            _ => self.dice.between(0, self.longest),
+        };
+        self.plots.after(lasts, plot);
+    }
+
+    fn anyone(&mut self) -> usize {
+        self.dice.below(self.world.servers().len())
+    }
+
+    fn some_with(&mut self, server: usize) -> Vec<usize> {
+        let odds = self.dice.pick(&[1, 2, 2, 4, 1_000]);
+        self.world.servers().filter(|other| *other == server || self.dice.one_in(odds)).collect()
+    }
+}

@@ -1,0 +1,326 @@
+//! A network that behaves like TCP, as far as a process can tell.
+//!
+//! A connection is two ordered byte streams with bounded buffers. A cut stalls a stream and loses
+//! nothing; a reset or a crash loses some tail of it.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes};
+use viewsync_proto::Closed;
+
+use crate::agenda::{Agenda, MS, Micros, SECOND};
+use crate::dice::Dice;
+
+/// What the network is like when nothing is wrong with it.
+#[derive(Debug, Clone, Copy)]
+pub struct Wiring {
+    /// The least time from a write to its arrival.
+    pub latency: Micros,
+    /// The most that is added to that, at random.
+    pub jitter: Micros,
+    /// How much a connection takes before its writer has to wait.
+    pub buffer_bytes: usize,
+}
+
+/// The state of one direction between two servers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Path {
+    /// Packets pass.
+    Open,
+    /// Packets pass, this much later.
+    Slow(Micros),
+    /// Packets are dropped.
+    Cut,
+    /// Packets are dropped, and a firewall refuses dials just as if the process were dead.
+    Rejecting,
+}
+
+impl Path {
+    pub(crate) fn passes(self) -> bool {
+        matches!(self, Path::Open | Path::Slow(_))
+    }
+}
+
+/// What a packet finds at a server's address.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Host {
+    Running,
+    /// The kernel completes handshakes and fills buffers, but nobody reads.
+    Paused,
+    /// The kernel refuses dials and resets old connections.
+    NoProcess,
+    /// Nothing answers.
+    Vanished,
+}
+
+/// One end of a connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Socket(usize);
+
+impl Socket {
+    pub fn index(self) -> usize {
+        self.0
+    }
+
+    pub fn peer(self) -> Socket {
+        Socket(self.0 ^ 1)
+    }
+}
+
+/// What a process finds on a socket.
+pub(crate) enum Arrival {
+    Accepted,
+    Connected,
+    Bytes(Bytes),
+    Closed(Closed),
+}
+
+enum Packet {
+    Syn,
+    For(Arrival),
+}
+
+#[derive(Default)]
+struct End {
+    server: usize,
+    open: bool,
+    /// On their way to this end, with the time at which each is due.
+    inbound: VecDeque<(Micros, Packet)>,
+    /// Bytes written towards this end that its process has not read.
+    unread: usize,
+    scheduled: bool,
+    /// Bytes were lost, so none that are written later may arrive.
+    severed: bool,
+    /// Since when a cut has been holding up `inbound`.
+    cut_since: Option<Micros>,
+}
+
+pub(crate) struct Network {
+    wiring: Wiring,
+    dice: Dice,
+    hosts: Vec<Host>,
+    paths: Vec<Path>,
+    ends: Vec<End>,
+    /// Sockets that need [`Network::receive`], and when.
+    pub due: Agenda<Socket>,
+}
+
+impl Network {
+    pub fn new(servers: usize, wiring: Wiring, dice: Dice) -> Network {
+        Network {
+            wiring,
+            dice,
+            hosts: vec![Host::NoProcess; servers],
+            paths: vec![Path::Open; servers * servers],
+            ends: Vec::new(),
+            due: Agenda::new(),
+        }
+    }
+
+    pub fn host(&self, server: usize) -> Host {
+        self.hosts[server]
+    }
+
+    pub fn path(&self, from: usize, to: usize) -> Path {
+        self.paths[from * self.hosts.len() + to]
+    }
+
+    pub fn server_at(&self, socket: Socket) -> usize {
+        self.ends[socket.0].server
+    }
+
+    pub fn dial(&mut self, from: usize, to: usize) -> Socket {
+        for (server, open) in [(from, true), (to, false)] {
+            self.ends.push(End { server, open, ..End::default() });
+        }
+        let socket = Socket(self.ends.len() - 2);
+        self.post(socket.peer(), Packet::Syn);
+        socket
+    }
+
+    /// Takes from the front of `chunks` as much as the connection has room for.
+    pub fn write(&mut self, socket: Socket, chunks: &mut VecDeque<Bytes>) {
+        let to = socket.peer();
+        let room = self.wiring.buffer_bytes - self.ends[to.0].unread;
+        let size = chunks.iter().map(Bytes::len).sum::<usize>().min(room);
+        let mut data = Vec::with_capacity(size);
+        while let Some(chunk) = chunks.front_mut() {
+            let taken = chunk.len().min(size - data.len());
+            data.extend_from_slice(&chunk[..taken]);
+            chunk.advance(taken);
+            if !chunk.is_empty() {
+                break;
+            }
+            chunks.pop_front();
+        }
+        if size > 0 {
+            self.ends[to.0].unread += size;
+            self.post(to, Packet::For(Arrival::Bytes(data.into())));
+        }
+    }
+
+    /// Closes one end. What it wrote still arrives, unless the close turns into a reset.
+    pub fn close(&mut self, socket: Socket) {
+        if std::mem::take(&mut self.ends[socket.0].open) {
+            if self.dice.one_in(2) {
+                self.lose_tail(socket.peer());
+            }
+            self.post(socket.peer(), Packet::For(Arrival::Closed(Closed::Broken)));
+        }
+    }
+
+    /// Resets every connection between two servers, as a confused middlebox would.
+    pub fn reset(&mut self, one: usize, other: usize) {
+        for socket in self.sockets_of(one) {
+            if self.server_at(socket.peer()) == other && self.ends[socket.0].open {
+                for end in [socket, socket.peer()] {
+                    self.lose_tail(end);
+                    self.post(end, Packet::For(Arrival::Closed(Closed::Broken)));
+                }
+            }
+        }
+    }
+
+    pub fn set_host(&mut self, server: usize, host: Host) {
+        self.hosts[server] = host;
+        for socket in self.sockets_of(server) {
+            match host {
+                Host::NoProcess => self.close(socket),
+                Host::Vanished => {
+                    self.ends[socket.0].open = false;
+                    self.lose_tail(socket.peer());
+                }
+                Host::Running | Host::Paused => {}
+            }
+            let delay = self.dice.between(0, self.wiring.latency);
+            self.schedule(socket, delay);
+        }
+    }
+
+    pub fn set_path(&mut self, from: usize, to: usize, path: Path) {
+        let index = from * self.hosts.len() + to;
+        if std::mem::replace(&mut self.paths[index], path).passes() || !path.passes() {
+            return;
+        }
+        let now = self.due.now();
+        for socket in self.sockets_of(to) {
+            if self.server_at(socket.peer()) == from {
+                // TCP backs off, so the longer a cut has lasted, the later a sender tries again.
+                let stalled = self.ends[socket.0].cut_since.take().map_or(0, |since| now - since);
+                let delay = self.dice.spread(1, stalled.clamp(MS, SECOND));
+                self.schedule(socket, delay);
+            }
+        }
+    }
+
+    /// What has reached a socket that [`Network::due`] named. The peer may have room afterwards.
+    pub fn receive(&mut self, socket: Socket) -> Option<Arrival> {
+        self.ends[socket.0].scheduled = false;
+        let (from, to) = (self.server_at(socket.peer()), self.server_at(socket));
+        let (path, host, now) = (self.path(from, to), self.hosts[to], self.due.now());
+        let end = &mut self.ends[socket.0];
+        let (due, packet) = end.inbound.front()?;
+        let is_syn = matches!(packet, Packet::Syn);
+        if *due > now {
+            self.schedule(socket, 0);
+            return None;
+        }
+        if is_syn && path == Path::Rejecting {
+            self.answer_and_forget(socket, Closed::Refused);
+            return None;
+        }
+        if !path.passes() {
+            end.cut_since.get_or_insert(now);
+            return None;
+        }
+        match (host, is_syn) {
+            (Host::Vanished, _) => return None,
+            (Host::NoProcess, true) => self.answer_and_forget(socket, Closed::Refused),
+            (_, true) => {
+                end.open = true;
+                end.inbound[0].1 = Packet::For(Arrival::Accepted);
+                self.post(socket.peer(), Packet::For(Arrival::Connected));
+                self.schedule(socket, 0);
+            }
+            _ if !end.open => self.answer_and_forget(socket, Closed::Broken),
+            (Host::Paused, false) => {}
+            _ => return self.hand_over(socket),
+        }
+        None
+    }
+
+    fn hand_over(&mut self, socket: Socket) -> Option<Arrival> {
+        let end = &mut self.ends[socket.0];
+        let arrival = match end.inbound.front_mut()? {
+            (_, Packet::For(Arrival::Bytes(data))) if data.len() > 1 && self.dice.one_in(12) => {
+                Arrival::Bytes(data.split_to(1 + self.dice.below(data.len() - 1)))
+            }
+            _ => match end.inbound.pop_front()?.1 {
+                Packet::For(arrival) => arrival,
+                Packet::Syn => unreachable!("the kernel answers these"),
+            },
+        };
+        match &arrival {
+            Arrival::Bytes(data) => end.unread -= data.len(),
+            Arrival::Closed(_) => end.open = false,
+            Arrival::Accepted | Arrival::Connected => {}
+        }
+        let delay = self.dice.between(0, self.wiring.latency / 8);
+        self.schedule(socket, delay);
+        Some(arrival)
+    }
+
+    /// The kernel's reply to packets that no process will read.
+    fn answer_and_forget(&mut self, socket: Socket, how: Closed) {
+        self.ends[socket.0].inbound.clear();
+        if self.ends[socket.peer().0].open {
+            self.post(socket.peer(), Packet::For(Arrival::Closed(how)));
+        }
+    }
+
+    fn lose_tail(&mut self, socket: Socket) {
+        let inbound = &mut self.ends[socket.0].inbound;
+        let mut keep = self.dice.below(inbound.len() + 1);
+        inbound.retain_mut(|(_, packet)| {
+            let Packet::For(Arrival::Bytes(data)) = packet else { return true };
+            if keep == 1 && self.dice.one_in(2) {
+                data.truncate(1 + self.dice.below(data.len()));
+            }
+            let kept = keep > 0;
+            keep = keep.saturating_sub(1);
+            kept
+        });
+        self.ends[socket.0].severed = true;
+    }
+
+    fn post(&mut self, to: Socket, packet: Packet) {
+        if self.ends[to.0].severed && matches!(packet, Packet::For(Arrival::Bytes(_))) {
+            return;
+        }
+        let extra = match self.path(self.server_at(to.peer()), self.server_at(to)) {
+            Path::Slow(extra) => extra,
+            _ => 0,
+        };
+        let delay = self.wiring.latency + self.dice.between(0, self.wiring.jitter) + extra;
+        self.ends[to.0].inbound.push_back((self.due.now() + delay, packet));
+        if self.ends[to.0].inbound.len() == 1 {
+            self.schedule(to, 0);
+        }
+    }
+
+    fn schedule(&mut self, socket: Socket, not_before: Micros) {
+        let end = &mut self.ends[socket.0];
+        if let Some(&(due, _)) = end.inbound.front()
+            && !std::mem::replace(&mut end.scheduled, true)
+        {
+            self.due.at(due.max(self.due.now() + not_before), socket);
+        }
+    }
+
+    fn sockets_of(&self, server: usize) -> Vec<Socket> {
+        (0..self.ends.len())
+            .map(Socket)
+            .filter(|socket| self.server_at(*socket) == server)
+            .collect()
+    }
+}

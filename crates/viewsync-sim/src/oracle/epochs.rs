@@ -1,0 +1,103 @@
+//! Promises about forming anew.
+
+use viewsync_proto::{Member, Origin, View, ViewId};
+
+use super::record::{EpochRecord, Oracle};
+use crate::state::MessageId;
+use crate::violation::{Checked, broken, require};
+
+/// What one living process has of a group.
+pub(crate) struct Presence {
+    /// The member that its protocol answers as.
+    pub member: Option<Member>,
+    /// The last view that its application installed, unless it has been reset since.
+    pub state_from: Option<ViewId>,
+}
+
+impl Oracle {
+    /// Takes note of a view that has just been installed for the first time.
+    pub(super) fn extend_epoch(&mut self, view: &View) -> Checked {
+        let id = view.id;
+        let Some(index) = self.epoch_index(id.epoch) else {
+            let (origin, began_at) = (view.origin, self.next_message());
+            self.epochs.push(EpochRecord { first: id, last: id, origin, began_at });
+            self.just_founded = Some(id);
+            return self.check_origin(view);
+        };
+        let newest = self.epochs[self.epochs.len() - 1].first;
+        let epoch = &mut self.epochs[index];
+        let current = id.epoch == newest.epoch || id < epoch.last;
+        require!(current, "one-epoch", "{id} is first installed after {newest}");
+        (epoch.first, epoch.last) = (epoch.first.min(id), epoch.last.max(id));
+        Ok(())
+    }
+
+    fn check_origin(&self, view: &View) -> Checked {
+        let (id, state) = (view.id, &self.views[&view.id].state);
+        if view.origin == Origin::FirstStart && id.number == 1 {
+            let empty = *state == Default::default();
+            require!(empty, "origin", "{id} is a first start, yet begins with {state:?}");
+        }
+        // The claim covers every epoch back to the last one that admitted a loss.
+        for pair in self.epochs.windows(2).rev() {
+            if pair[1].origin != Origin::NothingLost {
+                break;
+            }
+            for (old, record) in self.views.range(pair[0].first..=pair[0].last) {
+                if let Some(message) = state.lacks(&record.stable) {
+                    broken!("origin", "{id} claims no loss without {message:?}, stable in {old}");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A message of this view has been reported stable, perhaps after later epochs began.
+    pub(super) fn check_stable_across_epochs(&self, message: MessageId, view: ViewId) -> Checked {
+        let mut later =
+            self.epochs.iter().skip_while(|epoch| epoch.first.epoch != view.epoch).skip(1);
+        if let Some(EpochRecord { first, began_at, .. }) = later.clone().next() {
+            let earlier = message < *began_at;
+            require!(earlier, "one-epoch", "{message:?}, sent after {first}, is stable in {view}");
+        }
+        while let Some(EpochRecord { first, origin: Origin::NothingLost, .. }) = later.next() {
+            let kept = self.views[first].state.contains(message);
+            require!(kept, "origin", "{first} claimed no loss without {message:?}, now stable");
+        }
+        Ok(())
+    }
+
+    pub fn needs_census(&self) -> bool {
+        self.just_founded.is_some()
+    }
+
+    /// Judges the epoch that has just begun by what the living processes have.
+    pub fn check_founding(&mut self, census: &[Presence]) -> Checked {
+        let Some(new) = self.just_founded.take() else { return Ok(()) };
+        let old_epochs = &self.epochs[..self.epochs.len() - 1];
+        for epoch in old_epochs {
+            let view = &self.views[&epoch.last].view;
+            let members = census.iter().filter_map(|presence| presence.member.as_ref());
+            let alive = members.filter(|member| view.members.contains(member)).count();
+            let dead = alive < view.majority();
+            require!(dead, "epoch-justified", "{new} begins while {alive} of {} live", view.id);
+        }
+
+        let holders = census.iter().filter_map(|presence| presence.state_from);
+        let holders = holders.filter(|id| id.epoch != new.epoch);
+        let Some(best) = holders.max_by_key(|id| (self.epoch_index(id.epoch), id.number)) else {
+            return Ok(());
+        };
+        let mut owed = self.views[&best].state.clone();
+        if old_epochs.iter().any(|epoch| epoch.last == best) {
+            owed.extend(&self.views[&best].stable);
+        }
+        if let Some(message) = self.views[&new].state.lacks(&owed) {
+            broken!(
+                "epoch-keeps-stable",
+                "{new} lacks {message:?}, though a member of {best} lives"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,12 @@
+//! Sees all that the applications of one group see, and checks each promise as soon as it can break.
+//!
+//! The properties bear the names that `docs/testing.md` gives them. Those that one application can
+//! check alone are in `app.rs` and `refusals.rs`.
+
+mod epochs;
+mod record;
+mod sends;
+mod views;
+
+pub(crate) use epochs::Presence;
+pub(crate) use record::{Oracle, StayId};

@@ -1,0 +1,123 @@
+//! The history of one group so far.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use viewsync_proto::{Delivery, Epoch, Member, Origin, Outcome, View, ViewId};
+
+use crate::state::{MessageId, State};
+
+pub(crate) struct Oracle {
+    pub(super) delivery: Delivery,
+    pub(super) views: BTreeMap<ViewId, ViewRecord>,
+    /// In the order in which applications first heard of them.
+    pub(super) epochs: Vec<EpochRecord>,
+    pub(super) stays: Vec<Stay>,
+    pub(super) stay_of: BTreeMap<Member, StayId>,
+    pub(super) sends: Vec<SendRecord>,
+    pub(super) refused: State,
+    pub(super) largest_send: usize,
+    /// An epoch has begun, and [`Oracle::check_founding`] has yet to look at the servers.
+    pub(super) just_founded: Option<ViewId>,
+}
+
+pub(super) struct ViewRecord {
+    pub view: Arc<View>,
+    /// What every application that installs the view must have at that moment.
+    pub state: State,
+    /// What any member, survivor or not, delivered in it.
+    pub delivered: State,
+    /// The part of that which was reported stable.
+    pub stable: State,
+    /// Members that lacked one of its messages when that was reported stable.
+    pub must_not_survive: Vec<(Member, MessageId)>,
+}
+
+pub(super) struct EpochRecord {
+    pub first: ViewId,
+    pub last: ViewId,
+    pub origin: Origin,
+    /// The first send that was made after it began.
+    pub began_at: MessageId,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct StayId(pub(super) usize);
+
+pub(super) struct Stay {
+    pub member: Member,
+    pub view: ViewId,
+    /// What its application has been handed, and what it has acknowledged.
+    pub taken: State,
+    pub acknowledged: State,
+    pub last_send: Option<MessageId>,
+}
+
+pub(super) struct SendRecord {
+    pub sender: StayId,
+    pub previous: Option<MessageId>,
+    pub bytes: usize,
+    pub tie: Option<ViewId>,
+    pub delivered_in: Option<ViewId>,
+    pub outcome: Option<Outcome>,
+    /// No further outcome may follow.
+    pub settled: bool,
+}
+
+impl Oracle {
+    pub fn new(delivery: Delivery) -> Oracle {
+        Oracle {
+            delivery,
+            views: BTreeMap::new(),
+            epochs: Vec::new(),
+            stays: Vec::new(),
+            stay_of: BTreeMap::new(),
+            sends: Vec::new(),
+            refused: State::default(),
+            largest_send: 0,
+            just_founded: None,
+        }
+    }
+
+    /// The newest view that any application has installed.
+    pub fn latest(&self) -> Option<&Arc<View>> {
+        self.epochs.last().map(|epoch| &self.views[&epoch.last].view)
+    }
+
+    /// Every view that any application has installed, oldest first.
+    pub fn history(&self) -> impl Iterator<Item = &Arc<View>> {
+        let ranges = self.epochs.iter().map(|epoch| self.views.range(epoch.first..=epoch.last));
+        ranges.flatten().map(|(_, record)| &record.view)
+    }
+
+    pub fn next_message(&self) -> MessageId {
+        MessageId(self.sends.len())
+    }
+
+    pub fn largest_send(&self) -> usize {
+        self.largest_send
+    }
+
+    pub fn outcome(&self, message: MessageId) -> Option<Outcome> {
+        self.sends[message.0].outcome
+    }
+
+    pub(super) fn epoch_index(&self, epoch: Epoch) -> Option<usize> {
+        self.epochs.iter().rposition(|record| record.first.epoch == epoch)
+    }
+
+    /// The next view of the same epoch that some application has installed.
+    pub(super) fn after(&self, id: ViewId) -> Option<&ViewRecord> {
+        let later = self.views.range(ViewId { number: id.number + 1, ..id }..).next();
+        later.filter(|(later, _)| later.epoch == id.epoch).map(|(_, record)| record)
+    }
+
+    pub(super) fn before(&self, id: ViewId) -> Option<&ViewRecord> {
+        let earlier = self.views.range(..id).next_back();
+        earlier.filter(|(earlier, _)| earlier.epoch == id.epoch).map(|(_, record)| record)
+    }
+
+    pub(super) fn view_mut(&mut self, id: ViewId) -> &mut ViewRecord {
+        self.views.get_mut(&id).expect("a stay's view is recorded when it is installed")
+    }
+}

@@ -1,0 +1,118 @@
+//! Promises about views and the state at their start.
+
+use std::sync::Arc;
+
+use viewsync_proto::{Delivery, View};
+
+use super::record::{Oracle, Stay, StayId, ViewRecord};
+use crate::state::State;
+use crate::violation::{Checked, broken, require};
+
+impl Oracle {
+    /// An application with this state was handed a view. `stay` is the one it was in, if any.
+    pub fn installed(
+        &mut self,
+        stay: Option<StayId>,
+        view: &Arc<View>,
+        rank: usize,
+        state: &State,
+    ) -> Checked<StayId> {
+        let id = view.id;
+        let Some(me) = view.members.get(rank) else {
+            broken!("self-inclusion", "{id} has no rank {rank}");
+        };
+        let stay = match stay {
+            Some(stay) => self.check_survival(stay, view, rank).map(|()| stay)?,
+            None => {
+                let stay = StayId(self.stays.len());
+                let known = self.stay_of.insert(me.clone(), stay).is_some();
+                require!(!known, "exclusion-final", "{me} installs {id} after its stay ended");
+                self.stays.push(Stay {
+                    member: me.clone(),
+                    view: id,
+                    taken: state.clone(),
+                    acknowledged: state.clone(),
+                    last_send: None,
+                });
+                stay
+            }
+        };
+        self.stays[stay.0].view = id;
+
+        let Some(agreed) = self.views.get(&id) else {
+            return self.first_installed(view, state).map(|()| stay);
+        };
+        let first = &agreed.view;
+        require!(first == view, "view-agreement", "{me} installs {view:?}, others {first:?}");
+        if let Some(message) = state.lacks(&agreed.state).or(agreed.state.lacks(state)) {
+            let has = if state.contains(message) { "has" } else { "lacks" };
+            broken!("same-state", "unlike others, {me} {has} {message:?} at the start of {id}");
+        }
+        Ok(stay)
+    }
+
+    fn check_survival(&self, stay: StayId, view: &View, rank: usize) -> Checked {
+        let Stay { member, view: old, .. } = &self.stays[stay.0];
+        let (id, me) = (view.id, &view.members[rank]);
+        require!(me == member, "self-inclusion", "{member} installs {id} as {me}");
+        let follows = id.epoch == old.epoch && id.number == old.number + 1;
+        require!(follows, "view-chain", "{me} goes from {old} to {id}");
+        let doomed = &self.views[old].must_not_survive;
+        if let Some((_, message)) = doomed.iter().find(|(doomed, _)| doomed == me) {
+            broken!(
+                "stable",
+                "{me} survives into {id}, but {message:?} was stable before it had it"
+            );
+        }
+        Ok(())
+    }
+
+    fn first_installed(&mut self, view: &Arc<View>, state: &State) -> Checked {
+        let id = view.id;
+        if let Some(message) = state.shares(&self.refused) {
+            broken!("refused-undelivered", "{message:?} was refused, yet {id} starts with it");
+        }
+        let record = ViewRecord {
+            view: view.clone(),
+            state: state.clone(),
+            delivered: State::default(),
+            stable: State::default(),
+            must_not_survive: Vec::new(),
+        };
+        if let Some(earlier) = self.before(id) {
+            self.check_succession(earlier, &record)?;
+        }
+        if let Some(later) = self.after(id) {
+            self.check_succession(&record, later)?;
+        }
+        self.views.insert(id, record);
+        self.extend_epoch(view)
+    }
+
+    /// `old` and `new` are neighbours, except for views that no application lived to hear of.
+    fn check_succession(&self, old: &ViewRecord, new: &ViewRecord) -> Checked {
+        let (from, to) = (old.view.id, new.view.id);
+        let listed = |member: &&_| old.view.members.contains(member);
+        if to.number == from.number + 1 {
+            let kept = new.view.members.iter().filter(listed).count();
+            require!(kept >= old.view.majority(), "majority", "{to} keeps only {kept} of {from}");
+        }
+        for member in new.view.members.iter().filter(|member| !listed(member)) {
+            let mut earlier = self.views.range(..from).map(|(_, record)| &record.view);
+            let returns = earlier.any(|view| view.members.contains(member));
+            require!(!returns, "exclusion-final", "{member} was out in {from} and is back in {to}");
+        }
+        let origin = new.view.origin;
+        require!(origin == old.view.origin, "view-agreement", "{to} changes origin to {origin:?}");
+        if let Some(message) = new.state.lacks(&old.state) {
+            broken!("same-state", "{from} starts with {message:?}, and {to} without");
+        }
+        if let Some(message) = new.state.lacks(&old.stable) {
+            broken!("stable", "{message:?} was stable in {from}, and {to} starts without it");
+        }
+        if let (Delivery::Safe, Some(message)) = (self.delivery, new.state.lacks(&old.delivered)) {
+            broken!("uniform", "{message:?} was delivered in {from}, and {to} starts without it");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,214 @@
+//! What faults and operators can do to the world. A control that does not apply does nothing.
+
+use std::collections::BTreeMap;
+
+use viewsync_proto::{Config, Node, Settings, Time};
+
+use super::state::{Process, Task, World, name};
+use crate::agenda::{Micros, NEVER, SECOND};
+use crate::app::{App, Surroundings};
+use crate::disk::Disk;
+use crate::layout::Load;
+use crate::marks::{self, server_name, tell};
+use crate::network::{Host, Path};
+use crate::violation::Checked;
+
+impl World {
+    fn announce(&mut self, server: usize, what: std::fmt::Arguments<'_>) {
+        self.changes += 1;
+        marks::attribute(self.now(), server);
+        tell!("** {what}");
+    }
+
+    /// Starts a process on a dead server, which joins the groups that its configuration lists it in.
+    pub fn start(&mut self, server: usize, disk: Disk) {
+        if self.is_alive(server) {
+            return;
+        }
+        self.announce(server, format_args!("starts, disk {disk:?}"));
+        let config = Config {
+            cluster: name("sim"),
+            server: self.servers[server].name.clone(),
+            seed: self.dice.any(),
+            settings: Settings {
+                group_budget_bytes: self.layout.budgets[server],
+                ..Settings::default()
+            },
+        };
+        let clock = self.dice.pick(&[0, 1_000 * SECOND]);
+        self.servers[server].process = Some(Process {
+            node: Node::new(config, Time::from_micros(clock)),
+            clock_offset: clock as i64 - self.now() as i64,
+            frozen_at: None,
+            apps: self.groups().map(|_| None).collect(),
+            sockets: BTreeMap::new(),
+            turn_due: false,
+            timer_at: NEVER,
+            spins: 0,
+        });
+        self.network.set_host(server, Host::Running);
+        for group in self.groups() {
+            disk.restore(&mut self.servers[server].seats[group].disk);
+            self.join(server, group);
+        }
+    }
+
+    /// Kills a server's process. Its kernel closes its connections and refuses new ones.
+    pub fn crash(&mut self, server: usize) {
+        self.end_process(server, Host::NoProcess, "crashes");
+    }
+
+    /// Takes a server's machine away, without a word to anyone.
+    pub fn vanish(&mut self, server: usize) {
+        self.end_process(server, Host::Vanished, "vanishes");
+    }
+
+    fn end_process(&mut self, server: usize, host: Host, how: &str) {
+        if let Some(process) = self.servers[server].process.take() {
+            self.announce(server, format_args!("{how}"));
+            process.sockets.values().for_each(|socket| self.handles[socket.index()] = None);
+            self.network.set_host(server, host);
+        }
+    }
+
+    /// Stops a process where it is. A suspended machine's clock stops too.
+    pub fn pause(&mut self, server: usize, clock_stops: bool) {
+        if self.is_running(server) {
+            self.announce(server, format_args!("is paused; its clock stops: {clock_stops}"));
+            self.process(server).frozen_at = clock_stops.then_some(self.now());
+            self.network.set_host(server, Host::Paused);
+        }
+    }
+
+    /// Wakes a paused process. Its timers, its sockets and its applications race.
+    pub fn resume(&mut self, server: usize) {
+        if !self.is_alive(server) || self.is_running(server) {
+            return;
+        }
+        self.announce(server, format_args!("resumes"));
+        let now = self.now();
+        let process = self.process(server);
+        process.clock_offset -= process.frozen_at.take().map_or(0, |since| now - since) as i64;
+        (process.turn_due, process.timer_at) = (true, NEVER);
+        process.apps.iter_mut().flatten().for_each(|app| app.excuse(now));
+        let sockets: Vec<_> = process.sockets.values().copied().collect();
+        self.network.set_host(server, Host::Running);
+        self.agenda.after(self.dice.between(0, self.layout.wiring.latency), Task::Turn { server });
+        sockets.into_iter().for_each(|socket| self.transmit(socket));
+        self.groups().for_each(|group| self.open_app(server, group));
+    }
+
+    /// Changes the network in one direction.
+    pub fn set_path(&mut self, from: usize, to: usize, path: Path) {
+        if from != to && self.path(from, to) != path {
+            self.announce(from, format_args!("to {} is {path:?}", server_name(to)));
+            self.network.set_path(from, to, path);
+        }
+    }
+
+    /// Changes the network in both directions between each of these servers and each of those.
+    pub fn set_paths(&mut self, these: &[usize], those: &[usize], path: Path) {
+        for (&one, &other) in
+            these.iter().flat_map(|one| those.iter().map(move |other| (one, other)))
+        {
+            self.set_path(one, other, path);
+            self.set_path(other, one, path);
+        }
+    }
+
+    /// Resets the connections between two servers.
+    pub fn reset(&mut self, one: usize, other: usize) {
+        self.announce(one, format_args!("and {} have their connections reset", server_name(other)));
+        self.network.reset(one, other);
+    }
+
+    /// Makes an application take this long over each event; 0 makes it prompt again.
+    pub fn set_pace(&mut self, server: usize, group: usize, pace: Micros) {
+        if self.pace(server, group) != pace {
+            self.announce(server, format_args!("takes {pace} µs over each event of g{group}"));
+            let seat = &mut self.servers[server].seats[group];
+            (seat.pace, seat.work_at) = (pace, None);
+            if self.is_running(server) {
+                self.touched(server);
+            }
+        }
+    }
+
+    /// Has every group's applications send, or stop sending.
+    pub fn set_load(&mut self, load: Option<Load>) {
+        (self.load, self.load_number) = (load, self.load_number + 1);
+        for group in self.groups() {
+            self.agenda.after(0, Task::Burst { group, load_number: self.load_number });
+        }
+    }
+
+    /// Has a server join a group, as soon as it is running and has finished leaving.
+    pub fn join(&mut self, server: usize, group: usize) {
+        if !std::mem::replace(&mut self.servers[server].seats[group].wanted, true) {
+            self.announce(server, format_args!("wants to be in g{group}"));
+        }
+        self.open_app(server, group);
+    }
+
+    /// Has a server leave a group gracefully.
+    pub fn leave(&mut self, server: usize, group: usize) {
+        self.servers[server].seats[group].wanted = false;
+        self.operate(server, group, format_args!("leaves"), |app, at| {
+            app.leaving = true;
+            at.node.leave(at.clock, app.group);
+        });
+    }
+
+    /// Has an application give up the snapshots that it is writing.
+    pub fn abort_snapshots(&mut self, server: usize, group: usize) {
+        let what = format_args!("aborts its snapshots");
+        self.operate(server, group, what, |app, at| app.abort_snapshots(at.node));
+    }
+
+    /// Changes a roster in one server's configuration. The server must not be paused.
+    pub fn set_roster(&mut self, server: usize, group: usize, roster: &[usize]) {
+        self.servers[server].seats[group].roster = roster.to_vec();
+        if roster.contains(&server) {
+            let names = self.names(roster);
+            self.operate(server, group, format_args!("has the roster {roster:?}"), |app, at| {
+                at.node.set_roster(at.clock, app.group, names).expect("the roster is valid");
+            });
+            self.join(server, group);
+        } else {
+            self.leave(server, group);
+        }
+    }
+
+    /// Tells a server that others are gone for good. Says whether it took the order.
+    pub fn force(&mut self, server: usize, group: usize, gone: &[usize]) -> bool {
+        let (names, mut taken) = (self.names(gone), false);
+        self.operate(server, group, format_args!("is forced on without {gone:?}"), |app, at| {
+            taken = at.node.force(at.clock, app.group, names).is_ok();
+        });
+        taken
+    }
+
+    fn operate(
+        &mut self,
+        server: usize,
+        group: usize,
+        what: std::fmt::Arguments<'_>,
+        act: impl FnOnce(&mut App, &mut Surroundings<'_>),
+    ) {
+        self.announce(server, format_args!("in g{group} {what}"));
+        let unchecked = self.with_app(server, group, |app, at| {
+            act(app, at);
+            Ok(())
+        });
+        debug_assert!(unchecked.is_ok());
+    }
+
+    /// Checks the promises that speak of a run's end. Call it once the world has come to rest.
+    pub fn check_at_rest(&self) -> Checked {
+        for (group, oracle) in self.oracles.iter().enumerate() {
+            let mut apps = self.servers().filter_map(|server| self.app(server, group));
+            apps.try_for_each(|app| app.finished(oracle))?;
+        }
+        Ok(())
+    }
+}

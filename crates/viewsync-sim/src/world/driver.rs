@@ -1,0 +1,390 @@
+//! Moves the world on, one step at a time, and drives each node as the real runtime does.
+
+use std::collections::VecDeque;
+
+use viewsync_proto::{Action, ConnectionId, GroupConfig, GroupId, SendError, Spill};
+
+use super::state::{Handle, Process, Task, World, name};
+use crate::agenda::{Micros, NEVER};
+use crate::app::{App, Surroundings};
+use crate::disk::SpillFile;
+use crate::marks::{self, Mark, detail, tell};
+use crate::network::{Arrival, Socket};
+use crate::oracle::Presence;
+use crate::state::MessageId;
+use crate::violation::{Checked, broken, require};
+
+/// More turns than this, with no time passing, is a busy loop.
+const MAX_SPINS: u32 = 1_000;
+/// What the protocol may add to the size of a message when it counts it against a budget.
+const BOOKKEEPING_BYTES: usize = 256;
+
+impl World {
+    /// Runs until the given time, or until a server reaches a mark, which is returned.
+    pub fn advance(&mut self, until: Micros) -> Checked<Option<(usize, Mark)>> {
+        while self.unreported.is_empty() {
+            let now = self.agenda.next_due().min(self.network.due.next_due()).min(until);
+            let now = now.max(self.now());
+            self.agenda.set_now(now);
+            if let Some(socket) = self.network.due.pop(now) {
+                self.on_packet(socket);
+            } else if let Some(task) = self.agenda.pop(now) {
+                self.on_task(task)?;
+            } else {
+                return Ok(None);
+            }
+            self.steps += 1;
+        }
+        Ok(self.unreported.pop_front())
+    }
+
+    /// Runs for this long.
+    pub fn run_for(&mut self, span: Micros) -> Checked {
+        let until = self.now() + span;
+        while self.advance(until)?.is_some() {}
+        Ok(())
+    }
+
+    /// Has a server's application send a message, tied to its view or not.
+    pub fn send(
+        &mut self,
+        server: usize,
+        group: usize,
+        bytes: usize,
+        tied: bool,
+    ) -> Checked<Option<Result<MessageId, SendError>>> {
+        self.with_app(server, group, |app, at| app.send(at, bytes.max(MessageId::MIN_BYTES), tied))
+    }
+
+    fn on_task(&mut self, task: Task) -> Checked {
+        let now = self.now();
+        match task {
+            Task::Turn { server } => self.turn(server),
+            Task::Timer { server } => match &mut self.servers[server].process {
+                Some(process) if process.timer_at == now => {
+                    process.timer_at = NEVER;
+                    self.turn(server)
+                }
+                _ => Ok(()),
+            },
+            Task::Work { server, group } => {
+                let seat = &mut self.servers[server].seats[group];
+                if seat.work_at.take_if(|due| *due == now).is_some() {
+                    let appetite = if seat.pace > 0 { 1 } else { self.dice.pick(&[1, 4, 99, 99]) };
+                    self.with_app(server, group, |app, at| app.work(at, appetite))?;
+                    self.take_census(group)?;
+                }
+                Ok(())
+            }
+            Task::Burst { group, load_number } if load_number == self.load_number => {
+                self.burst(group)
+            }
+            Task::Burst { .. } => Ok(()),
+        }
+    }
+
+    fn burst(&mut self, group: usize) -> Checked {
+        let Some(load) = self.load else { return Ok(()) };
+        let task = Task::Burst { group, load_number: self.load_number };
+        self.agenda.after(self.dice.between(1, 2 * load.gap), task);
+        let server = self.dice.below(self.servers.len());
+        for _ in 0..self.dice.between(1, load.burst) {
+            let (bytes, tied) = (self.dice.spread(1, load.bytes as u64), self.dice.one_in(4));
+            self.send(server, group, bytes as usize, tied)?;
+        }
+        if self.dice.one_in(4) {
+            self.begin_barrier(server, group)?;
+        }
+        Ok(())
+    }
+
+    /// Has a server's application begin a barrier in its view.
+    pub fn begin_barrier(&mut self, server: usize, group: usize) -> Checked {
+        let begin = |app: &mut App, at: &mut Surroundings<'_>| {
+            app.begin_barrier(at);
+            Ok(())
+        };
+        self.with_app(server, group, begin).map(drop)
+    }
+
+    fn take_census(&mut self, group: usize) -> Checked {
+        if !self.oracles[group].needs_census() {
+            return Ok(());
+        }
+        let servers = self.servers();
+        let presence = |server| {
+            let state_from = self.app(server, group)?.state_from;
+            Some(Presence { member: self.status(server, group)?.me, state_from })
+        };
+        let census: Vec<Presence> = servers.filter_map(presence).collect();
+        self.oracles[group].check_founding(&census)
+    }
+
+    /// Lets a running server's application do something.
+    pub(super) fn with_app<T>(
+        &mut self,
+        server: usize,
+        group: usize,
+        act: impl FnOnce(&mut App, &mut Surroundings<'_>) -> Checked<T>,
+    ) -> Checked<Option<T>> {
+        let (now, running) = (self.now(), self.is_running(server));
+        let Some(process) = self.servers[server].process.as_mut().filter(|_| running) else {
+            return Ok(None);
+        };
+        let clock = process.clock(now);
+        let Process { node, apps, .. } = process;
+        let Some(app) = &mut apps[group] else { return Ok(None) };
+        marks::attribute(now, server);
+        let (oracle, dice) = (&mut self.oracles[group], &mut self.dice);
+        let result = act(app, &mut Surroundings { now, clock, node, oracle, dice })?;
+        self.touched(server);
+        Ok(Some(result))
+    }
+
+    /// A node has had input: note the marks that it reached, and give it a turn soon.
+    pub(super) fn touched(&mut self, server: usize) {
+        self.collect_marks(server);
+        if let Some(process) = &mut self.servers[server].process
+            && !std::mem::replace(&mut process.turn_due, true)
+        {
+            self.agenda.after(self.dice.between(0, self.layout.turn_delay), Task::Turn { server });
+        }
+    }
+
+    fn collect_marks(&mut self, server: usize) {
+        marks::drain(|mark| {
+            *self.reached.entry(mark).or_default() += 1;
+            self.unreported.push_back((server, mark));
+        });
+    }
+
+    fn on_packet(&mut self, socket: Socket) {
+        let Some(arrival) = self.network.receive(socket) else { return };
+        let (now, server) = (self.now(), self.network.server_at(socket));
+        let peer = self.network.server_at(socket.peer());
+        let identity = self.servers[peer].name.clone();
+        let Some(process) = &mut self.servers[server].process else { return };
+        let clock = process.clock(now);
+        marks::attribute(now, server);
+        match (arrival, self.handles[socket.index()].as_ref().map(|handle| handle.connection)) {
+            (Arrival::Accepted, _) => {
+                let identity = self.dice.one_in(2).then_some(identity);
+                let connection = process.node.handle_accepted(clock, identity);
+                detail!("accepts {connection:?} from {}", marks::server_name(peer));
+                self.register(server, socket, connection);
+            }
+            (Arrival::Connected, Some(connection)) => {
+                process.node.handle_connected(clock, connection)
+            }
+            (Arrival::Bytes(bytes), Some(connection)) => {
+                process.node.handle_bytes(clock, connection, &bytes);
+                self.collect_marks(server);
+                if self.is_running(peer) {
+                    self.transmit(socket.peer());
+                }
+            }
+            (Arrival::Closed(how), Some(connection)) => {
+                detail!("finds {connection:?} with {} {how:?}", marks::server_name(peer));
+                process.node.handle_closed(clock, connection, how);
+                process.sockets.remove(&connection);
+                self.handles[socket.index()] = None;
+            }
+            (_, None) => unreachable!("only open sockets receive"),
+        }
+        self.touched(server);
+    }
+
+    fn register(&mut self, server: usize, socket: Socket, connection: ConnectionId) {
+        self.handles.resize_with(self.handles.len().max((socket.index() | 1) + 1), || None);
+        let handle = Handle { connection, wanted: false, unwritten: VecDeque::new() };
+        self.handles[socket.index()] = Some(handle);
+        self.process(server).sockets.insert(connection, socket);
+    }
+
+    /// Writes until the protocol has no more, or the connection takes no more.
+    pub(super) fn transmit(&mut self, socket: Socket) {
+        let Some(handle) = &mut self.handles[socket.index()] else { return };
+        let server = self.network.server_at(socket);
+        let Some(process) = &mut self.servers[server].process else { return };
+        if !handle.wanted && handle.unwritten.is_empty() {
+            return;
+        }
+        marks::attribute(self.agenda.now(), server);
+        loop {
+            self.network.write(socket, &mut handle.unwritten);
+            if !handle.unwritten.is_empty() || !handle.wanted {
+                break;
+            }
+            handle.wanted = process.node.poll_transmit(handle.connection, &mut handle.unwritten);
+        }
+        if process.node.needs_poll() {
+            self.touched(server);
+        }
+    }
+
+    fn turn(&mut self, server: usize) -> Checked {
+        if !self.is_running(server) {
+            return Ok(());
+        }
+        let now = self.now();
+        marks::attribute(now, server);
+        let process = self.process(server);
+        process.turn_due = false;
+        let clock = process.clock(now);
+        process.node.poll(clock);
+        while let Some(action) = self.process(server).node.poll_action() {
+            self.on_action(server, action)?;
+        }
+        for group in self.groups() {
+            self.tend_app(server, group)?;
+        }
+        self.collect_marks(server);
+
+        let process = self.process(server);
+        let wait = process.node.next_deadline().as_micros().saturating_sub(clock.as_micros());
+        let unfinished = process.node.needs_poll();
+        process.spins = if wait == 0 || unfinished { process.spins + 1 } else { 0 };
+        require!(
+            process.spins < MAX_SPINS,
+            "no-crash",
+            "{} never rests",
+            marks::server_name(server)
+        );
+        let due = now + wait.min(NEVER);
+        if due < process.timer_at {
+            process.timer_at = due;
+            self.agenda.at(due, Task::Timer { server });
+        }
+        if unfinished {
+            self.touched(server);
+        }
+        Ok(())
+    }
+
+    fn on_action(&mut self, server: usize, action: Action) -> Checked {
+        match action {
+            Action::Dial { connection, server: peer } => {
+                detail!("dials {peer} as {connection:?}");
+                let socket = self.network.dial(server, self.server_named(&peer));
+                self.register(server, socket, connection);
+            }
+            Action::Close(connection) => {
+                detail!("closes {connection:?}");
+                if let Some(socket) = self.process(server).sockets.remove(&connection) {
+                    self.handles[socket.index()] = None;
+                    self.network.close(socket);
+                }
+            }
+            Action::Transmit(connection) => {
+                if let Some(&socket) = self.process(server).sockets.get(&connection) {
+                    self.handles[socket.index()].iter_mut().for_each(|handle| handle.wanted = true);
+                    self.transmit(socket);
+                }
+            }
+            Action::Readable(id) => self.notify(server, id, |app, _| Ok(app.on_readable()))?,
+            Action::Room(id) => self.notify(server, id, |app, _| Ok(app.on_room()))?,
+            Action::Outcome { group, ticket, outcome, last } => {
+                self.notify(server, group, |app, at| app.on_outcome(at, ticket, outcome, last))?;
+            }
+            Action::Barrier { group, barrier, result } => {
+                self.notify(server, group, |app, _| app.on_barrier(barrier, result))?;
+            }
+            Action::Remember { group, epoch } => {
+                if let Some(group) = self.group_index(server, group) {
+                    self.servers[server].seats[group].disk.push(epoch);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn notify(
+        &mut self,
+        server: usize,
+        id: GroupId,
+        act: impl FnOnce(&mut App, &mut Surroundings<'_>) -> Checked,
+    ) -> Checked {
+        let Some(group) = self.group_index(server, id) else { return Ok(()) };
+        // This is the middle of a turn, which needs no other after it.
+        let was_due = std::mem::replace(&mut self.process(server).turn_due, true);
+        self.with_app(server, group, act)?;
+        self.process(server).turn_due = was_due;
+        Ok(())
+    }
+
+    fn group_index(&mut self, server: usize, id: GroupId) -> Option<usize> {
+        let apps = &self.process(server).apps;
+        apps.iter().position(|app| app.as_ref().is_some_and(|app| app.group == id))
+    }
+
+    /// Checks a group's budget and debts, and keeps its application going.
+    fn tend_app(&mut self, server: usize, group: usize) -> Checked {
+        // The budget is promised apart from one large message for each member.
+        let largest = self.oracles[group].largest_send().max(self.layout.snapshot_ballast)
+            + BOOKKEEPING_BYTES;
+        let (now, budget) =
+            (self.now(), self.layout.budgets[server] + self.servers.len() * largest);
+        let super::state::Server { name, process: Some(process), seats } =
+            &mut self.servers[server]
+        else {
+            return Ok(());
+        };
+        let (Some(app), seat) = (&mut process.apps[group], &mut seats[group]) else {
+            return Ok(());
+        };
+        let held = process.node.memory_bytes(app.group);
+        require!(
+            held <= budget,
+            "bounded",
+            "{name} holds {held} bytes, over its budget of {budget}"
+        );
+        app.check_debts(now, seat.pace > 0)?;
+        if app.has_left() {
+            if let Some(message) = app.open_sends().next() {
+                broken!("answered", "{name} has left, and {message:?} still waits for an outcome");
+            }
+            let id = app.group;
+            process.node.forget(process.clock(now), id);
+            process.apps[group] = None;
+            self.open_app(server, group);
+        } else if app.has_work() && seat.work_at.is_none() {
+            let delay = seat.pace + self.dice.between(0, self.layout.turn_delay);
+            seat.work_at = Some(now + delay);
+            self.agenda.after(delay, Task::Work { server, group });
+        }
+        Ok(())
+    }
+
+    /// Joins the group, if the server wants to, may, and has not.
+    pub(super) fn open_app(&mut self, server: usize, group: usize) {
+        let (now, seat) = (self.now(), &self.servers[server].seats[group]);
+        let due = seat.wanted && seat.roster.contains(&server) && self.is_running(server);
+        if due && self.app(server, group).is_none() {
+            let failure = self.dice.one_in(8).then(|| self.dice.between(0, 4));
+            let spill = |records| Box::new(SpillFile::new(records, failure)) as Box<dyn Spill>;
+            let config = GroupConfig {
+                name: name(&format!("g{group}")),
+                roster: self.names(&seat.roster),
+                delivery: self.layout.groups[group].1,
+                remembered: seat.disk.last().copied(),
+                spill: self.layout.spill_records.map(spill),
+            };
+            marks::attribute(now, server);
+            tell!("joins {}, remembering {:?}", config.name, config.remembered);
+            let (name, remembers) = (config.name.clone(), config.remembered.is_some());
+            let ballast = self.layout.snapshot_ballast;
+            let process = self.process(server);
+            let id = process.node.join(process.clock(now), config).expect("the roster is valid");
+            process.apps[group] = Some(App::new(id, name, remembers, ballast));
+            self.touched(server);
+        }
+    }
+
+    pub(super) fn names(&self, servers: &[usize]) -> Vec<viewsync_proto::Name> {
+        servers.iter().map(|server| self.servers[*server].name.clone()).collect()
+    }
+
+    pub(super) fn process(&mut self, server: usize) -> &mut Process {
+        self.servers[server].process.as_mut().expect("only a living server is driven")
+    }
+}

@@ -1,0 +1,7 @@
+//! The simulated fleet.
+
+mod controls;
+mod driver;
+mod state;
+
+pub use state::World;

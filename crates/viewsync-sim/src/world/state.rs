@@ -1,0 +1,224 @@
+//! What the world consists of, and what can be seen of it from outside.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use viewsync_proto::{ConnectionId, Epoch, GroupStatus, Name, Node, Outcome, Time, View};
+
+use crate::agenda::{Agenda, Micros};
+use crate::app::App;
+use crate::dice::Dice;
+use crate::layout::{Layout, Load};
+use crate::marks::{self, Mark, Verbosity};
+use crate::network::{Host, Network, Path, Socket};
+use crate::oracle::Oracle;
+use crate::state::MessageId;
+
+/// A fleet of servers that run the real protocol, the network between them, and the oracles that
+/// watch. Whatever moves it on returns the first broken promise.
+pub struct World {
+    pub(super) layout: Layout,
+    pub(super) dice: Dice,
+    pub(super) agenda: Agenda<Task>,
+    pub(super) network: Network,
+    pub(super) servers: Vec<Server>,
+    pub(super) oracles: Vec<Oracle>,
+    /// By socket: what its process knows of it.
+    pub(super) handles: Vec<Option<Handle>>,
+    pub(super) load: Option<Load>,
+    /// Tells the current load's bursts from those of an earlier one.
+    pub(super) load_number: u64,
+    pub(super) unreported: VecDeque<(usize, Mark)>,
+    pub(super) reached: BTreeMap<Mark, u64>,
+    pub(super) steps: u64,
+    pub(super) changes: u64,
+}
+
+pub(super) enum Task {
+    Turn { server: usize },
+    Timer { server: usize },
+    Work { server: usize, group: usize },
+    Burst { group: usize, load_number: u64 },
+}
+
+pub(super) struct Server {
+    pub name: Name,
+    pub process: Option<Process>,
+    pub seats: Vec<Seat>,
+}
+
+/// What outlives a server's processes, for one group.
+#[derive(Default)]
+pub(super) struct Seat {
+    /// The roster in this server's configuration.
+    pub roster: Vec<usize>,
+    /// Whether the server means to be in the group.
+    pub wanted: bool,
+    pub disk: Vec<Epoch>,
+    /// How long its application takes over an event; 0 if it is prompt.
+    pub pace: Micros,
+    /// When its application next works.
+    pub work_at: Option<Micros>,
+}
+
+pub(super) struct Process {
+    pub node: Node,
+    /// How far its clock is from the world's.
+    pub clock_offset: i64,
+    /// When it was paused, if its clock stopped with it.
+    pub frozen_at: Option<Micros>,
+    pub apps: Vec<Option<App>>,
+    pub sockets: BTreeMap<ConnectionId, Socket>,
+    pub turn_due: bool,
+    pub timer_at: Micros,
+    /// Turns in a row that ended with a deadline already past.
+    pub spins: u32,
+}
+
+pub(super) struct Handle {
+    pub connection: ConnectionId,
+    /// The protocol has announced something to transmit.
+    pub wanted: bool,
+    pub unwritten: VecDeque<Bytes>,
+}
+
+impl Process {
+    pub fn clock(&self, now: Micros) -> Time {
+        Time::from_micros(self.frozen_at.unwrap_or(now).saturating_add_signed(self.clock_offset))
+    }
+}
+
+pub(super) fn name(text: &str) -> Name {
+    text.parse().expect("the simulator makes up only valid names")
+}
+
+impl World {
+    /// A world in which no server has been started.
+    pub fn new(layout: Layout, seed: u64, verbosity: Verbosity) -> World {
+        marks::listen(verbosity);
+        let mut dice = Dice::new(seed);
+        let server = |index| {
+            let rosters = layout.groups.iter().map(|(roster, _)| roster.clone());
+            Server {
+                name: name(&marks::server_name(index)),
+                process: None,
+                seats: rosters.map(|roster| Seat { roster, ..Seat::default() }).collect(),
+            }
+        };
+        World {
+            agenda: Agenda::new(),
+            network: Network::new(layout.budgets.len(), layout.wiring, dice.fork()),
+            servers: (0..layout.budgets.len()).map(server).collect(),
+            oracles: layout.groups.iter().map(|(_, delivery)| Oracle::new(*delivery)).collect(),
+            handles: Vec::new(),
+            load: None,
+            load_number: 0,
+            unreported: VecDeque::new(),
+            reached: BTreeMap::new(),
+            steps: 0,
+            changes: 0,
+            layout,
+            dice,
+        }
+    }
+
+    /// The simulated time.
+    pub fn now(&self) -> Micros {
+        self.agenda.now()
+    }
+
+    /// What it was made from.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The indices of all servers.
+    pub fn servers(&self) -> std::ops::Range<usize> {
+        0..self.servers.len()
+    }
+
+    /// The indices of all groups.
+    pub fn groups(&self) -> std::ops::Range<usize> {
+        0..self.oracles.len()
+    }
+
+    /// Every pair of a server and a group.
+    pub(crate) fn seats(&self) -> impl Iterator<Item = (usize, usize)> + use<> {
+        let groups = self.groups();
+        self.servers().flat_map(move |server| groups.clone().map(move |group| (server, group)))
+    }
+
+    /// The index of the server with this name.
+    pub fn server_named(&self, name: &Name) -> usize {
+        let found = self.servers.iter().position(|server| server.name == *name);
+        found.expect("the protocol knows only the names that it was given")
+    }
+
+    /// The servers of a view's members, by rank.
+    pub fn servers_of(&self, view: &View) -> Vec<usize> {
+        view.members.iter().map(|member| self.server_named(&member.server)).collect()
+    }
+
+    /// Whether the server has a process, paused or not.
+    pub fn is_alive(&self, server: usize) -> bool {
+        self.servers[server].process.is_some()
+    }
+
+    /// Whether the server has a process that is not paused.
+    pub fn is_running(&self, server: usize) -> bool {
+        self.network.host(server) == Host::Running
+    }
+
+    /// How long the server's application takes over an event; 0 if it is prompt.
+    pub fn pace(&self, server: usize, group: usize) -> Micros {
+        self.servers[server].seats[group].pace
+    }
+
+    /// The state of the network from one server to another.
+    pub fn path(&self, from: usize, to: usize) -> Path {
+        self.network.path(from, to)
+    }
+
+    /// A server's application, unless it is dead or has left the group.
+    pub fn app(&self, server: usize, group: usize) -> Option<&App> {
+        self.servers[server].process.as_ref()?.apps[group].as_ref()
+    }
+
+    /// What the server's protocol would tell an operator.
+    pub fn status(&mut self, server: usize, group: usize) -> Option<GroupStatus> {
+        let process = self.servers[server].process.as_mut()?;
+        let clock = process.clock(self.agenda.now());
+        process.apps[group].as_ref()?.status(&mut process.node, clock)
+    }
+
+    /// The newest view that any application has installed.
+    pub fn latest_view(&self, group: usize) -> Option<&Arc<View>> {
+        self.oracles[group].latest()
+    }
+
+    /// Every view that any application has installed, oldest first.
+    pub fn history(&self, group: usize) -> impl Iterator<Item = &Arc<View>> {
+        self.oracles[group].history()
+    }
+
+    /// The last that a message's sender was told of it.
+    pub fn outcome(&self, group: usize, message: MessageId) -> Option<Outcome> {
+        self.oracles[group].outcome(message)
+    }
+
+    /// How often each of the protocol's marks has been reached.
+    pub fn reached(&self) -> &BTreeMap<Mark, u64> {
+        &self.reached
+    }
+
+    /// How many faults have been begun or undone, and orders given.
+    pub(crate) fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    /// How many things have happened.
+    pub fn steps(&self) -> u64 {
+        self.steps
+    }
+}
