@@ -1,15 +1,46 @@
 //! View-synchronous group communication over TCP and TLS.
-#![allow(dead_code)]
+//!
+//! A [`Fleet`] says which servers exist and which groups they may be in. Each process starts one
+//! [`Server`] and joins its groups. For each group it gets a [`Group`] to send with, and [`Events`]:
+//! one ordered stream of views, messages and state transfer. A send returns a [`Receipt`], which
+//! says when the message is stable, that is, when every member that survives has delivered it.
+//!
+//! A complete replicated program:
+//!
+//! ```no_run
+#![doc = include_str!("../../../examples/counter.rs")]
+//! ```
+//!
+//! Everything runs as tasks on the caller's tokio runtime, and a `current_thread` runtime is the
+//! fastest. A server whose threads are blocked for longer than
+//! [`evict_after_ms`](Settings::evict_after_ms) looks dead to its peers. Logs are `tracing` events.
 
+mod answer;
 mod config;
-mod pending;
+mod data_dir;
+mod driver;
+mod error;
+mod events;
+mod group;
+mod net;
+mod pace;
+mod receipt;
+mod server;
+mod snapshot;
+mod state;
 pub mod tls;
 
 pub use bytes::Bytes;
 pub use config::{Auth, ConfigError, Fleet, FleetBuilder, GroupSpec, ServerSpec, Settings, Token};
-pub use pending::*;
+pub use error::Error;
+pub use events::{Event, Events};
+pub use group::{Group, Mark};
+pub use receipt::{Barrier, Receipt};
+pub use server::{Server, ServerBuilder, ServerStatus};
+pub use snapshot::SnapshotWriter;
 pub use toml;
 pub use viewsync_proto::{
-    BadName, Change, Counters, Epoch, GroupStatus, MAX_MEMBERS, Member, Name, Origin, Phase, View,
-    ViewChange, ViewId, Wait, Why,
+    BadName, Change, Counters, Delivery, Epoch, ForceError, GroupStatus, JoinError, MAX_MEMBERS,
+    MAX_MESSAGE_BYTES, Member, Name, Origin, Outcome, PeerStatus, Phase, Refusal, SendError,
+    SnapshotError, View, ViewChange, ViewId, Wait, Why,
 };

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use crate::pending::Delivery;
-use viewsync_proto::{BadName, Name};
+use viewsync_proto::{BadName, Delivery, Name};
 
 use super::Fleet;
 use super::error::ConfigError;

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use crate::pending::Delivery;
 use serde::{Deserialize, Serialize};
-use viewsync_proto::Name;
+use viewsync_proto::{Delivery, Name};
 
 use super::spec::{Auth, GroupSpec, ServerSpec, Settings};
 

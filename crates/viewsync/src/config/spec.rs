@@ -2,9 +2,8 @@
 
 use std::path::PathBuf;
 
-use crate::pending::Delivery;
 use serde::{Deserialize, Serialize};
-use viewsync_proto::Name;
+use viewsync_proto::{Delivery, Name};
 
 use super::error::ConfigError;
 use super::token::Token;
@@ -65,6 +64,11 @@ pub struct ServerSpec {
 }
 
 impl ServerSpec {
+    /// What it binds for its peers.
+    pub fn listen_address(&self) -> &str {
+        self.listen.as_deref().unwrap_or(&self.address)
+    }
+
     /// The hosts in its `address`, `client` and `http`, without ports or brackets.
     pub fn hosts(&self) -> impl Iterator<Item = &str> {
         let addresses = [Some(&self.address), self.client.as_ref(), self.http.as_ref()];

@@ -1,0 +1,99 @@
+//! The task that polls the node: after each round of inputs, and at its deadlines.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use tokio::net::TcpListener;
+use viewsync_proto::Time;
+
+use crate::answer::Answer;
+use crate::data_dir::DataDir;
+use crate::net::Network;
+use crate::pace;
+use crate::state::{Chore, Shared};
+
+/// How long a view waits for its epoch to reach the disk. No promise rests on a disk.
+const EPOCH_WRITE_LIMIT: Duration = Duration::from_secs(1);
+/// Stands in for a deadline of "never".
+const LONGEST_SLEEP: Duration = Duration::from_secs(60);
+
+pub(crate) struct Driver {
+    pub shared: Arc<Shared>,
+    pub network: Arc<Network>,
+    pub data_dir: Option<DataDir>,
+    pub stopped: Answer<()>,
+}
+
+impl Driver {
+    pub async fn run(self, listener: TcpListener) {
+        let listening = tokio::spawn(self.network.clone().listen(listener));
+        self.drive().await;
+        // The listener closes before the connections do, so that a peer's redial is refused.
+        listening.abort();
+        let _ = listening.await;
+    }
+
+    async fn drive(&self) {
+        let mut timer = pin!(tokio::time::sleep(LONGEST_SLEEP));
+        let mut armed_for = Time::NEVER;
+        let mut chores = Vec::new();
+        poll_fn(|cx| {
+            pace::rest();
+            let Some(mut state) = self.shared.lock() else { return Poll::Ready(()) };
+            let now = self.shared.now();
+            let Some(deadline) = state.turn(now, cx.waker(), &mut chores) else {
+                return Poll::Ready(());
+            };
+            drop(state);
+            chores.drain(..).for_each(|chore| self.start(chore));
+
+            // A deadline that has only moved later is left to fire early: that is rare, and cheap.
+            let deadline = deadline.min(now + LONGEST_SLEEP);
+            if deadline <= now {
+                cx.waker().wake_by_ref();
+            } else if deadline < armed_for || armed_for <= now {
+                armed_for = deadline;
+                timer.as_mut().reset(self.shared.instant_of(deadline));
+                if pin!(tokio::task::unconstrained(timer.as_mut())).poll(cx).is_ready() {
+                    cx.waker().wake_by_ref();
+                }
+            }
+            Poll::Pending
+        })
+        .await;
+    }
+
+    fn start(&self, chore: Chore) {
+        match chore {
+            Chore::Dial { connection, server } => {
+                tokio::spawn(self.network.clone().dial(connection, server));
+            }
+            Chore::Remember { id, group, epoch } => {
+                let (shared, data_dir) = (self.shared.clone(), self.data_dir.clone());
+                tokio::spawn(async move {
+                    if let Some(dir) = data_dir {
+                        let write =
+                            tokio::task::spawn_blocking(move || dir.remember(&group, epoch));
+                        let _ = tokio::time::timeout(EPOCH_WRITE_LIMIT, write).await;
+                    }
+                    if let Some(mut state) = shared.lock() {
+                        state.epoch_written(id);
+                    }
+                });
+            }
+        }
+    }
+}
+
+/// Also runs if the runtime is shut down under the server, whose handles may outlive it.
+impl Drop for Driver {
+    fn drop(&mut self) {
+        if let Some(mut state) = self.shared.lock() {
+            state.stop();
+        }
+        self.stopped.settle(());
+    }
+}

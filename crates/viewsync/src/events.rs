@@ -1,0 +1,198 @@
+//! A group's one ordered stream of events.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Poll, Waker, ready};
+
+use viewsync_proto::{Event as NodeEvent, Member, View};
+
+use crate::group::{Group, Mark};
+use crate::pace;
+use crate::snapshot::SnapshotWriter;
+
+/// Something that has happened in a group. It borrows from its [`Events`].
+///
+/// - At a group's first start, everyone gets `Reset`, then `View`.
+/// - A joiner gets `Reset`, any `SnapshotPart`s, `SnapshotEnd`, any `Replay`s, then `View`. Another
+///   `Reset` may interrupt that at any point.
+/// - When a group is formed anew, its founder gets `Excluded` and then a `View` of itself alone, and
+///   keeps its state. The others join it. [`View::origin`] says whether data may have been lost.
+#[derive(Debug)]
+pub enum Event<'a> {
+    /// A view begins. Every member that came from the same view has delivered the same messages.
+    /// It also ends a minority.
+    View {
+        /// The new view.
+        view: &'a Arc<View>,
+        /// Who this server is in it.
+        me: &'a Member,
+    },
+    /// A message of the current view. A member's own come here too.
+    Message {
+        /// Who sent it.
+        from: &'a Member,
+        /// What was sent.
+        payload: &'a [u8],
+    },
+    /// This member cannot reach a majority, and refuses sends.
+    Minority,
+    /// The majority is back in reach, and the same view goes on.
+    Primary,
+    /// This stay is over: the member was evicted or has left, or the group is being formed anew.
+    /// Unless it has left, the server rejoins by itself. Keep the state: it may found the next epoch.
+    Excluded,
+    /// A joiner needs the state. Capture it as it is now, before taking another event, and write it
+    /// out from any task.
+    SnapshotWanted(SnapshotWriter),
+    /// Go back to the initial state.
+    Reset,
+    /// One part of a snapshot, just as the donor wrote it.
+    SnapshotPart(&'a [u8]),
+    /// The snapshot is complete.
+    SnapshotEnd,
+    /// A message that was sent after the snapshot was captured, and before this server joined.
+    /// Apply it like any other.
+    Replay {
+        /// Who sent it.
+        from: &'a Member,
+        /// What was sent.
+        payload: &'a [u8],
+    },
+}
+
+/// The events of one group, in order. Dropping it leaves the group.
+///
+/// A message is not stable until every member has finished with it, so a member that stops reading
+/// holds its group up, and is evicted for it. Every method here is safe to cancel.
+#[derive(Debug)]
+pub struct Events {
+    group: Group,
+    /// The node's latest event. It may be a batch, which is lent out a message at a time.
+    current: NodeEvent,
+    /// How many more events `current` is good for.
+    unread: usize,
+    /// How many events have been taken from the node.
+    taken: u64,
+    in_view: bool,
+}
+
+impl Events {
+    pub(crate) fn new(group: Group) -> Events {
+        Events { group, current: NodeEvent::Reset, unread: 0, taken: 0, in_view: false }
+    }
+
+    /// The next event, or `None` once the group has been left.
+    ///
+    /// Calling this says that the application has finished with every earlier event, and that is
+    /// what makes them count as delivered.
+    #[inline]
+    pub async fn next(&mut self) -> Option<Event<'_>> {
+        self.group.acknowledge(self.mark());
+        self.fill().await;
+        self.lend().map(|(_, event)| event)
+    }
+
+    /// Like [`Events::next`], but `None` also if there is no event yet.
+    #[inline]
+    pub fn try_next(&mut self) -> Option<Event<'_>> {
+        self.group.acknowledge(self.mark());
+        self.try_read_ahead().map(|(_, event)| event)
+    }
+
+    /// The next event, without saying that earlier ones are finished with: pass each [`Mark`] to
+    /// [`Group::acknowledge`] when they are. This is for handing events on to another task or
+    /// process. A view comes only once everything before it has been acknowledged.
+    #[inline]
+    pub async fn read_ahead(&mut self) -> Option<(Mark, Event<'_>)> {
+        self.fill().await;
+        self.lend()
+    }
+
+    /// Like [`Events::read_ahead`], but `None` also if there is no event yet.
+    #[inline]
+    pub fn try_read_ahead(&mut self) -> Option<(Mark, Event<'_>)> {
+        if self.unread == 0 && self.take(None).is_pending() {
+            return None;
+        }
+        self.lend()
+    }
+
+    #[inline]
+    fn mark(&self) -> Mark {
+        Mark { group: self.group.0.id, events: self.taken - u64::from(self.unread > 0) }
+    }
+
+    #[inline]
+    fn fill(&mut self) -> impl Future<Output = ()> {
+        poll_fn(|cx| {
+            ready!(pace::poll_turn(cx));
+            if self.unread > 0 { Poll::Ready(()) } else { self.take(Some(cx.waker())) }
+        })
+    }
+
+    /// Replaces `current`, which has been read to its end.
+    fn take(&mut self, reader: Option<&Waker>) -> Poll<()> {
+        let group = &self.group.0;
+        let mut event = NodeEvent::Left;
+        if let Some(mut state) = group.server.lock() {
+            event = ready!(state.poll_event(group.id, reader));
+            if let NodeEvent::Left = event {
+                state.forget(group.server.now(), group.id);
+            }
+        }
+        // However abruptly a stay ends, the application is told that it has.
+        if self.in_view && matches!(event, NodeEvent::Left) {
+            event = NodeEvent::Excluded;
+        }
+        match event {
+            NodeEvent::View { .. } => self.in_view = true,
+            NodeEvent::Excluded => self.in_view = false,
+            _ => {}
+        }
+        self.unread = match &event {
+            NodeEvent::Messages(batch) | NodeEvent::Replay(batch) => batch.remaining(),
+            _ => 1,
+        };
+        self.taken += 1;
+        self.current = event;
+        Poll::Ready(())
+    }
+
+    #[inline]
+    fn lend(&mut self) -> Option<(Mark, Event<'_>)> {
+        pace::count_message();
+        self.unread -= 1;
+        let mark = self.mark();
+        let event = match &mut self.current {
+            NodeEvent::Messages(batch) => {
+                let (from, payload) = batch.next_message()?;
+                Event::Message { from, payload }
+            }
+            NodeEvent::Replay(batch) => {
+                let (from, payload) = batch.next_message()?;
+                Event::Replay { from, payload }
+            }
+            NodeEvent::View { view, me } => Event::View { view, me: &view.members[*me] },
+            NodeEvent::Minority => Event::Minority,
+            NodeEvent::Primary => Event::Primary,
+            NodeEvent::Excluded => Event::Excluded,
+            NodeEvent::SnapshotWanted(id) => {
+                Event::SnapshotWanted(SnapshotWriter::new(self.group.clone(), *id))
+            }
+            NodeEvent::Reset => Event::Reset,
+            NodeEvent::SnapshotPart(part) => Event::SnapshotPart(part),
+            NodeEvent::SnapshotEnd => Event::SnapshotEnd,
+            NodeEvent::Left => return None,
+        };
+        Some((mark, event))
+    }
+}
+
+impl Drop for Events {
+    fn drop(&mut self) {
+        let group = &self.group.0;
+        if let Some(mut state) = group.server.lock() {
+            state.abandon(group.server.now(), group.id);
+        }
+    }
+}

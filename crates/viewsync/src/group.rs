@@ -1,0 +1,186 @@
+//! Sending to a group.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use tokio::task::coop;
+use viewsync_proto::{GroupId, Name, Refusal, SendError, ViewId};
+
+use crate::answer::Answer;
+use crate::pace;
+use crate::receipt::{Barrier, Receipt};
+use crate::state::{Hold, Signals};
+
+/// This server's place in one group. Clones share it, and can be used from any task or thread.
+///
+/// Sends are taken once the application has seen an [`Event::View`](crate::Event::View), and until
+/// it is excluded. They wait out a view change, and are refused in a minority.
+#[derive(Debug, Clone)]
+pub struct Group(pub(crate) Arc<Inner>);
+
+#[derive(Debug)]
+pub(crate) struct Inner {
+    pub server: Hold,
+    pub id: GroupId,
+    pub signals: Arc<Signals>,
+    name: Name,
+    /// Sends that have had to wait pass through here one by one, in the order that they came.
+    turnstile: tokio::sync::Mutex<()>,
+    queued: AtomicUsize,
+    acknowledged: AtomicU64,
+}
+
+/// A place in a group's events, from [`Events::read_ahead`](crate::Events::read_ahead).
+/// Marks never fall, but neighbouring events may share one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mark {
+    pub(crate) group: GroupId,
+    /// How many of the node's events end at or before this place.
+    pub(crate) events: u64,
+}
+
+impl Group {
+    pub(crate) fn new(server: Hold, id: GroupId, name: Name, signals: Arc<Signals>) -> Group {
+        let (turnstile, queued, acknowledged) = Default::default();
+        Group(Arc::new(Inner { server, id, signals, name, turnstile, queued, acknowledged }))
+    }
+
+    /// The group's name.
+    pub fn name(&self) -> &Name {
+        &self.0.name
+    }
+
+    /// Sends a message to every member, this one included. It waits only for room in the queue:
+    /// await the [`Receipt`] to learn that the message is stable.
+    ///
+    /// Messages are delivered in the order in which these futures were first polled. One that is
+    /// dropped before it completes has sent nothing.
+    ///
+    /// Room is made as members take their events, so the task that reads this group's
+    /// [`Events`](crate::Events) must not stop to wait for it: there, use [`Group::try_send`].
+    #[inline]
+    pub async fn send(&self, payload: &[u8]) -> Result<Receipt, SendError> {
+        self.send_in_turn(payload, None).await
+    }
+
+    /// Like [`Group::send`], but the message is delivered in this view or not at all. Use it for a
+    /// decision that is only this member's to make because of what the view says.
+    #[inline]
+    pub async fn send_in(&self, view: ViewId, payload: &[u8]) -> Result<Receipt, SendError> {
+        self.send_in_turn(payload, Some(view)).await
+    }
+
+    /// Like [`Group::send`], but says [`SendError::Full`] instead of waiting. It does not queue
+    /// behind sends that are waiting.
+    #[inline]
+    pub fn try_send(&self, payload: &[u8]) -> Result<Receipt, SendError> {
+        self.send_now(payload, None)
+    }
+
+    /// Like [`Group::send_in`], but says [`SendError::Full`] instead of waiting.
+    #[inline]
+    pub fn try_send_in(&self, view: ViewId, payload: &[u8]) -> Result<Receipt, SendError> {
+        self.send_now(payload, Some(view))
+    }
+
+    /// Waits until [`Group::try_send`] would not say [`SendError::Full`].
+    pub async fn room(&self) {
+        coop::consume_budget().await;
+        loop {
+            let room = self.0.signals.room.notified();
+            if !self.0.server.lock().is_some_and(|mut state| state.would_be_full(self.0.id)) {
+                return;
+            }
+            room.await;
+        }
+    }
+
+    /// Begins a barrier, at this call. It completes once a majority has confirmed that `view` was
+    /// still current at some moment since.
+    ///
+    /// To answer a query: read, then begin a barrier, and answer when it has completed and all that
+    /// was read is stable. Barriers that begin close together share their round trip.
+    pub fn barrier(&self, view: ViewId) -> Barrier {
+        let state = self.0.server.lock().ok_or(Refusal::NotMember);
+        let begun = state.and_then(|mut state| state.barrier(self.0.id, view));
+        Barrier(begun.unwrap_or_else(|refusal| {
+            let refused = Answer::new();
+            refused.settle(Err(refusal));
+            refused
+        }))
+    }
+
+    /// Says that the application has finished with the event at this mark, and all before it. Only
+    /// then do they count as delivered. A mark from another [`Events`](crate::Events) is ignored.
+    #[inline]
+    pub fn acknowledge(&self, mark: Mark) {
+        if mark.group == self.0.id
+            && mark.events > self.0.acknowledged.load(Relaxed)
+            && let Some(mut state) = self.0.server.lock()
+        {
+            let before = self.0.acknowledged.fetch_max(mark.events, Relaxed);
+            state.node.acknowledge(self.0.id, mark.events.max(before));
+        }
+    }
+
+    /// Leaves gracefully: what has been sent goes out, and the others need no timeout to go on.
+    /// Keep reading [`Events`](crate::Events) meanwhile; they end when this does.
+    ///
+    /// If the others cannot be told, it gives up after a few seconds. Once it has been polled, the
+    /// leave goes on even if this future is dropped.
+    pub async fn leave(&self) {
+        if let Some(mut state) = self.0.server.lock() {
+            state.leave(self.0.server.now(), self.0.id);
+        }
+        self.0.signals.left.clone().await;
+    }
+
+    #[inline]
+    fn send_now(&self, payload: &[u8], tie: Option<ViewId>) -> Result<Receipt, SendError> {
+        pace::count_message();
+        let mut state = self.0.server.lock().ok_or(Refusal::NotMember)?;
+        state.send(self.0.id, payload, tie).map(Receipt)
+    }
+
+    #[inline]
+    async fn send_in_turn(
+        &self,
+        payload: &[u8],
+        tie: Option<ViewId>,
+    ) -> Result<Receipt, SendError> {
+        if self.0.queued.load(Relaxed) == 0 && coop::has_budget_remaining() {
+            match self.send_now(payload, tie) {
+                Err(SendError::Full) => {}
+                done => return done,
+            }
+        }
+        let _queued = Queued::at(&self.0.queued);
+        // Unconstrained, or a task that is out of budget would yield before taking its place.
+        let _turn = coop::unconstrained(self.0.turnstile.lock()).await;
+        poll_fn(pace::poll_turn).await;
+        loop {
+            let room = self.0.signals.room.notified();
+            match self.send_now(payload, tie) {
+                Err(SendError::Full) => room.await,
+                done => return done,
+            }
+        }
+    }
+}
+
+/// Counts a send for as long as it is at the turnstile.
+struct Queued<'a>(&'a AtomicUsize);
+
+impl Queued<'_> {
+    fn at(count: &AtomicUsize) -> Queued<'_> {
+        count.fetch_add(1, Relaxed);
+        Queued(count)
+    }
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}

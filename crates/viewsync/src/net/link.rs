@@ -1,0 +1,197 @@
+//! Carrying bytes between one connection and the node.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io::{self, ErrorKind, IoSlice};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use viewsync_proto::{Closed, ConnectionId, Name};
+
+use super::lobby::Place;
+use crate::state::{LinkSlot, Locked, Shared};
+
+const READ_BUFFER_BYTES: usize = 256 << 10;
+/// After this much in either direction, other tasks get a turn.
+const BYTES_PER_TURN: usize = 512 << 10;
+const SLICES_PER_WRITE: usize = 64;
+
+thread_local! {
+    /// The node takes all of each read at once, so the connections of a thread can share one buffer.
+    static READ_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; READ_BUFFER_BYTES].into());
+}
+
+/// A connection that the node knows of. Dropping it tells the node that it has closed.
+pub(super) struct Link<'a> {
+    shared: &'a Shared,
+    id: ConnectionId,
+    end: Closed,
+    /// Held until the node has accepted the caller's hello.
+    place: Option<Place>,
+    /// Taken from the node, and not yet written.
+    unsent: VecDeque<Bytes>,
+}
+
+impl<'a> Link<'a> {
+    pub fn dialled(shared: &'a Shared, id: ConnectionId) -> Link<'a> {
+        Link { shared, id, end: Closed::Broken, place: None, unsent: VecDeque::new() }
+    }
+
+    pub fn accepted(shared: &'a Shared, peer: Option<Name>, place: Place) -> io::Result<Link<'a>> {
+        let mut state = shared.lock().ok_or_else(closed_by_node)?;
+        let id = state.node.handle_accepted(shared.now(), peer);
+        state.links.insert(id, LinkSlot::default());
+        let mut link = Link::dialled(shared, id);
+        link.place = Some(place);
+        Ok(link)
+    }
+
+    pub fn connected(&mut self) -> io::Result<&mut Self> {
+        self.lock()?.node.handle_connected(self.shared.now(), self.id);
+        Ok(self)
+    }
+
+    pub fn refused(&mut self) {
+        self.end = Closed::Refused;
+    }
+
+    /// Runs one step of a dial, unless the node gives up on the dial first.
+    pub async fn unless_closed<T>(
+        &self,
+        step: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let mut step = pin!(step);
+        poll_fn(|cx| {
+            self.watch(cx)?;
+            step.as_mut().poll(cx)
+        })
+        .await
+    }
+
+    /// Runs until the connection ends.
+    pub async fn carry(
+        &mut self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> io::Result<()> {
+        poll_fn(|cx| {
+            let has_output = self.watch(cx)?;
+            // Reading never waits for writing, or two servers with full sockets would deadlock.
+            if let Poll::Ready(Err(error)) = self.poll_write(cx, Pin::new(&mut stream), has_output)
+            {
+                return Poll::Ready(Err(error));
+            }
+            self.poll_read(cx, Pin::new(&mut stream))
+        })
+        .await
+    }
+
+    /// Arranges to be woken by the node, and says whether it has something to write.
+    fn watch(&self, cx: &Context<'_>) -> io::Result<bool> {
+        let mut state = self.lock()?;
+        let slot = state.links.get_mut(&self.id).ok_or_else(closed_by_node)?;
+        slot.task.get_or_insert_with(|| cx.waker().clone()).clone_from(cx.waker());
+        Ok(slot.has_output)
+    }
+
+    /// Ready only at the end of the stream.
+    fn poll_read(
+        &mut self,
+        cx: &mut Context<'_>,
+        mut stream: Pin<&mut impl AsyncRead>,
+    ) -> Poll<io::Result<()>> {
+        READ_BUFFER.with_borrow_mut(|buffer| {
+            let mut bytes = 0;
+            // After a short read, tokio knows that the socket is empty without asking the kernel.
+            while bytes < BYTES_PER_TURN {
+                let mut read = ReadBuf::new(buffer);
+                ready!(stream.as_mut().poll_read(cx, &mut read))?;
+                if read.filled().is_empty() {
+                    return Poll::Ready(Ok(()));
+                }
+                bytes += read.filled().len();
+                let mut state = self.lock()?;
+                state.node.handle_bytes(self.shared.now(), self.id, read.filled());
+                self.place.take_if(|_| state.node.is_open(self.id));
+            }
+            cx.waker().wake_by_ref();
+            Poll::Pending
+        })
+    }
+
+    /// Ready once all that the node has is written.
+    fn poll_write(
+        &mut self,
+        cx: &mut Context<'_>,
+        mut stream: Pin<&mut impl AsyncWrite>,
+        has_output: bool,
+    ) -> Poll<io::Result<()>> {
+        let mut bytes = 0;
+        while has_output && (!self.unsent.is_empty() || self.refill()?) {
+            if bytes >= BYTES_PER_TURN {
+                cx.waker().wake_by_ref();
+                break;
+            }
+            let written = ready!(self.poll_write_some(cx, stream.as_mut()))?;
+            if written == 0 {
+                return Poll::Ready(Err(ErrorKind::WriteZero.into()));
+            }
+            bytes += written;
+            self.advance(written);
+        }
+        stream.poll_flush(cx)
+    }
+
+    fn poll_write_some(
+        &self,
+        cx: &mut Context<'_>,
+        stream: Pin<&mut impl AsyncWrite>,
+    ) -> Poll<io::Result<usize>> {
+        if self.unsent.len() == 1 {
+            return stream.poll_write(cx, &self.unsent[0]);
+        }
+        let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
+        slices.iter_mut().zip(&self.unsent).for_each(|(slice, bytes)| *slice = IoSlice::new(bytes));
+        stream.poll_write_vectored(cx, &slices[..self.unsent.len().min(SLICES_PER_WRITE)])
+    }
+
+    fn advance(&mut self, mut written: usize) {
+        while let Some(first) = self.unsent.front_mut() {
+            if written < first.len() {
+                return first.advance(written);
+            }
+            written -= first.len();
+            self.unsent.pop_front();
+        }
+    }
+
+    /// Returns whether the node had anything more.
+    fn refill(&mut self) -> io::Result<bool> {
+        let mut state = self.lock()?;
+        let more = state.node.poll_transmit(self.id, &mut self.unsent);
+        if let Some(slot) = state.links.get_mut(&self.id) {
+            slot.has_output = more;
+        }
+        Ok(more)
+    }
+
+    fn lock(&self) -> io::Result<Locked<'a>> {
+        self.shared.lock().ok_or_else(closed_by_node)
+    }
+}
+
+impl Drop for Link<'_> {
+    fn drop(&mut self) {
+        if let Some(mut state) = self.shared.lock()
+            && state.links.remove(&self.id).is_some()
+        {
+            state.node.handle_closed(self.shared.now(), self.id, self.end);
+        }
+    }
+}
+
+fn closed_by_node() -> io::Error {
+    ErrorKind::ConnectionAborted.into()
+}

@@ -1,0 +1,148 @@
+//! Sockets. The node decides when to dial and what to say; each connection is a task that does it.
+
+mod link;
+mod lobby;
+mod problems;
+mod resolve;
+mod socket;
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::BufReader;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tracing::debug;
+use viewsync_proto::{ConnectionId, Name};
+
+use crate::config::Fleet;
+use crate::state::Shared;
+use crate::tls::Credentials;
+use link::Link;
+use lobby::{Lobby, Place};
+use problems::Problems;
+use resolve::Resolver;
+pub(crate) use socket::{adopt, bind};
+
+/// How long a caller has to speak and, with TLS, to prove who it is.
+const INTRODUCTION_LIMIT: Duration = Duration::from_secs(3);
+/// So that a flood of callers takes turns with the groups' own work.
+const ACCEPTS_PER_TURN: usize = 16;
+const ACCEPT_RETRY: Duration = Duration::from_millis(10);
+/// By itself, rustls makes a system call for every 4 KiB.
+const TLS_READ_BYTES: usize = 64 << 10;
+
+pub(crate) struct Network {
+    shared: Arc<Shared>,
+    fleet: watch::Receiver<Arc<Fleet>>,
+    resolver: Resolver,
+    pub credentials: Option<Credentials>,
+    pub problems: Problems,
+}
+
+/// Whether the fleet allows peers to talk at this address.
+pub(crate) fn is_allowed(fleet: &Fleet, address: SocketAddr) -> bool {
+    fleet.tls_dir().is_some() || fleet.insecure() || address.ip().to_canonical().is_loopback()
+}
+
+impl Network {
+    pub fn new(
+        shared: Arc<Shared>,
+        fleet: watch::Receiver<Arc<Fleet>>,
+        credentials: Option<Credentials>,
+    ) -> Network {
+        let (resolver, problems) = Default::default();
+        Network { shared, fleet, resolver, credentials, problems }
+    }
+
+    pub async fn listen(self: Arc<Self>, listener: TcpListener) {
+        let mut lobby = Lobby::default();
+        loop {
+            for _ in 0..ACCEPTS_PER_TURN {
+                match listener.accept().await {
+                    Ok((stream, from)) => {
+                        lobby.admit(from.ip(), |place| self.clone().answer(stream, from, place));
+                    }
+                    Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                    // Most likely there are no file descriptors left.
+                    Err(error) => {
+                        self.problems.cannot_accept(&error);
+                        if !lobby.evict() {
+                            tokio::time::sleep(ACCEPT_RETRY).await;
+                        }
+                        break;
+                    }
+                }
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn answer(self: Arc<Self>, stream: TcpStream, from: SocketAddr, place: Place) {
+        if let Err(error) = self.try_answer(stream, place).await {
+            debug!(%from, %error, "an accepted connection ended");
+        }
+    }
+
+    async fn try_answer(&self, stream: TcpStream, place: Place) -> io::Result<()> {
+        let deadline = tokio::time::Instant::now() + INTRODUCTION_LIMIT;
+        // The caller speaks first. Until it does, it costs nothing but its place.
+        tokio::time::timeout_at(deadline, stream.readable()).await??;
+        socket::tune(&stream)?;
+        let Some(credentials) = &self.credentials else {
+            return Link::accepted(&self.shared, None, place)?.carry(stream).await;
+        };
+        // Boxed, so that connections without TLS do not pay for its state.
+        Box::pin(async {
+            let handshake = credentials.accept(BufReader::with_capacity(TLS_READ_BYTES, stream));
+            let (stream, peer) = tokio::time::timeout_at(deadline, handshake).await??;
+            Link::accepted(&self.shared, Some(peer), place)?.carry(stream).await
+        })
+        .await
+    }
+
+    pub async fn dial(self: Arc<Self>, connection: ConnectionId, server: Name) {
+        let mut link = Link::dialled(&self.shared, connection);
+        self.try_dial(&mut link, &server).await.unwrap_or_else(|error| {
+            if error.kind() == ErrorKind::ConnectionRefused {
+                link.refused();
+            }
+            self.problems.note(&server, &error);
+        });
+    }
+
+    async fn try_dial(&self, link: &mut Link<'_>, server: &Name) -> io::Result<()> {
+        let stream = link.unless_closed(self.connect(server)).await?;
+        let Some(credentials) = &self.credentials else {
+            self.problems.clear(server);
+            return link.connected()?.carry(stream).await;
+        };
+        Box::pin(async {
+            let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
+            let stream = link.unless_closed(credentials.connect(stream, server)).await?;
+            self.problems.clear(server);
+            link.connected()?.carry(stream).await
+        })
+        .await
+    }
+
+    async fn connect(&self, server: &Name) -> io::Result<TcpStream> {
+        let fleet = self.fleet.borrow().clone();
+        let spec =
+            fleet.server(server).ok_or_else(|| io::Error::other("it is not in the fleet"))?;
+        let connect = |address| {
+            let allowed = is_allowed(&fleet, address);
+            async move {
+                if allowed {
+                    return socket::connect(address).await;
+                }
+                Err(io::Error::other(format!(
+                    "{address} is not a loopback address: add a [tls] table, or say `insecure = true`"
+                )))
+            }
+        };
+        self.resolver.try_each(server, &spec.address, connect).await
+    }
+}

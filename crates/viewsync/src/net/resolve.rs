@@ -1,0 +1,122 @@
+//! Turning a server's configured address into one to dial.
+//!
+//! A crash is recognised by a refused dial, so a dial must not wait for DNS. Answers are kept, and
+//! are looked up again in the background whenever a dial fails.
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError};
+
+use tokio::sync::watch;
+use viewsync_proto::Name;
+
+#[derive(Default)]
+pub(super) struct Resolver(Mutex<HashMap<Name, Arc<Host>>>);
+
+struct Host {
+    address: String,
+    lookup: watch::Sender<Lookup>,
+    /// Which address to try first. It moves on with each attempt that does not succeed, so an
+    /// address that swallows a whole dial does not hide the others.
+    first: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Lookup {
+    /// The latest addresses that were found. A failed lookup does not take them away.
+    found: Vec<SocketAddr>,
+    error: Option<String>,
+    running: bool,
+}
+
+impl Resolver {
+    /// Tries `connect` on what `address` stands for, until it succeeds.
+    pub async fn try_each<T, F>(
+        &self,
+        server: &Name,
+        address: &str,
+        connect: impl Fn(SocketAddr) -> F,
+    ) -> io::Result<T>
+    where
+        F: Future<Output = io::Result<T>>,
+    {
+        if let Ok(literal) = address.parse() {
+            return connect(literal).await;
+        }
+        let host = self.host(server, address);
+        let addresses = host.addresses().await?;
+        // Also covers a dial that the node gives up on, which simply drops this future.
+        let mut unless_connected = LookUpOnDrop(Some(&host));
+        let mut failure = io::Error::from(ErrorKind::HostUnreachable);
+        for _ in &addresses {
+            let index = host.first.fetch_add(1, Relaxed);
+            match connect(addresses[index % addresses.len()]).await {
+                Ok(connection) => {
+                    host.first.store(index, Relaxed);
+                    unless_connected.0 = None;
+                    return Ok(connection);
+                }
+                // A refusal at one address says more than having no route to another.
+                Err(_) if failure.kind() == ErrorKind::ConnectionRefused => {}
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    fn host(&self, server: &Name, address: &str) -> Arc<Host> {
+        let mut hosts = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(host) = hosts.get(server).filter(|host| host.address == address) {
+            return host.clone();
+        }
+        let (lookup, first) = Default::default();
+        let host = Arc::new(Host { address: address.to_owned(), lookup, first });
+        hosts.insert(server.clone(), host.clone());
+        host
+    }
+}
+
+impl Host {
+    async fn addresses(self: &Arc<Self>) -> io::Result<Vec<SocketAddr>> {
+        if self.lookup.borrow().found.is_empty() {
+            self.look_up();
+        }
+        let mut lookups = self.lookup.subscribe();
+        let lookup = lookups.wait_for(|lookup| !lookup.running || !lookup.found.is_empty()).await;
+        let lookup = lookup.map_err(io::Error::other)?;
+        if lookup.found.is_empty() {
+            let error = lookup.error.as_deref().unwrap_or("it has no address");
+            return Err(io::Error::other(format!("cannot resolve {}: {error}", self.address)));
+        }
+        Ok(lookup.found.clone())
+    }
+
+    /// At most one lookup runs at a time, however slow DNS is and however often we dial.
+    fn look_up(self: &Arc<Self>) {
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        if !self.lookup.send_if_modified(|lookup| !std::mem::replace(&mut lookup.running, true)) {
+            return;
+        }
+        let host = self.clone();
+        runtime.spawn_blocking(move || {
+            let answer = host.address.to_socket_addrs();
+            host.lookup.send_modify(|lookup| {
+                lookup.running = false;
+                match answer {
+                    Ok(found) => lookup.found = found.collect(),
+                    Err(error) => lookup.error = Some(error.to_string()),
+                }
+            });
+        });
+    }
+}
+
+struct LookUpOnDrop<'a>(Option<&'a Arc<Host>>);
+
+impl Drop for LookUpOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|host| host.look_up());
+    }
+}

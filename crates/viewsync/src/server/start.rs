@@ -1,0 +1,101 @@
+//! Starting a server.
+
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use viewsync_proto::Config;
+
+use super::{Inner, Server};
+use crate::answer::Answer;
+use crate::config::{Fleet, Settings};
+use crate::data_dir::DataDir;
+use crate::driver::Driver;
+use crate::error::Error;
+use crate::net::{self, Network};
+use crate::state::{Hold, Shared};
+use crate::tls::Credentials;
+
+/// Starts a [`Server`] with what is particular to its process, and so is not in the fleet.
+#[derive(Debug)]
+#[must_use]
+pub struct ServerBuilder {
+    fleet: Arc<Fleet>,
+    name: String,
+    data_dir: Option<DataDir>,
+    listener: Option<TcpListener>,
+}
+
+impl Server {
+    /// Starts the fleet's server of this name, on the current tokio runtime.
+    pub async fn start(fleet: impl Into<Arc<Fleet>>, name: &str) -> Result<Server, Error> {
+        Server::builder(fleet, name).start().await
+    }
+
+    /// Like [`Server::start`], with options.
+    pub fn builder(fleet: impl Into<Arc<Fleet>>, name: &str) -> ServerBuilder {
+        ServerBuilder { fleet: fleet.into(), name: name.to_owned(), data_dir: None, listener: None }
+    }
+}
+
+impl ServerBuilder {
+    /// Gives the server a directory of its own, which is made if need be. With one, a loss of all
+    /// data is told from a first start, and a joiner can spill what piles up behind its snapshot.
+    /// No promise rests on it, and nothing in it needs a backup.
+    pub fn data_dir(self, dir: impl Into<PathBuf>) -> Self {
+        ServerBuilder { data_dir: Some(DataDir::new(dir.into())), ..self }
+    }
+
+    /// Accepts peers on a socket that is already bound, as from systemd or on a port chosen by the
+    /// kernel. A crash is noticed at once only if no other process keeps the socket open.
+    pub fn listener(self, listener: TcpListener) -> Self {
+        ServerBuilder { listener: Some(listener), ..self }
+    }
+
+    /// Starts the server on the current tokio runtime. It is in no group until it [joins](Server::join).
+    pub async fn start(self) -> Result<Server, Error> {
+        let ServerBuilder { fleet, name, data_dir, listener } = self;
+        let spec = fleet.server(&name).ok_or(Error::UnknownServer(name))?;
+        let (cluster, name) = (fleet.cluster().clone(), spec.name.clone());
+        let credentials =
+            fleet.tls_dir().map(|dir| Credentials::load(dir, &cluster, &name)).transpose()?;
+
+        let address = spec.listen_address();
+        let cannot_listen = |error| Error::Listen { address: address.to_owned(), error };
+        let listener = match listener {
+            Some(listener) => net::adopt(listener),
+            None => net::bind(address).await,
+        };
+        let listener = listener.map_err(cannot_listen)?;
+        let local_addr = listener.local_addr().map_err(cannot_listen)?;
+        if !net::is_allowed(&fleet, local_addr) {
+            return Err(Error::Unprotected(local_addr));
+        }
+
+        let seed = getrandom::u64().expect("the operating system has randomness");
+        let settings = protocol_settings(fleet.settings());
+        let shared =
+            Arc::new(Shared::new(Config { cluster, server: name.clone(), seed, settings }));
+        let fleet = watch::Sender::new(fleet);
+        let network = Arc::new(Network::new(shared.clone(), fleet.subscribe(), credentials));
+        let stopped = Answer::new();
+        let driver = Driver {
+            shared: shared.clone(),
+            network: network.clone(),
+            data_dir: data_dir.clone(),
+            stopped: stopped.clone(),
+        };
+        tokio::spawn(driver.run(listener));
+        let hold = Hold::new(shared);
+        Ok(Server(Arc::new(Inner { name, local_addr, hold, fleet, network, data_dir, stopped })))
+    }
+}
+
+fn protocol_settings(settings: &Settings) -> viewsync_proto::Settings {
+    viewsync_proto::Settings {
+        evict_after: Duration::from_millis(settings.evict_after_ms),
+        group_budget_bytes: (settings.group_budget_mib << 20).try_into().unwrap_or(usize::MAX),
+    }
+}

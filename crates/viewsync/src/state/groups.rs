@@ -1,0 +1,228 @@
+//! A group's application as the node reaches it, and the application's calls on the node.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use viewsync_proto::{
+    BarrierId, Event, GroupConfig, GroupId, Name, Outcome, Refusal, SendError, Ticket, Time, ViewId,
+};
+
+use super::State;
+use crate::answer::Answer;
+use crate::error::Error;
+
+/// How long a leave may take before the group is simply dropped, as in a crash.
+const LEAVE_LIMIT: Duration = Duration::from_secs(5);
+
+/// What a group's handles wait on.
+#[derive(Debug)]
+pub(crate) struct Signals {
+    pub room: Notify,
+    pub left: Answer<()>,
+}
+
+pub(super) struct GroupSlot {
+    name: Name,
+    signals: Arc<Signals>,
+    reader: Option<Waker>,
+    /// In the order of their tickets.
+    receipts: VecDeque<(Ticket, Answer<Outcome>)>,
+    barriers: BTreeMap<BarrierId, Answer<Result<(), Refusal>>>,
+    epoch_writes: usize,
+    /// A stay's first view, waiting for `epoch_writes`. An application that acted in an epoch of which the disk
+    /// has no trace could lose data, and then be told that this is a first start.
+    held_view: Option<Event>,
+    leaving: bool,
+    /// The application has dropped its `Events`.
+    abandoned: bool,
+}
+
+impl State {
+    pub fn join(
+        &mut self,
+        now: Time,
+        config: GroupConfig,
+    ) -> Result<(GroupId, Arc<Signals>), Error> {
+        if self.closing {
+            return Err(Error::Stopped);
+        }
+        let name = config.name.clone();
+        let id = self.node.join(now, config)?;
+        let signals = Arc::new(Signals { room: Notify::new(), left: Answer::new() });
+        let slot = GroupSlot {
+            name,
+            signals: signals.clone(),
+            reader: None,
+            receipts: VecDeque::new(),
+            barriers: BTreeMap::new(),
+            epoch_writes: 0,
+            held_view: None,
+            leaving: false,
+            abandoned: false,
+        };
+        self.groups.insert(id, slot);
+        Ok((id, signals))
+    }
+
+    /// The groups that have been joined and are not being left.
+    pub fn joined(&self) -> Vec<(GroupId, Name)> {
+        let staying = self.groups.iter().filter(|(_, slot)| !slot.leaving);
+        staying.map(|(&id, slot)| (id, slot.name.clone())).collect()
+    }
+
+    #[inline]
+    pub fn send(
+        &mut self,
+        id: GroupId,
+        payload: &[u8],
+        tie: Option<ViewId>,
+    ) -> Result<Answer<Outcome>, SendError> {
+        let slot = self.groups.get_mut(&id).filter(|slot| slot.held_view.is_none());
+        let slot = slot.ok_or(Refusal::NotMember)?;
+        let ticket = self.node.send(id, payload, tie)?;
+        match slot.receipts.back() {
+            Some((last, answer)) if *last == ticket => Ok(answer.clone()),
+            _ => {
+                let answer = Answer::new();
+                slot.receipts.push_back((ticket, answer.clone()));
+                Ok(answer)
+            }
+        }
+    }
+
+    pub fn would_be_full(&mut self, id: GroupId) -> bool {
+        self.groups.contains_key(&id) && !self.node.has_room(id)
+    }
+
+    pub fn barrier(
+        &mut self,
+        id: GroupId,
+        view: ViewId,
+    ) -> Result<Answer<Result<(), Refusal>>, Refusal> {
+        let slot = self.groups.get_mut(&id).ok_or(Refusal::NotMember)?;
+        let barrier = self.node.barrier(id, view)?;
+        Ok(slot.barriers.entry(barrier).or_insert_with(Answer::new).clone())
+    }
+
+    /// The group's next event. The last is [`Event::Left`], after which the caller must
+    /// [`forget`](State::forget) the group.
+    pub fn poll_event(&mut self, id: GroupId, reader: Option<&Waker>) -> Poll<Event> {
+        let Some(slot) = self.groups.get_mut(&id) else { return Poll::Ready(Event::Left) };
+        let event = slot.held_view.take().or_else(|| self.node.poll_event(id));
+        let is_view = matches!(event, Some(Event::View { .. }));
+        if is_view {
+            // The request to remember its epoch may still be among the actions.
+            self.dispatch();
+        }
+        let slot = self.groups.get_mut(&id).expect("dispatching removes no group");
+        match event {
+            Some(view) if is_view && slot.epoch_writes > 0 => slot.held_view = Some(view),
+            Some(event) => return Poll::Ready(event),
+            None => {}
+        }
+        if let Some(reader) = reader {
+            slot.reader = Some(reader.clone());
+        }
+        Poll::Pending
+    }
+
+    /// A [`Chore::Remember`](super::Chore::Remember) is done, or has been waited for long enough.
+    pub fn epoch_written(&mut self, id: GroupId) {
+        if let Some(slot) = self.groups.get_mut(&id) {
+            slot.epoch_writes -= 1;
+            slot.wake();
+        }
+    }
+
+    pub fn leave(&mut self, now: Time, id: GroupId) {
+        if let Some(slot) = self.groups.get_mut(&id)
+            && !std::mem::replace(&mut slot.leaving, true)
+        {
+            self.node.leave(now, id);
+            self.leaving.push_back((now + LEAVE_LIMIT, id));
+            self.wake_driver();
+        }
+    }
+
+    /// Leaves a group whose events nobody will take.
+    pub fn abandon(&mut self, now: Time, id: GroupId) {
+        if let Some(slot) = self.groups.get_mut(&id) {
+            slot.abandoned = true;
+            self.leave(now, id);
+            self.offer_events(id);
+            self.wake_driver();
+        }
+    }
+
+    pub(super) fn offer_events(&mut self, id: GroupId) -> bool {
+        let Some(slot) = self.groups.get_mut(&id) else { return false };
+        slot.wake();
+        // Taken only to find the end. They are never acknowledged, since nobody has seen them.
+        while slot.abandoned
+            && let Some(event) = self.node.poll_event(id)
+        {
+            if let Event::Left = event {
+                self.leaving.push_front((Time::default(), id));
+            }
+        }
+        true
+    }
+
+    pub fn forget(&mut self, now: Time, id: GroupId) {
+        // Outcomes that the node knows are better than those that dropping the slot would give.
+        self.dispatch();
+        if self.groups.remove(&id).is_some() {
+            self.node.forget(now, id);
+            self.wake_driver();
+        }
+    }
+}
+
+impl GroupSlot {
+    pub fn wake(&mut self) {
+        if let Some(reader) = self.reader.take() {
+            reader.wake();
+        }
+    }
+
+    pub fn make_room(&mut self) {
+        self.signals.room.notify_waiters();
+    }
+
+    pub fn report(&mut self, ticket: Ticket, outcome: Outcome, last: bool) {
+        let Ok(index) = self.receipts.binary_search_by_key(&ticket, |&(ticket, _)| ticket) else {
+            return;
+        };
+        if !last {
+            self.receipts[index].1.suggest(outcome);
+        } else if let Some((_, answer)) = self.receipts.remove(index) {
+            answer.settle(outcome);
+        }
+    }
+
+    pub fn end_barrier(&mut self, barrier: BarrierId, result: Result<(), Refusal>) {
+        if let Some(answer) = self.barriers.remove(&barrier) {
+            answer.settle(result);
+        }
+    }
+
+    /// Returns the group's name.
+    pub fn begin_epoch_write(&mut self) -> Name {
+        self.epoch_writes += 1;
+        self.name.clone()
+    }
+}
+
+/// However a group ends, nobody is left waiting on it.
+impl Drop for GroupSlot {
+    fn drop(&mut self) {
+        self.receipts.iter().for_each(|(_, answer)| answer.settle(Outcome::InDoubt));
+        self.barriers.values().for_each(|answer| answer.settle(Err(Refusal::NotMember)));
+        self.signals.left.settle(());
+        self.make_room();
+        self.wake();
+    }
+}

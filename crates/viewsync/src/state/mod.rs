@@ -1,0 +1,262 @@
+//! The protocol's node, and everyone who is waiting on it, behind one lock.
+//!
+//! Handles and connections call the node directly. If that leaves it with work, releasing the lock
+//! wakes the driver, which polls the node once for however many calls have come in by then.
+
+mod groups;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::ops::{Deref, DerefMut};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Waker;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use viewsync_proto::{Action, Config, ConnectionId, Epoch, GroupId, Name, Node, Time};
+
+use groups::GroupSlot;
+pub(crate) use groups::Signals;
+
+pub(crate) struct Shared {
+    state: Mutex<State>,
+    started: Instant,
+}
+
+pub(crate) struct State {
+    pub node: Node,
+    pub links: BTreeMap<ConnectionId, LinkSlot>,
+    groups: BTreeMap<GroupId, GroupSlot>,
+    /// Groups that are being left, and when to stop waiting for that. Earliest first.
+    leaving: VecDeque<(Time, GroupId)>,
+    /// No group may be joined, and the driver ends when none is left.
+    closing: bool,
+    /// The node must not be called again.
+    stopped: bool,
+    /// `None` while the driver is due to run anyway.
+    driver: Option<Waker>,
+    chores: Vec<Chore>,
+    /// Links with something to write whose tasks have not been woken yet.
+    writers: Vec<ConnectionId>,
+    /// Whether `writers` have already waited one turn.
+    writers_waited: bool,
+}
+
+/// A connection's task, as the node reaches it. The slot is removed to close the connection.
+#[derive(Default)]
+pub(crate) struct LinkSlot {
+    pub task: Option<Waker>,
+    pub has_output: bool,
+}
+
+/// An action that needs a task of its own, which the driver starts outside the lock.
+pub(crate) enum Chore {
+    Dial { connection: ConnectionId, server: Name },
+    Remember { id: GroupId, group: Name, epoch: Epoch },
+}
+
+impl Shared {
+    pub fn new(config: Config) -> Shared {
+        let state = State {
+            node: Node::new(config, Time::default()),
+            links: BTreeMap::new(),
+            groups: BTreeMap::new(),
+            leaving: VecDeque::new(),
+            closing: false,
+            stopped: false,
+            driver: None,
+            chores: Vec::new(),
+            writers: Vec::new(),
+            writers_waited: false,
+        };
+        Shared { state: Mutex::new(state), started: Instant::now() }
+    }
+
+    /// `None` once the server has stopped.
+    #[inline]
+    pub fn lock(&self) -> Option<Locked<'_>> {
+        match self.state.lock() {
+            Ok(state) => (!state.stopped).then(|| Locked(state)),
+            // After a panic the node cannot be trusted to keep its promises. To crash is safe.
+            Err(poisoned) => {
+                poisoned.into_inner().stop();
+                None
+            }
+        }
+    }
+
+    /// Read while holding the lock, so that the node never sees time go backwards.
+    pub fn now(&self) -> Time {
+        Time::default() + self.started.elapsed()
+    }
+
+    pub fn instant_of(&self, time: Time) -> Instant {
+        self.started + Duration::from_micros(time.as_micros())
+    }
+}
+
+impl State {
+    /// One turn of the driver. Returns when the next is due, or `None` if the server is finished.
+    pub fn turn(&mut self, now: Time, driver: &Waker, chores: &mut Vec<Chore>) -> Option<Time> {
+        self.driver = None;
+        while let Some(&(by, id)) = self.leaving.front()
+            && by <= now
+        {
+            self.leaving.pop_front();
+            self.forget(now, id);
+        }
+        self.node.poll(now);
+        let woke_application = self.dispatch();
+        chores.append(&mut self.chores);
+
+        // An application that has just been woken is about to acknowledge, and perhaps to send.
+        // If the writers wait one turn for it, all of that leaves in the same write.
+        self.writers_waited = woke_application && !self.writers_waited && !self.writers.is_empty();
+        if !self.writers_waited {
+            for id in self.writers.drain(..) {
+                self.links.get(&id).inspect(|link| link.wake());
+            }
+        }
+        self.driver = Some(driver.clone());
+
+        let next_leave = self.leaving.front().map_or(Time::NEVER, |&(by, _)| by);
+        (!self.is_finished()).then(|| self.node.next_deadline().min(next_leave))
+    }
+
+    /// Carries out the node's actions. Returns whether any was for the application.
+    fn dispatch(&mut self) -> bool {
+        let mut for_application = false;
+        while let Some(action) = self.node.poll_action() {
+            match action {
+                Action::Dial { connection, server } => {
+                    self.links.insert(connection, LinkSlot::default());
+                    self.chores.push(Chore::Dial { connection, server });
+                }
+                Action::Close(id) => {
+                    self.links.remove(&id).inspect(LinkSlot::wake);
+                }
+                Action::Transmit(id) => {
+                    if let Some(link) = self.links.get_mut(&id) {
+                        link.has_output = true;
+                        self.writers.push(id);
+                    }
+                }
+                Action::Remember { group: id, epoch } => {
+                    if let Some(group) = self.groups.get_mut(&id).map(GroupSlot::begin_epoch_write)
+                    {
+                        self.chores.push(Chore::Remember { id, group, epoch });
+                    }
+                }
+                Action::Readable(group) => for_application |= self.offer_events(group),
+                Action::Room(group) => for_application |= self.tell(group, GroupSlot::make_room),
+                Action::Outcome { group, ticket, outcome, last } => {
+                    for_application |= self.tell(group, |slot| slot.report(ticket, outcome, last));
+                }
+                Action::Barrier { group, barrier, result } => {
+                    for_application |= self.tell(group, |slot| slot.end_barrier(barrier, result));
+                }
+            }
+        }
+        for_application
+    }
+
+    fn tell(&mut self, id: GroupId, news: impl FnOnce(&mut GroupSlot)) -> bool {
+        self.groups.get_mut(&id).map(news).is_some()
+    }
+
+    /// Leaves every group. The driver ends when that is done.
+    pub fn close(&mut self, now: Time) {
+        self.closing = true;
+        for id in self.groups.keys().copied().collect::<Vec<_>>() {
+            self.leave(now, id);
+        }
+        self.wake_driver();
+    }
+
+    fn is_finished(&self) -> bool {
+        self.closing && self.groups.is_empty()
+    }
+
+    /// Closes every connection, and answers everyone who is waiting. To peers it is a crash.
+    pub fn stop(&mut self) {
+        self.stopped = true;
+        self.groups.clear();
+        std::mem::take(&mut self.links).values().for_each(LinkSlot::wake);
+        self.wake_driver();
+    }
+
+    fn wake_driver(&mut self) {
+        if let Some(driver) = self.driver.take() {
+            driver.wake();
+        }
+    }
+}
+
+impl LinkSlot {
+    fn wake(&self) {
+        self.task.as_ref().inspect(|task| task.wake_by_ref());
+    }
+}
+
+/// The state, locked. Releasing it wakes the driver if there is work for it.
+pub(crate) struct Locked<'a>(MutexGuard<'a, State>);
+
+impl Drop for Locked<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        let state = &mut *self.0;
+        if state.driver.is_some()
+            && (state.node.needs_poll() || !state.writers.is_empty() || !state.chores.is_empty())
+        {
+            state.wake_driver();
+        }
+    }
+}
+
+impl Deref for Locked<'_> {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.0
+    }
+}
+
+impl DerefMut for Locked<'_> {
+    fn deref_mut(&mut self) -> &mut State {
+        &mut self.0
+    }
+}
+
+/// The application's hold on a server. When the last one goes, the server shuts down.
+#[derive(Clone)]
+pub(crate) struct Hold(Arc<CloseOnDrop>);
+
+struct CloseOnDrop(Arc<Shared>);
+
+impl Hold {
+    pub fn new(shared: Arc<Shared>) -> Hold {
+        Hold(Arc::new(CloseOnDrop(shared)))
+    }
+}
+
+impl Drop for CloseOnDrop {
+    fn drop(&mut self) {
+        if let Some(mut state) = self.0.lock() {
+            state.close(self.0.now());
+        }
+    }
+}
+
+impl Deref for Hold {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0.0
+    }
+}
+
+impl fmt::Debug for Hold {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("..")
+    }
+}

@@ -1,0 +1,103 @@
+//! Fleet files and the builder.
+
+use viewsync::{Auth, Delivery, Fleet, Settings};
+
+const SMALL: &str = r#"cluster = "tidewell"
+[servers.a]
+address = "a.example:7001"
+[servers.b]
+address = "[::1]:7002"
+[groups.seats]
+roster = ["a", "b"]
+"#;
+
+#[test]
+fn every_mistake_is_reported_with_its_line_and_key() {
+    for (from, to, expected) in [
+        ("address = \"a", "adress = \"a", "line 3: servers.a.adress: unknown field `adress`"),
+        (
+            "[servers.a]",
+            "[settings]\nevict_after = 5\n[servers.a]",
+            "line 3: settings.evict_after: unknown field",
+        ),
+        (
+            "[servers.a]",
+            "settings.evict_after_ms = 0\n[servers.a]",
+            "line 2: settings.evict_after_ms: must be from 10",
+        ),
+        ("[servers.a]", "insecure = \"yes\"\n[servers.a]", "line 2: insecure: invalid type"),
+        (
+            "a.example:7001",
+            "a.example",
+            "line 3: servers.a.address: \"a.example\" is not host:port",
+        ),
+        ("[::1]:7002", "::1:7002", "line 5: servers.b.address: \"::1:7002\" is not host:port"),
+        ("[::1]:7002", "a.example:7001", "line 5: servers.b.address: server a has it too"),
+        ("\"b\"]", "\"z\"]", "line 7: groups.seats.roster: there is no server z"),
+        ("\"b\"]", "\"a\"]", "line 7: groups.seats.roster: lists a twice"),
+        ("[\"a\", \"b\"]", "[]", "line 7: groups.seats.roster: must list from 1 to 128"),
+        ("\"b\"]", "\"b\"]\ndelivery = \"fast\"", "line 8: groups.seats.delivery: unknown variant"),
+        ("groups.seats", "groups.\"../x\"", "line 6: groups.../x: \"../x\" is not a name"),
+        ("cluster = \"tidewell\"", "", "missing field `cluster`"),
+        ("[servers.b]", "[servers.b", "line 4: "),
+    ] {
+        let error = Fleet::from_toml(&SMALL.replace(from, to)).unwrap_err().to_string();
+        assert!(error.starts_with(expected), "{error}");
+    }
+}
+
+#[test]
+fn the_builder_makes_the_same_checks() {
+    let fleet = || Fleet::builder("tidewell").server("a", "a.example:7001");
+    for (builder, expected) in [
+        (Fleet::builder("tidewell"), "servers: there are none"),
+        (fleet().group("seats", ["a", "z"]), "groups.seats.roster: there is no server z"),
+        (fleet().group("no good", ["a"]), "groups: \"no good\" is not a name"),
+        (fleet().http("typo", "a.example:9100"), "servers.typo.address"),
+        (fleet().server("ca", "b.example:1").tls_dir("certs"), "servers.ca: its certificate"),
+    ] {
+        let error = builder.build().unwrap_err().to_string();
+        assert!(error.starts_with(expected), "{error}");
+    }
+}
+
+#[test]
+fn a_fleet_with_every_key_survives_being_written_and_read() {
+    let app: viewsync::toml::Table = "slots = [0, 99]\n[nested]\nkey = 1".parse().unwrap();
+    let fleet = Fleet::builder("tidewell")
+        .insecure(true)
+        .settings(Settings { evict_after_ms: 200, group_budget_mib: 8 })
+        .tls_dir("certs")
+        .auth(Auth { client_token_file: Some("c".into()), operator_token_file: Some("o".into()) })
+        .server("a.1", "a.example:7001")
+        .listen("a.1", "0.0.0.0:7001")
+        .client("a.1", "a.example:6379")
+        .http("a.1", "[::1]:9100")
+        .group("seats", ["a.1"])
+        .delivery("seats", Delivery::Safe)
+        .group_app("seats", app.clone())
+        .app(app)
+        .build()
+        .unwrap();
+    assert_eq!(Fleet::from_toml(&fleet.to_toml()).unwrap(), fleet);
+}
+
+#[test]
+fn paths_are_relative_to_the_fleet_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("fleet.toml");
+    assert!(Fleet::load(&path).unwrap_err().to_string().contains("fleet.toml: cannot be read"));
+
+    let extra = "[tls]\ndir = \"certs\"\n[auth]\nclient_token_file = \"token\"";
+    std::fs::write(&path, format!("{SMALL}{extra}")).unwrap();
+    let fleet = Fleet::load(&path).unwrap();
+    assert_eq!(fleet.tls_dir().unwrap(), dir.path().join("certs"));
+    assert!(fleet.auth().operator_token().unwrap().is_none());
+
+    std::fs::write(dir.path().join("token"), " \n").unwrap();
+    assert!(fleet.auth().client_token().is_err());
+    std::fs::write(dir.path().join("token"), "sesame\n").unwrap();
+    let token = fleet.auth().client_token().unwrap().unwrap();
+    assert!(token.matches(b"sesame") && !token.matches(b"sesam") && !token.matches(b""));
+    assert!(!format!("{token:?}").contains("sesame"));
+}

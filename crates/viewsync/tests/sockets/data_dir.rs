@@ -1,0 +1,77 @@
+//! A data directory helps, and no state of it does harm.
+
+use viewsync::Origin;
+
+use crate::harness::*;
+
+/// Restarts the only server of a group after `meddle` has had its way with the epoch file.
+async fn origin_after(meddle: impl FnOnce(&std::path::Path)) -> Origin {
+    let mut cluster = Cluster::of(&["a"]);
+    let [first] = cluster.form().await;
+    assert_eq!(first.story().view.unwrap().origin, Origin::FirstStart);
+    cluster.crash("a");
+    meddle(&cluster.path("a/g.epoch"));
+    let [second] = cluster.form().await;
+    second.send_stable(0..1, 8).await;
+    assert_ne!(second.story().view.unwrap().id, first.story().view.unwrap().id);
+    second.story().view.unwrap().origin
+}
+
+#[tokio::test]
+async fn a_loss_of_all_data_is_told_from_a_first_start() {
+    assert_eq!(origin_after(|_| ()).await, Origin::MayHaveLost);
+}
+
+#[tokio::test]
+async fn a_corrupt_or_unreadable_file_counts_as_an_epoch() {
+    assert_eq!(
+        origin_after(|file| std::fs::write(file, [0xff; 9]).unwrap()).await,
+        Origin::MayHaveLost
+    );
+    let replace_with_directory = |file: &std::path::Path| {
+        std::fs::remove_file(file).and_then(|()| std::fs::create_dir(file)).unwrap();
+    };
+    assert_eq!(origin_after(replace_with_directory).await, Origin::MayHaveLost);
+}
+
+#[tokio::test]
+async fn a_wiped_directory_is_a_first_start_in_an_epoch_of_its_own() {
+    let wipe = |file: &std::path::Path| std::fs::remove_dir_all(file.parent().unwrap()).unwrap();
+    assert_eq!(origin_after(wipe).await, Origin::FirstStart);
+}
+
+/// Has `c` rejoin with four times its budget piled up behind the snapshot. Returns its events.
+async fn join_behind_a_pile(mut cluster: Cluster) -> Vec<&'static str> {
+    let [a, b, _] = cluster.form().await;
+    cluster.crash("c");
+    a.send_stable(0..10, 10_000).await;
+    for donor in [&a, &b] {
+        donor.withhold_snapshots(true);
+    }
+    let c = cluster.start("c").await;
+    eventually(|| [&a, &b].iter().any(|donor| donor.story().saw("snapshot wanted"))).await;
+    for round in 1..=160 {
+        a.send_stable(round * 10..(round + 1) * 10, 10_000).await;
+        assert!(cluster.status("c").memory_bytes <= 4 << 20);
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+    for donor in [&a, &b] {
+        donor.withhold_snapshots(false);
+    }
+    c.view_of(&["a", "b", "c"]).await;
+    c.story().assert_has("a", 1610);
+    c.story().events
+}
+
+#[tokio::test]
+async fn a_joiner_spills_what_piles_up_behind_its_snapshot() {
+    let cluster = Cluster::of(&["a", "b", "c"]).with_settings(EVICT_AFTER_MS, 4);
+    assert!(join_behind_a_pile(cluster).await.contains(&"replay"));
+}
+
+#[tokio::test]
+async fn a_directory_that_takes_no_writes_only_makes_the_join_start_over() {
+    let cluster = Cluster::of(&["a", "b", "c"]).with_settings(EVICT_AFTER_MS, 4);
+    std::fs::write(cluster.path("c"), "a file where the directory should be").unwrap();
+    join_behind_a_pile(cluster).await;
+}

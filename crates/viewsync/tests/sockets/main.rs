@@ -1,0 +1,9 @@
+//! The library over real sockets. Each server has a runtime of its own, so that it can be crashed.
+
+mod bad_input;
+mod data_dir;
+mod delivery;
+mod harness;
+mod membership;
+mod operations;
+mod security;

@@ -1,0 +1,238 @@
+//! Nobody takes part without a certificate for their own name, and nobody else can do harm.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use viewsync::tls::rustls::pki_types::pem::PemObject;
+use viewsync::tls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use viewsync::tls::rustls::{ClientConfig, RootCertStore};
+use viewsync::tls::tokio_rustls::{TlsAcceptor, TlsConnector};
+use viewsync::tls::{self, Authority};
+use viewsync::{Error, Fleet, Server};
+
+use crate::bad_input::{hello, is_hung_up_on};
+use crate::harness::*;
+
+const ALL: [&str; 3] = ["a", "b", "c"];
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// Certificates that must not let their holder be server `c`, and why not.
+fn bad_certificates(cluster: &Cluster) -> Vec<(&'static str, std::path::PathBuf)> {
+    let fleet = cluster.fleet_of("c");
+    let ours = Authority::load(&cluster.path("certs")).unwrap();
+    let theirs = Authority::generate(fleet.cluster()).unwrap();
+    let (valid, expired) = (SystemTime::now() + HOUR, SystemTime::now() - HOUR);
+    let cases = [
+        ("expired", &ours, "test", "c", expired),
+        ("another authority", &theirs, "test", "c", valid),
+        ("another cluster", &ours, "staging", "c", valid),
+        ("another server", &ours, "test", "b", valid),
+    ];
+    let make = |(why, authority, in_cluster, owner, expires): (_, &Authority, &str, _, _)| {
+        let dir = cluster.path(why);
+        let spec = fleet.server(owner).unwrap();
+        authority.issue(&in_cluster.parse().unwrap(), spec, expires).unwrap().save(&dir).unwrap();
+        for kind in ["pem", "key"] {
+            std::fs::rename(dir.join(format!("{owner}.{kind}")), dir.join(format!("c.{kind}")))
+                .unwrap();
+        }
+        std::fs::copy(cluster.path("certs/ca.pem"), dir.join("ca.pem")).unwrap();
+        (why, dir)
+    };
+    cases.map(make).into()
+}
+
+/// Presents `c`'s files in this directory, whatever they are.
+fn posing_as_c(dir: &Path) -> Arc<ClientConfig> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(dir.join("ca.pem")).unwrap()).unwrap();
+    let chain = vec![CertificateDer::from_pem_file(dir.join("c.pem")).unwrap()];
+    let key = PrivateKeyDer::from_pem_file(dir.join("c.key")).unwrap();
+    let provider = tls::client_config(dir).unwrap().crypto_provider().clone();
+    let builder =
+        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    Arc::new(
+        builder.unwrap().with_root_certificates(roots).with_client_auth_cert(chain, key).unwrap(),
+    )
+}
+
+/// Claims to be a restarted `c`. If that is believed, the real one is taken to have crashed.
+/// Ends when the server hangs up.
+async fn claim_to_be_c(address: SocketAddr, config: Arc<ClientConfig>) -> std::io::Result<()> {
+    let stream = TcpStream::connect(address).await?;
+    let mut stream = TlsConnector::from(config).connect(address.ip().into(), stream).await?;
+    stream.write_all(&hello(1, "c")).await?;
+    stream.read_to_end(&mut Vec::new()).await.map(drop)
+}
+
+#[tokio::test]
+async fn off_loopback_nothing_starts_without_tls_or_saying_insecure() {
+    let mut cluster = Cluster::of(&["a"]).with(|fleet| fleet.listen("a", "0.0.0.0:0"));
+    let error = Server::start(cluster.fleet_of("a"), "a").await.unwrap_err();
+    assert!(matches!(error, Error::Unprotected(_)), "{error}");
+
+    let insecure = cluster.builder_of("a").insecure(true).build().unwrap();
+    cluster.boot("a", insecure).await.unwrap();
+    assert!(matches!(cluster.reload("a"), Err(Error::Unprotected(_))));
+    Server::start(cluster.with_tls().fleet_of("a"), "a").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_server_on_loopback_does_not_dial_off_it_in_the_clear() {
+    let mut cluster = Cluster::of(&["a", "b"]).with(|fleet| fleet.server("b", "192.0.2.1:7001"));
+    let _a = cluster.start("a").await;
+    eventually(|| cluster.problem("a", "b").contains("not a loopback address")).await;
+}
+
+#[tokio::test]
+async fn a_server_refuses_to_start_or_reload_with_a_certificate_that_its_peers_would_refuse() {
+    let mut cluster = Cluster::of(&ALL).with_tls();
+    let mut bad = bad_certificates(&cluster);
+    bad.push(("missing", cluster.path("nowhere")));
+    let fleets: Vec<Fleet> =
+        bad.iter().map(|(_, dir)| cluster.builder_of("c").tls_dir(dir).build().unwrap()).collect();
+    for fleet in &fleets {
+        assert!(matches!(Server::start(fleet.clone(), "c").await, Err(Error::Tls(_))));
+    }
+    let _c = cluster.start("c").await;
+    for fleet in fleets {
+        assert!(matches!(cluster.server("c").reload(fleet), Err(Error::Tls(_))));
+    }
+    let (a, _b) = (cluster.start("a").await, cluster.start("b").await);
+    a.view_of(&ALL).await;
+}
+
+#[tokio::test]
+async fn only_a_servers_own_certificate_lets_a_caller_speak_as_it() {
+    let mut cluster = Cluster::of(&ALL).with_tls();
+    let [a, _b, c] = cluster.form().await;
+    let anonymous = tls::client_config(&cluster.path("certs")).unwrap();
+    let bad = bad_certificates(&cluster).into_iter().map(|(why, dir)| (why, posing_as_c(&dir)));
+    for (why, config) in bad.chain([("no certificate", anonymous)]) {
+        for target in ["a", "b"] {
+            let _ = soon(claim_to_be_c(cluster.address(target), config.clone())).await;
+            is_hung_up_on(cluster.address(target), &hello(1, "c")).await;
+        }
+        a.send_stable(0..1, 8).await;
+        assert_eq!(c.story().events, ["reset", "view", "message"], "{why}");
+    }
+
+    // The same claim with the right certificate is believed, so the checks above can fail.
+    for target in ["a", "b"] {
+        tokio::spawn(claim_to_be_c(cluster.address(target), posing_as_c(&cluster.path("certs"))));
+    }
+    a.until(|story| story.events.ends_with(&["view"])).await;
+}
+
+#[tokio::test]
+async fn a_dialler_checks_whose_certificate_answers() {
+    let cluster = Cluster::of(&ALL).with_tls();
+    let (b, c) = (cluster.address("b"), cluster.address("c"));
+    let mut cluster = cluster;
+    let _b = cluster.start("b").await;
+
+    let foreign = cluster.path("foreign");
+    tls::issue_missing(&cluster.fleet_of("c"), &foreign, HOUR).unwrap();
+    cluster.boot("c", cluster.builder_of("c").tls_dir(foreign).build().unwrap()).await.unwrap();
+    eventually(|| cluster.problem("b", "c").contains("invalid peer certificate")).await;
+
+    let swapped = cluster.builder_of("a").server("b", c).server("c", b).build().unwrap();
+    let _a = Replica::join(&cluster.boot("a", swapped).await.unwrap(), GROUP);
+    eventually(|| cluster.problem("a", "c").contains("certificate is for b, not c")).await;
+}
+
+#[tokio::test]
+async fn the_authority_and_every_certificate_are_replaced_without_a_restart() {
+    let mut cluster = Cluster::of(&ALL).with_tls().with_proxies().with_settings(10_000, 64);
+    let [a, _b, c] = cluster.form().await;
+    let client_port = TlsAcceptor::from(cluster.server("a").credentials().unwrap().server_config());
+
+    let renewed = cluster.path("renewed");
+    tls::issue_missing(&cluster.fleet_of("a"), &renewed, HOUR).unwrap();
+    let client = TlsConnector::from(tls::client_config(&renewed).unwrap());
+    let client_connects = async || {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let name = "localhost".try_into().unwrap();
+        tokio::try_join!(client.connect(name, near), client_port.accept(far)).is_ok()
+    };
+    assert!(!client_connects().await);
+
+    cluster.change(move |fleet| fleet.tls_dir(&renewed));
+    for name in ALL {
+        cluster.reload(name).unwrap();
+    }
+    assert!(client_connects().await);
+    assert!(cluster.server("a").credentials().unwrap().expires() <= SystemTime::now() + HOUR);
+    assert!(cluster.reset_connections() > 0);
+    a.send_stable(0..10, 8).await;
+    assert_eq!(c.story().events, ["reset", "view", "message"]);
+
+    // Only a server with the new certificates can come in now.
+    cluster.crash("c");
+    cluster.start("c").await.view_of(&ALL).await;
+}
+
+/// One hostile connection, of a kind chosen by `number`.
+async fn pester(
+    address: SocketAddr,
+    number: u64,
+    anonymous: Option<Arc<ClientConfig>>,
+) -> Option<TcpStream> {
+    if let (0, Some(config)) = (number % 8, anonymous) {
+        let _ = claim_to_be_c(address, config).await;
+        return None;
+    }
+    let mut stream = TcpStream::connect(address).await.ok()?;
+    let mut rng = fastrand::Rng::with_seed(number);
+    let bytes = match number % 4 {
+        0 => (0..rng.usize(1..2000)).map(|_| rng.u8(..)).collect(),
+        1 => Vec::new(),
+        // The beginnings of a TLS record and of a hello, never finished.
+        2 => vec![0x16, 3, 1, 0x3f, 0xff, 1],
+        _ => vec![200, 0, 0, 0, b'V'],
+    };
+    stream.write_all(&bytes).await.ok()?;
+    Some(stream)
+}
+
+#[tokio::test]
+async fn a_flood_changes_no_view_and_locks_no_peer_out() {
+    for cluster in [Cluster::of(&ALL).with_tls(), Cluster::of(&ALL)] {
+        let mut cluster = cluster.with_proxies();
+        let [a, b, _c] = cluster.form().await;
+        let (target, anonymous) =
+            (cluster.address("a"), tls::client_config(&cluster.path("certs")).ok());
+        let flood = async {
+            let mut held = std::collections::VecDeque::new();
+            for number in 0..3000 {
+                held.extend(pester(target, number, anonymous.clone()).await);
+                // More than a server keeps, and few enough for the usual limit on descriptors.
+                held.drain(..held.len().saturating_sub(400));
+                if number % 1000 == 700 {
+                    cluster.reset_connections();
+                }
+            }
+            held
+        };
+        let mut sent = 0;
+        let load = async {
+            loop {
+                sent += 50;
+                tokio::join!(
+                    a.send_stable(sent - 50..sent, 200),
+                    b.send_stable(sent - 50..sent, 200)
+                );
+            }
+        };
+        let held = tokio::select! { held = soon(flood) => held, () = load => unreachable!() };
+        assert!(sent > 50);
+        for mut stream in held {
+            let _ = soon(stream.read_to_end(&mut Vec::new())).await;
+        }
+        assert_eq!(a.story().events, ["reset", "view", "message"]);
+    }
+}
