@@ -19,7 +19,7 @@ pub(crate) fn await_that(
     world: &mut World,
     promise: &'static str,
     within: Micros,
-    mut missing: impl FnMut(&World) -> Option<String>,
+    mut missing: impl FnMut(&mut World) -> Option<String>,
 ) -> Checked {
     let deadline = world.now() + within;
     while let Some(what) = missing(world) {
@@ -52,14 +52,17 @@ pub(crate) fn overdue(
 }
 
 /// Waits until every group has its whole roster in one view.
-pub(crate) fn await_everyone(world: &mut World, operators: &[Operator]) -> Checked {
-    await_that(world, "everyone-returns", PATIENCE, |world| absentee(world, operators))
+pub(crate) fn await_everyone(world: &mut World, operators: &mut [Operator]) -> Checked {
+    await_that(world, "everyone-returns", PATIENCE, |world| {
+        operators.iter_mut().for_each(|operator| operator.look_in(world));
+        absentee(world, operators)
+    })
 }
 
 /// Stops the load, waits until every question has its answer, and checks the end of the run.
 pub(crate) fn come_to_rest(world: &mut World, operators: &[Operator]) -> Checked {
     world.set_load(None);
-    let missing = |world: &World| absentee(world, operators).or_else(|| unfinished(world));
+    let missing = |world: &mut World| absentee(world, operators).or_else(|| unfinished(world));
     await_that(world, "no-lost-sends", PATIENCE, missing)?;
     world.check_at_rest()
 }

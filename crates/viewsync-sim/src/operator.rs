@@ -10,6 +10,9 @@ pub(crate) struct Operator {
     /// The roster that everyone has, or is being given.
     roster: Vec<usize>,
     job: Option<Job>,
+    /// Dead servers that it is willing to declare gone for good, and those that it has.
+    given_up: Vec<usize>,
+    declared: Vec<usize>,
 }
 
 enum Job {
@@ -21,7 +24,8 @@ enum Job {
 
 impl Operator {
     pub fn new(world: &World, group: usize) -> Operator {
-        Operator { group, roster: world.layout().groups[group].0.clone(), job: None }
+        let roster = world.layout().groups[group].0.clone();
+        Operator { group, roster, job: None, given_up: Vec::new(), declared: Vec::new() }
     }
 
     pub fn roster(&self) -> &[usize] {
@@ -58,6 +62,36 @@ impl Operator {
             Some(Job::Retiring(_)) | None => {}
         }
         self.job.is_some()
+    }
+
+    /// These servers will not be restarted, so it may force the group on without them.
+    pub fn give_up_on(&mut self, dead: Vec<usize>) {
+        (self.given_up, self.declared) = (dead, Vec::new());
+    }
+
+    /// Forces the group on if it waits only for servers that are gone.
+    ///
+    /// Servers that were taken off the roster must need no such help, unless they were a majority of
+    /// some view: whoever knows no later one cannot tell them from a primary that is cut off.
+    pub fn look_in(&mut self, world: &mut World) {
+        let retired = |server: &usize| !self.roster.contains(server);
+        let outvoted = world.history(self.group).any(|view| {
+            world.servers_of(view).into_iter().filter(retired).count() >= view.majority()
+        });
+        if self.given_up.is_empty() && !outvoted {
+            return;
+        }
+        for &server in &self.roster {
+            let waits = world.status(server, self.group).into_iter().flat_map(|s| s.waiting_for);
+            let mut gone: Vec<usize> = waits.map(|wait| world.server_named(&wait.server)).collect();
+            if !gone.is_empty() && gone.iter().all(|s| self.given_up.contains(s) || retired(s)) {
+                gone.extend(&self.declared);
+                gone.sort();
+                gone.dedup();
+                let taken = world.force(server, self.group, &gone);
+                self.declared = if taken { gone } else { Vec::new() };
+            }
+        }
     }
 
     /// Makes every configuration agree at once. No server of the roster may be paused.

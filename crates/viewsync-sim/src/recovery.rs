@@ -43,6 +43,9 @@ impl Recovery<'_> {
                     (since, probes) = (self.world.now(), Vec::new());
                 }
             }
+            if whole_roster {
+                self.operator.look_in(self.world);
+            }
             let Some(what) = self.missing(&healed, &probes) else {
                 return Ok(self.world.now() - since);
             };
@@ -125,14 +128,7 @@ impl Recovery<'_> {
         self.operator.settle(self.world);
         heal(self.world, &chosen, &mut self.dice);
         chosen.iter().for_each(|server| self.world.join(*server, self.group));
-        let leaving =
-            |server: &usize| self.world.app(*server, self.group).is_none_or(|app| app.leaving);
-        if forced
-            && (chosen.iter().any(leaving)
-                || !self.world.force(self.dice.pick(&chosen), self.group, &dead))
-        {
-            heal(self.world, self.operator.roster(), &mut self.dice);
-        }
+        self.operator.give_up_on(if forced { dead } else { Vec::new() });
         chosen
     }
 }

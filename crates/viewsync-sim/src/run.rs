@@ -60,7 +60,7 @@ fn play(world: &mut World, dice: &mut Dice) -> Checked<Option<Micros>> {
     let calm = dice.one_in(12).then(|| dice.pick(&Calm::ALL));
     if calm.is_some() || !dice.one_in(5) {
         heal(world, &everyone, dice);
-        await_everyone(world, &operators)?;
+        await_everyone(world, &mut operators)?;
     }
 
     let duration = dice.between(200 * MS, 3 * SECOND);
@@ -80,10 +80,13 @@ fn play(world: &mut World, dice: &mut Dice) -> Checked<Option<Micros>> {
 
     tell!("== healing everything");
     heal(world, &everyone, dice);
-    operators.iter_mut().for_each(|operator| operator.settle(world));
+    for operator in &mut operators {
+        operator.give_up_on(Vec::new());
+        operator.settle(world);
+    }
     world.seats().for_each(|(server, group)| world.join(server, group));
     world.set_load(dice.one_in(2).then_some(Load::LIGHT));
-    await_everyone(world, &operators)?;
+    await_everyone(world, &mut operators)?;
     come_to_rest(world, &operators)?;
     Ok(recovery)
 }
