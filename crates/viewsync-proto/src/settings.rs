@@ -31,7 +31,7 @@ pub struct Settings {
     /// How long a member may be silent, or behind, before it is evicted.
     pub evict_after: Duration,
     /// The most memory that one group's messages and snapshots take in this server, apart from one
-    /// message of the largest size for each member.
+    /// message of the largest size for each member, and three more.
     pub group_budget_bytes: usize,
 }
 

@@ -107,16 +107,15 @@ impl Group {
                 };
                 blame(detector.crashed(), Why::Crashed);
                 blame((detector.suspects() | detector.quiet(cx)) - detector.crashed(), Why::Silent);
-                blame(detector.who(cx, |opinion| opinion.pace != Pace::KeepingUp), Why::Lagging);
+                blame(detector.who(cx, |opinion| opinion.pace >= Pace::Behind), Why::Lagging);
             }
-            Role::Learning(learner) => {
-                waits.push(Wait { server: learner.donor.server.clone(), why: Why::Donating })
+            Role::Learning(learner) if !learner.is_stranded() => {
+                return vec![Wait { server: learner.donor.server.clone(), why: Why::Donating }];
             }
-            Role::Seeking | Role::Installing(_) => {}
+            Role::Seeking | Role::Learning(_) | Role::Installing(_) => {}
             Role::Left => return waits,
         }
         if !self.has_primary()
-            && !matches!(self.role, Role::Learning(_))
             && let Finding::Wait(more) = self.finding(cx)
         {
             let known = waits.clone();

@@ -104,10 +104,12 @@ pub(crate) struct Opinion {
 }
 
 /// How the author's own application is doing.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Pace {
     #[default]
     KeepingUp,
+    /// Not behind, but lately too close to it to show that the load is bearable.
+    Strained,
     Behind,
     /// Behind for so long that it should go, unless most others are behind too.
     Lagging,

@@ -195,7 +195,9 @@ impl World {
         what: std::fmt::Arguments<'_>,
         act: impl FnOnce(&mut App, &mut Surroundings<'_>),
     ) {
-        self.announce(server, format_args!("in g{group} {what}"));
+        if self.is_running(server) && self.app(server, group).is_some() {
+            self.announce(server, format_args!("in g{group} {what}"));
+        }
         let unchecked = self.with_app(server, group, |app, at| {
             act(app, at);
             Ok(())

@@ -319,11 +319,11 @@ impl World {
 
     /// Checks a group's budget and debts, and keeps its application going.
     fn tend_app(&mut self, server: usize, group: usize) -> Checked {
-        // The budget is promised apart from one large message for each member.
+        // The budget is promised apart from one large message for each member, and three more.
         let largest = self.oracles[group].largest_send().max(self.layout.snapshot_ballast)
             + BOOKKEEPING_BYTES;
         let (now, budget) =
-            (self.now(), self.layout.budgets[server] + self.servers.len() * largest);
+            (self.now(), self.layout.budgets[server] + (self.servers.len() + 3) * largest);
         let super::state::Server { name, process: Some(process), seats } =
             &mut self.servers[server]
         else {

@@ -91,7 +91,9 @@ pub(crate) fn judge(
         backs(founder)
             && 2 * witnesses.filter(|witness| backs(witness)).count() >= old_servers.len()
     });
-    if !whole_roster && (proof.is_none() || best.state.is_none()) {
+    // Those dropped from the view before are not asked, so their state must not be the better one.
+    let level = best.state.zip(newest).is_some_and(|(state, view)| state.view.next() >= view.id);
+    if !whole_roster && (proof.is_none() || !level) {
         return wait_for_missing();
     }
     let origin = if proof.is_some_and(|founder| founder.complete) && best.state.is_some() {

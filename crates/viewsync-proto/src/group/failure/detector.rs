@@ -46,6 +46,7 @@ pub(crate) struct Detector {
     alert: Option<Alert>,
     unsettled_since: Option<Time>,
     behind_since: Option<Time>,
+    strained_until: Time,
     bad_links_since: Option<Time>,
     /// Those who have asked for our opinion.
     askers: Ranks,
@@ -65,6 +66,7 @@ impl Detector {
             alert: None,
             unsettled_since: None,
             behind_since: None,
+            strained_until: now,
             bad_links_since: None,
             askers: Ranks::NONE,
             minority: false,
@@ -148,7 +150,11 @@ impl Detector {
         // Raising the alert took about two beats, which count towards `evict_after`.
         let listening = cx.evict_after().saturating_sub(2 * cx.beat());
         let silent = self.unheard(cx.now, listening, cx.evict_after()) - crashed;
+        if inside.lag > cx.beat() / 4 {
+            self.strained_until = cx.now + FRESH_BEATS * cx.beat();
+        }
         let pace = match held_for(&mut self.behind_since, inside.lag > cx.beat(), cx.now) {
+            None if cx.now < self.strained_until => Pace::Strained,
             None => Pace::KeepingUp,
             Some(time) if time + cx.beat() < cx.evict_after() => Pace::Behind,
             Some(_) => Pace::Lagging,
@@ -177,7 +183,7 @@ impl Detector {
         unanswered
             || overdue
             || self.minority
-            || self.mine.pace != Pace::KeepingUp
+            || self.mine.pace >= Pace::Behind
             || !self.unheard(cx.now, 2 * beat, 2 * beat).is_empty()
     }
 

@@ -37,6 +37,8 @@ struct Feed {
     /// The items that the learner has not yet received. The first is number `report.received`.
     items: VecDeque<(u8, Bytes)>,
     bytes: usize,
+    /// The cost of the largest item so far. One such may overshoot the limit.
+    largest_bytes: usize,
     /// How many of them are on their way.
     sent: usize,
     /// The costs of the parts that the learner's application has not yet applied.
@@ -54,6 +56,7 @@ impl Feed {
     fn push(&mut self, item: &Item) {
         let item = item.encode();
         self.bytes += cost_of(item.1.len());
+        self.largest_bytes = self.largest_bytes.max(cost_of(item.1.len()));
         self.items.push_back(item);
     }
 
@@ -103,6 +106,7 @@ impl Donor {
             snapshot: Some(SnapshotId(self.last_snapshot)),
             items: VecDeque::new(),
             bytes: 0,
+            largest_bytes: 0,
             sent: 0,
             parts: VecDeque::new(),
             parts_bytes: 0,
@@ -219,7 +223,7 @@ impl Donor {
             let lost = cx.links.has_crashed(&feed.learner)
                 || cx.now - feed.heard_at > PATIENCE_BEATS * cx.beat();
             let behind = feed.bytes.saturating_sub(feed.parts_bytes)
-                > cx.host.settings.feed_bytes() + MAX_MESSAGE_BYTES;
+                > cx.host.settings.feed_bytes() + feed.largest_bytes;
             if lost || behind {
                 debug!(learner = %feed.learner, behind, "gave up on a learner");
             }

@@ -91,6 +91,10 @@ impl Learner {
         self.committed.then_some(self.view.id)
     }
 
+    pub fn is_stranded(&self) -> bool {
+        self.stranded
+    }
+
     pub fn handle_feed(
         &mut self,
         cx: &Context,
