@@ -73,7 +73,7 @@ impl Replica {
             // The state stays, since the group may have to be formed anew from it.
             Event::Excluded => (self.view, self.ledger, self.in_minority) = Default::default(),
             Event::SnapshotWanted(writer) => self.state.donate(self.layout, writer),
-            Event::Reset => self.state = State::default(),
+            Event::Reset => self.state.reset(),
             Event::SnapshotPart(part) => self.state.restore(self.layout, part)?,
             Event::SnapshotEnd => {}
             Event::Replay { payload, .. } => drop(self.state.apply(payload)?),

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use viewsync::{Event, Fleet, Name, Server, View, ViewId};
 
 use crate::layout::{GroupSettings, owner_of};
@@ -65,6 +65,7 @@ impl Shard {
         *self.replica() = Some(Replica::new(group, settings, layout));
         self.route.send_replace(Route::Loading);
         let mut sweeps = interval(SWEEP_EVERY);
+        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let event = tokio::select! {
                 event = events.next() => event,

@@ -36,6 +36,12 @@ pub struct State {
 }
 
 impl State {
+    /// Freeing a large store here would silence this server for long enough to be evicted.
+    pub fn reset(&mut self) {
+        let old = std::mem::take(self);
+        tokio::task::spawn_blocking(move || drop(old));
+    }
+
     /// Every view of an epoch tells how the epoch began, but it is news only once.
     pub fn enter(&mut self, view: &View, on_loss: OnLoss) {
         let formed_anew = self.epoch.replace(view.id.epoch) != Some(view.id.epoch);
