@@ -61,7 +61,10 @@ impl Shard {
     }
 
     async fn take_part(&self, settings: GroupSettings, layout: u64) -> anyhow::Result<()> {
-        let (group, mut events) = self.server.join(&self.name)?;
+        let (group, mut events) = match self.server.join(&self.name) {
+            Err(viewsync::Error::Stopped) => return Ok(()),
+            joined => joined?,
+        };
         *self.replica() = Some(Replica::new(group, settings, layout));
         self.route.send_replace(Route::Loading);
         let mut sweeps = interval(SWEEP_EVERY);
