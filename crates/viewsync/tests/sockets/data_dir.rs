@@ -8,12 +8,13 @@ use crate::harness::*;
 async fn origin_after(meddle: impl FnOnce(&std::path::Path)) -> Origin {
     let mut cluster = Cluster::of(&["a"]);
     let [first] = cluster.form().await;
-    assert_eq!(first.story().view.unwrap().origin, Origin::FirstStart);
+    let first = first.story().view.unwrap();
+    assert_eq!(first.origin, Origin::FirstStart);
     cluster.crash("a");
     meddle(&cluster.path("a/g.epoch"));
     let [second] = cluster.form().await;
     second.send_stable(0..1, 8).await;
-    assert_ne!(second.story().view.unwrap().id, first.story().view.unwrap().id);
+    assert_ne!(second.story().view.unwrap().id, first.id);
     second.story().view.unwrap().origin
 }
 
@@ -40,8 +41,9 @@ async fn a_wiped_directory_is_a_first_start_in_an_epoch_of_its_own() {
     assert_eq!(origin_after(wipe).await, Origin::FirstStart);
 }
 
-/// Has `c` rejoin with four times its budget piled up behind the snapshot. Returns its events.
-async fn join_behind_a_pile(mut cluster: Cluster) -> Vec<&'static str> {
+/// Has `c` rejoin with four times its budget piled up behind the snapshot. Returns how many
+/// messages it was replayed: after a restart of the join, more of them are in the snapshot.
+async fn join_behind_a_pile(mut cluster: Cluster) -> usize {
     let [a, b, _] = cluster.form().await;
     cluster.crash("c");
     a.send_stable(0..10, 10_000).await;
@@ -60,18 +62,18 @@ async fn join_behind_a_pile(mut cluster: Cluster) -> Vec<&'static str> {
     }
     c.view_of(&["a", "b", "c"]).await;
     c.story().assert_has("a", 1610);
-    c.story().events
+    c.story().replayed
 }
 
 #[tokio::test]
 async fn a_joiner_spills_what_piles_up_behind_its_snapshot() {
     let cluster = Cluster::of(&["a", "b", "c"]).with_settings(EVICT_AFTER_MS, 4);
-    assert!(join_behind_a_pile(cluster).await.contains(&"replay"));
+    assert!(join_behind_a_pile(cluster).await * 10_000 > 4 << 20);
 }
 
 #[tokio::test]
 async fn a_directory_that_takes_no_writes_only_makes_the_join_start_over() {
     let cluster = Cluster::of(&["a", "b", "c"]).with_settings(EVICT_AFTER_MS, 4);
     std::fs::write(cluster.path("c"), "a file where the directory should be").unwrap();
-    join_behind_a_pile(cluster).await;
+    assert!(join_behind_a_pile(cluster).await * 10_000 < 4 << 20);
 }

@@ -29,6 +29,8 @@ pub struct Story {
     pub view: Option<Arc<View>>,
     /// The kinds of event so far, with runs of one kind written once. Every view is written.
     pub events: Vec<&'static str>,
+    /// Messages replayed since the last reset.
+    pub replayed: usize,
     snapshot: Vec<u8>,
 }
 
@@ -136,6 +138,7 @@ impl Story {
             }
             Event::Replay { from, payload } => {
                 self.record(&from.server, payload);
+                self.replayed += 1;
                 "replay"
             }
             Event::Minority => "minority",
@@ -153,7 +156,7 @@ impl Story {
                 "snapshot wanted"
             }
             Event::Reset => {
-                (self.messages, self.snapshot) = Default::default();
+                (self.messages, self.replayed, self.snapshot) = Default::default();
                 "reset"
             }
             Event::SnapshotPart(part) => {
