@@ -1,0 +1,327 @@
+//! The commands: their arguments, and the folders that they work in.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf, absolute};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use nix::sys::statvfs::statvfs;
+use tempfile::TempDir;
+
+use crate::clock::{Clock, MILLISECOND, Micros, from_seconds};
+use crate::plan::layout::Layout;
+use crate::plan::load::load;
+use crate::plan::scenario::{Kind, Scenario};
+use crate::record::diary::Diary;
+use crate::record::history;
+use crate::record::part::Part;
+use crate::record::timeline::Timeline;
+use crate::report::{self, outside, page, table};
+use crate::supervisor::network::Network;
+use crate::supervisor::site::{Site, issue_certificates};
+use crate::{account, supervisor};
+
+const PART: &str = "part.bin";
+
+#[derive(Args)]
+struct Source {
+    /// The scenario file
+    scenario: PathBuf,
+    /// Changes a setting (evict_after_ms=200), or any key of the scenario (seed=2, load.rate=500)
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+impl Source {
+    fn load(&self) -> Result<Scenario> {
+        load(&self.scenario, &self.set)
+    }
+}
+
+#[derive(Args)]
+struct Outputs {
+    /// Writes the report as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Writes the report as one page with charts
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+    /// Writes every send, delivery and view there, for a checker of your own
+    #[arg(long, value_name = "DIR")]
+    history: Option<PathBuf>,
+}
+
+impl Outputs {
+    /// True if every promise held.
+    fn write(
+        &self,
+        layout: &Layout,
+        parts: &[Part],
+        timeline: &Timeline,
+        skew: Micros,
+    ) -> Result<bool> {
+        let report = report::build(layout, parts, timeline, skew);
+        say(&table::render(&report));
+        if let Some(folder) = &self.history {
+            history::write_faults(folder, layout, timeline, parts[0].finished - skew)?;
+        }
+        let json = serde_json::to_string_pretty(&report)? + "\n";
+        for (path, text) in [(&self.report, json), (&self.html, page::render(&report))] {
+            if let Some(path) = path {
+                fs::write(path, text)
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+            }
+        }
+        Ok(report.violations.is_empty())
+    }
+
+    /// Finds what is wrong with the paths now, and not after the run.
+    fn prepare(&self) -> Result<()> {
+        for folder in self.report.iter().chain(&self.html).filter_map(|file| file.parent()) {
+            fs::create_dir_all(folder)
+                .with_context(|| format!("cannot make {}", folder.display()))?;
+        }
+        self.history.iter().try_for_each(|folder| make_empty(folder))
+    }
+}
+
+#[derive(Args)]
+pub struct Run {
+    #[command(flatten)]
+    source: Source,
+    #[command(flatten)]
+    outputs: Outputs,
+    /// Has the servers talk TLS, with certificates made for the run
+    #[arg(long)]
+    tls: bool,
+    /// Keeps each process's log and records there. RUST_LOG says what is logged
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+}
+
+impl Run {
+    pub fn execute(self) -> Result<bool> {
+        let scenario = self.source.load()?;
+        let network =
+            if scenario.drops_packets() { Network::isolated()? } else { Network::loopback()? };
+        self.outputs.prepare()?;
+        self.keep.iter().try_for_each(|folder| make_empty(folder))?;
+        let (disks, scratch) = (TempDir::with_prefix("viewsync-lab-")?, scratch_folder()?);
+        let layout = Layout::deal(scenario, 1);
+        let certificates =
+            (self.tls || layout.scenario.fleet.tls).then(|| disks.path().join("certs"));
+        certificates.iter().try_for_each(|folder| issue_certificates(&layout, folder))?;
+        let site = Site {
+            layout,
+            machine: 0,
+            network,
+            clock: Clock::set_to_date(),
+            diary: Diary::open(self.keep.as_deref().unwrap_or(scratch.path()))?,
+            data: disks.path().into(),
+            history: self.outputs.history.clone(),
+            certificates,
+            log_filter: log_filter(if self.keep.is_some() { "debug" } else { "warn" }),
+        };
+        announce(&site.layout);
+        let (window, finished) = supervisor::run_alone(&site)?;
+        let parts = [account::settle(&site, window, finished)?];
+        self.outputs.write(&site.layout, &parts, &report::timeline_of(&parts), 0)
+    }
+}
+
+#[derive(Args)]
+pub struct Share {
+    #[command(flatten)]
+    source: Source,
+    /// Every machine's name or address, in the same order everywhere
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',', required = true)]
+    hosts: Vec<String>,
+    /// This machine's place in --hosts, from 0
+    #[arg(long)]
+    index: usize,
+    /// When the warm-up begins, in Unix time. Servers start at once, and form their groups before it
+    #[arg(long, value_name = "SECONDS")]
+    start: f64,
+    /// This machine's servers listen on the ports from this one up
+    #[arg(long, value_name = "PORT", default_value_t = 7100)]
+    base_port: u16,
+    /// Gets this machine's part when the run is over, for `merge`
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Holds the logs and records. Started again with the same one, a machine takes up its share
+    #[arg(long, value_name = "DIR")]
+    keep: PathBuf,
+    /// Holds the servers' data directories [default: inside --keep]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Has the servers talk TLS, with the certificates that `certs` put there
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
+    /// Also writes this machine's share of a history to --out
+    #[arg(long)]
+    history: bool,
+}
+
+impl Share {
+    pub fn execute(self) -> Result<()> {
+        let scenario = self.source.load()?;
+        ensure!(self.index < self.hosts.len(), "--index must be below {}", self.hosts.len());
+        ensure!(self.hosts.len() > 1, "on one machine, use `run`");
+        ensure!(self.certs.is_some() || !scenario.fleet.tls, "this scenario needs --certs");
+        ensure!(
+            scenario.faults.iter().all(|fault| fault.kind != Kind::Cut),
+            "the lab cuts no links between machines: do that from outside, and tell `merge --faults`"
+        );
+        let window = scenario.window(from_seconds(self.start));
+        // Runs are told apart by their start, so that one never takes up another's records.
+        let run = format!("{}-{}", self.start, self.index);
+        let records = self.keep.join(&run);
+        fs::create_dir_all(&self.out)?;
+        let site = Site {
+            layout: Layout::deal(scenario, self.hosts.len()),
+            machine: self.index,
+            network: Network::Machines { hosts: self.hosts, base_port: self.base_port },
+            clock: Clock::set_to_date(),
+            diary: Diary::open(&records)?,
+            data: self.data.map_or(records.join("data"), |folder| folder.join(&run)),
+            history: self.history.then(|| self.out.clone()),
+            certificates: self.certs.map(absolute).transpose()?,
+            log_filter: log_filter("info"),
+        };
+        announce(&site.layout);
+        let finished = supervisor::run_share(&site, window)?;
+        account::settle(&site, window, finished)?.save(&self.out.join(PART))
+    }
+}
+
+#[derive(Args)]
+pub struct Merge {
+    #[command(flatten)]
+    source: Source,
+    /// Folders that hold the machines' --out folders, at any depth
+    #[arg(required = true)]
+    parts: Vec<PathBuf>,
+    /// A TOML file of the faults that were done to whole machines from outside
+    #[arg(long, value_name = "FILE")]
+    faults: Option<PathBuf>,
+    /// How far two machines' clocks may differ
+    #[arg(long, value_name = "MS", default_value_t = 100)]
+    clock_skew_ms: Micros,
+    #[command(flatten)]
+    outputs: Outputs,
+}
+
+impl Merge {
+    pub fn execute(self) -> Result<bool> {
+        let (scenario, mut folders) = (self.source.load()?, Vec::new());
+        self.parts.iter().try_for_each(|folder| find_parts(folder, &mut folders))?;
+        let parts = folders.iter().map(|folder| Part::load(&folder.join(PART)));
+        let mut parts = parts.collect::<Result<Vec<_>>>()?;
+        let &Part { machines, window, .. } =
+            parts.first().with_context(|| format!("found no {PART}"))?;
+        let (layout, mut seen) = (Layout::deal(scenario, machines), vec![false; machines]);
+        for (part, folder) in parts.iter().zip(folders.iter().map(|folder| folder.display())) {
+            ensure!(
+                part.fingerprint == layout.fingerprint(),
+                "{folder} had another scenario or --set"
+            );
+            ensure!(
+                part.window == window,
+                "{folder} had another --start than {}",
+                folders[0].display()
+            );
+            ensure!(
+                !std::mem::replace(&mut seen[part.machine], true),
+                "{folder} repeats a machine"
+            );
+        }
+        let outside =
+            self.faults.map(|file| outside::load(&file, machines)).transpose()?.unwrap_or_default();
+        for machine in (0..machines).filter(|&machine| !seen[machine]) {
+            ensure!(
+                outside::explains_loss(&outside, machine),
+                "machine {machine} left no part: run its command again, or list its loss in --faults"
+            );
+            parts[0]
+                .remarks
+                .push(format!("machine {machine} left no part, so its sends are not counted"));
+        }
+        self.outputs.prepare()?;
+        if let Some(history) = &self.outputs.history {
+            folders.iter().try_for_each(|folder| gather_history(folder, history))?;
+        }
+        let (mut timeline, skew) = (report::timeline_of(&parts), self.clock_skew_ms * MILLISECOND);
+        outside::apply(&outside, &layout, &mut parts, &mut timeline, skew);
+        self.outputs.write(&layout, &parts, &timeline, skew)
+    }
+}
+
+#[derive(Args)]
+pub struct Certs {
+    #[command(flatten)]
+    source: Source,
+    /// The folder to fill
+    folder: PathBuf,
+}
+
+impl Certs {
+    pub fn execute(self) -> Result<()> {
+        issue_certificates(&Layout::deal(self.source.load()?, 1), &self.folder)
+    }
+}
+
+fn announce(layout: &Layout) {
+    let Scenario { name, warmup_s, duration_s, .. } = &layout.scenario;
+    let (servers, groups) = (layout.servers(), layout.groups.len());
+    let plural = if groups == 1 { "" } else { "s" };
+    say(&format!(
+        "{name}: {servers} servers in {groups} group{plural}, {warmup_s} s to warm up, {duration_s} s measured"
+    ));
+}
+
+/// Unlike `println!`, this lets the files be written even when nobody reads the output.
+fn say(words: &str) {
+    let _ = writeln!(std::io::stdout(), "{words}");
+}
+
+fn log_filter(default: &str) -> String {
+    std::env::var("RUST_LOG").unwrap_or_else(|_| default.into())
+}
+
+/// A folder for records, in memory if there is room: a server must never wait for a disk.
+fn scratch_folder() -> Result<TempDir> {
+    let is_roomy =
+        statvfs("/dev/shm").is_ok_and(|disk| disk.blocks_available() * disk.block_size() > 2 << 30);
+    let in_memory =
+        is_roomy.then(|| TempDir::with_prefix_in("viewsync-lab-", "/dev/shm").ok()).flatten();
+    Ok(in_memory.map_or_else(|| TempDir::with_prefix("viewsync-lab-"), Ok)?)
+}
+
+fn make_empty(folder: &Path) -> Result<()> {
+    fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    ensure!(folder.read_dir()?.next().is_none(), "{} is not empty", folder.display());
+    Ok(())
+}
+
+fn find_parts(folder: &Path, found: &mut Vec<PathBuf>) -> Result<()> {
+    for entry in folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))? {
+        let path = entry?.path();
+        if path.is_dir() {
+            find_parts(&path, found)?;
+        } else if path.ends_with(PART) {
+            found.push(folder.into());
+        }
+    }
+    Ok(())
+}
+
+fn gather_history(from: &Path, to: &Path) -> Result<()> {
+    for entry in from.read_dir()? {
+        let entry = entry?;
+        if entry.path().extension().is_some_and(|ending| ending == "jsonl") {
+            fs::copy(entry.path(), to.join(entry.file_name()))?;
+        }
+    }
+    Ok(())
+}

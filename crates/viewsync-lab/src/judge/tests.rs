@@ -1,0 +1,1 @@
+//! Doctored runs, each of which must fail one check.

@@ -1,0 +1,112 @@
+//! One machine's share of a run, boiled down. A report is made from one of these or from many.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow};
+use serde::{Deserialize, Serialize};
+
+use super::life::Life;
+use super::timeline::Fault;
+use crate::clock::{Micros, Window};
+use crate::histogram::Histogram;
+
+/// A part's file keeps this many stalls for each seat.
+const STALLS_KEPT: usize = 24;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Part {
+    pub machine: usize,
+    pub machines: usize,
+    /// Of the scenario, so that parts of different runs are not merged.
+    pub fingerprint: u64,
+    pub tls: bool,
+    pub window: Window,
+    /// When traffic had drained. What happened later is shutdown.
+    pub finished: Micros,
+    /// Oldest first.
+    pub lives: Vec<Life>,
+    pub faults: Vec<Fault>,
+    pub seconds: Vec<Second>,
+    pub stalls: Vec<SeatStalls>,
+    pub delivery_times: Histogram,
+    pub remarks: Vec<String>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sends {
+    pub offered: u64,
+    pub stable: u64,
+    pub refused: u64,
+    pub in_doubt: u64,
+    pub unanswered: u64,
+    pub at_faulted: u64,
+}
+
+/// One measured second.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Second {
+    /// The sends that were due in it.
+    pub sends: Sends,
+    /// How long they took to become stable, where no fault hit the sender meanwhile.
+    pub latency: Histogram,
+    /// How many never did, though no fault hit the sender.
+    pub lost: u64,
+    /// The sends that became stable in it, whenever they were due.
+    pub made_stable: u64,
+    pub delivered: u64,
+    pub cpu: Micros,
+    pub median_rss_kib: i64,
+    pub max_rss_kib: i64,
+}
+
+impl Second {
+    /// Adds all but the memory, which does not add.
+    pub fn add(&mut self, other: &Second) {
+        self.sends.offered += other.sends.offered;
+        self.sends.stable += other.sends.stable;
+        self.sends.refused += other.sends.refused;
+        self.sends.in_doubt += other.sends.in_doubt;
+        self.sends.unanswered += other.sends.unanswered;
+        self.sends.at_faulted += other.sends.at_faulted;
+        self.latency.add(&other.latency);
+        self.lost += other.lost;
+        self.made_stable += other.made_stable;
+        self.delivered += other.delivered;
+        self.cpu += other.cpu;
+    }
+}
+
+/// A time during which a member had a send waiting and saw none become stable.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    pub from: Micros,
+    pub length: Micros,
+}
+
+/// The longest stall that began in each second, for one server in one group.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SeatStalls {
+    pub server: usize,
+    pub group: usize,
+    pub stalls: Vec<Stall>,
+}
+
+impl Part {
+    /// Writes it small, for a thousand of them have to be fetched.
+    pub fn save(mut self, path: &Path) -> Result<()> {
+        for seat in &mut self.stalls {
+            seat.stalls.sort_by_key(|stall| -stall.length);
+            seat.stalls.truncate(STALLS_KEPT);
+        }
+        let bytes = miniz_oxide::deflate::compress_to_vec_zlib(&postcard::to_stdvec(&self)?, 9);
+        std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn load(path: &Path) -> Result<Part> {
+        let read = || -> Result<Part> {
+            let bytes = miniz_oxide::inflate::decompress_to_vec_zlib(&std::fs::read(path)?);
+            Ok(postcard::from_bytes(&bytes.map_err(|error| anyhow!("{error}"))?)?)
+        };
+        read().with_context(|| format!("cannot read the part {}", path.display()))
+    }
+}

@@ -1,0 +1,213 @@
+//! One server's place in one group: the loop that takes its events and makes its sends.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tokio::sync::watch;
+use viewsync::{Event, Events, Group};
+
+use super::alarm::Alarm;
+use super::brief::{Brief, Order, SeatBrief};
+use super::recorder::Recorder;
+use super::replica::Replica;
+use super::sender::Sender;
+use super::state::{State, donate};
+use crate::clock::{MILLISECOND, Micros, NEVER, Window};
+use crate::record::board::Gauge;
+use crate::record::life::News;
+
+/// The most events between two looks at the clock, the outcomes and the schedule.
+const EVENTS_AT_ONCE: usize = 1024;
+/// The most times round the loop before the library, on the same thread, is given a turn.
+const TURNS_AT_ONCE: usize = 8;
+/// A slowed application looks up at least this often, to see whether it still is.
+const SLOW_CHECK: Micros = 10 * MILLISECOND;
+
+pub struct Seat {
+    group: usize,
+    server: String,
+    recorder: Arc<Recorder>,
+    sender: Sender,
+    replica: Replica,
+    alarm: Alarm,
+    window: Option<Window>,
+    /// A slowed application is busy with its last delivery until then, in nanoseconds.
+    busy_until_nanos: i64,
+    drained: bool,
+}
+
+impl Seat {
+    pub fn new(
+        brief: &Brief,
+        seat: &SeatBrief,
+        group: Group,
+        recorder: Arc<Recorder>,
+    ) -> Result<Seat> {
+        let state = State::new(brief.state_kib << 10, seat.state_seed);
+        let mut new = Seat {
+            group: seat.group,
+            server: brief.name.clone(),
+            sender: Sender::new(group, seat.group, seat.traffic.clone(), recorder.clone()),
+            replica: Replica::new(seat.group, state, recorder.clone()),
+            recorder,
+            alarm: Alarm::new(brief.clock)?,
+            window: brief.window,
+            busy_until_nanos: 0,
+            drained: false,
+        };
+        if let Some(window) = brief.window {
+            new.sender.go(window, brief.clock.now());
+        }
+        new.send_as_outsider();
+        Ok(new)
+    }
+
+    /// Runs until the order to finish, or until the server has left the group.
+    pub async fn run(
+        mut self,
+        mut events: Events,
+        mut orders: watch::Receiver<Option<Order>>,
+    ) -> Events {
+        for turn in 1_usize.. {
+            let more_sends = self.tend_sends();
+            let more_events = self.take_events(&mut events);
+            if more_sends || more_events {
+                if !more_events || turn.is_multiple_of(TURNS_AT_ONCE) {
+                    tokio::task::yield_now().await;
+                }
+                if !orders.has_changed().unwrap_or(false) {
+                    continue;
+                }
+            }
+            let busy_until = self.busy_until();
+            let wake_at = self.sender.due().min(busy_until.unwrap_or(NEVER));
+            tokio::select! {
+                biased;
+                _ = orders.changed() => match *orders.borrow() {
+                    Some(Order::Go(window)) => {
+                        self.window = Some(window);
+                        self.sender.go(window, Micros::MIN);
+                    }
+                    _ => break,
+                },
+                event = events.next(), if busy_until.is_none() => match event {
+                    Some(event) => self.handle(event),
+                    None => break,
+                },
+                () = self.sender.news() => {}
+                () = self.alarm.ring_at(wake_at) => {}
+            }
+        }
+        let now = self.recorder.clock.now();
+        self.sender.collect(now);
+        self.replica.time_deliveries(self.window);
+        self.replica.leave(now);
+        events
+    }
+
+    /// True if more sends are due.
+    fn tend_sends(&mut self) -> bool {
+        let now = self.recorder.clock.now();
+        if let Some(stable) = self.sender.collect(now)
+            && self.replica.own_delivered().is_some_and(|delivered| delivered < stable)
+        {
+            let what = format_args!("was told that its #{stable} is stable before delivering it");
+            self.recorder.broken(self.group, "stable", what);
+        }
+        let more = self.sender.issue(now);
+        if !self.drained && self.sender.is_drained() {
+            self.drained = true;
+            self.recorder.note(now, self.group, News::Drained);
+        }
+        more
+    }
+
+    /// True if more events may be waiting.
+    fn take_events(&mut self, events: &mut Events) -> bool {
+        let mut taken = 0;
+        while taken < EVENTS_AT_ONCE
+            && self.busy_until().is_none()
+            && let Some(event) = events.try_next()
+        {
+            self.handle(event);
+            taken += 1;
+        }
+        self.replica.time_deliveries(self.window);
+        taken == EVENTS_AT_ONCE
+    }
+
+    /// When a slowed application should look again, if it cannot take an event now.
+    fn busy_until(&mut self) -> Option<Micros> {
+        if self.recorder.board.get(Gauge::DeliveryNanos) == 0 {
+            self.busy_until_nanos = 0;
+            return None;
+        }
+        let (now, until) = (self.recorder.clock.now(), self.busy_until_nanos / 1_000);
+        (until > now).then_some(until.min(now + SLOW_CHECK))
+    }
+
+    fn spend_time_if_slowed(&mut self) {
+        let nanos = self.recorder.board.get(Gauge::DeliveryNanos);
+        if nanos != 0 {
+            // Waking late must not slow it further, so it may make up for a millisecond.
+            let earliest = (self.recorder.clock.now() - MILLISECOND) * 1_000;
+            self.busy_until_nanos = self.busy_until_nanos.max(earliest) + nanos;
+        }
+    }
+
+    fn handle(&mut self, event: Event<'_>) {
+        match event {
+            Event::Message { from, payload } => {
+                self.replica.deliver(from, payload);
+                self.spend_time_if_slowed();
+            }
+            Event::Replay { from, payload } => {
+                self.replica.replay(from, payload);
+                self.spend_time_if_slowed();
+            }
+            Event::View { view, me } => {
+                let name = me.to_string();
+                if self.replica.me() != Some(&name) {
+                    self.sender.rename(name);
+                }
+                self.sender.expects_refusals = false;
+                let view = self.replica.install(me, view.id, &view.members, view.origin);
+                let (at, next_send) = (view.at, self.sender.next_place());
+                self.recorder.note(at, self.group, News::View { me: me.clone(), view, next_send });
+            }
+            Event::Minority => self.change_standing("minority", News::Minority),
+            Event::Primary => self.change_standing("primary", News::Primary),
+            Event::Excluded => {
+                let next_send = self.sender.next_place();
+                self.change_standing("excluded", News::Excluded { next_send });
+                self.replica.leave(self.recorder.clock.now());
+                self.send_as_outsider();
+            }
+            Event::SnapshotWanted(writer) => {
+                tokio::spawn(donate(self.replica.state.capture(), writer));
+            }
+            Event::Reset => self.replica.state.reset(),
+            Event::SnapshotPart(part) => {
+                if !self.replica.state.restore(part) {
+                    let what = format_args!("got a snapshot part that is damaged or out of place");
+                    self.recorder.broken(self.group, "state-transfer", what);
+                }
+            }
+            Event::SnapshotEnd => {}
+        }
+    }
+
+    fn change_standing(&mut self, word: &str, news: News) {
+        self.sender.expects_refusals = matches!(news, News::Minority);
+        if let Some(me) = self.replica.me() {
+            let now = self.recorder.clock.now();
+            self.recorder.tell(now, self.group, me, format_args!(r#""{word}""#));
+            self.recorder.note(now, self.group, news);
+        }
+    }
+
+    /// Sends go on while the server is no member. The history needs a name for whoever makes them.
+    fn send_as_outsider(&mut self) {
+        self.sender.rename(format!("{}/outside.{}", self.server, self.recorder.clock.now()));
+    }
+}

@@ -1,0 +1,131 @@
+//! What one machine's share of a run is made of: its servers' addresses, folders and briefs.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use viewsync::Fleet;
+
+use super::network::Network;
+use crate::clock::{Clock, Micros, Window};
+use crate::plan::derive_seed;
+use crate::plan::layout::{Layout, group_name};
+use crate::plan::scenario::Disk;
+use crate::record::diary::Diary;
+use crate::server::brief::{Brief, SeatBrief};
+
+const CLUSTER: &str = "lab";
+
+pub struct Site {
+    pub layout: Layout,
+    pub machine: usize,
+    pub network: Network,
+    pub clock: Clock,
+    pub diary: Diary,
+    /// Holds each server's data directory.
+    pub data: PathBuf,
+    pub history: Option<PathBuf>,
+    pub certificates: Option<PathBuf>,
+    pub log_filter: String,
+}
+
+impl Site {
+    pub fn brief(&self, server: usize, born: Micros, window: Option<Window>) -> Result<Brief> {
+        let (layout, name) = (&self.layout, self.layout.server_name(server));
+        let seat = |&group: &usize| SeatBrief {
+            group,
+            state_seed: derive_seed(layout.scenario.seed, "state", group),
+            traffic: layout.traffic(group, server),
+        };
+        fs::create_dir_all(self.data_dir(server))?;
+        Ok(Brief {
+            clock: self.clock,
+            window,
+            fleet: self.fleet_for(server)?.to_toml(),
+            data_dir: self.data_dir(server),
+            history: self
+                .history
+                .as_ref()
+                .map(|folder| folder.join(format!("{name}-{born}.jsonl"))),
+            log_filter: self.log_filter.clone(),
+            state_kib: layout.scenario.fleet.state_kib,
+            seats: layout.groups_of[server].iter().map(seat).collect(),
+            name,
+        })
+    }
+
+    /// A server's configuration names only its own groups, and the servers in them.
+    fn fleet_for(&self, server: usize) -> Result<Fleet> {
+        let layout = &self.layout;
+        let mut fleet = Fleet::builder(CLUSTER)
+            .settings(layout.scenario.settings.clone())
+            .listen(layout.server_name(server), self.network.listen(layout, server));
+        fleet = match &self.certificates {
+            Some(folder) => fleet.tls_dir(folder),
+            None => fleet.insecure(true),
+        };
+        let mut peers = BTreeSet::from([server]);
+        for &group in &layout.groups_of[server] {
+            let plan = &layout.groups[group];
+            let roster: BTreeSet<String> = layout.server_names(&plan.roster).into_iter().collect();
+            fleet =
+                fleet.group(group_name(group), roster).delivery(group_name(group), plan.delivery);
+            peers.extend(&plan.roster);
+        }
+        for peer in peers {
+            fleet =
+                fleet.server(layout.server_name(peer), self.network.address(layout, server, peer));
+        }
+        Ok(fleet.build()?)
+    }
+
+    fn data_dir(&self, server: usize) -> PathBuf {
+        self.data.join(self.layout.server_name(server))
+    }
+
+    /// Copies a server's disk for a later `disk = "old"`, unless that has been done.
+    pub fn back_up(&self, server: usize) -> Result<()> {
+        let backup = self.data_dir(server).with_extension("old");
+        if backup.exists() { Ok(()) } else { copy_folder(&self.data_dir(server), &backup) }
+    }
+
+    pub fn swap_disk(&self, server: usize, disk: Disk) -> Result<()> {
+        let folder = self.data_dir(server);
+        if disk != Disk::Kept && folder.exists() {
+            fs::remove_dir_all(&folder)?;
+        }
+        if disk == Disk::Old {
+            copy_folder(&folder.with_extension("old"), &folder)?;
+        }
+        Ok(())
+    }
+}
+
+/// Fills a folder with an authority, and a certificate for each of a run's servers.
+pub fn issue_certificates(layout: &Layout, folder: &Path) -> Result<()> {
+    let fleet = (0..layout.servers()).fold(Fleet::builder(CLUSTER), |fleet, server| {
+        fleet.server(layout.server_name(server), format!("localhost:{}", server + 1))
+    });
+    fs::create_dir_all(folder)?;
+    viewsync::tls::issue_missing(&fleet.build()?, folder, Duration::from_secs(30 * 86_400))?;
+    Ok(())
+}
+
+/// The server may be running, so a file that goes away meanwhile is no error.
+fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from).into_iter().flatten() {
+        let entry = entry?;
+        let (source, target) = (entry.path(), to.join(entry.file_name()));
+        if source.is_dir() {
+            copy_folder(&source, &target)?;
+        } else if let Err(error) = fs::copy(&source, target)
+            && error.kind() != std::io::ErrorKind::NotFound
+        {
+            return Err(error.into());
+        }
+    }
+    Ok(())
+}
