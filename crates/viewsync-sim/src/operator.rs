@@ -75,7 +75,7 @@ impl Operator {
     /// some view: whoever knows no later one cannot tell them from a primary that is cut off.
     pub fn look_in(&mut self, world: &mut World) {
         let retired = |server: &usize| !self.roster.contains(server);
-        let outvoted = world.history(self.group).any(|view| {
+        let outvoted = world.decided(self.group).any(|view| {
             world.servers_of(view).into_iter().filter(retired).count() >= view.majority()
         });
         if self.given_up.is_empty() && !outvoted {

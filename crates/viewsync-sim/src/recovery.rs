@@ -2,7 +2,9 @@
 //!
 //! Healing everything would hide a protocol that a cut-off minority can keep from settling.
 
-use viewsync_proto::{Outcome, View};
+use std::cmp::Reverse;
+
+use viewsync_proto::{GroupStatus, Outcome, View};
 
 use crate::agenda::{Micros, SECOND};
 use crate::dice::Dice;
@@ -76,45 +78,30 @@ impl Recovery<'_> {
         members.into_iter().find_map(unsettled).or_else(|| unaware_minority(self.world, self.group))
     }
 
-    /// Makes sure that a majority of the newest view is healed. False if too few are left.
+    /// Makes sure that a majority of each open view is healed. False if too few are left.
     fn heal_majority(&mut self, healed: &mut Vec<usize>) -> bool {
-        let Some((view, living)) = self.newest_view() else { return false };
-        if living.len() < view.majority() {
-            return false;
-        }
-        let (mut chosen, rest): (Vec<_>, Vec<_>) = living.iter().partition(|s| healed.contains(s));
-        if chosen.len() < view.majority() {
-            chosen
-                .extend(self.dice.shuffled(rest).into_iter().take(view.majority() - chosen.len()));
-            tell!("== healing {chosen:?}, a majority of {}", view.id);
-            heal(self.world, &chosen, &mut self.dice);
-            healed.extend(chosen);
-        }
-        true
-    }
-
-    /// The newest view, whether or not an application has heard of it, and who is still in it.
-    fn newest_view(&mut self) -> Option<(View, Vec<usize>)> {
         let (world, group) = (&mut *self.world, self.group);
         let statuses: Vec<_> =
-            world.servers().filter_map(|s| Some((s, world.status(s, group)?))).collect();
-        let staying = |server: &usize| world.app(*server, group).is_some_and(|app| !app.leaving);
-        let told = world.latest_view(group).map(|view| View::clone(view));
-        let is_over = |view: &View| {
-            told.as_ref().is_some_and(|told| told.id.epoch != view.id.epoch)
-                && world.history(group).any(|old| old.id.epoch == view.id.epoch)
-        };
-        let held = statuses.iter().filter_map(|(_, status)| status.view.as_ref());
-        let held = held.filter(|view| !is_over(view)).max_by_key(|view| view.id).cloned();
-        let view = match (held, told) {
-            (Some(held), Some(told)) if told.id.epoch == held.id.epoch && told.id > held.id => told,
-            (held, told) => held.or(told)?,
-        };
-        let listed = statuses
-            .iter()
-            .filter(|(_, s)| s.me.as_ref().is_some_and(|me| view.members.contains(me)));
-        let living = listed.map(|(server, _)| *server).filter(staying).collect();
-        Some((view, living))
+            world.servers().filter_map(|server| world.status(server, group)).collect();
+        let views = open_views(world, group, &statuses);
+        for view in &views {
+            let members = statuses.iter().filter_map(|status| status.me.as_ref());
+            let living = members.filter(|me| view.members.contains(me));
+            let living = living.map(|member| world.server_named(&member.server));
+            let staying =
+                living.filter(|server| world.app(*server, group).is_some_and(|app| !app.leaving));
+            let (well, rest): (Vec<_>, Vec<_>) =
+                staying.partition(|server| healed.contains(server));
+            let needed = view.majority().saturating_sub(well.len());
+            if needed > rest.len() {
+                return false;
+            } else if needed > 0 {
+                healed.extend(self.dice.shuffled(rest).into_iter().take(needed));
+                tell!("== healing {healed:?}, for a majority of {}", view.id);
+                heal(world, healed, &mut self.dice);
+            }
+        }
+        !views.is_empty()
     }
 
     /// Brings back the whole roster or, now and then, the living ones and an operator's word.
@@ -131,6 +118,24 @@ impl Recovery<'_> {
         self.operator.give_up_on(if forced { dead } else { Vec::new() });
         chosen
     }
+}
+
+/// The newest view and, until an application has been told of it, the one before as well: only then
+/// is it certain that every majority of the new one has somebody who knows that it was decided.
+fn open_views(world: &World, group: usize, statuses: &[GroupStatus]) -> Vec<View> {
+    let told = world.latest_view(group).map(|view| &**view);
+    let is_over = |view: &View| {
+        let seen = world.history(group).any(|old| old.id.epoch == view.id.epoch);
+        seen && told.is_some_and(|told| told.id.epoch != view.id.epoch || told.id > view.id)
+    };
+    let held = statuses.iter().filter_map(|status| status.view.as_ref());
+    let mut views: Vec<&View> = held.filter(|view| !is_over(view)).collect();
+    let epoch = views.iter().map(|view| view.id.epoch).max();
+    views.extend(told);
+    views.retain(|view| epoch.is_none_or(|epoch| view.id.epoch == epoch));
+    views.sort_by_key(|view| Reverse(view.id));
+    views.dedup_by_key(|view| view.id);
+    views.into_iter().take(2).cloned().collect()
 }
 
 /// Undoes every fault on these servers and between them.

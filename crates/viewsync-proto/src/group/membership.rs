@@ -142,7 +142,7 @@ impl Membership {
         self.review_soon();
         let answer = match vote {
             InView::Prepare(ballot) if ballot.coordinator == from => {
-                self.coordinator.observe(cx, ballot);
+                self.coordinator.observe_prepare(cx, ballot);
                 Some(match self.acceptor.promise(cx, &self.view, ballot) {
                     Ok(()) => InView::Promise(ballot, Box::new(self.promise(cx, donor))),
                     Err(higher) => InView::Outbid(higher),
@@ -151,7 +151,7 @@ impl Membership {
             InView::Accept(ballot, proposal)
                 if ballot.coordinator == from && proposal.follows(&self.view) =>
             {
-                self.coordinator.observe(cx, ballot);
+                self.coordinator.observe_accept(cx, ballot);
                 self.acceptor.consider(cx, &self.view, ballot, *proposal).err().map(InView::Outbid)
             }
             InView::Promise(ballot, promise) if promise.fits(&self.view) => {

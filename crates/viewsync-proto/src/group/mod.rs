@@ -135,7 +135,8 @@ impl Group {
         match &mut self.role {
             Role::Member(member) => member.detector.restart_clocks(now),
             Role::Installing(installing) => installing.hopeful_at = now,
-            Role::Seeking | Role::Learning(_) | Role::Left => {}
+            Role::Learning(learner) => learner.donor_answered_at = now,
+            Role::Seeking | Role::Left => {}
         }
     }
 

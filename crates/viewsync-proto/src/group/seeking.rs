@@ -19,6 +19,8 @@ use crate::wire::{Anew, Malformed, Place, Standing, Witness};
 
 /// How long an operator's word holds.
 const FORCE_LASTS: Duration = Duration::from_secs(10);
+/// In beats: how long it holds at the other servers, to whom it is repeated every beat.
+const HEARSAY_BEATS: u32 = 10;
 /// In beats: a member that has been able to fetch nothing for this long no longer counts as alive.
 const HOPELESS_BEATS: u32 = 20;
 
@@ -47,7 +49,16 @@ pub(super) struct Founding {
     founder: Option<Founder>,
     /// What this server can still swear to about `Group::known`, having given it up.
     witness: Option<Witness>,
+    /// Whom an operator has named as gone, here or elsewhere, and until when that holds.
     forced: Option<(Vec<Name>, Time)>,
+    order: Option<Order>,
+}
+
+/// An operator's word to this very server. The founder may be another, which may not be listening yet.
+struct Order {
+    gone: Vec<Name>,
+    until: Time,
+    repeat_at: Time,
 }
 
 impl Founding {
@@ -161,7 +172,7 @@ impl Group {
                 self.founding.founder.iter_mut().for_each(|f| f.handle_confirmed(from, ballot))
             }
             Anew::Force(gone) if gone.len() <= MAX_MEMBERS && !self.has_primary() => {
-                self.founding.forced = Some((gone, cx.now + FORCE_LASTS));
+                self.founding.forced = Some((gone, cx.now + HEARSAY_BEATS * cx.beat()));
             }
             Anew::Force(_) => {}
         }
@@ -253,10 +264,11 @@ impl Group {
     pub(super) fn step_seeking(&mut self, cx: &mut Context) -> bool {
         if self.has_primary() || matches!(self.role, Role::Left) {
             self.survey.stop();
-            self.founding.founder = None;
+            (self.founding.founder, self.founding.order) = (None, None);
             return false;
         }
         self.survey.poll(cx, self.known.as_deref());
+        self.repeat_order(cx);
         if self.leaving_since.is_some() {
             return false;
         }
@@ -367,20 +379,29 @@ impl Group {
         if self.has_primary() || standings.values().any(|standing| standing.place.primary) {
             return Err(ForceError::HasPrimary);
         }
+        let views = standings.values().filter_map(|standing| standing.place.view.as_ref());
+        let listed = |server| views.clone().any(|view| view.rank_of_server(server).is_some());
         for server in &gone {
             if *server == cx.host.server || standings.contains_key(server) {
                 return Err(ForceError::StillAnswers(server.clone()));
             } else if !cx.charter.roster.contains(server)
                 && !self.peers().any(|peer| peer == server)
+                && !listed(server)
             {
                 return Err(ForceError::NotOnRoster(server.clone()));
             }
         }
         warn!(group = %cx.charter.name, ?gone, "an operator has named servers as gone for good");
-        cx.charter
-            .roster
-            .iter()
-            .for_each(|server| self.tell(cx, server, Anew::Force(gone.clone())));
+        self.founding.order = Some(Order { gone, until: cx.now + FORCE_LASTS, repeat_at: cx.now });
         Ok(())
+    }
+
+    fn repeat_order(&mut self, cx: &mut Context) {
+        if let Some(order) = self.founding.order.as_mut().filter(|order| cx.now < order.until)
+            && cx.every(cx.beat(), &mut order.repeat_at)
+        {
+            let word = Anew::Force(order.gone.clone());
+            cx.charter.roster.iter().for_each(|server| self.tell(cx, server, word.clone()));
+        }
     }
 }

@@ -43,6 +43,9 @@ impl Group {
             Role::Learning(learner) => {
                 let reaches_all =
                     learner.view.members.iter().all(|m| self.survey.has_answer_from(&m.server));
+                if self.survey.has_answer_from(&learner.donor.server) {
+                    learner.donor_answered_at = cx.now;
+                }
                 let lesson = learner.poll(cx, &mut self.app.inbox, &mut self.backlog, reaches_all);
                 let view = learner.view.clone();
                 self.know(cx, view);

@@ -10,6 +10,8 @@ use crate::state::{MessageId, State};
 pub(crate) struct Oracle {
     pub(super) delivery: Delivery,
     pub(super) views: BTreeMap<ViewId, ViewRecord>,
+    /// What the protocols have installed, whether or not an application has been told.
+    pub decided: BTreeMap<ViewId, View>,
     /// In the order in which applications first heard of them.
     pub(super) epochs: Vec<EpochRecord>,
     pub(super) stays: Vec<Stay>,
@@ -69,6 +71,7 @@ impl Oracle {
         Oracle {
             delivery,
             views: BTreeMap::new(),
+            decided: BTreeMap::new(),
             epochs: Vec::new(),
             stays: Vec::new(),
             stay_of: BTreeMap::new(),

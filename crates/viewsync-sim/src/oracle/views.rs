@@ -9,6 +9,13 @@ use crate::state::State;
 use crate::violation::{Checked, broken, require};
 
 impl Oracle {
+    /// Some server's protocol is in this view.
+    pub fn decided(&mut self, view: View) -> Checked {
+        let first = self.decided.entry(view.id).or_insert_with(|| view.clone());
+        require!(*first == view, "single-successor", "both {first:?} and {view:?} were decided");
+        Ok(())
+    }
+
     /// An application with this state was handed a view. `stay` is the one it was in, if any.
     pub fn installed(
         &mut self,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use viewsync_proto::{Action, ConnectionId, GroupConfig, GroupId, SendError, Spill};
 
-use super::state::{Handle, Process, Task, World, name};
+use super::state::{Handle, Process, Server, Task, World, name};
 use crate::agenda::{Micros, NEVER};
 use crate::app::{App, Surroundings};
 use crate::disk::SpillFile;
@@ -14,6 +14,7 @@ use crate::oracle::Presence;
 use crate::state::MessageId;
 use crate::violation::{Checked, broken, require};
 
+const INSTALLED: Mark = "installed a view";
 /// More turns than this, with no time passing, is a busy loop.
 const MAX_SPINS: u32 = 1_000;
 /// What the protocol may add to the size of a message when it counts it against a budget.
@@ -153,9 +154,21 @@ impl World {
 
     fn collect_marks(&mut self, server: usize) {
         marks::drain(|mark| {
+            self.servers[server].has_installed |= mark == INSTALLED;
             *self.reached.entry(mark).or_default() += 1;
             self.unreported.push_back((server, mark));
         });
+    }
+
+    /// Shows the oracles the views that a protocol has installed, which no application may ever see.
+    fn note_installs(&mut self, server: usize) -> Checked {
+        if std::mem::take(&mut self.servers[server].has_installed) {
+            for group in self.groups() {
+                let view = self.status(server, group).and_then(|status| status.view);
+                view.map_or(Ok(()), |view| self.oracles[group].decided(view))?;
+            }
+        }
+        Ok(())
     }
 
     fn on_packet(&mut self, socket: Socket) {
@@ -239,6 +252,7 @@ impl World {
             self.tend_app(server, group)?;
         }
         self.collect_marks(server);
+        self.note_installs(server)?;
 
         let process = self.process(server);
         let wait = process.node.next_deadline().as_micros().saturating_sub(clock.as_micros());
@@ -324,9 +338,7 @@ impl World {
             + BOOKKEEPING_BYTES;
         let (now, budget) =
             (self.now(), self.layout.budgets[server] + (self.servers.len() + 3) * largest);
-        let super::state::Server { name, process: Some(process), seats } =
-            &mut self.servers[server]
-        else {
+        let Server { name, process: Some(process), seats, .. } = &mut self.servers[server] else {
             return Ok(());
         };
         let (Some(app), seat) = (&mut process.apps[group], &mut seats[group]) else {

@@ -46,6 +46,8 @@ pub(super) struct Server {
     pub name: Name,
     pub process: Option<Process>,
     pub seats: Vec<Seat>,
+    /// Its protocol has installed a view that the oracles have not been shown.
+    pub has_installed: bool,
 }
 
 /// What outlives a server's processes, for one group.
@@ -103,6 +105,7 @@ impl World {
             Server {
                 name: name(&marks::server_name(index)),
                 process: None,
+                has_installed: false,
                 seats: rosters.map(|roster| Seat { roster, ..Seat::default() }).collect(),
             }
         };
@@ -200,6 +203,11 @@ impl World {
     /// Every view that any application has installed, oldest first.
     pub fn history(&self, group: usize) -> impl Iterator<Item = &Arc<View>> {
         self.oracles[group].history()
+    }
+
+    /// Every view that any server's protocol has installed, even if no application heard of it.
+    pub(crate) fn decided(&self, group: usize) -> impl Iterator<Item = &View> {
+        self.oracles[group].decided.values()
     }
 
     /// The last that a message's sender was told of it.

@@ -1,5 +1,7 @@
 //! Leading a view change: when to start a ballot, and driving it to a decision.
 
+use std::collections::BTreeMap;
+
 use tracing::debug;
 
 use super::proposal::Promises;
@@ -12,6 +14,8 @@ use crate::wire::{Ballot, InView, Promise, Proposal};
 
 /// However far down the ranks a member is, it waits no more turns than this.
 const MOST_TURNS: usize = 8;
+/// A coordinator that hears from no majority rests one beat, then two, and so on this many times.
+const MOST_DOUBLINGS: u32 = 4;
 
 enum Phase {
     Preparing(Promises),
@@ -39,6 +43,12 @@ pub(crate) struct Coordinator {
     reason_since: Option<Time>,
     not_before: Time,
     ask_at: Time,
+    /// Each member's latest ballot, unless it has been seen to get as far as a proposal.
+    unproposed: BTreeMap<Rank, Ballot>,
+    /// Those who have had to begin again before they could propose. Their link may be too slow for
+    /// them ever to finish, so nobody waits for them a second time.
+    stuck: Ranks,
+    unpromised_ballots: u32,
 }
 
 impl Coordinator {
@@ -59,6 +69,19 @@ impl Coordinator {
             .as_mut()
             .filter(|attempt| attempt.ballot == ballot)
             .map(|attempt| &mut attempt.phase)
+    }
+
+    pub fn observe_prepare(&mut self, cx: &mut Context, ballot: Ballot) {
+        if self.unproposed.insert(ballot.coordinator, ballot).is_some_and(|last| last < ballot) {
+            self.stuck.insert(ballot.coordinator);
+        }
+        self.observe(cx, ballot);
+    }
+
+    pub fn observe_accept(&mut self, cx: &mut Context, ballot: Ballot) {
+        self.unproposed.remove(&ballot.coordinator);
+        self.stuck.remove(ballot.coordinator);
+        self.observe(cx, ballot);
     }
 
     /// Somebody has promised this ballot.
@@ -123,8 +146,8 @@ impl Coordinator {
         detector: &Detector,
         promised: Option<(Ballot, Time)>,
     ) -> bool {
-        let able =
-            Ranks::all(view.members.len()) - detector.suspects() - detector.verdict(cx).out();
+        let unable = detector.suspects() | detector.verdict(cx).out() | self.stuck;
+        let able = Ranks::all(view.members.len()) - unable;
         let mut from = self.reason_since.unwrap_or(cx.now);
         if let Some((ballot, heard_at)) = promised
             && ballot.coordinator != me
@@ -167,7 +190,8 @@ impl Coordinator {
                     return self.drive(cx, view, me, detector);
                 } else if timed_out {
                     debug!("abandoned a ballot that no majority promised");
-                    return self.abandon(cx, 1);
+                    self.unpromised_ballots = (self.unpromised_ballots + 1).min(MOST_DOUBLINGS);
+                    return self.abandon(cx, 1 << (self.unpromised_ballots - 1));
                 }
                 (reporters, &|| InView::Prepare(*ballot))
             }

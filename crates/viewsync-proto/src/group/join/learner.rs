@@ -22,6 +22,9 @@ use crate::wire::{InView, Malformed, Pieces, Proposal, Report, Transfer};
 
 /// In beats: how long a donor's application may take over the next part of a snapshot.
 const PATIENCE_BEATS: u32 = 600;
+/// In beats: how long a donor may say nothing in this group. Its link is no guide, since another
+/// group may keep that alive after it has left this one.
+const ABSENCE_BEATS: u32 = 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Snapshot {
@@ -47,6 +50,7 @@ pub(crate) struct Learner {
     pub position: Vec<u64>,
     snapshot: Snapshot,
     snapshot_moved_at: Time,
+    pub donor_answered_at: Time,
     report: Report,
     reported: Report,
     report_at: Time,
@@ -78,6 +82,7 @@ impl Learner {
             position: Vec::new(),
             snapshot: Snapshot::Awaited,
             snapshot_moved_at: cx.now,
+            donor_answered_at: cx.now,
             report: Report::default(),
             reported: Report::default(),
             report_at: cx.now + cx.beat(),
@@ -193,6 +198,7 @@ impl Learner {
         }
         self.stranded |= cx.links.has_crashed(&self.donor)
             || cx.links.watch(cx.now, &self.donor.server) >= cx.evict_after()
+            || cx.now - self.donor_answered_at > ABSENCE_BEATS * cx.beat()
             || self.snapshot < Snapshot::Arrived
                 && inbox.is_drained()
                 && cx.now - self.snapshot_moved_at > PATIENCE_BEATS * cx.beat();
