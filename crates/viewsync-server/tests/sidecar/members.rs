@@ -196,3 +196,16 @@ fn sigterm_tells_the_member_that_it_has_left() {
     assert!(eventually("the exit", || cluster.servers[2].try_wait().unwrap()).success());
     assert!(!cluster.path("s2").exists());
 }
+
+#[test]
+fn when_every_client_has_gone_the_next_ones_are_told_of_the_loss() {
+    let cluster = Cluster::start(3, EVICTION);
+    let first = three(&cluster);
+    assert_eq!(first[0].sees("view")[3], "first-start");
+    assert_eq!(cluster.connect(0).call("SEND g sold"), STABLE);
+    drop(first.map(Replica::stop));
+    for replica in three(&cluster) {
+        assert_eq!(replica.sees("view")[3], "may-have-lost");
+        assert!(replica.state().is_empty());
+    }
+}

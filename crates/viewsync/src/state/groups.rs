@@ -44,12 +44,13 @@ impl State {
     pub fn join(
         &mut self,
         now: Time,
-        config: GroupConfig,
+        mut config: GroupConfig,
     ) -> Result<(GroupId, Arc<Signals>), Error> {
         if self.closing {
             return Err(Error::Stopped);
         }
         let name = config.name.clone();
+        config.remembered = config.remembered.max(self.epochs.get(&name).copied());
         let id = self.node.join(now, config)?;
         let signals = Arc::new(Signals { room: Notify::new(), left: Answer::new() });
         let slot = GroupSlot {

@@ -27,6 +27,9 @@ pub(crate) struct State {
     pub node: Node,
     pub links: BTreeMap<ConnectionId, LinkSlot>,
     groups: BTreeMap<GroupId, GroupSlot>,
+    /// Each group's latest epoch. It outlives a leave, so that even without a data directory a
+    /// group that everybody has left and joined again is not taken for a first start.
+    epochs: BTreeMap<Name, Epoch>,
     /// Groups that are being left, and when to stop waiting for that. Earliest first.
     leaving: VecDeque<(Time, GroupId)>,
     /// No group may be joined, and the driver ends when none is left.
@@ -61,6 +64,7 @@ impl Shared {
             node: Node::new(config, Time::default()),
             links: BTreeMap::new(),
             groups: BTreeMap::new(),
+            epochs: BTreeMap::new(),
             leaving: VecDeque::new(),
             closing: false,
             stopped: false,
@@ -144,6 +148,7 @@ impl State {
                 Action::Remember { group: id, epoch } => {
                     if let Some(group) = self.groups.get_mut(&id).map(GroupSlot::begin_epoch_write)
                     {
+                        self.epochs.insert(group.clone(), epoch);
                         self.chores.push(Chore::Remember { id, group, epoch });
                     }
                 }
