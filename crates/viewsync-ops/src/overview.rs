@@ -252,3 +252,6 @@ fn history(statuses: &[&GroupStatus]) -> Vec<ViewChange> {
     let surplus = views.len().saturating_sub(HISTORY);
     views.into_values().skip(surplus).collect()
 }
+
+#[cfg(test)]
+mod tests;

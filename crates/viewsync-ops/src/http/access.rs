@@ -47,3 +47,18 @@ fn is_ours(host: &str, fleet: &Fleet) -> bool {
         host.parse::<IpAddr>().is_ok() || names.any(|name| name.eq_ignore_ascii_case(host))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Real-process tests cannot reach this: they connect from the loopback address.
+    #[test]
+    fn plain_http_from_another_machine_is_refused_unless_the_fleet_is_insecure() {
+        let (request, ()) = hyper::Request::get("/status").body(()).unwrap().into_parts();
+        let fleet = |insecure| Fleet::builder("c").server("a", "a:1").insecure(insecure).build();
+        let allowed = |private, insecure| check(&request, private, None, &fleet(insecure).unwrap());
+        assert_eq!(allowed(false, false), Err((StatusCode::FORBIDDEN, "use https")));
+        assert_eq!((allowed(true, false), allowed(false, true)), (Ok(()), Ok(())));
+    }
+}

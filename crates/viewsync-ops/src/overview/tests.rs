@@ -1,0 +1,91 @@
+use serde_json::{Value, json};
+
+use super::*;
+
+fn name(text: impl ToString) -> Name {
+    text.to_string().parse().unwrap()
+}
+
+fn id(number: u64) -> Value {
+    json!({ "epoch": { "round": 1, "nonce": 7 }, "number": number })
+}
+
+/// What a server of the roster a to e might say. Servers have one-letter names.
+fn status(phase: Phase, number: u64, members: &str, waits: &[(char, Why)]) -> GroupStatus {
+    let members: Vec<_> =
+        members.chars().map(|c| json!({ "server": c, "process": 1, "stay": 1 })).collect();
+    let view =
+        json!({ "id": id(number), "members": members, "origin": "first_start", "window_bytes": 1 });
+    GroupStatus {
+        group: name("g"),
+        roster: "abcde".chars().map(name).collect(),
+        phase,
+        me: None,
+        view: Some(serde_json::from_value(view).unwrap()),
+        state_as_of: None,
+        waiting_for: waits.iter().map(|&(at, why)| Wait { server: name(at), why }).collect(),
+        lag_ms: 0,
+        oldest_unstable_ms: 0,
+        memory_bytes: 0,
+        counters: Default::default(),
+        recent_views: Vec::new(),
+    }
+}
+
+/// Each of the servers on the left gives the answer on the right.
+fn merge(said: &[(&str, GroupStatus)]) -> GroupOverview {
+    let answers = (said.iter())
+        .flat_map(|(servers, status)| servers.chars().map(|at| (name(at), vec![status.clone()])));
+    let roster: Vec<_> = "abcde".chars().map(name).collect();
+    GroupOverview::merge(&name("g"), &roster, &answers.collect())
+}
+
+#[test]
+fn a_server_that_is_cut_off_does_not_blame_a_healthy_primary() {
+    let everybody = ['a', 'b', 'c', 'd'].map(|server| (server, Why::Silent));
+    let group = merge(&[
+        ("abcd", status(Phase::Primary, 5, "abcd", &[])),
+        ("e", status(Phase::Minority, 4, "abcde", &everybody)),
+    ]);
+    assert_eq!((group.health, group.waiting_for), (Health::Degraded, vec![]));
+    assert_eq!(group.servers[4].waiting_for.len(), 4);
+}
+
+#[test]
+fn a_server_that_has_just_woken_up_is_not_a_primary() {
+    let group = merge(&[
+        ("a", status(Phase::Minority, 9, "abc", &[('b', Why::Crashed), ('c', Why::Crashed)])),
+        ("e", status(Phase::Primary, 4, "abcde", &[])),
+    ]);
+    assert_eq!((group.health, group.has_primary), (Health::NoPrimary, false));
+    assert_eq!(group.view.unwrap().number, 9);
+}
+
+#[test]
+fn the_most_widely_blamed_comes_first_with_the_commonest_reason() {
+    let group = merge(&[
+        ("a", status(Phase::Primary, 1, "abcde", &[('d', Why::Silent), ('e', Why::Silent)])),
+        ("bc", status(Phase::Primary, 1, "abcde", &[('e', Why::Lagging)])),
+    ]);
+    assert_eq!(group.health, Health::HeldUp);
+    let blame = |server, why, reported_by| Blame { server: name(server), why, reported_by };
+    assert_eq!(group.waiting_for, [blame("e", Why::Lagging, 3), blame("d", Why::Silent, 1)]);
+}
+
+#[test]
+fn history_is_pieced_together_with_each_views_longest_flush() {
+    let saw = |views: &[(u64, u64)]| {
+        let change = |&(number, flush_micros): &(u64, u64)| ViewChange {
+            id: serde_json::from_value(id(number)).unwrap(),
+            size: 5,
+            changes: Vec::new(),
+            flush_micros,
+            age_ms: 0,
+        };
+        let recent_views = views.iter().map(change).collect();
+        GroupStatus { recent_views, ..status(Phase::Primary, 3, "abcde", &[]) }
+    };
+    let group = merge(&[("a", saw(&[(2, 10), (3, 90)])), ("b", saw(&[(1, 0), (2, 40)]))]);
+    let history = group.recent_views.iter().map(|view| (view.id.number, view.flush_micros));
+    assert!(history.eq([(1, 0), (2, 40), (3, 90)]));
+}

@@ -1,0 +1,68 @@
+use std::io::{BufRead, BufReader};
+use std::net::TcpStream;
+use std::process::{Child, Stdio};
+
+use rustix::process::Signal;
+
+use crate::cluster::{Cluster, eventually, http, members, signal};
+
+/// `viewsync dev`, with its fleet file where the cluster's commands look for one.
+struct Dev {
+    launcher: Child,
+    pids: Vec<u32>,
+    ports: std::ops::Range<u16>,
+    cluster: Cluster,
+}
+
+impl Dev {
+    fn start() -> Dev {
+        let cluster = Cluster::new("a", &[]);
+        let port = viewsync_ops::free_ports(6).unwrap();
+        let args = format!("dev --servers 3 --port {port} --http-port {} --dir .", port + 3);
+        cluster.run(&args).expect(1, &["somebody's own fleet file"]);
+        std::fs::remove_file(cluster.path("fleet.toml")).unwrap();
+
+        let mut command = cluster.command(&args);
+        let mut launcher = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let lines = BufReader::new(launcher.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let pid = |line: String| line.split_once(" pid ")?.1.split(' ').next()?.parse().ok();
+        let pids = lines.filter_map(pid).take(3).collect();
+        let dev = Dev { launcher, pids, ports: port..port + 6, cluster };
+        for port in port + 3..port + 6 {
+            eventually("it is ready", || http(port, "GET /readyz", "").filter(|it| it.0 == 200));
+        }
+        assert_eq!(dev.open_ports(), 6);
+        dev
+    }
+
+    fn open_ports(&self) -> usize {
+        self.ports.clone().filter(|port| TcpStream::connect(("127.0.0.1", *port)).is_ok()).count()
+    }
+}
+
+impl Drop for Dev {
+    fn drop(&mut self) {
+        let _ = self.launcher.kill();
+        let _ = self.launcher.wait();
+    }
+}
+
+#[test]
+fn killing_one_server_leaves_the_others_and_interrupting_the_launcher_ends_them() {
+    let mut dev = Dev::start();
+    dev.cluster.run("status").expect(0, &[]);
+    signal(dev.pids[0], Signal::KILL);
+    dev.cluster.wait_for("chat", |chat| chat.has_primary && members(chat) == "s2s3");
+
+    signal(dev.launcher.id(), Signal::INT);
+    assert!(dev.launcher.wait().unwrap().success());
+    assert_eq!(dev.open_ports(), 0);
+}
+
+#[test]
+fn no_server_outlives_a_killed_launcher_even_if_it_is_paused() {
+    let dev = Dev::start();
+    signal(dev.pids[1], Signal::STOP);
+    signal(dev.launcher.id(), Signal::KILL);
+    eventually("every port is closed", || (dev.open_ports() == 0).then_some(()));
+}

@@ -1,0 +1,85 @@
+//! The operator port, against those who should not be using it.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use crate::cluster::{Cluster, NO_EVICTION, PATIENCE, SECURED, channel, http};
+
+#[test]
+fn off_loopback_the_port_opens_only_with_tls_and_a_token() {
+    let token_only = "auth.operator_token_file = 'operator.token'\n";
+    let cluster = Cluster::new("a", &[SECURED]);
+    for rest in ["", "tls.dir = 'certs'\n", token_only] {
+        cluster.write_fleet("a", &[rest]);
+        cluster.run("serve --name a --http-listen 0.0.0.0:0").expect(1, &["insecure = true"]);
+    }
+}
+
+#[test]
+fn a_reload_cannot_unlock_a_port_that_is_off_loopback() {
+    let mut cluster = Cluster::new("a", &[SECURED, &channel("g", "a")]);
+    fs::copy(cluster.path("fleet.toml"), cluster.path("mine.toml")).unwrap();
+    cluster.edit_fleet("a.http = '127.0.0.1", "a.http = '0.0.0.0");
+    cluster.start('a');
+    cluster.edit_fleet("auth.", "# auth.");
+    cluster.run("reload --fleet mine.toml").expect(1, &["refused by a", "operator_token_file"]);
+    assert_eq!(cluster.get('a', "/status").unwrap().0, 401);
+}
+
+#[test]
+fn everything_but_probes_and_the_empty_page_needs_the_token() {
+    let cluster = Cluster::formed("ab", &[SECURED, NO_EVICTION, &channel("g", "ab")]);
+    let ask = |line, token: &str| {
+        http(cluster.http_port('a'), line, &format!("Authorization: Bearer {token}\r\n")).unwrap()
+    };
+    let token = fs::read_to_string(cluster.path("operator.token")).unwrap();
+    for line in ["GET /status", "GET /fleet", "GET /metrics", "POST /reload", "POST /force"] {
+        for wrong in ["", "wrong", &token[..32]] {
+            assert_eq!(ask(line, wrong).0, 401, "{line}");
+        }
+    }
+    for line in ["GET /", "GET /healthz", "GET /readyz"] {
+        assert_eq!(ask(line, "").0, 200, "{line}");
+    }
+    // For this, one server must have shown the token to the other, over TLS.
+    assert!(ask("GET /fleet", token.trim()).1.contains(r#""servers":2,"unreachable":{}"#));
+
+    // The token is not given to a server that another authority vouches for.
+    let stranger = Cluster::new("ab", &[SECURED]);
+    fs::copy(stranger.path("certs/ca.pem"), cluster.path("certs/ca.pem")).unwrap();
+    cluster.run("status").expect(3, &["invalid peer certificate"]);
+}
+
+#[test]
+fn with_no_token_a_hostile_web_page_still_gets_nothing() {
+    let cluster = Cluster::formed("a", &[&channel("g", "a")]);
+    let status = |line, headers| http(cluster.http_port('a'), line, headers).unwrap().0;
+    assert_eq!(status("GET /status", "Host: localhost:1\r\n"), 200);
+    assert_eq!(status("GET /status", "Host: rebound.example:1\r\n"), 403);
+    assert_eq!(status("POST /reload", "Content-Type: text/plain\r\n"), 415);
+}
+
+#[test]
+fn idle_and_garbled_connections_are_dropped_and_keep_nobody_out() {
+    let cluster = Cluster::formed("abc", &[SECURED, NO_EVICTION, &channel("g", "abc")]);
+    let openings: [&[u8]; 5] =
+        [b"", b"GET /healthz HT", b"\x16\x03\x01\x02", b"\xff\x00garbage\r\n\r\n", &[b'a'; 40_000]];
+    let flood: Vec<_> = (openings.iter().cycle().take(400))
+        .map(|opening| {
+            let mut stream = TcpStream::connect(("127.0.0.1", cluster.http_port('a'))).unwrap();
+            let _ = stream.write_all(opening);
+            stream
+        })
+        .collect();
+    assert_eq!(cluster.get('a', "/healthz").unwrap().0, 200);
+    cluster.run("status").expect(0, &["g ok", "3 of 3 servers answered"]);
+    assert_eq!(cluster.send('a', "g"), "STABLE");
+
+    for mut stream in flood {
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        if let Err(error) = stream.read_to_end(&mut Vec::new()) {
+            assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+use std::fs;
+
+use rustix::process::Signal;
+use viewsync::{Origin, ServerStatus};
+
+use crate::cluster::{Cluster, NO_EVICTION, SECURED, channel, eventually, http, members};
+
+fn roster_at(cluster: &Cluster, server: char) -> String {
+    let status = cluster.get(server, "/status").unwrap().1;
+    serde_json::from_str::<ServerStatus>(&status).unwrap().groups[0].roster.concat()
+}
+
+#[test]
+fn servers_and_groups_come_and_go_without_a_restart() {
+    let mut cluster = Cluster::formed("abc", &[NO_EVICTION, &channel("g", "abc")]);
+    let epoch = cluster.wait_for("g", |_| true).view.unwrap().epoch;
+
+    cluster.write_fleet("abcd", &[NO_EVICTION, &channel("g", "abcd"), &channel("h", "bcd")]);
+    cluster.run("reload").expect(3, &["3 of 4 servers reloaded", "no answer from d"]);
+    cluster.start('d');
+    cluster.wait_until_whole();
+    assert_eq!([cluster.send('d', "g"), cluster.send('b', "h")], ["STABLE"; 2]);
+
+    cluster.write_fleet("abcd", &[NO_EVICTION, &channel("g", "bcd")]);
+    "abcd".chars().for_each(|server| cluster.signal(server, Signal::HUP));
+    let g = cluster.wait_for("g", |g| members(g) == "bcd");
+    assert_eq!(g.view.unwrap().epoch, epoch);
+    eventually("h is gone", || cluster.send('b', "h").contains("NOGROUP").then_some(()));
+    eventually("a is off the roster", || (roster_at(&cluster, 'b') == "bcd").then_some(()));
+    assert_eq!(cluster.send('b', "g"), "STABLE");
+    cluster.run("views").expect(0, &["d joined", "a left"]);
+}
+
+#[test]
+fn a_dropped_server_stays_on_the_roster_until_it_has_left() {
+    let mut cluster = Cluster::formed("abcd", &[NO_EVICTION, &channel("g", "abcd")]);
+    cluster.write_fleet("abc", &[NO_EVICTION, &channel("g", "abc")]);
+    cluster.run("reload").expect(0, &["g keeps d on its roster"]);
+    assert_eq!(roster_at(&cluster, 'a'), "abcd");
+    assert_eq!(cluster.send('d', "g"), "STABLE");
+
+    cluster.stop('d', Signal::TERM);
+    for server in "abc".chars() {
+        eventually("d is off the roster", || (roster_at(&cluster, server) == "abc").then_some(()));
+    }
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn a_reload_cannot_make_a_minority_into_a_second_primary() {
+    let cluster = Cluster::formed("abc", &[&channel("g", "abc")]);
+    let epoch = cluster.wait_for("g", |_| true).view.unwrap().epoch;
+    "bc".chars().for_each(|server| cluster.signal(server, Signal::STOP));
+    cluster.wait_for("g", |g| !g.has_primary);
+
+    cluster.write_fleet("a", &[&channel("g", "a")]);
+    cluster.run("reload").expect(0, &["g keeps b, c on its roster"]);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(cluster.send('a', "g").contains("REFUSED"));
+    assert_eq!(cluster.wait_for("g", |_| true).view.unwrap().epoch, epoch);
+}
+
+#[test]
+fn when_one_of_two_has_left_taking_it_off_the_roster_lets_the_other_go_on() {
+    let mut cluster = Cluster::formed("ab", &[NO_EVICTION, &channel("g", "ab")]);
+    cluster.stop('b', Signal::TERM);
+    cluster.wait_for("g", |g| !g.has_primary);
+    cluster.write_fleet("a", &[NO_EVICTION, &channel("g", "a")]);
+    cluster.run("reload").expect(0, &[]);
+    let g = cluster.wait_for("g", |g| g.has_primary && members(g) == "a");
+    assert_eq!(g.view.unwrap().origin, Origin::NothingLost);
+}
+
+#[test]
+fn a_bad_file_is_refused_and_the_old_one_stays() {
+    let good = [NO_EVICTION, &channel("g", "abc")];
+    let cluster = Cluster::formed("abc", &good);
+    let reload =
+        || http(cluster.http_port('a'), "POST /reload", "Content-Type: application/json\r\n");
+    let own_port = cluster.http_port('a').to_string();
+    for (from, to, complaint) in [
+        ("roster", "rooster", "rooster"),
+        ("\"c\"]", "\"z\"]", "there is no server z"),
+        ("'test'", "'other'", "cluster"),
+        ("'test'", "'test'\nauth.operator_token_file = 'missing'", "cannot be read"),
+        (&own_port, "9", "cannot change while it runs"),
+    ] {
+        cluster.write_fleet("abc", &good);
+        cluster.edit_fleet(from, to);
+        let (status, why) = reload().unwrap();
+        assert!(status == 409 && why.contains(complaint), "{status} {why}");
+        assert_eq!(roster_at(&cluster, 'a'), "abc");
+    }
+    assert!(cluster.has_metric('a', "viewsync_reload_refused 1"));
+
+    fs::write(cluster.path("fleet.toml"), "not even TOML").unwrap();
+    cluster.signal('b', Signal::HUP);
+    eventually("b complains", || cluster.log('b').contains("reload refused").then_some(()));
+    assert_eq!(cluster.send('b', "g"), "STABLE");
+
+    cluster.write_fleet("abc", &good);
+    cluster.run("reload").expect(0, &["3 of 3"]);
+    assert!(cluster.has_metric('a', "viewsync_reload_refused 0"));
+}
+
+#[test]
+fn reload_says_when_the_new_file_has_not_reached_a_server() {
+    let cluster = Cluster::formed("a", &[&channel("g", "a")]);
+    let text = fs::read_to_string(cluster.path("fleet.toml")).unwrap();
+    fs::write(cluster.path("mine.toml"), text + &channel("h", "a")).unwrap();
+    cluster.run("reload --fleet mine.toml").expect(1, &["a read a file with other servers"]);
+}
+
+#[test]
+fn certificates_and_the_token_are_replaced_without_a_view_change() {
+    let cluster = Cluster::formed("abc", &[SECURED, NO_EVICTION, &channel("g", "abc")]);
+    let view = || cluster.wait_for("g", |_| true).view.map(|view| (view.epoch, view.number));
+    let expiry = |token: &str| {
+        let header = format!("Authorization: Bearer {}\r\n", token.trim());
+        let metrics = http(cluster.http_port('a'), "GET /metrics", &header)?.1;
+        let name = "viewsync_certificate_expiry_timestamp_seconds ";
+        metrics.lines().find_map(|line| line.strip_prefix(name)?.parse::<f64>().ok())
+    };
+    let old_token = fs::read_to_string(cluster.path("operator.token")).unwrap();
+    let (before, old_expiry) = (view(), expiry(&old_token).unwrap());
+
+    cluster.run("certs --renew --days 800").expect(0, &["to a, b, c"]);
+    fs::write(cluster.path("operator.token"), "new").unwrap();
+    cluster.run("status").expect(3, &["token is missing or wrong"]);
+    "abc".chars().for_each(|server| cluster.signal(server, Signal::HUP));
+    cluster.wait_until_whole();
+    assert!(eventually("a has reloaded", || expiry("new")) > old_expiry + 400.0 * 86400.0);
+    assert_eq!(expiry(&old_token), None);
+    assert_eq!(view(), before);
+}

@@ -1,0 +1,86 @@
+use std::time::Duration;
+
+use rustix::process::Signal;
+use viewsync::Why;
+use viewsync_ops::Health;
+
+use crate::cluster::{Cluster, NO_EVICTION, channel, eventually, group, members};
+
+#[test]
+fn status_follows_a_group_from_first_start_to_losing_its_majority() {
+    let mut cluster = Cluster::new("abc", &[NO_EVICTION, &channel("g", "abc")]);
+    cluster.run("status").expect(3, &["g unknown", "no status from a, b, c: connection refused"]);
+
+    cluster.start('a');
+    cluster.start('b');
+    cluster.wait_for("g", |g| g.waiting_for.iter().map(|blame| &*blame.server).eq(["c"]));
+    cluster.run("status").expect(3, &["g no_primary", "a seeking", "waiting for c"]);
+    assert_eq!(cluster.get('a', "/readyz"), Some((503, "g: seeking\n".into())));
+
+    cluster.start('c');
+    cluster.wait_until_whole();
+    cluster.run("status").expect(0, &["g ok", "3/3", "3 of 3 servers answered"]);
+    assert!(cluster.has_metric('a', "viewsync_group_primary{group=\"g\"} 1"));
+
+    cluster.stop('c', Signal::KILL);
+    cluster.wait_for("g", |g| g.health == Health::Degraded && members(g) == "ab");
+    cluster.run("status").expect(0, &["g degraded", "2/3", "c unreachable no"]);
+    cluster.run("views").expect(0, &["formed", "c crashed"]);
+
+    cluster.stop('b', Signal::KILL);
+    cluster.wait_for("g", |g| !g.has_primary);
+    cluster.run("status").expect(3, &["g no_primary", "a minority", "waiting for b"]);
+    assert_eq!(cluster.get('a', "/readyz"), Some((503, "g: minority\n".into())));
+    assert_eq!(cluster.get('a', "/healthz").unwrap().0, 200);
+    assert!(cluster.has_metric('a', "viewsync_group_primary{group=\"g\"} 0"));
+}
+
+#[test]
+fn a_paused_server_is_named_as_the_one_that_holds_up_its_groups() {
+    let groups = [NO_EVICTION, &channel("with", "abc"), &channel("without", "abd")];
+    let cluster = Cluster::formed("abcd", &groups);
+    cluster.signal('c', Signal::STOP);
+    std::thread::scope(|scope| {
+        let send = scope.spawn(|| cluster.send('a', "with"));
+        let held = cluster.wait_for("with", |g| {
+            g.oldest_unstable_ms > 0 && g.waiting_for.iter().any(|blame| blame.why == Why::Silent)
+        });
+        assert_eq!((held.health, held.waiting_for.len()), (Health::HeldUp, 1));
+        let phrases = ["with held_up", "without ok", "waiting for c (silent): with test:"];
+        cluster.run("status").expect(0, &phrases);
+        let waited = r#"viewsync_group_waited_seconds_total{group="with",peer="c",why="silent"}"#;
+        eventually("the wait is counted", || cluster.has_metric('a', waited).then_some(()));
+        cluster.signal('c', Signal::CONT);
+        assert_eq!(send.join().unwrap(), "STABLE");
+    });
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn a_server_is_not_ready_until_its_application_has_joined() {
+    let mut cluster = Cluster::new("a", &[&group("g", "a")]);
+    cluster.start('a');
+    assert_eq!(cluster.get('a', "/readyz"), Some((503, "g: not_joined\n".into())));
+    cluster.run("status g").expect(3, &["g no_primary", "a not_joined"]);
+    cluster.run("status nonesuch").expect(1, &["no group nonesuch"]);
+}
+
+#[test]
+fn logs_have_a_line_for_each_view_and_are_otherwise_silent() {
+    let mut cluster = Cluster::formed("abc", &[NO_EVICTION, &channel("g", "abc")]);
+    let before = cluster.log('a');
+    (0..50).for_each(|_| assert_eq!(cluster.send('a', "g"), "STABLE"));
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(cluster.log('a'), before);
+
+    assert!(cluster.stop('c', Signal::TERM).success());
+    cluster.wait_for("g", |g| members(g) == "ab");
+    cluster.run("views g").expect(0, &["c left"]);
+    let line = eventually("the view is logged", || {
+        let log = cluster.log('a').split_off(before.len());
+        let mut lines = log.lines().filter_map(|line| serde_json::from_str(line).ok());
+        lines.find(|line: &serde_json::Value| line["target"] == "viewsync::view")
+    });
+    assert_eq!(line["group"], "g");
+    assert!(line.to_string().to_lowercase().contains("left"), "{line}");
+}

@@ -1,0 +1,10 @@
+# From the repository's root: docker build -f deploy/Dockerfile -t viewsync:0.1.0 .
+FROM rust:1-bookworm AS build
+WORKDIR /src
+COPY . .
+RUN cargo build --release --locked -p viewsync-server -p viewsync-cache
+
+FROM debian:bookworm-slim
+COPY --from=build /src/target/release/viewsync /src/target/release/viewsync-cache /usr/local/bin/
+USER 65532
+ENTRYPOINT ["viewsync"]

@@ -1,0 +1,70 @@
+# promtool test rules deploy/alerts.test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 1m
+
+tests:
+  - name: one server is cut off for a while, and then the group stops
+    interval: 1m
+    input_series:
+      - { series: 'viewsync_group_primary{instance="a", group="g"}', values: 1x19 0x10 }
+      - { series: 'viewsync_group_members{instance="a", group="g"}', values: 3x4 2x25 }
+      - { series: 'viewsync_group_roster_servers{instance="a", group="g"}', values: 3x30 }
+      - { series: 'viewsync_group_primary{instance="c", group="g"}', values: 1x4 0x25 }
+      - series: 'viewsync_group_waited_seconds_total{instance="c", group="g", peer="a", why="silent"}'
+        values: 0x4 0+60x25
+    promql_expr_test:
+      - { expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 4m }
+      - expr: *firing
+        eval_time: 18m
+        exp_samples:
+          - { labels: '{alertname="ViewsyncServerOutOfGroup"}', value: 1 }
+          - { labels: '{alertname="ViewsyncOneFailureFromStopping"}', value: 1 }
+      - expr: *firing
+        eval_time: 22m
+        exp_samples: [{ labels: '{alertname="ViewsyncNoPrimary"}', value: 1 }]
+
+  - name: a lagging member is named, and a donor is not
+    interval: 1m
+    input_series:
+      - { series: 'viewsync_group_primary{instance="a", group="g"}', values: 1x10 }
+      - series: 'viewsync_group_waited_seconds_total{instance="a", group="g", peer="b", why="lagging"}'
+        values: 0+20x10
+      - series: 'viewsync_group_waited_seconds_total{instance="a", group="g", peer="c", why="donating"}'
+        values: 0+60x10
+    alert_rule_test:
+      - alertname: ViewsyncHeldUp
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: page, group: g, peer: b, why: lagging }
+            exp_annotations: { summary: g keeps waiting for b (lagging) }
+
+  - name: each epoch that may have lost data is reported, and then left alone
+    interval: 1m
+    input_series:
+      - { series: 'viewsync_group_epoch{instance="a", group="g"}', values: 1x19 2x19 3x39 4x20 }
+      - { series: 'viewsync_group_may_have_lost{instance="a", group="g"}', values: 0x39 1x60 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 25m }
+      - expr: *firing
+        eval_time: 45m
+        exp_samples: &loss [{ labels: '{alertname="ViewsyncFormedAnewWithLoss"}', value: 1 }]
+      - { expr: *firing, eval_time: 70m }
+      - { expr: *firing, eval_time: 85m, exp_samples: *loss }
+
+  - name: housekeeping
+    interval: 1m
+    input_series:
+      - { series: 'viewsync_views_total{instance="a", group="g"}', values: 0+2x3 6x16 6+2x20 }
+      - { series: 'viewsync_group_roster_servers{instance="a", group="g"}', values: 3x40 }
+      - { series: 'up{job="viewsync", instance="b"}', values: 1x19 0x20 }
+      - { series: 'viewsync_reload_refused{instance="a"}', values: 0x19 1x20 }
+      - { series: 'viewsync_certificate_expiry_timestamp_seconds{instance="a"}', values: 1210800x40 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m }
+      - expr: *firing
+        eval_time: 35m
+        exp_samples:
+          - { labels: '{alertname="ViewsyncChurn"}', value: 1 }
+          - { labels: '{alertname="ViewsyncServerDown"}', value: 1 }
+          - { labels: '{alertname="ViewsyncReloadRefused"}', value: 1 }
+          - { labels: '{alertname="ViewsyncCertificateExpiring"}', value: 1 }

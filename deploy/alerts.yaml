@@ -1,0 +1,79 @@
+# Prometheus alert rules for one viewsync cluster, scraped as job "viewsync".
+# docs/operations.md says what to do about each; alerts.test.yaml tests them.
+groups:
+  - name: viewsync
+    rules:
+      - alert: ViewsyncNoPrimary
+        expr: max by (group) (viewsync_group_primary) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.group }} refuses sends. Run: viewsync status {{ $labels.group }}"
+
+      - alert: ViewsyncHeldUp
+        # Only a primary's members count: a server that is cut off blames everybody else.
+        expr: |
+          max by (group, peer, why) (
+            rate(viewsync_group_waited_seconds_total{why!="donating"}[2m])
+            and on (instance, group) min_over_time(viewsync_group_primary[2m]) == 1
+          ) > 0.1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.group }} keeps waiting for {{ $labels.peer }} ({{ $labels.why }})"
+
+      - alert: ViewsyncFormedAnewWithLoss
+        # Fires for a while after each such epoch begins, though the gauge stays up throughout it.
+        expr: |
+          max by (group) (viewsync_group_epoch and viewsync_group_may_have_lost == 1)
+          > max by (group) (max_over_time(viewsync_group_epoch[1d] offset 15m))
+          or max by (group) (viewsync_group_may_have_lost)
+          > max by (group) (max_over_time(viewsync_group_may_have_lost[1h] offset 15m))
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.group }} was formed anew, and may have lost stable messages"
+
+      - alert: ViewsyncServerOutOfGroup
+        expr: viewsync_group_primary == 0 and on (group) max by (group) (viewsync_group_primary) == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is running but is not in {{ $labels.group }}"
+
+      - alert: ViewsyncOneFailureFromStopping
+        expr: |
+          max by (group) (
+            viewsync_group_members < 3 and viewsync_group_roster_servers >= 3
+            and viewsync_group_primary == 1
+          )
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "One more failure would stop {{ $labels.group }}"
+
+      - alert: ViewsyncChurn
+        # A rolling restart makes two views for each server.
+        expr: max by (group) (increase(viewsync_views_total[15m]) > 4 * viewsync_group_roster_servers)
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.group }} keeps changing view. Run: viewsync views {{ $labels.group }}"
+
+      - alert: ViewsyncServerDown
+        expr: up{job="viewsync"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped"
+
+      - alert: ViewsyncReloadRefused
+        expr: viewsync_reload_refused == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} refused its fleet file, and may not start with it"
+
+      - alert: ViewsyncCertificateExpiring
+        expr: viewsync_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} runs out within 14 days"

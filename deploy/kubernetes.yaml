@@ -1,0 +1,166 @@
+# A service of three pods, each with viewsync as a sidecar. See docs/operations.md.
+# Needs Kubernetes 1.29 or later. Replace the two images, save the fleet file below as
+# fleet/fleet.toml, and then:
+#
+#   viewsync certs --fleet fleet/fleet.toml
+#   mv certs/ca.key SOMEWHERE_SAFE
+#   kubectl create secret generic seats-certs --from-file=certs
+#   kubectl create secret generic seats-token --from-file=token
+#   kubectl apply -f kubernetes.yaml
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: seats-fleet
+data:
+  fleet.toml: |
+    cluster = "tidewell"
+    tls.dir = "../certs"
+    auth.operator_token_file = "../token/operator.token"
+
+    [servers.seats-0]
+    address = "seats-0.seats:7001"
+    listen = "0.0.0.0:7001"
+    client = "127.0.0.1:7000"
+    http = "seats-0.seats:9100"
+
+    [servers.seats-1]
+    address = "seats-1.seats:7001"
+    listen = "0.0.0.0:7001"
+    client = "127.0.0.1:7000"
+    http = "seats-1.seats:9100"
+
+    [servers.seats-2]
+    address = "seats-2.seats:7001"
+    listen = "0.0.0.0:7001"
+    client = "127.0.0.1:7000"
+    http = "seats-2.seats:9100"
+
+    [groups.seats]
+    roster = ["seats-0", "seats-1", "seats-2"]
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: seats
+spec:
+  clusterIP: None
+  # A pod becomes ready by talking to its peers, so they must be able to find it before then.
+  publishNotReadyAddresses: true
+  selector: { app: seats }
+  ports:
+    - { name: peer, port: 7001 }
+    - { name: operator, port: 9100 }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: seats
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app: seats }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: seats
+spec:
+  serviceName: seats
+  replicas: 3
+  # A group first forms when its whole roster answers. Started in order, the first pod would wait
+  # for ever. Updates still go one pod at a time, each waiting for /readyz.
+  podManagementPolicy: Parallel
+  minReadySeconds: 5
+  selector:
+    matchLabels: { app: seats }
+  template:
+    metadata:
+      labels: { app: seats }
+    spec:
+      automountServiceAccountToken: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        fsGroup: 65532
+        seccompProfile: { type: RuntimeDefault }
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app: seats }
+      initContainers:
+        - name: viewsync
+          image: viewsync:0.1.0 # from deploy/Dockerfile
+          # Makes it a sidecar, which starts before the application and stops after it.
+          restartPolicy: Always
+          args:
+            - serve
+            - --name=$(POD_NAME)
+            - --data-dir=/var/lib/viewsync
+            - --http-listen=0.0.0.0:9100
+            - --log-format=json
+          env:
+            - { name: VIEWSYNC_FLEET, value: /etc/viewsync/fleet/fleet.toml }
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: { fieldPath: metadata.name }
+          ports:
+            - { name: peer, containerPort: 7001 }
+            - { name: operator, containerPort: 9100 }
+          # Not /readyz, which waits for the application to join.
+          startupProbe:
+            httpGet: { path: /healthz, port: operator }
+            periodSeconds: 1
+            failureThreshold: 30
+          livenessProbe:
+            httpGet: { path: /healthz, port: operator }
+            timeoutSeconds: 3
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: { path: /readyz, port: operator }
+            periodSeconds: 2
+          # No CPU limit: to its group, a throttled member is a paused one.
+          resources:
+            requests: { cpu: 500m, memory: 256Mi }
+            limits: { memory: 512Mi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: fleet, mountPath: /etc/viewsync/fleet }
+            - { name: token, mountPath: /etc/viewsync/token }
+            # Each pod sees its own key alone, so that it cannot vote as another. Kubernetes does
+            # not refresh such a mount: renew certificates with `kubectl rollout restart`.
+            - { name: certs, mountPath: /etc/viewsync/certs, subPathExpr: $(POD_NAME) }
+            - { name: data, mountPath: /var/lib/viewsync }
+      containers:
+        - name: app
+          image: your-service:1.0 # connects to 127.0.0.1:7000 and joins `seats`
+      volumes:
+        - name: fleet
+          configMap: { name: seats-fleet }
+        - name: token
+          secret: { secretName: seats-token }
+        - name: certs
+          secret:
+            secretName: seats-certs
+            items:
+              - { key: ca.pem, path: seats-0/ca.pem }
+              - { key: seats-0.pem, path: seats-0/seats-0.pem }
+              - { key: seats-0.key, path: seats-0/seats-0.key }
+              - { key: ca.pem, path: seats-1/ca.pem }
+              - { key: seats-1.pem, path: seats-1/seats-1.pem }
+              - { key: seats-1.key, path: seats-1/seats-1.key }
+              - { key: ca.pem, path: seats-2/ca.pem }
+              - { key: seats-2.pem, path: seats-2/seats-2.pem }
+              - { key: seats-2.key, path: seats-2/seats-2.key }
+  # Remembers that an epoch existed, so that losing every pod is not mistaken for a first start.
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: { storage: 2Gi }

@@ -1,0 +1,55 @@
+#!/usr/bin/env bash
+# Checks what is in deploy/ as far as is possible without systemd as PID 1 or a Kubernetes cluster.
+# needs: promtool systemd python3-venv curl
+set -euo pipefail
+
+viewsync=$PWD/target/release/viewsync
+venv=$PWD/target/deploy-venv
+work=$(mktemp -d)
+trap 'kill ${server:-} 2>/dev/null || true; rm -rf "$work"' EXIT
+fail() { echo "FAILED: $*" >&2; exit 1; }
+
+[ -x "$venv/bin/python" ] || python3 -m venv "$venv"
+"$venv/bin/pip" install --quiet --disable-pip-version-check \
+    kubernetes-validate==1.37.0 'prometheus-client>=0.20,<1'
+
+echo "== systemd unit"
+sed "s|/usr/local/bin/viewsync|$viewsync|" deploy/viewsync.service >"$work/viewsync.service"
+# It only warns of a misspelt setting, so any output about the unit is a failure.
+complaints=$(systemd-analyze verify "$work/viewsync.service" 2>&1) || fail "$complaints"
+! grep viewsync <<<"$complaints" || fail "systemd-analyze has complaints"
+
+echo "== Kubernetes manifest, and the fleet file in it"
+"$venv/bin/kubernetes-validate" --strict deploy/kubernetes.yaml
+mkdir "$work/fleet"
+export VIEWSYNC_FLEET=$work/fleet/fleet.toml
+"$venv/bin/python" -c 'import sys, yaml; print(next(yaml.safe_load_all(sys.stdin))["data"]["fleet.toml"])' \
+    <deploy/kubernetes.yaml >"$VIEWSYNC_FLEET"
+"$viewsync" certs
+"$viewsync" check --strict
+
+echo "== alert rules"
+promtool check rules deploy/alerts.yaml
+promtool test rules deploy/alerts.test.yaml
+
+echo "== a real server, with those certificates, exports every metric that the rules use"
+sed -i -E 's/"(seats-.\.seats|0\.0\.0\.0|127\.0\.0\.1):(7000|9100)"/"127.0.0.1:0"/; /^listen/d' "$VIEWSYNC_FLEET"
+sed -i -E 's/"seats-(.)\.seats:7001"/"127.0.0.1\1:0"/' "$VIEWSYNC_FLEET"
+echo 'app.channel = true' >>"$VIEWSYNC_FLEET"
+"$viewsync" serve --name seats-0 --data-dir "$work/data" --log-format json 2>"$work/log" &
+server=$!
+for _ in $(seq 100); do
+    http=$(sed -nE 's/.*"http":"([^"]+)".*/\1/p' "$work/log")
+    [ -n "$http" ] && curl -sS --cacert "$work/certs/ca.pem" -o "$work/metrics" "https://$http/metrics" \
+        -H "Authorization: Bearer $(cat "$work/token/operator.token")" &&
+        grep -q '^viewsync_group_waited_seconds_total' "$work/metrics" && break
+    sleep 0.2
+done
+[ -s "$work/metrics" ] || fail "no metrics: $(cat "$work/log")"
+"$venv/bin/python" -c 'import sys
+from prometheus_client.openmetrics.parser import text_string_to_metric_families as parse
+print(len(list(parse(sys.stdin.read()))), "families of valid OpenMetrics")' <"$work/metrics"
+for metric in $(grep -oE 'viewsync_[a-z_]+' deploy/alerts.yaml | sort -u); do
+    grep -qE "^$metric[{ ]" "$work/metrics" || fail "the rules use $metric, which is not exported"
+done
+echo "deploy: ok"
