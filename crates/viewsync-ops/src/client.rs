@@ -28,6 +28,8 @@ use crate::reload::Reloaded;
 const AT_ONCE: usize = 128;
 /// Room for the status of a server in hundreds of the largest groups.
 const MAX_ANSWER_BYTES: usize = 16 << 20;
+/// The longest that [`viewsync::Server::force`] waits for a group to form.
+const FORCING_TAKES: Duration = Duration::from_secs(10);
 
 /// Why a server gave no answer, or the answer with which it refused.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -136,15 +138,16 @@ impl Client {
         self.ask_each(servers, Method::POST, "/reload", Bytes::new()).await
     }
 
-    /// Gives each of these servers an operator's word. The group forms anew shortly after every
-    /// server that is not gone has been given it.
+    /// Gives each of these servers an operator's word. Each answers once it is in the new primary,
+    /// or has given up.
     pub async fn force(
         &self,
         servers: &[Name],
         forced: &Forced,
     ) -> BTreeMap<Name, Result<(), RequestError>> {
         let body = serde_json::to_vec(forced).expect("names are strings");
-        self.ask_each(servers, Method::POST, "/force", body.into()).await
+        let patient = Client { timeout: self.timeout + FORCING_TAKES, ..self.clone() };
+        patient.ask_each(servers, Method::POST, "/force", body.into()).await
     }
 
     async fn ask_each<T: DeserializeOwned + Send + 'static>(

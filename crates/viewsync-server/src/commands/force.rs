@@ -3,7 +3,6 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::slice;
-use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use viewsync::{Name, Origin};
@@ -11,10 +10,7 @@ use viewsync_ops::{Client, Forced, GroupOverview, Overview, Role, word};
 
 use super::status::say_servers;
 use super::target::{self, RunningFleet};
-use super::text::{few, say};
-
-/// Servers act on an operator's word for ten seconds.
-const PATIENCE: Duration = Duration::from_secs(12);
+use super::text::{few, say, say_problems};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -43,30 +39,22 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         survivors = self::survivors(&look(&client, &forced).await?.1, &forced)?;
     }
 
-    for (server, reply) in client.force(&survivors, &forced).await {
-        if let Err(error) = reply {
-            bail!("{server} did not take it: {error}. Others may have: see `viewsync status`");
-        }
-    }
-    let started = Instant::now();
-    loop {
-        let (overview, group) = look(&client, &forced).await?;
-        if let Some(view) = group.view.as_ref().filter(|_| group.has_primary) {
-            let loss = match view.origin {
-                Origin::MayHaveLost => "applications are told that data may have been lost",
-                Origin::FirstStart => "no server remembered an earlier one",
-                Origin::NothingLost => "nothing was lost",
-            };
-            say(format_args!("{} has a primary in epoch {}; {loss}.", group.group, view.epoch));
-            say(format_args!("Now replace {} in the fleet file.", few(&forced.gone, 8)));
-            return Ok(ExitCode::SUCCESS);
-        }
-        if started.elapsed() > PATIENCE {
-            say_servers(&overview, &group);
-            bail!("{} has not formed: can the survivors reach each other?", group.group);
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
+    // One that hears late refuses, because the rest have formed the group: only the outcome counts.
+    let replies = client.force(&survivors, &forced).await;
+    let (overview, group) = look(&client, &forced).await?;
+    let Some(view) = group.view.as_ref().filter(|_| group.has_primary) else {
+        say_servers(&overview, &group);
+        say_problems("at", replies.iter().filter_map(|(at, reply)| Some((at, reply.as_ref().err()?))));
+        bail!("{} has not formed", group.group);
+    };
+    let loss = match view.origin {
+        Origin::MayHaveLost => "applications are told that data may have been lost",
+        Origin::FirstStart => "no server remembered an earlier one",
+        Origin::NothingLost => "nothing was lost",
+    };
+    say(format_args!("{} has a primary in epoch {}; {loss}.", group.group, view.epoch));
+    say(format_args!("Now replace {} in the fleet file.", few(&forced.gone, 8)));
+    Ok(ExitCode::SUCCESS)
 }
 
 async fn look(client: &Client, forced: &Forced) -> anyhow::Result<(Overview, GroupOverview)> {
