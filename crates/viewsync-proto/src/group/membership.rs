@@ -120,6 +120,9 @@ impl Membership {
             InView::Data(data) => self.spread.handle_data(&mut self.streams, from, data, pieces)?,
             InView::Resume { held, answer } if held.len() == self.streams.len() => {
                 self.spread.handle_resume(cx, &self.streams, from, &held, answer);
+                if !answer {
+                    app.barriers.ask_again(cx, &self.view, from);
+                }
             }
             InView::Check(id) => cx.send_to_rank(&self.view, from, InView::Checked(id)),
             InView::Checked(id) => app.barriers.handle_checked(from, id),

@@ -55,6 +55,13 @@ impl Barriers {
         }
     }
 
+    /// A member that had not yet installed the view when it was asked has dropped the question.
+    pub fn ask_again(&self, cx: &mut Context, view: &View, rank: Rank) {
+        if let Some(round) = self.round.as_ref().filter(|round| !round.confirmed.contains(rank)) {
+            cx.send_to_rank(view, rank, InView::Check(round.id.0));
+        }
+    }
+
     /// Only for a member that is not wedged.
     pub fn poll(&mut self, cx: &mut Context, view: &View, me: Rank) {
         loop {
