@@ -42,9 +42,10 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// How often a quiet neighbour is pinged, and the unit of every retry.
+    /// How often a quiet neighbour is pinged, and the unit of every retry. It has a ceiling, so that
+    /// patience with slow members does not also put off every join, and the naming of a culprit.
     pub(crate) fn beat(&self) -> Duration {
-        (self.evict_after / 5).max(Duration::from_millis(1))
+        (self.evict_after / 5).clamp(Duration::from_millis(1), Duration::from_secs(1))
     }
 
     /// Unstable chunks of one view. A flush can leave two views' worth: half of the budget.

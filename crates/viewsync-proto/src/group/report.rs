@@ -76,7 +76,12 @@ impl Group {
         GroupStatus {
             group: cx.charter.name.clone(),
             roster: cx.charter.roster.clone(),
-            phase: if self.app.is_minority() { Phase::Minority } else { phase },
+            phase: match phase {
+                _ if self.app.is_minority() => Phase::Minority,
+                // It refuses sends until its application has taken a view, so it is not ready yet.
+                Phase::Primary | Phase::Flushing if !self.app.inbox.is_in_stay() => Phase::Learning,
+                phase => phase,
+            },
             me: view.zip(me).map(|(view, me)| view.members[me].clone()),
             view: view.cloned(),
             state_as_of: self.app.inbox.state().map(|state| state.view),
