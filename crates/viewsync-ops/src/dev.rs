@@ -5,6 +5,8 @@ use std::io::{self, Write as _};
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -124,7 +126,12 @@ pub fn free_ports(count: u16) -> Result<u16, Error> {
 
 fn hold(first: Option<u16>, count: u16) -> Result<(u16, Vec<TcpListener>), Error> {
     let Some(first) = first else {
-        let attempt = || hold(Some(fastrand::u16(QUIET_PORTS)), count);
+        // Moving on from a random start, so that one process is never given the same port twice.
+        static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| fastrand::u32(..1 << 16).into());
+        let attempt = || {
+            let offset = NEXT.fetch_add(count.into(), Relaxed) % QUIET_PORTS.len() as u32;
+            hold(Some(QUIET_PORTS.start + offset as u16), count)
+        };
         return (0..100).find_map(|_| attempt().ok()).map_or_else(attempt, Ok);
     };
     let listen = |index| {

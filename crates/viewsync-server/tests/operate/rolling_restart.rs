@@ -162,7 +162,11 @@ fn a_rolling_restart_under_load_loses_no_send_and_refuses_none_at_a_server_that_
             assert_eq!(applied, *stable, "from {sender} in {group}");
         }
     }
-    let views = cluster.run("views").expect(0, &["a left", "e left", "e joined"]).text;
-    assert!(!views.contains("crashed"), "{views}");
+    // From the logs, because a restarted server's status has forgotten the earlier views.
+    let logs: String = SERVERS.chars().map(|server| cluster.log(server).to_lowercase()).collect();
+    for server in SERVERS.chars() {
+        assert!(["left", "joined"].iter().all(|how| logs.contains(&format!("{server}: {how}"))));
+    }
+    assert!(!logs.contains("crashed"));
     println!("{} sends were stable", sent.iter().map(|(.., sent)| sent.stable).sum::<u64>());
 }
