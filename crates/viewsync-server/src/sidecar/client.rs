@@ -110,12 +110,16 @@ impl Client {
                  use SUBMIT, or another connection",
             ));
         }
-        let group = &self.membership(group)?.group;
+        let (name, group) = (group, &self.membership(group)?.group);
         let sent = match message.view {
             Some(view) => group.send_in(view, &message.payload).await,
             None => group.send(&message.payload).await,
         };
-        let receipt = sent.map_err(replies::not_sent)?;
+        // A refusal invites a retry, which is no use once a reload has taken the group away.
+        let receipt = sent.map_err(|error| match self.seats.exists(name) {
+            true => replies::not_sent(error),
+            false => no_group(name),
+        })?;
         Ok(Reply::later(async move {
             replies::outcome(if resolve { receipt.resolved().await } else { receipt.await })
         }))
