@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -121,19 +122,24 @@ struct DevServer {
 
 /// The first of `count` consecutive loopback ports that are free now, for tests and local clusters.
 pub fn free_ports(count: u16) -> Result<u16, Error> {
-    Ok(hold(None, count)?.0)
+    // Moving on from a random start, so that one process is never given the same port twice.
+    static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| fastrand::u32(..1 << 16).into());
+    // Without listening: a process forked by another thread would keep such a port busy for a while.
+    let probe = |port| {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind((Ipv4Addr::LOCALHOST, port).into())
+    };
+    let attempt = || {
+        let offset = NEXT.fetch_add(count.into(), Relaxed) % QUIET_PORTS.len() as u32;
+        let first = QUIET_PORTS.start + offset as u16;
+        (first..first.saturating_add(count)).try_for_each(probe).map(|()| first)
+    };
+    (0..100).find_map(|_| attempt().ok()).map_or_else(attempt, Ok).map_err(Error::io("find ports"))
 }
 
 fn hold(first: Option<u16>, count: u16) -> Result<(u16, Vec<TcpListener>), Error> {
-    let Some(first) = first else {
-        // Moving on from a random start, so that one process is never given the same port twice.
-        static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| fastrand::u32(..1 << 16).into());
-        let attempt = || {
-            let offset = NEXT.fetch_add(count.into(), Relaxed) % QUIET_PORTS.len() as u32;
-            hold(Some(QUIET_PORTS.start + offset as u16), count)
-        };
-        return (0..100).find_map(|_| attempt().ok()).map_or_else(attempt, Ok);
-    };
+    let first = first.map_or_else(|| free_ports(count), Ok)?;
     let listen = |index| {
         let port = u32::from(first) + u32::from(index);
         (u16::try_from(port).map_err(io::Error::other))

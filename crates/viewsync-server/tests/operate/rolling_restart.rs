@@ -153,6 +153,7 @@ fn a_rolling_restart_under_load_loses_no_send_and_refuses_none_at_a_server_that_
     let mut replicas = Vec::new();
     for app in apps {
         sent.push((app.group, app.name, app.sender.join().unwrap()));
+        assert!(!app.replica.is_finished());
         replicas.push((app.group, app.shared));
     }
     for (group, sender, Sent { stable, unanswered }) in &sent {
@@ -168,5 +169,6 @@ fn a_rolling_restart_under_load_loses_no_send_and_refuses_none_at_a_server_that_
         assert!(["left", "joined"].iter().all(|how| logs.contains(&format!("{server}: {how}"))));
     }
     assert!(!logs.contains("crashed"));
+    replicas.iter().for_each(|(_, replica)| replica.server_is_leaving.store(true, Relaxed));
     println!("{} sends were stable", sent.iter().map(|(.., sent)| sent.stable).sum::<u64>());
 }
