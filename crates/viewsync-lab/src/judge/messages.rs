@@ -15,19 +15,21 @@ use crate::record::ranges::Ranges;
 const GRACE: i64 = SECOND;
 
 pub(super) fn check(story: &Story<'_>, safe: bool, findings: &mut Findings) {
-    // What each sender has had delivered in the views that somebody survived.
+    // What of each sender's anybody has delivered, and what the survivors of a view have.
+    let mut seen: HashMap<&Member, Ranges> = HashMap::new();
     let mut kept: HashMap<&Member, Ranges> = HashMap::new();
     for chapter in &story.chapters {
         same_deliveries(chapter, safe, findings);
-        for (sender, tally) in chapter.visits.iter().flat_map(|visit| visit.tallies()) {
-            let again =
-                kept.get(sender).map(|earlier| tally.seqs.within(earlier)).unwrap_or_default();
-            if !again.is_empty() {
+        let tallies = || chapter.visits.iter().flat_map(|visit| visit.tallies());
+        for (sender, tally) in tallies() {
+            let again = seen.get(sender).map(|earlier| tally.seqs.within(earlier));
+            if let Some(again) = again.filter(|again| !again.is_empty()) {
                 let evidence =
                     format!("{sender}#{again} were delivered in {chapter} and before it");
                 findings.broken("one-view", evidence);
             }
         }
+        tallies().for_each(|(sender, tally)| seen.entry(sender).or_default().add(&tally.seqs));
         for (sender, tally) in chapter.survivors().take(1).flat_map(|visit| visit.tallies()) {
             kept.entry(sender).or_default().add(&tally.seqs);
         }

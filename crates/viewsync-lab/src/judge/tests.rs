@@ -1,1 +1,219 @@
-//! Doctored runs, each of which must fail one check.
+//! A small run that keeps every promise, and doctored copies that must each break one.
+
+use viewsync::{Epoch, Member, Origin, ViewId};
+
+use super::story::{Story, Times};
+use super::{judge_group, judge_life};
+use crate::clock::{MILLISECOND, Micros, NEVER, SECOND, Window};
+use crate::plan::scenario::Kind;
+use crate::record::life::{Digest, Ending, Installed, Life, Outcomes, Spell, Stay, Tally};
+use crate::record::timeline::{Fault, Timeline};
+
+pub const KILL: Micros = 10 * SECOND;
+pub const ANSWER: Micros = KILL + 20 * MILLISECOND;
+pub const TIMES: Times = Times {
+    window: Window { warmup: 0, start: 0, end: 30 * SECOND },
+    finished: 31 * SECOND,
+    skew: 0,
+};
+
+pub struct Run {
+    pub lives: Vec<Life>,
+    pub timeline: Timeline,
+    safe: bool,
+}
+
+fn member(server: usize) -> Member {
+    Member { server: format!("s{server}").parse().unwrap(), process: server as u64, stay: 1 }
+}
+
+/// A view in which each member has ten messages delivered.
+fn view(number: u64, at: Micros, servers: &[usize], count: u64) -> Installed {
+    let tally = Tally { seqs: (number * 10 - 9..number * 10 + 1).into(), hash: 7 };
+    Installed {
+        at,
+        id: ViewId { epoch: Epoch::default(), number },
+        members: servers.iter().copied().map(member).collect(),
+        origin: Origin::FirstStart,
+        state: Digest { count, total: 0 },
+        delivered: Some(vec![tally; servers.len()]),
+    }
+}
+
+fn life(server: usize, me: Member, views: Vec<Installed>) -> Life {
+    let stable = (1..views.len() as u64 * 10 + 1).into();
+    let sends = Outcomes { stable, ..Outcomes::default() };
+    let stay =
+        Stay { group: 0, me, views, spells: Vec::new(), excluded_at: NEVER, places: 0..0, sends };
+    Life {
+        died: TIMES.finished,
+        ending: Ending::Finished,
+        stays: vec![stay],
+        ..Life::new(server, 0)
+    }
+}
+
+impl Run {
+    /// Three servers, of which the last is killed.
+    pub fn good() -> Run {
+        let views = vec![view(1, 0, &[0, 1, 2], 0), view(2, ANSWER, &[0, 1], 30)];
+        let lives = (0..3).map(|server| life(server, member(server), views.clone())).collect();
+        let mut run = Run { lives, timeline: Timeline::default(), safe: false };
+        run.stay(2).views.pop();
+        run.stay(2).sends.stable = (1..9).into();
+        run.kill(2, KILL);
+        run
+    }
+
+    pub fn stay(&mut self, server: usize) -> &mut Stay {
+        &mut self.lives[server].stays[0]
+    }
+
+    fn tally(&mut self, server: usize, view: usize, sender: usize) -> &mut Tally {
+        &mut self.stay(server).views[view].delivered.as_mut().unwrap()[sender]
+    }
+
+    fn survivors(&mut self, change: impl Fn(&mut Run, usize)) {
+        (0..2).for_each(|server| change(self, server));
+    }
+
+    pub fn kill(&mut self, server: usize, at: Micros) {
+        self.timeline.0.push(Fault::new(self.timeline.0.len(), Kind::Kill, vec![server], at));
+        (self.lives[server].died, self.lives[server].ending) = (at, Ending::Abrupt);
+        self.stay(server).views.last_mut().unwrap().delivered = None;
+    }
+
+    /// The last server lives on, and learns that it is out, having delivered like the others.
+    pub fn cut_instead(&mut self) {
+        self.timeline.0[0].kind = Kind::Cut;
+        (self.lives[2].died, self.lives[2].ending) = (TIMES.finished, Ending::Finished);
+        self.stay(2).views[0] = view(1, 0, &[0, 1, 2], 0);
+        self.stay(2).spells.push(Spell { from: KILL + SECOND, until: NEVER, taken_in: None });
+    }
+
+    /// The second server dies too, and the first founds an epoch from this many messages.
+    fn form_anew(&mut self, count: u64) {
+        self.kill(1, 20 * SECOND);
+        self.stay(0).excluded_at = 21 * SECOND;
+        let me = Member { stay: 2, ..member(0) };
+        let mut first =
+            Installed { members: vec![me.clone()], ..view(1, 22 * SECOND, &[0], count) };
+        first.id.epoch.round = 1;
+        let founder = life(0, me, vec![first]).stays;
+        self.lives[0].stays.extend(founder);
+    }
+
+    pub fn story(&self) -> Story<'_> {
+        Story::new(0, &self.lives.iter().collect::<Vec<_>>(), self.timeline.clone(), TIMES)
+    }
+}
+
+fn broken_by(doctor: impl FnOnce(&mut Run)) -> Vec<String> {
+    let mut run = Run::good();
+    doctor(&mut run);
+    let lives = run.lives.iter().flat_map(|life| judge_life(life, "s", &run.timeline, TIMES));
+    lives.chain(judge_group(&run.story(), run.safe)).map(|violation| violation.promise).collect()
+}
+
+#[track_caller]
+fn assert_breaks(promise: &str, doctor: impl FnOnce(&mut Run)) {
+    let broken = broken_by(doctor);
+    assert!(broken.iter().any(|found| found == promise), "{promise} is not among {broken:?}");
+}
+
+#[test]
+fn sound_runs_break_nothing() {
+    assert_eq!(broken_by(|_| {}), [""; 0]);
+    assert_eq!(broken_by(Run::cut_instead), [""; 0]);
+    assert_eq!(broken_by(|run| run.form_anew(50)), [""; 0]);
+}
+
+#[test]
+fn each_check_of_views_can_fail() {
+    assert_breaks("view-agreement", |run| run.stay(1).views[1].members.push(member(2)));
+    assert_breaks("self-inclusion", |run| run.stay(2).views.push(view(2, ANSWER, &[0, 1], 30)));
+    assert_breaks("view-chain", |run| run.survivors(|run, s| run.stay(s).views[1].id.number = 3));
+    assert_breaks("majority", |run| {
+        run.stay(1).views.pop();
+        run.stay(0).views[1] = view(2, ANSWER, &[0], 30);
+    });
+    assert_breaks("exclusion-final", |run| run.stay(1).excluded_at = KILL);
+    assert_breaks("exclusion-final", |run| {
+        run.stay(0).views.push(view(3, 20 * SECOND, &[0, 1, 2], 50))
+    });
+    assert_breaks("state-transfer", |run| run.stay(1).views[1].state.total = 1);
+    assert_breaks("state-transfer", |run| {
+        run.survivors(|run, s| run.stay(s).views[1].state.count = 29)
+    });
+}
+
+#[test]
+fn each_check_of_epochs_can_fail() {
+    assert_breaks("epoch-keeps-stable", |run| run.form_anew(49));
+    assert_breaks("one-epoch", |run| {
+        run.form_anew(50);
+        run.lives[0].stays[1].views[0].at = KILL;
+    });
+    assert_breaks("epoch-justified", |run| {
+        run.form_anew(50);
+        run.timeline.0.pop();
+        (run.lives[1].died, run.stay(0).excluded_at) = (NEVER, NEVER);
+    });
+}
+
+#[test]
+fn each_check_of_deliveries_can_fail() {
+    assert_breaks("same-deliveries", |run| run.tally(1, 0, 2).seqs = (1..10).into());
+    assert_breaks("same-deliveries", |run| run.tally(1, 1, 0).seqs = (11..20).into());
+    assert_breaks("integrity", |run| run.tally(1, 0, 2).hash = 8);
+    assert_breaks("one-view", |run| {
+        run.cut_instead();
+        run.survivors(|run, s| run.tally(s, 1, 0).seqs = (10..21).into());
+    });
+    assert_breaks("no-gaps", |run| {
+        run.survivors(|run, s| run.tally(s, 0, 2).seqs = (2..11).into())
+    });
+    let saw_more = |run: &mut Run| {
+        run.cut_instead();
+        run.tally(2, 0, 2).seqs = (1..12).into();
+    };
+    assert_eq!(broken_by(saw_more), [""; 0]);
+    assert_breaks("uniform", |run| {
+        saw_more(run);
+        run.safe = true;
+    });
+    assert_breaks("one-view", |run| {
+        run.cut_instead();
+        run.tally(2, 0, 0).seqs = (1..12).into();
+    });
+}
+
+#[test]
+fn each_check_of_outcomes_can_fail() {
+    assert_breaks("stable", |run| run.stay(2).sends.stable = (1..12).into());
+    assert_breaks("refused-undelivered", |run| run.stay(2).sends.refused = (10..11).into());
+    assert_breaks("one-outcome", |run| run.stay(2).sends.refused = (8..9).into());
+    assert_breaks("no-lost-sends", |run| run.stay(0).sends.open = (21..22).into());
+    assert_breaks("no-lost-sends", |run| run.stay(0).sends.in_doubt = (21..22).into());
+    assert_breaks("refused-for-cause", |run| run.stay(0).sends.refused_at.push(KILL));
+    assert_breaks("minority-refuses", |run| {
+        run.cut_instead();
+        run.stay(2).spells[0].taken_in = Some((KILL + SECOND, 10));
+    });
+}
+
+#[test]
+fn each_deadline_can_fail() {
+    assert_breaks("recovery", |run| {
+        run.survivors(|run, s| run.stay(s).views[1].at = KILL + 6 * SECOND)
+    });
+    assert_breaks("recovery", |run| {
+        run.stay(0).spells.push(Spell { from: KILL, until: KILL + 6 * SECOND, taken_in: None });
+    });
+    assert_breaks("minority-detected", |run| {
+        run.cut_instead();
+        run.stay(2).spells[0].from = KILL + 6 * SECOND;
+    });
+    assert_breaks("no-crash", |run| run.timeline.0.clear());
+    assert_breaks("no-crash", |run| run.lives[2].died = KILL - SECOND);
+}

@@ -124,3 +124,71 @@ pub fn healthy_part(
     }
     (to > from).then_some(Stall { from, length: to - from })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clock::SECOND;
+    use crate::judge::tests::{ANSWER, KILL, Run};
+
+    fn evicted(run: &Run) -> usize {
+        let story = run.story();
+        story.successions().map(|(old, new)| healthy_evicted(&story, old, new).len()).sum()
+    }
+
+    #[test]
+    fn an_eviction_is_excused_only_by_a_recent_fault_on_that_member_or_its_one_bad_link() {
+        let mut run = Run::good();
+        assert_eq!((evicted(&run), recoveries(&run.story())), (0, vec![(0, ANSWER - KILL)]));
+        run.cut_instead();
+        let cut = run.timeline.0[0].clone();
+        for (fault, healthy) in [
+            (Fault { at: SECOND, until: 2 * SECOND, ..cut.clone() }, 1),
+            (Fault { at: ANSWER + 1, ..cut.clone() }, 1),
+            (Fault { servers: vec![0], far: Some(vec![2]), ..cut.clone() }, 0),
+            (Fault { servers: vec![0], far: Some(vec![1, 2]), ..cut.clone() }, 1),
+            (Fault { servers: vec![0, 1], ..cut }, 0),
+        ] {
+            run.timeline.0 = vec![fault];
+            assert_eq!(evicted(&run), healthy, "{:?}", run.timeline);
+        }
+    }
+
+    #[test]
+    fn a_stall_counts_until_the_majority_is_lost() {
+        let (mut run, stall) = (Run::good(), Stall { from: KILL, length: 9 * SECOND });
+        assert_eq!(healthy_part(&run.story(), 0, &[], stall), Some(stall));
+        run.kill(1, KILL + 5);
+        assert_eq!(
+            healthy_part(&run.story(), 0, &[], stall),
+            Some(Stall { from: KILL, length: 5 })
+        );
+    }
+
+    #[test]
+    fn a_fault_that_fires_after_the_next_view_is_not_in_the_flush() {
+        let run = Run::good();
+        let fault = |at| Fault { at, ..run.timeline.0[0].clone() };
+        assert!(fired_in_flush(&run.story(), &fault(ANSWER - 1), 1));
+        assert!(!fired_in_flush(&run.story(), &fault(ANSWER + 1), 1));
+    }
+
+    #[test]
+    fn a_woken_server_has_not_rejoined_until_its_next_stay() {
+        let mut run = Run::good();
+        run.cut_instead();
+        (run.timeline.0[0].kind, run.timeline.0[0].until) = (Kind::Pause, 13 * SECOND);
+        run.stay(2).spells.clear();
+        let until = |run: &Run| run.timeline.holds(2, 0, &[&run.lives[2]])[0].until;
+        assert_eq!(until(&run), 13 * SECOND);
+        run.stay(2).excluded_at = 13 * SECOND + 9;
+        assert_eq!(until(&run), NEVER);
+        assert!(
+            is_missing(&run.story(), &run.lives[2]) && !is_missing(&run.story(), &run.lives[0])
+        );
+        let mut again = run.stay(0).clone();
+        again.views[0].at = 14 * SECOND;
+        run.lives[2].stays.push(again);
+        assert_eq!(until(&run), 14 * SECOND);
+    }
+}

@@ -134,8 +134,9 @@ fn chart(report: &Report, title: &str, scale: Scale, series: &[Series]) -> Strin
     }
     svg.extend(marks(report));
     let mut legend = String::new();
-    for ((name, value), colour) in series.iter().zip(COLOURS) {
-        legend += &format!(r#"<span class="{colour}">{name}</span>"#);
+    // The first series is drawn last, on top.
+    for ((name, value), colour) in series.iter().zip(COLOURS).rev() {
+        legend.insert_str(0, &format!(r#"<span class="{colour}">{name}</span>"#));
         let mut pen = 'M';
         let points = report.seconds.iter().filter_map(|second| {
             let point =

@@ -1,0 +1,181 @@
+//! Small scenarios with real processes and real signals. None needs any tool but the lab itself.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::Value;
+use tempfile::TempDir;
+
+const LAB: &str = env!("CARGO_BIN_EXE_viewsync-lab");
+
+/// A folder with a scenario of one group in it. A busy test machine must evict nobody by itself.
+fn scenario(servers: usize, duration_s: u32, faults: &str) -> TempDir {
+    let folder = TempDir::new().unwrap();
+    let text = format!(
+        r#"name = "test"
+        warmup_s = 0.5
+        duration_s = {duration_s}
+        fault = [{faults}]
+        settings.evict_after_ms = 2000
+        fleet = {{ servers = {servers}, groups = [{{ count = 1, size = {servers} }}], state_kib = 300 }}
+        load = {{ rate = 500, payload = [{{ bytes = 64, share = 0.9 }}, {{ bytes = 5600, share = 0.1 }}] }}"#
+    );
+    std::fs::write(folder.path().join("scenario.toml"), text).unwrap();
+    folder
+}
+
+fn lab(folder: &TempDir, verb: &str, arguments: &str) -> Command {
+    let mut command = Command::new(LAB);
+    command.current_dir(folder).args([verb, "scenario.toml"]).args(arguments.split_whitespace());
+    command
+}
+
+/// Runs the lab, and returns its report after checking what every run must show.
+fn report_of(folder: &TempDir, verb: &str, arguments: &str) -> Value {
+    let output = lab(folder, verb, arguments).args(["--report", "report.json"]).output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    println!("{said}");
+    assert!(output.status.success());
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(folder.path().join("report.json")).unwrap()).unwrap();
+    assert!(count(&report, "/sends/stable") > 0);
+    for zero in ["/sends/unanswered", "/views/healthy_evicted", "/views/missing_at_end"] {
+        assert_eq!(count(&report, zero), 0, "{zero}");
+    }
+    report
+}
+
+fn count(report: &Value, path: &str) -> u64 {
+    report.pointer(path).and_then(Value::as_u64).unwrap()
+}
+
+fn due(report: &Value) -> u64 {
+    count(report, "/sends/offered") + count(report, "/sends/at_faulted")
+}
+
+#[test]
+fn a_second_crash_lands_inside_the_flush_and_every_send_is_counted() {
+    let faults = r#"
+        { at_s = 1, do = "kill", group = 0, pick = "busiest", for_s = 2, disk = "empty" },
+        { at_s = 1, do = "kill", group = 0, pick = "coordinator", when = "flush", for_s = 2, disk = "old" },"#;
+    let folder = scenario(5, 5, faults);
+    let report = report_of(&folder, "run", "--html page.html");
+    assert_eq!(report["faults"][1]["in_flush"], true);
+    assert!(count(&report, "/sends/at_faulted") > 0 && count(&report, "/views/installed") >= 2);
+    assert!(std::fs::read_to_string(folder.path().join("page.html")).unwrap().contains("<svg"));
+    assert_eq!(due(&report), due(&report_of(&folder, "run", "--set fault=[]")));
+}
+
+#[test]
+fn a_pause_shows_in_the_latency_of_the_others() {
+    let folder = scenario(3, 6, r#"{ at_s = 0.5, do = "pause", group = 0, for_s = 4 }"#);
+    let report = report_of(&folder, "run", "--tls");
+    assert!(report["stable_ms"]["p99"].as_f64().unwrap() > 1000.0);
+    assert!(report["longest_stall_ms"].as_f64().unwrap() > 1000.0);
+    assert!(count(&report, "/views/installed") >= 1);
+}
+
+#[test]
+fn a_server_leaves_and_another_is_slow_with_safe_delivery() {
+    let faults = r#"{ at_s = 0.5, do = "stop", for_s = 1 },
+        { at_s = 3, do = "slow", group = 0, deliveries_per_s = 100, for_s = 1 },"#;
+    let report = report_of(&scenario(5, 5, faults), "run", "--set fleet.groups.0.delivery=safe");
+    assert!(report["faults"][1]["stall_ms"].is_number());
+    assert!(report["stable_ms"]["max"].as_f64().unwrap() > 300.0);
+}
+
+#[test]
+fn a_lost_majority_refuses_sends_and_then_forms_anew() {
+    let folder = scenario(3, 6, r#"{ at_s = 0.5, do = "kill", count = 2, for_s = 4 }"#);
+    let report = report_of(&folder, "run", "");
+    assert!(count(&report, "/sends/refused") > 0 && report["all_sends_ms"]["p999"].is_null());
+}
+
+#[test]
+fn a_closed_loop_drains() {
+    report_of(&scenario(3, 1, ""), "run", "--set load.rate=max");
+}
+
+fn wait_for(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(60), "still waiting for {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn children_of(lab: &Child) -> Vec<i32> {
+    let is_child = |pid: &i32| stat(*pid).is_some_and(|fields| fields[1] == lab.id().to_string());
+    let names = Path::new("/proc").read_dir().unwrap().flatten().map(|entry| entry.file_name());
+    names.filter_map(|name| name.to_str()?.parse().ok()).filter(is_child).collect()
+}
+
+/// A process's state, its parent, and so on.
+fn stat(pid: i32) -> Option<Vec<String>> {
+    let line = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    Some(line.rsplit_once(')')?.1.split_whitespace().map(String::from).collect())
+}
+
+fn is_paused(pid: &i32) -> bool {
+    stat(*pid).is_some_and(|fields| fields[0] == "T")
+}
+
+#[test]
+fn no_server_outlives_a_killed_lab_even_if_paused() {
+    let folder = scenario(3, 60, r#"{ at_s = 0, do = "pause" }"#);
+    let mut command = lab(&folder, "run", "--keep records");
+    let mut lab = command.stdout(Stdio::null()).spawn().unwrap();
+    wait_for("the pause", || children_of(&lab).iter().any(is_paused));
+    let servers = children_of(&lab);
+    lab.kill().unwrap();
+    lab.wait().unwrap();
+    wait_for("the servers to end", || {
+        servers.iter().all(|&pid| stat(pid).is_none_or(|fields| fields[0] == "Z"))
+    });
+}
+
+#[test]
+fn a_crash_that_no_fault_caused_fails_the_run() {
+    let folder = scenario(5, 3, r#"{ at_s = 0, do = "pause" }"#);
+    let lab = lab(&folder, "run", "").stdout(Stdio::piped()).spawn().unwrap();
+    wait_for("the pause", || children_of(&lab).iter().any(is_paused));
+    let victim = children_of(&lab).into_iter().find(|pid| !is_paused(pid)).unwrap();
+    kill(Pid::from_raw(victim), Signal::SIGKILL).unwrap();
+    let output = lab.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("no-crash"));
+}
+
+#[test]
+fn machines_merge_and_one_takes_up_its_share_after_a_power_loss() {
+    let folder =
+        scenario(5, 8, r#"{ at_s = 1, do = "kill", group = 0, pick = "busiest", for_s = 1 }"#);
+    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let hosts: Vec<String> =
+        (1..=5).map(|machine| format!("127.9.{}.{machine}", std::process::id() % 250)).collect();
+    let port = std::net::TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
+    let start = now() + 5.0;
+    let share = |index: usize| {
+        let place = format!("--hosts {} --index {index} --base-port {port}", hosts.join(","));
+        let arguments = format!("{place} --start {start} --keep records --out parts/{index}");
+        lab(&folder, "share", &arguments).spawn().unwrap()
+    };
+    let mut machines: Vec<Child> = (0..5).map(share).collect();
+    wait_for("the time of the power loss", || now() > start + 4.5);
+    let at = now();
+    machines[3].kill().unwrap();
+    machines[3].wait().unwrap();
+    wait_for("the power to return", || now() > at + 1.0);
+    machines[3] = share(3);
+    assert!(machines.iter_mut().all(|machine| machine.wait().unwrap().success()));
+
+    assert_eq!(lab(&folder, "merge", "parts").output().unwrap().status.code(), Some(1));
+    let outage = format!("[[fault]]\ndo = \"power_loss\"\nmachines = [3]\nat = {at}\n");
+    std::fs::write(folder.path().join("outside.toml"), outage).unwrap();
+    let report = report_of(&folder, "merge", "parts --faults outside.toml");
+    assert_eq!((count(&report, "/machines"), report["faults"].as_array().unwrap().len()), (5, 2));
+    assert_eq!(due(&report), due(&report_of(&folder, "run", "--set fault=[]")));
+}
