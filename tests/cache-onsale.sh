@@ -9,6 +9,6 @@ rm -rf "$runs"
 mkdir -p "$runs"
 go build -C crates/viewsync-onsale/porcupine -buildvcs=false -o "$runs/porcupine"
 
-target/release/viewsync-onsale sale "$runs/sale" --faults 8 --operations 50000 --rate 3000
-target/release/viewsync-onsale history "$runs/history" --faults 8 --operations 50000 --rate 3000
+target/release/viewsync-onsale sale "$runs/sale" --faults 9 --operations 50000 --rate 3000
+target/release/viewsync-onsale history "$runs/history" --faults 9 --operations 50000 --rate 3000
 "$runs/porcupine" "$runs/history/history.jsonl"

@@ -11,11 +11,11 @@ go build -C "$here/porcupine" -buildvcs=false -o "$scratch/porcupine"
 
 for patch in "$here"/sabotage/*.patch; do
   name=$(basename "$patch" .patch)
-  rm -rf "${scratch:?}/$name" "$scratch/crates"
-  cp -r Cargo.toml Cargo.lock crates "$scratch"
+  rm -rf "${scratch:?}/$name" "$scratch"/{crates,examples}
+  cp -r Cargo.toml Cargo.lock crates examples "$scratch"
   patch -s -d "$scratch" -p1 <"$patch"
   (cd "$scratch" && cargo build -q --release -p viewsync-cache --target-dir target)
-  target/release/viewsync-onsale history "$scratch/$name" --faults 16 --operations 0 \
+  target/release/viewsync-onsale history "$scratch/$name" --faults 18 --operations 0 \
     --program "$scratch/target/release/viewsync-cache"
   status=0
   "$scratch/porcupine" "$scratch/$name/history.jsonl" || status=$?

@@ -20,15 +20,19 @@ enum Fault {
     Deafen,
     /// It hears the others, but they do not hear it.
     Mute,
+    /// Paused, and cut off until a while after it wakes, as a migrated virtual machine can be. It
+    /// then has clients waiting, and no way to know that it has been replaced.
+    Strand,
 }
 
-const ROUND: [Fault; 8] = {
+const ROUND: [Fault; 9] = {
     use Fault::*;
-    [Kill, Pause, Cut, Deafen, Kill, Pause, Cut, Mute]
+    [Kill, Pause, Cut, Deafen, Kill, Pause, Cut, Mute, Strand]
 };
 
 /// From well under either system's failure timeout to well over a Redis failover.
 const HOLD_MS: std::ops::Range<u64> = 200..2500;
+const STRANDED_FOR: Duration = Duration::from_millis(300);
 
 /// Which server is being harmed, or was last.
 #[derive(Clone, Default)]
@@ -63,9 +67,10 @@ pub async fn inflict(
             Fault::Pause => cluster.signal(victim, "STOP").await?,
             Fault::Deafen => network::cut(&others, &[victim]).await?,
             Fault::Mute => network::cut(&[victim], &others).await?,
-            Fault::Cut => {
-                let victim = [victim];
-                tokio::try_join!(network::cut(&others, &victim), network::cut(&victim, &others))?;
+            Fault::Cut => network::split(&[victim], &others).await?,
+            Fault::Strand => {
+                cluster.signal(victim, "STOP").await?;
+                network::split(&[victim], &others).await?;
             }
         }
         sleep(hold).await;
@@ -73,6 +78,11 @@ pub async fn inflict(
             Fault::Kill => cluster.restart(victim)?,
             Fault::Pause => cluster.signal(victim, "CONT").await?,
             Fault::Cut | Fault::Deafen | Fault::Mute => network::heal().await?,
+            Fault::Strand => {
+                cluster.signal(victim, "CONT").await?;
+                sleep(STRANDED_FOR).await;
+                network::heal().await?;
+            }
         }
         let ended = Instant::now();
         let what = format!("fault {number} at {at:.1}s: {fault:?} s{victim} for {hold:.1?}");

@@ -12,6 +12,8 @@ use tokio::time::Instant;
 use crate::front_end::FrontEnd;
 use crate::load::Load;
 
+/// Enough that a read is seldom kept from a stalled server by the writes ahead of it in a pipeline.
+pub const FRONT_ENDS: usize = 64;
 /// Longer than any pause, so that what a server says on waking up is recorded.
 pub const PATIENCE: Duration = Duration::from_secs(15);
 

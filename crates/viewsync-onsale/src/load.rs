@@ -8,13 +8,12 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::front_end::FrontEnd;
 
-const FRONT_ENDS: usize = 8;
-
 pub struct Load {
     /// Operations a second; or none, to start one whenever there is room.
     pub rate: Option<u32>,
     pub at_once: usize,
     pub at_least: u64,
+    pub front_ends: usize,
     /// How long a front end waits for each reply.
     pub patience: Duration,
 }
@@ -29,7 +28,7 @@ impl Load {
         mut record: impl FnMut(T),
     ) -> anyhow::Result<()> {
         let front_ends: Vec<_> =
-            (0..FRONT_ENDS).map(|_| Arc::new(FrontEnd::new(self.patience))).collect();
+            (0..self.front_ends).map(|_| Arc::new(FrontEnd::new(self.patience))).collect();
         let mut faults = std::pin::pin!(faults);
         let (mut running, mut started, mut calm) = (JoinSet::new(), 0, false);
         let began = Instant::now();
@@ -46,7 +45,7 @@ impl Load {
                 ended = &mut faults, if !calm => calm = ended.map(|()| true)?,
                 Some(done) = running.join_next() => record(done?),
                 () = turn, if more => {
-                    let front_end = front_ends[started as usize % FRONT_ENDS].clone();
+                    let front_end = front_ends[started as usize % self.front_ends].clone();
                     running.spawn(start(front_end, started, due.unwrap_or_else(Instant::now)));
                     started += 1;
                 }

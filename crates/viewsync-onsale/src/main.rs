@@ -75,18 +75,22 @@ async fn run(args: Args) -> anyhow::Result<()> {
 
     let victim = Victim::default();
     let faults = faults::inflict(&mut cluster, args.faults, args.seed, &victim);
-    let load = |patience| Load {
+    let load = |front_ends, patience| Load {
         rate: args.flat_out.is_none().then_some(args.rate),
         at_once: args.flat_out.unwrap_or(100_000),
         at_least: args.operations,
+        front_ends,
         patience,
     };
     println!("{:?}, {} faults, seed {}", args.system, args.faults, args.seed);
     match args.test {
-        Test::Sale => sale::run(&load(sale::PATIENCE), args.seed, &victim, faults).await?,
+        Test::Sale => {
+            sale::run(&load(sale::FRONT_ENDS, sale::PATIENCE), args.seed, &victim, faults).await?
+        }
         Test::History => {
             let path = args.dir.join("history.jsonl");
-            history::run(&load(history::PATIENCE), args.seed, &path, faults).await?;
+            history::run(&load(history::FRONT_ENDS, history::PATIENCE), args.seed, &path, faults)
+                .await?;
         }
     }
     cluster.until_whole().await

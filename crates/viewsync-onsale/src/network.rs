@@ -66,6 +66,10 @@ pub async fn cut(from: &[usize], to: &[usize]) -> anyhow::Result<()> {
     nft(to, &rules).await
 }
 
+pub async fn split(one: &[usize], other: &[usize]) -> anyhow::Result<()> {
+    tokio::try_join!(cut(one, other), cut(other, one)).map(drop)
+}
+
 pub async fn heal() -> anyhow::Result<()> {
     nft(&Vec::from_iter(0..HOSTS), "flush ruleset").await
 }

@@ -13,6 +13,7 @@ use crate::faults::Victim;
 use crate::front_end::{Failure, FrontEnd};
 use crate::load::Load;
 
+pub const FRONT_ENDS: usize = 8;
 /// How long a buyer waits before trying another server.
 pub const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
