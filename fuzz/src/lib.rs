@@ -1,0 +1,14 @@
+//! What each fuzz target does with its input. A panic is a finding, and so is running out of memory.
+
+mod forge;
+mod input;
+mod peers;
+mod text;
+mod world;
+
+pub use peers::{frames, nonsense};
+pub use text::{config, resp};
+
+/// Far more than any target's budgets add up to, and far less than a forged length can ask for.
+#[global_allocator]
+static ALLOCATOR: cap::Cap<std::alloc::System> = cap::Cap::new(std::alloc::System, 32 << 20);

@@ -1,0 +1,213 @@
+//! A live group in memory, whose frames can be seen and changed on their way.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use viewsync_proto::{
+    Action, Closed, Config, ConnectionId, Delivery, Event, GroupConfig, GroupId, MAX_MESSAGE_BYTES,
+    Name, Node, Settings, Time, View,
+};
+
+const BUDGET_BYTES: usize = 64 << 10;
+const STEP: Duration = Duration::from_micros(200);
+
+pub struct World {
+    pub now: Time,
+    pub roster: Vec<Name>,
+    pub servers: Vec<Server>,
+    /// Oldest first.
+    pub in_flight: VecDeque<Packet>,
+    /// The latest view that any application has seen.
+    pub view: Option<Arc<View>>,
+    /// Both directions of every connection.
+    wires: Vec<(End, End)>,
+    delivery: Delivery,
+    starts: u64,
+}
+
+pub struct Server {
+    pub node: Node,
+    pub group: GroupId,
+    pub down: bool,
+    pub application_paused: bool,
+    /// Nothing from or to it arrives.
+    pub cut_off: bool,
+    events_taken: u64,
+}
+
+pub type End = (usize, ConnectionId);
+
+/// One frame, without its length.
+#[derive(Clone)]
+pub struct Packet {
+    pub from: usize,
+    pub to: End,
+    pub body: Vec<u8>,
+}
+
+impl World {
+    pub fn new(size: usize, delivery: Delivery) -> World {
+        let mut world = World {
+            now: Time::default(),
+            roster: (0..size).map(|index| format!("s{index}").parse().unwrap()).collect(),
+            servers: Vec::new(),
+            in_flight: VecDeque::new(),
+            view: None,
+            wires: Vec::new(),
+            delivery,
+            starts: 0,
+        };
+        world.servers = (0..size).map(|index| world.boot(index)).collect();
+        world
+    }
+
+    fn boot(&mut self, index: usize) -> Server {
+        self.starts += 1;
+        let settings = Settings { group_budget_bytes: BUDGET_BYTES, ..Settings::default() };
+        let (cluster, server) = ("c".parse().unwrap(), self.roster[index].clone());
+        let mut node = Node::new(Config { cluster, server, seed: self.starts, settings }, self.now);
+        let config = GroupConfig {
+            name: "g".parse().unwrap(),
+            roster: self.roster.clone(),
+            delivery: self.delivery,
+            remembered: None,
+            spill: None,
+        };
+        let group = node.join(self.now, config).unwrap();
+        Server {
+            node,
+            group,
+            down: false,
+            application_paused: false,
+            cut_off: false,
+            events_taken: 0,
+        }
+    }
+
+    pub fn crash_or_restart(&mut self, index: usize) {
+        self.disconnect(|end| end.0 == index);
+        if self.servers[index].down {
+            self.servers[index] = self.boot(index);
+        } else {
+            self.servers[index].down = true;
+        }
+    }
+
+    pub fn disconnect(&mut self, matches: impl Fn(End) -> bool) {
+        let broken = self.wires.extract_if(.., |(near, far)| matches(*near) || matches(*far));
+        for (near, _) in broken {
+            self.servers[near.0].node.handle_closed(self.now, near.1, Closed::Broken);
+            self.in_flight.retain(|packet| packet.to != near);
+        }
+    }
+
+    /// Where what `from` writes to `to` arrives.
+    pub fn wire(&self, from: usize, to: usize) -> Option<End> {
+        let wires = self.wires.iter().rev().filter(|(near, far)| (near.0, far.0) == (from, to));
+        wires.map(|&(_, far)| far).find(|far| self.servers[to].node.is_open(far.1))
+    }
+
+    pub fn deliver(&mut self, (to, connection): End, body: &[u8]) {
+        let frame = [&(body.len() as u32).to_le_bytes(), body].concat();
+        self.servers[to].node.handle_bytes(self.now, connection, &frame);
+    }
+
+    /// Delivers what is in flight, and has every server answer it. If nothing is in flight, time
+    /// jumps to the next deadline.
+    pub fn step(&mut self) {
+        let mut next = self.now + STEP;
+        let up = || self.servers.iter().filter(|server| !server.down);
+        if self.in_flight.is_empty() && !up().any(|server| server.node.needs_poll()) {
+            let deadline = up().map(|server| server.node.next_deadline()).min();
+            next = next.max(deadline.unwrap_or(next).min(self.now + Duration::from_secs(1)));
+        }
+        self.now = next;
+        for Packet { from, to, body } in std::mem::take(&mut self.in_flight) {
+            if !self.servers[from].cut_off && !self.servers[to.0].cut_off {
+                self.deliver(to, &body);
+            }
+        }
+        for index in 0..self.servers.len() {
+            self.run(index);
+        }
+    }
+
+    fn run(&mut self, index: usize) {
+        if self.servers[index].down {
+            return;
+        }
+        self.run_application(index);
+        self.servers[index].node.poll(self.now);
+        while let Some(action) = self.servers[index].node.poll_action() {
+            match action {
+                Action::Dial { connection, server } => self.dial((index, connection), &server),
+                Action::Close(connection) => self.disconnect(|end| end == (index, connection)),
+                Action::Transmit(connection) => self.transmit((index, connection)),
+                _ => {}
+            }
+        }
+    }
+
+    fn run_application(&mut self, index: usize) {
+        let Server { node, group, application_paused, events_taken, .. } = &mut self.servers[index];
+        while !*application_paused && let Some(event) = node.poll_event(*group) {
+            match event {
+                Event::View { view, me } => {
+                    assert_eq!(view.members[me].server, self.roster[index]);
+                    self.view = Some(view);
+                }
+                Event::Messages(mut batch) | Event::Replay(mut batch) => {
+                    assert!(batch.remaining() > 0);
+                    while batch.next_message().is_some() {}
+                }
+                Event::SnapshotWanted(id) => {
+                    let _ = node.write_snapshot(*group, id, "state".into());
+                    node.finish_snapshot(*group, id);
+                }
+                _ => {}
+            }
+            *events_taken += 1;
+            node.acknowledge(*group, *events_taken);
+        }
+    }
+
+    fn dial(&mut self, near: End, server: &Name) {
+        let up =
+            self.roster.iter().position(|name| name == server).filter(|&to| !self.servers[to].down);
+        let Some(to) = up else {
+            return self.servers[near.0].node.handle_closed(self.now, near.1, Closed::Refused);
+        };
+        let far = (to, self.servers[to].node.handle_accepted(self.now, None));
+        self.servers[near.0].node.handle_connected(self.now, near.1);
+        self.wires.extend([(near, far), (far, near)]);
+    }
+
+    fn transmit(&mut self, from: End) {
+        let mut segments = VecDeque::new();
+        while self.servers[from.0].node.poll_transmit(from.1, &mut segments) {}
+        let Some(&(_, to)) = self.wires.iter().find(|(near, _)| *near == from) else { return };
+        let stream = segments.make_contiguous().concat();
+        let mut rest = &stream[..];
+        while let Some((length, after)) = rest.split_first_chunk() {
+            let body;
+            (body, rest) = after.split_at(u32::from_le_bytes(*length) as usize);
+            self.in_flight.push_back(Packet { from: from.0, to, body: body.to_vec() });
+        }
+    }
+
+    /// Runs on for a while, so that damage has time to show, and checks every budget.
+    pub fn finish(mut self) {
+        (0..30).for_each(|_| self.step());
+        let allowed = BUDGET_BYTES + self.roster.len() * MAX_MESSAGE_BYTES;
+        for server in &mut self.servers {
+            for status in server.node.status(self.now) {
+                assert!(
+                    status.memory_bytes <= allowed as u64,
+                    "{} bytes held",
+                    status.memory_bytes
+                );
+            }
+        }
+    }
+}
