@@ -32,6 +32,8 @@ pub struct GroupOverview {
     pub has_primary: bool,
     /// The newest view that any server is a member of.
     pub view: Option<ViewSummary>,
+    /// The size of the primary view or, if there is no primary, how many still answer as members.
+    pub members: usize,
     /// Who is holding the group up, most widely blamed first.
     pub waiting_for: Vec<Blame>,
     /// The age of the oldest send that is not yet stable.
@@ -182,6 +184,10 @@ impl GroupOverview {
                 origin: view.origin,
                 members: members.clone(),
             }),
+            members: match primary.is_empty() {
+                true => all.iter().filter(|status| status.phase == Phase::Minority).count(),
+                false => members.len(),
+            },
             waiting_for,
             oldest_unstable_ms: witnesses.iter().map(|s| s.oldest_unstable_ms).max().unwrap_or(0),
             servers,

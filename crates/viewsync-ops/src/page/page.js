@@ -1,7 +1,7 @@
 // The status page. It draws the `Overview` that /fleet returns, and asks again every second.
 
 const POLL_MS = 1000;
-const TIMELINE_MS = 5 * 60 * 1000;
+const TIMELINE_MS = 3600e3;
 
 const WHY = {
   crashed: "has crashed or left",
@@ -59,12 +59,17 @@ function cause(view) {
   return few(changes, 4).join("") || "no change of members";
 }
 
+// Time is logarithmic, so that the last few seconds and the last hour can both be read.
+function placed(node, ms) {
+  node.style.right = `${(99 * Math.log1p(ms / 1000)) / Math.log1p(TIMELINE_MS / 1000)}%`;
+  return node;
+}
+
 function timeline(views) {
   const ticks = views.filter((view) => view.age_ms < TIMELINE_MS).map((view) => {
     const failure = view.changes.some(([, change]) => change !== "joined" && change !== "left");
     const tick = el("i", { className: failure ? "no_primary" : "ok", title: `view ${view.id.number}: ${cause(view)}` });
-    tick.style.right = `${(99 * view.age_ms) / TIMELINE_MS}%`;
-    return tick;
+    return placed(tick, view.age_ms);
   });
   return el("div", { className: "timeline" }, ticks);
 }
@@ -122,7 +127,7 @@ function groupRow(group, chosen) {
     cell("", el("a", { href: link(group) }, group.group)),
     cell("", badge(group.health)),
     cell("number", group.view?.number ?? "–"),
-    cell("", el("span", { className: "count" }, `${group.view?.members.length ?? 0}/${group.servers.length}`), el("span", { className: "dots" }, dots)),
+    cell("", el("span", { className: "count" }, `${group.members}/${group.servers.length}`), el("span", { className: "dots" }, dots)),
     cell("blamed wrap", few(blames, 2)),
     cell(lag ? "number" : "number quiet", duration(lag)),
     cell("", timeline(group.recent_views)));
@@ -170,7 +175,8 @@ function drawDetail(group) {
     table("servers", [["Server"], ["Role"], ["Lag", "number"], ["Memory", "number"], [""]], servers.map((server) => serverRow(group, server))),
     el("h3", {}, "Views"),
     timeline(group.recent_views),
-    el("div", { className: "axis" }, el("span", {}, "5 min ago"), el("span", {}, "now")),
+    el("div", { className: "axis" }, [[TIMELINE_MS, "1 h"], [600e3, "10 min"], [60e3, "1 min"], [10e3, "10 s"], [0, "now"]]
+      .map(([ms, label]) => placed(el("span", {}, label), ms))),
     table("views", [["View", "number"], ["When"], ["Why"], ["Size", "number"], ["Flush", "number"]], views)));
 }
 

@@ -44,7 +44,10 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (overview, group) = look(&client, &forced).await?;
     let Some(view) = group.view.as_ref().filter(|_| group.has_primary) else {
         say_servers(&overview, &group);
-        say_problems("at", replies.iter().filter_map(|(at, reply)| Some((at, reply.as_ref().err()?))));
+        say_problems(
+            "at",
+            replies.iter().filter_map(|(at, reply)| Some((at, reply.as_ref().err()?))),
+        );
         bail!("{} has not formed", group.group);
     };
     let loss = match view.origin {

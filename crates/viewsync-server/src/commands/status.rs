@@ -45,13 +45,12 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn groups_table(overview: &Overview) -> Table<6> {
     let row = |group: &GroupOverview| {
         let slowest = group.servers.iter().filter(|s| s.lag_ms > 0).max_by_key(|s| s.lag_ms);
-        let members = group.view.as_ref().map_or(0, |view| view.members.len());
         let waits = group.waiting_for.iter().map(|b| format!("{} ({})", b.server, word(b.why)));
         [
             group.group.to_string(),
             word(group.health),
             group.view.as_ref().map_or("-".into(), |view| view.number.to_string()),
-            format!("{members}/{}", group.servers.len()),
+            format!("{}/{}", group.members, group.servers.len()),
             slowest.map_or("-".into(), |s| format!("{} {}", duration(s.lag_ms), s.server)),
             if group.waiting_for.is_empty() { "-".into() } else { few(waits, 4) },
         ]

@@ -29,7 +29,7 @@ fn status_follows_a_group_from_first_start_to_losing_its_majority() {
 
     cluster.stop('b', Signal::KILL);
     cluster.wait_for("g", |g| !g.has_primary);
-    cluster.run("status").expect(3, &["g no_primary", "a minority", "waiting for b"]);
+    cluster.run("status").expect(3, &["g no_primary", "1/3", "a minority", "waiting for b"]);
     assert_eq!(cluster.get('a', "/readyz"), Some((503, "g: minority\n".into())));
     assert_eq!(cluster.get('a', "/healthz").unwrap().0, 200);
     assert!(cluster.has_metric('a', "viewsync_group_primary{group=\"g\"} 0"));
