@@ -22,6 +22,9 @@ const BACKLOG: u32 = 1024;
 /// A client whose machine has vanished is noticed after this, and a few unanswered probes.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Probes are not sent while a reply is unacknowledged, and retransmission alone takes minutes.
+#[cfg(target_os = "linux")]
+const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(30);
 /// Accepting fails when descriptors run out, and would fail again at once.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
@@ -151,6 +154,8 @@ impl Door {
                 // These fail only on a connection that is already dead, which reading will show.
                 let _ = socket.set_nodelay(true);
                 let _ = SockRef::from(&socket).set_tcp_keepalive(&probes);
+                #[cfg(target_os = "linux")]
+                let _ = SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT));
                 Box::new(socket)
             }
         }))
