@@ -20,9 +20,9 @@ pub(crate) struct Chunk {
 }
 
 impl Chunk {
-    /// Checks and copies what came off the wire. A slice of the read buffer would be cheaper, but
-    /// could keep far more memory alive than the budget has counted.
-    pub fn parse(bytes: &[u8]) -> Option<Chunk> {
+    /// Checks what came off the wire, and has `keep` copy it. A slice of the read buffer would be
+    /// cheaper, but could keep far more memory alive than the budget has counted.
+    pub fn parse(bytes: &[u8], keep: impl FnOnce(&[u8]) -> Bytes) -> Option<Chunk> {
         if bytes.len() > MAX_CHUNK_BYTES {
             return None;
         }
@@ -31,7 +31,7 @@ impl Chunk {
             (_, rest) = split_message(rest)?;
             count += 1;
         }
-        Some(Chunk { bytes: Bytes::copy_from_slice(bytes), count })
+        Some(Chunk { bytes: keep(bytes), count })
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -116,7 +116,7 @@ mod tests {
         for message in messages {
             open.push(message);
         }
-        let chunk = Chunk::parse(open.close().bytes()).unwrap();
+        let chunk = Chunk::parse(open.close().bytes(), Bytes::copy_from_slice).unwrap();
         let mut offset = 0;
         assert_eq!(std::iter::from_fn(|| chunk.read(&mut offset)).collect::<Vec<_>>(), messages);
         assert_eq!(chunk.count(), 3);
@@ -124,7 +124,7 @@ mod tests {
 
     #[test]
     fn a_length_that_runs_past_the_end_is_refused() {
-        assert!(Chunk::parse(&[9, 0, 0, 0, 1, 2]).is_none());
-        assert!(Chunk::parse(&[0, 0]).is_none());
+        assert!(Chunk::parse(&[9, 0, 0, 0, 1, 2], Bytes::copy_from_slice).is_none());
+        assert!(Chunk::parse(&[0, 0], Bytes::copy_from_slice).is_none());
     }
 }

@@ -222,6 +222,7 @@ impl Membership {
         }
         app.set_minority(cx, self.detector.is_minority());
         if !self.is_wedged() {
+            self.streams.keeps_history = donor.expects_learners(cx.now);
             self.run_streams(cx, app, donor);
         }
         None
@@ -244,23 +245,41 @@ impl Membership {
 
     fn run_streams(&mut self, cx: &mut Context, app: &mut App, donor: &mut Donor) {
         let Membership { view, me, streams, spread, .. } = self;
-        spread.agree(streams);
+        spread.gather(streams);
         app.outbox.settle(cx, view.id, streams.agreed(*me).delivered);
-        app.outbox.seal(cx, view.id, streams, *me, spread.is_ready_for_more(streams));
-        spread.agree(streams);
-        for sender in 0..streams.len() {
-            let last = match cx.charter.delivery {
-                Delivery::OnReceipt => u64::MAX,
-                Delivery::Safe => streams.agreed(sender).held,
-            };
-            while let Some((number, chunk)) = streams.next_to_queue(sender, last) {
-                app.inbox.push_chunk(cx.now, view, sender, number, chunk);
-                donor.record_chunk(sender, chunk);
-            }
+        app.work_gate(cx);
+        if app.barriers.poll(cx, view, *me, streams) {
+            app.outbox.ensure_chunk();
+        }
+        hand_out(cx, view, streams, app, donor);
+        let my_turn =
+            spread.is_my_turn(cx, streams, app.outbox.can_seal(streams), app.inbox.busy_since());
+        if let Some(messages) = app.outbox.seal(cx, view.id, streams, *me, my_turn) {
+            spread.credit(messages);
+            spread.gather(streams);
+            hand_out(cx, view, streams, app, donor);
         }
         app.work_gate(cx);
-        app.barriers.poll(cx, view, *me);
-        app.work_gate(cx);
-        spread.transmit(cx, streams);
+        spread.transmit(cx, streams, my_turn);
+    }
+}
+
+/// Queues for the application whatever it may now have.
+fn hand_out(
+    cx: &Context,
+    view: &Arc<View>,
+    streams: &mut Streams,
+    app: &mut App,
+    donor: &mut Donor,
+) {
+    for sender in 0..streams.len() {
+        let last = match cx.charter.delivery {
+            Delivery::OnReceipt => u64::MAX,
+            Delivery::Safe => streams.agreed(sender).held,
+        };
+        while let Some((number, chunk)) = streams.next_to_queue(sender, last) {
+            app.inbox.push_chunk(cx.now, view, sender, number, chunk);
+            donor.record_chunk(sender, chunk);
+        }
     }
 }

@@ -152,7 +152,10 @@ impl Group {
             {
                 return Err(Malformed("a standing holds an impossible view"));
             }
-            Anew::Inquire => cx.send_anew(from, Anew::Standing(Box::new(self.standing(cx)))),
+            Anew::Inquire => {
+                self.donor.expect_learners(cx);
+                cx.send_anew(from, Anew::Standing(Box::new(self.standing(cx))));
+            }
             Anew::Standing(standing) => {
                 if let Some(view) = &standing.place.view {
                     self.enter_first_view(cx, view);

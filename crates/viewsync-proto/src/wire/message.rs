@@ -86,10 +86,18 @@ impl Progress {
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Data {
-    /// The author's progress in the recipient's stream.
-    pub ack: Progress,
-    /// The whole view's progress in the author's stream.
-    pub agreed: Progress,
+    pub wave: Wave,
+    /// By sender, those that have changed. Going up the tree, the least progress in the author's
+    /// subtree. Going down, the least in the whole view.
+    pub counters: Vec<(u8, Progress)>,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Wave {
+    /// Going down, the latest wave. Going up, the latest that has been answered.
+    pub number: u64,
+    /// "Another wave will follow shortly, so speak only when asked."
+    pub hold: bool,
 }
 
 /// What one member thinks of the others and of itself.

@@ -158,8 +158,8 @@ impl State {
         }
     }
 
-    pub(super) fn offer_events(&mut self, id: GroupId) -> bool {
-        let Some(slot) = self.groups.get_mut(&id) else { return false };
+    pub(super) fn offer_events(&mut self, id: GroupId) {
+        let Some(slot) = self.groups.get_mut(&id) else { return };
         slot.wake();
         // Taken only to find the end. They are never acknowledged, since nobody has seen them.
         while slot.abandoned
@@ -169,7 +169,6 @@ impl State {
                 self.leaving.push_front((Time::default(), id));
             }
         }
-        true
     }
 
     pub fn forget(&mut self, now: Time, id: GroupId) {

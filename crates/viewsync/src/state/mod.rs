@@ -39,10 +39,6 @@ pub(crate) struct State {
     /// `None` while the driver is due to run anyway.
     driver: Option<Waker>,
     chores: Vec<Chore>,
-    /// Links with something to write whose tasks have not been woken yet.
-    writers: Vec<ConnectionId>,
-    /// Whether `writers` have already waited one turn.
-    writers_waited: bool,
 }
 
 /// A connection's task, as the node reaches it. The slot is removed to close the connection.
@@ -70,8 +66,6 @@ impl Shared {
             stopped: false,
             driver: None,
             chores: Vec::new(),
-            writers: Vec::new(),
-            writers_waited: false,
         };
         Shared { state: Mutex::new(state), started: Instant::now() }
     }
@@ -110,26 +104,18 @@ impl State {
             self.forget(now, id);
         }
         self.node.poll(now);
-        let woke_application = self.dispatch();
+        self.dispatch();
         chores.append(&mut self.chores);
-
-        // An application that has just been woken is about to acknowledge, and perhaps to send.
-        // If the writers wait one turn for it, all of that leaves in the same write.
-        self.writers_waited = woke_application && !self.writers_waited && !self.writers.is_empty();
-        if !self.writers_waited {
-            for id in self.writers.drain(..) {
-                self.links.get(&id).inspect(|link| link.wake());
-            }
-        }
         self.driver = Some(driver.clone());
 
         let next_leave = self.leaving.front().map_or(Time::NEVER, |&(by, _)| by);
         (!self.is_finished()).then(|| self.node.next_deadline().min(next_leave))
     }
 
-    /// Carries out the node's actions. Returns whether any was for the application.
-    fn dispatch(&mut self) -> bool {
-        let mut for_application = false;
+    /// Carries out the node's actions.
+    ///
+    /// Writes come first among them, so a relay passes messages on before its application sees them.
+    fn dispatch(&mut self) {
         while let Some(action) = self.node.poll_action() {
             match action {
                 Action::Dial { connection, server } => {
@@ -142,7 +128,7 @@ impl State {
                 Action::Transmit(id) => {
                     if let Some(link) = self.links.get_mut(&id) {
                         link.has_output = true;
-                        self.writers.push(id);
+                        link.wake();
                     }
                 }
                 Action::Remember { group: id, epoch } => {
@@ -152,21 +138,20 @@ impl State {
                         self.chores.push(Chore::Remember { id, group, epoch });
                     }
                 }
-                Action::Readable(group) => for_application |= self.offer_events(group),
-                Action::Room(group) => for_application |= self.tell(group, GroupSlot::make_room),
+                Action::Readable(group) => self.offer_events(group),
+                Action::Room(group) => self.tell(group, GroupSlot::make_room),
                 Action::Outcome { group, ticket, outcome, last } => {
-                    for_application |= self.tell(group, |slot| slot.report(ticket, outcome, last));
+                    self.tell(group, |slot| slot.report(ticket, outcome, last));
                 }
                 Action::Barrier { group, barrier, result } => {
-                    for_application |= self.tell(group, |slot| slot.end_barrier(barrier, result));
+                    self.tell(group, |slot| slot.end_barrier(barrier, result));
                 }
             }
         }
-        for_application
     }
 
-    fn tell(&mut self, id: GroupId, news: impl FnOnce(&mut GroupSlot)) -> bool {
-        self.groups.get_mut(&id).map(news).is_some()
+    fn tell(&mut self, id: GroupId, news: impl FnMut(&mut GroupSlot)) {
+        self.groups.get_mut(&id).into_iter().for_each(news);
     }
 
     /// Leaves every group. The driver ends when that is done.
@@ -210,9 +195,7 @@ impl Drop for Locked<'_> {
     #[inline]
     fn drop(&mut self) {
         let state = &mut *self.0;
-        if state.driver.is_some()
-            && (state.node.needs_poll() || !state.writers.is_empty() || !state.chores.is_empty())
-        {
+        if state.driver.is_some() && (state.node.needs_poll() || !state.chores.is_empty()) {
             state.wake_driver();
         }
     }

@@ -3,11 +3,16 @@
 //! A successor needs a majority that has wedged. So if a majority shows that it had not, after the
 //! barrier began, no successor had been decided when it began. One round is out at a time, and all
 //! the barriers that begin meanwhile share the next.
+//!
+//! A wedged member acknowledges nothing, so a chunk that everyone comes to hold is such a proof, and
+//! in a busy group it comes for free. Only if that is slow, as when a member is paused, is everyone
+//! asked directly.
 
 use std::collections::VecDeque;
 
 use crate::action::{Action, BarrierId, Refusal};
 use crate::group::context::Context;
+use crate::group::stream::{DIRECT, Streams};
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
 use crate::view::View;
@@ -16,6 +21,8 @@ use crate::wire::InView;
 struct Round {
     id: BarrierId,
     confirmed: Ranks,
+    /// This member's first chunk since the round began.
+    chunk: Option<u64>,
     ask_at: Time,
 }
 
@@ -62,21 +69,29 @@ impl Barriers {
         }
     }
 
-    /// Only for a member that is not wedged.
-    pub fn poll(&mut self, cx: &mut Context, view: &View, me: Rank) {
+    /// Only for a member that is not wedged. Returns whether it needs another chunk to be sealed.
+    pub fn poll(&mut self, cx: &mut Context, view: &View, me: Rank, streams: &Streams) -> bool {
         loop {
             if self.round.is_none() && self.begun > self.passed {
                 self.started += 1;
-                let id = BarrierId(self.started);
-                self.round = Some(Round { id, confirmed: Ranks::only(me), ask_at: cx.now });
+                let chunk = (view.members.len() > DIRECT).then(|| streams.held(me) + 1);
+                let ask_at = chunk.map_or(cx.now, |_| cx.now + cx.beat() / 2);
+                self.round = Some(Round {
+                    id: BarrierId(self.started),
+                    confirmed: Ranks::only(me),
+                    chunk,
+                    ask_at,
+                });
             }
-            let Some(round) = &mut self.round else { return };
-            if round.confirmed.len() < view.majority() {
+            let Some(round) = &mut self.round else { return false };
+            if round.confirmed.len() < view.majority()
+                && round.chunk.is_none_or(|chunk| streams.agreed(me).held < chunk)
+            {
                 if cx.every(cx.beat(), &mut round.ask_at) {
                     let rest = Ranks::all(view.members.len()) - round.confirmed;
                     cx.send_to_ranks(view, rest, InView::Check(round.id.0));
                 }
-                return;
+                return round.chunk > Some(streams.held(me));
             }
             (self.passed, self.round) = (round.id.0, None);
             self.answer(cx, self.passed, Ok(()));

@@ -257,9 +257,14 @@ impl Inbox {
 
     /// How long the application has kept its oldest event waiting. A shut gate is not its fault.
     pub fn lag(&self, now: Time) -> Duration {
+        self.busy_since().map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// When that event was queued.
+    pub fn busy_since(&self) -> Option<Time> {
         let waiting = self.waiting.front().filter(|_| self.has_entry_to_take());
         let oldest = self.taken.front().or(waiting.map(|entry| &entry.slip));
-        oldest.map_or(Duration::ZERO, |slip| now - slip.queued_at)
+        oldest.map(|slip| slip.queued_at)
     }
 
     pub fn is_drained(&self) -> bool {

@@ -104,8 +104,19 @@ impl Outbox {
         self.waiting_bytes += cost;
     }
 
+    /// Sees to it that another chunk will be sealed, if only an empty one.
+    pub fn ensure_chunk(&mut self) {
+        if self.waiting.is_empty() {
+            self.open_batch(None);
+        }
+    }
+
+    pub fn can_seal(&self, streams: &Streams) -> bool {
+        !self.waiting.is_empty() && self.sealed_bytes < streams.share_bytes()
+    }
+
     /// Numbers waiting sends in `view`, as far as the window allows. The last batch can still grow,
-    /// and is left to do so unless `all` is set.
+    /// and is left to do so unless `all` is set. If any chunk was sealed, returns how many sends were.
     pub fn seal(
         &mut self,
         cx: &mut Context,
@@ -113,9 +124,10 @@ impl Outbox {
         streams: &mut Streams,
         me: Rank,
         all: bool,
-    ) {
+    ) -> Option<usize> {
+        let mut messages = None;
         while self.waiting.len() > usize::from(!all)
-            && self.sealed_bytes < streams.share_bytes()
+            && self.can_seal(streams)
             && let Some(Batch { ticket, tie, chunk, cost }) = self.waiting.pop_front()
         {
             debug_assert!(tie.is_none_or(|tie| tie == view), "refused when their view ended");
@@ -134,8 +146,10 @@ impl Outbox {
             });
             self.waiting_bytes -= cost;
             self.sealed_bytes += cost;
+            *messages.get_or_insert(0) += count as usize;
         }
         self.offer_room(cx);
+        messages
     }
 
     /// Reports everything up to chunk `stable` of `view`. Its chunk 1 vouches for all earlier views.
@@ -144,7 +158,7 @@ impl Outbox {
             && let Some(sealed) =
                 self.sealed.front().filter(|s| s.view != view || s.number <= stable)
         {
-            report(cx, sealed.ticket, Outcome::Stable, true);
+            report(cx, sealed.ticket, sealed.count, Outcome::Stable, true);
             self.counters.stable += sealed.count;
             self.sealed_bytes -= sealed.cost;
             self.sealed.pop_front();
@@ -169,7 +183,7 @@ impl Outbox {
 
     fn doubt(&mut self, cx: &mut Context, last: bool) {
         for sealed in self.sealed.iter_mut().filter(|sealed| last || !sealed.doubted) {
-            report(cx, sealed.ticket, Outcome::InDoubt, last);
+            report(cx, sealed.ticket, sealed.count, Outcome::InDoubt, last);
             if !std::mem::replace(&mut sealed.doubted, true) {
                 self.counters.in_doubt += sealed.count;
             }
@@ -179,7 +193,7 @@ impl Outbox {
     fn refuse(&mut self, cx: &mut Context, why: Refusal, applies: impl Fn(&Batch) -> bool) {
         self.waiting.retain(|batch| {
             if applies(batch) {
-                report(cx, batch.ticket, Outcome::Refused(why), true);
+                report(cx, batch.ticket, batch.chunk.count() as u64, Outcome::Refused(why), true);
                 self.counters.refused += batch.chunk.count() as u64;
                 self.waiting_bytes -= batch.cost;
             }
@@ -207,6 +221,8 @@ impl Outbox {
     }
 }
 
-fn report(cx: &mut Context, ticket: Ticket, outcome: Outcome, last: bool) {
-    cx.act(Action::Outcome { group: cx.charter.id, ticket, outcome, last });
+fn report(cx: &mut Context, ticket: Ticket, sends: u64, outcome: Outcome, last: bool) {
+    if sends > 0 {
+        cx.act(Action::Outcome { group: cx.charter.id, ticket, outcome, last });
+    }
 }

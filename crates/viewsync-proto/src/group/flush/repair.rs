@@ -2,7 +2,7 @@
 
 use tracing::debug;
 
-use crate::chunk::{self, Chunk, MAX_CHUNK_BYTES};
+use crate::chunk::{self, MAX_CHUNK_BYTES};
 use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::link::Lane;
@@ -99,10 +99,7 @@ impl Repair {
             if !streams.is_within_flush_limit(chunk::cost_of(MAX_CHUNK_BYTES)) {
                 return Err(Malformed("a cut is larger than any window"));
             }
-            streams.push(
-                sender,
-                Chunk::parse(piece.bytes).ok_or(Malformed("a chunk does not parse"))?,
-            );
+            streams.receive(sender, piece.bytes)?;
             self.sources[sender] = Ok(from.clone());
             self.note_progress(cx);
         }

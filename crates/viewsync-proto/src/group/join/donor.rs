@@ -78,11 +78,22 @@ pub(crate) struct Donor {
     feeds: Vec<Feed>,
     damping: Damping,
     last_snapshot: u64,
+    /// Until when to reckon with a learner somewhere, at this donor or another.
+    learners_until: Time,
     /// Whether a feed was dropped while the application waited to write to it.
     room_due: bool,
 }
 
 impl Donor {
+    /// A learner asks every member for its standing before it begins, and keeps asking.
+    pub fn expect_learners(&mut self, cx: &Context) {
+        self.learners_until = cx.now + PATIENCE_BEATS * cx.beat();
+    }
+
+    pub fn expects_learners(&self, now: Time) -> bool {
+        now < self.learners_until
+    }
+
     pub fn has_place(&self, untaken_requests: usize) -> bool {
         self.feeds.len().max(untaken_requests) < MOST_LEARNERS
     }

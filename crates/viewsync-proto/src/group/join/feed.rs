@@ -52,7 +52,8 @@ impl Item {
 
     pub fn decode(tag: u8, bytes: &[u8]) -> Result<Item, Malformed> {
         let item = match tag {
-            ..START => Chunk::parse(bytes).map(|chunk| Item::Chunk(tag.into(), chunk)),
+            ..START => Chunk::parse(bytes, Bytes::copy_from_slice)
+                .map(|chunk| Item::Chunk(tag.into(), chunk)),
             START => postcard::from_bytes::<(Arc<View>, Vec<u64>)>(bytes)
                 .ok()
                 .filter(|(view, position)| {

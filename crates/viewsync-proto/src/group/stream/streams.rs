@@ -5,19 +5,25 @@
 
 use std::collections::VecDeque;
 
+use bytes::{Bytes, BytesMut};
+
 use crate::chunk::Chunk;
 use crate::ranks::Rank;
 use crate::view::View;
-use crate::wire::Progress;
+use crate::wire::{Malformed, Progress};
 
 /// A larger share makes no sender faster, and pushes its chunks out of the processor's cache.
 const MAX_SHARE_BYTES: u64 = 2 << 20;
+const BLOCK_BYTES: usize = 8 << 10;
 
 #[derive(Debug, Default)]
 struct Stream {
     /// The chunks after `discarded`.
     log: VecDeque<Chunk>,
     discarded: u64,
+    /// Small chunks are copied into this one after another, and discarded in the same order. That
+    /// spares an allocation for each, which was a sixth of a member's work.
+    block: BytesMut,
     /// The last chunk that has been queued for the application.
     queued: u64,
     delivered: u64,
@@ -44,6 +50,8 @@ pub(crate) struct Streams {
     /// level can be served from these by any member, so admitting one takes no preparation.
     history: VecDeque<Rank>,
     history_bytes: usize,
+    /// Only while somebody may be learning. Otherwise chunks are freed while still in the cache.
+    pub keeps_history: bool,
     bytes: usize,
 }
 
@@ -68,6 +76,7 @@ impl Streams {
             window_bytes: view.window_bytes.min(limit_bytes) as usize,
             history: VecDeque::new(),
             history_bytes: 0,
+            keeps_history: false,
             bytes: 0,
         }
     }
@@ -145,6 +154,24 @@ impl Streams {
         stream.held()
     }
 
+    /// Appends the sender's next chunk as it came off the wire, and returns its count of messages.
+    pub fn receive(&mut self, sender: Rank, bytes: &[u8]) -> Result<usize, Malformed> {
+        let block = &mut self.streams[sender].block;
+        let keep = |bytes: &[u8]| {
+            if bytes.len() > BLOCK_BYTES / 8 {
+                return Bytes::copy_from_slice(bytes);
+            } else if bytes.len() > block.capacity() {
+                *block = BytesMut::with_capacity(BLOCK_BYTES);
+            }
+            block.extend_from_slice(bytes);
+            block.split().freeze()
+        };
+        let chunk = Chunk::parse(bytes, keep).ok_or(Malformed("a chunk does not parse"))?;
+        let messages = chunk.count();
+        self.push(sender, chunk);
+        Ok(messages)
+    }
+
     /// The sender's next chunk for the application, if it is no later than `last`.
     pub fn next_to_queue(&mut self, sender: Rank, last: u64) -> Option<(u64, &Chunk)> {
         let stream = &mut self.streams[sender];
@@ -163,8 +190,8 @@ impl Streams {
         self.streams.iter_mut().for_each(|stream| stream.delivered = Self::VIEW_CHUNK);
     }
 
-    /// Records that every member has got this far. Returns whether that is news.
-    pub fn agree(&mut self, sender: Rank, progress: Progress) -> bool {
+    /// Records that every member has got this far.
+    pub fn agree(&mut self, sender: Rank, progress: Progress) {
         let agreed = progress.least(self.progress(sender)).most(self.agreed(sender));
         let stream = &mut self.streams[sender];
         let before = std::mem::replace(&mut stream.agreed, agreed);
@@ -174,7 +201,8 @@ impl Streams {
             self.history_bytes += cost;
             self.history.push_back(sender);
         }
-        while self.history_bytes > self.history_limit_bytes()
+        let limit = if self.keeps_history { self.history_limit_bytes() } else { 0 };
+        while self.history_bytes > limit
             && let Some(oldest) = self.history.pop_front()
         {
             let stream = &mut self.streams[oldest];
@@ -183,6 +211,5 @@ impl Streams {
             self.history_bytes -= cost;
             self.bytes -= cost;
         }
-        agreed != before
     }
 }
