@@ -116,7 +116,8 @@ impl Server {
     }
 
     /// Forms a group anew without servers that are gone for good, and waits until this server is
-    /// in the new primary. Every other server of the roster must answer.
+    /// in the new primary. Every other server of the roster must answer, and the group's [`Events`]
+    /// must be read meanwhile.
     ///
     /// Whatever only the gone servers held is lost. If one of them is in fact alive and merely cut
     /// off, there can be two primaries.

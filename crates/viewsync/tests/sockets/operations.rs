@@ -56,16 +56,19 @@ async fn a_reload_that_needs_a_restart_is_refused_whole() {
 
 #[tokio::test]
 async fn forcing_forms_a_group_without_the_servers_that_are_gone() {
-    let mut cluster = Cluster::of(&ALL);
+    let mut cluster = Cluster::of(&ALL).with_proxies();
     let [a, _b, _c] = cluster.form().await;
     a.send_stable(0..100, 100).await;
     let gone = ["b", "c"].map(|name| name.parse().unwrap());
     let early = cluster.server("a").force(GROUP, &gone).await;
     assert!(matches!(early, Err(Error::Force(ForceError::HasPrimary))), "{early:?}");
 
+    // Cut off first, or `a` and `c` could install a view of two between the crashes.
+    cluster.cut_off("a");
     for name in ["b", "c"] {
         cluster.crash(name);
     }
+    cluster.heal();
     a.until(|story| story.saw("minority")).await;
     soon(cluster.server("a").force(GROUP, &gone)).await.unwrap();
     assert_eq!(a.view_of(&["a"]).await.origin, Origin::MayHaveLost);
