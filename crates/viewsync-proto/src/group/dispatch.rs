@@ -3,6 +3,7 @@
 use tracing::debug;
 
 use super::context::Context;
+use super::flush::ClosedView;
 use super::{Group, Role};
 use crate::link::{Notice, Source};
 use crate::view::ViewId;
@@ -114,13 +115,16 @@ impl Group {
                 debug!("heard of a view before its decision");
                 cx.send_in(mine, from, InView::Behind);
             }
-        } else if self
-            .known
-            .as_ref()
-            .and_then(|known| views_ahead_of(known.id))
-            .is_some_and(|ahead| ahead < -1)
+        } else if let Some(ahead @ ..-1) =
+            self.known.as_ref().and_then(|known| views_ahead_of(known.id))
         {
-            cx.send_in(view, from, InView::Superseded);
+            // Until the view after next has been installed all round, the straggler may yet be
+            // needed to decide it again. Meanwhile those who still are in the next will answer it.
+            let is_settled =
+                |closed: &ClosedView| closed.streams.is_none() && closed.view.id == view.next();
+            if ahead < -2 || self.closed.as_ref().is_some_and(is_settled) {
+                cx.send_in(view, from, InView::Superseded);
+            }
         } else if self.founding.awaits(view.epoch) {
             cx.send_anew(from, Anew::Inquire);
         } else if !matches!(body, InView::Fetch(_) | InView::Behind) {

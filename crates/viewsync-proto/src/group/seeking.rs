@@ -196,6 +196,7 @@ impl Group {
         let known = self.known.as_ref().map(|view| view.id.epoch);
         let latest = known.max(self.app.inbox.state().map(|state| state.view.epoch));
         if ballot > self.founding.promised && Some(ballot) > latest {
+            debug!(%ballot, "answered a founder's first round");
             // Whatever it had confirmed is void from here on, and must not show in the answer.
             (self.founding.promised, self.founding.pledge) = (ballot, None);
             let (candidate, answered) = (cx.new_member(), self.standing(cx));
@@ -267,7 +268,8 @@ impl Group {
     pub(super) fn step_seeking(&mut self, cx: &mut Context) -> bool {
         if self.has_primary() || matches!(self.role, Role::Left) {
             self.survey.stop();
-            (self.founding.founder, self.founding.order) = (None, None);
+            let Founding { founder, forced, order, .. } = &mut self.founding;
+            (*founder, *forced, *order) = (None, None, None);
             return false;
         }
         self.survey.poll(cx, self.known.as_deref());

@@ -74,6 +74,7 @@ impl Acceptor {
             return None;
         }
         let ((ballot, _), (proposal, _)) = (self.promised?, self.pending.take()?);
+        debug!(round = ballot.round, "accepted a proposal");
         self.accepted = Some((ballot, proposal));
         Some(ballot)
     }

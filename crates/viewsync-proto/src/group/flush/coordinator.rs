@@ -14,8 +14,8 @@ use crate::wire::{Ballot, InView, Promise, Proposal};
 
 /// However far down the ranks a member is, it waits no more turns than this.
 const MOST_TURNS: usize = 8;
-/// A coordinator that hears from no majority rests one beat, then two, and so on this many times.
-const MOST_DOUBLINGS: u32 = 4;
+/// A coordinator that is outbid or unanswered rests a beat, and twice as long each time again.
+const MOST_DOUBLINGS: u32 = 3;
 
 enum Phase {
     Preparing(Promises),
@@ -48,7 +48,8 @@ pub(crate) struct Coordinator {
     /// Those who have had to begin again before they could propose. Their link may be too slow for
     /// them ever to finish, so nobody waits for them a second time.
     stuck: Ranks,
-    unpromised_ballots: u32,
+    first_ballot_at: Option<Time>,
+    setbacks: u32,
 }
 
 impl Coordinator {
@@ -87,10 +88,18 @@ impl Coordinator {
     /// Somebody has promised this ballot.
     pub fn observe(&mut self, cx: &mut Context, ballot: Ballot) {
         self.highest_round = self.highest_round.max(ballot.round);
+        self.first_ballot_at.get_or_insert(cx.now);
         if self.attempt.take_if(|attempt| attempt.ballot < ballot).is_some() {
             debug!("gave way to a rival coordinator");
-            self.not_before = cx.now + cx.beat() + cx.jitter(cx.beat());
+            let rest = self.back_off() * cx.beat();
+            self.not_before = cx.now + rest + cx.jitter(rest);
         }
+    }
+
+    /// How many beats to rest after one more setback.
+    fn back_off(&mut self) -> u32 {
+        self.setbacks = self.setbacks.saturating_add(1);
+        1 << (self.setbacks - 1).min(MOST_DOUBLINGS)
     }
 
     /// `promised` is this member's own latest promise, and when its coordinator was last heard.
@@ -108,6 +117,7 @@ impl Coordinator {
         {
             self.highest_round = self.highest_round.saturating_add(1);
             let ballot = Ballot { round: self.highest_round, coordinator: me };
+            debug!(round = ballot.round, "began a ballot");
             self.enter(cx, ballot, Phase::Preparing(Promises::new(view)));
         }
         self.drive(cx, view, me, detector)
@@ -174,7 +184,11 @@ impl Coordinator {
                 let (reporters, mut verdict) = (promises.reporters(), detector.verdict(cx));
                 let absent = everyone - reporters - verdict.out() - detector.crashed();
                 let timed_out = cx.is_due(*phase_began + cx.evict_after());
-                let settled = timed_out || (absent - detector.suspects()).is_empty();
+                // Stragglers get their time once for each flush. If they got it for each ballot, a
+                // rival would always come back from its rest in time to spoil the next.
+                let grace_ends = self.first_ballot_at.unwrap_or(cx.now) + cx.evict_after();
+                let settled = cx.is_due(grace_ends.max(*phase_began + cx.beat()))
+                    || (absent - detector.suspects()).is_empty();
                 if settled && reporters.len() >= view.majority() && reporters.contains(me) {
                     if !absent.is_empty() {
                         verdict = detector.provisional_verdict();
@@ -186,12 +200,13 @@ impl Coordinator {
                     let verdict =
                         Verdict { crashed: verdict.crashed | detector.crashed(), ..verdict };
                     let (ballot, proposal) = (*ballot, promises.propose(view, me, &verdict));
+                    debug!(round = ballot.round, members = ?proposal.next.members, "proposed");
                     self.enter(cx, ballot, Phase::Accepting(proposal, Ranks::NONE));
                     return self.drive(cx, view, me, detector);
                 } else if timed_out {
                     debug!("abandoned a ballot that no majority promised");
-                    self.unpromised_ballots = (self.unpromised_ballots + 1).min(MOST_DOUBLINGS);
-                    return self.abandon(cx, 1 << (self.unpromised_ballots - 1));
+                    let beats = self.back_off();
+                    return self.abandon(cx, beats);
                 }
                 (reporters, &|| InView::Prepare(*ballot))
             }

@@ -109,6 +109,7 @@ impl Donor {
         streams: &Streams,
     ) -> SnapshotId {
         self.drop_feeds(|feed| feed.learner.server == learner.server);
+        debug!(%learner, "began to feed a learner");
         self.last_snapshot += 1;
         let mut feed = Feed {
             transfer,

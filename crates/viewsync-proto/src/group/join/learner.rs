@@ -219,7 +219,10 @@ impl Learner {
         // While it waits for the feed to bring the next view, it stays ready in the last, which
         // commits it to nothing but keeps its probation running.
         let ready = level && reaches_all;
-        self.committed |= ready && self.passed_over_in != Some(self.view.id);
+        if ready && !self.committed && self.passed_over_in != Some(self.view.id) {
+            debug!("a learner is ready to be admitted");
+            self.committed = true;
+        }
         self.report.ready = ready.then(|| (self.view.id, self.position.clone()));
         if beat || self.report != self.reported {
             self.reported = self.report.clone();
