@@ -60,7 +60,7 @@ impl Campaign {
         self.largest = self.largest.max(report.servers);
         self.simulated += report.duration;
         self.steps += report.steps;
-        self.slowest = self.slowest.max((report.recovery.unwrap_or(0), seed));
+        self.slowest = self.slowest.max((report.recovery, seed));
         self.failures.extend(report.violation.map(|violation| (seed, (report.servers, violation))));
         for (mark, times) in report.reached {
             let (runs, total) = self.reached.entry(mark).or_default();

@@ -25,29 +25,33 @@ enum Fault {
     Partition,
     /// Paths to or from the victim are cut, slowed or rejected.
     BadPaths,
+    /// Paths all over the network stall, each for a time of its own.
+    Weather,
     Reset,
     Leave,
     AbortSnapshots,
     ChangeRoster,
     Force,
-    /// No fault, but what makes one count: the victim has something in flight.
-    Send,
+    /// No fault, but what makes one count: sends and barriers are in flight.
+    Flurry,
 }
 
-const FAULTS: [(u64, Fault); 13] = [
+/// With their weights. Every run allows at least one of the first four.
+const FAULTS: [(u64, Fault); 14] = [
+    (10, Fault::BadPaths),
+    (4, Fault::Weather),
     (6, Fault::Crash),
+    (6, Fault::Pause),
     (2, Fault::Vanish),
     (2, Fault::Outage),
-    (6, Fault::Pause),
     (3, Fault::SlowApp),
     (3, Fault::Partition),
-    (8, Fault::BadPaths),
     (3, Fault::Reset),
     (3, Fault::Leave),
     (1, Fault::AbortSnapshots),
     (2, Fault::ChangeRoster),
     (1, Fault::Force),
-    (3, Fault::Send),
+    (3, Fault::Flurry),
 ];
 
 enum Plot {
@@ -74,6 +78,8 @@ pub(crate) struct Nemesis<'a> {
     trap_rarity: u64,
     /// How many more times each mark that has been seen will spring.
     traps: BTreeMap<Mark, u64>,
+    strikes_left: u64,
+    end: Micros,
     /// Servers that an operator has declared gone for good.
     condemned: Vec<usize>,
 }
@@ -81,7 +87,7 @@ pub(crate) struct Nemesis<'a> {
 impl<'a> Nemesis<'a> {
     pub fn new(world: &'a mut World, operators: &'a mut [Operator], mut dice: Dice) -> Nemesis<'a> {
         let mut faults: Vec<_> = FAULTS.into_iter().filter(|_| dice.one_in(2)).collect();
-        faults.push(dice.pick(&FAULTS[..7]));
+        faults.push(dice.pick(&FAULTS[..4]));
         let mut plots = Agenda::new();
         plots.set_now(world.now());
         Nemesis {
@@ -93,20 +99,44 @@ impl<'a> Nemesis<'a> {
             longest: dice.pick(&[100 * MS, SECOND, 2 * SECOND]),
             trap_rarity: dice.pick(&[2, 4, 8, 16]),
             traps: BTreeMap::new(),
+            strikes_left: u64::MAX,
+            end: NEVER,
             condemned: Vec::new(),
             dice,
         }
     }
 
-    /// Rages for this long, and leaves in place whatever it has not undone by then.
+    /// Strikes at random and at marks, and leaves in place whatever it has not undone in the end.
     pub fn rage(mut self, duration: Micros) -> Checked {
-        let end = self.world.now() + duration;
         for server in self.world.servers().filter(|server| !self.world.is_alive(*server)) {
             self.plots.after(self.dice.spread(1, 200 * MS), Plot::Restart(server));
         }
         self.plots.after(self.dice.between(0, duration / 4), Plot::StrikeAtRandom);
-        while self.world.now() < end {
-            let reached = self.world.advance(self.plots.next_due().min(end))?;
+        self.pursue(duration)
+    }
+
+    /// Provokes one view change while messages are unevenly spread, strikes a few times in the
+    /// middle of it, and often stops right there.
+    pub fn ambush(mut self, duration: Micros) -> Checked {
+        let (group, victim) = (self.dice.below(self.operators.len()), self.anyone());
+        (self.trap_rarity, self.longest) = (self.dice.pick(&[1, 2, 3]), 2 * SECOND);
+        self.strikes_left = self.dice.between(1, 6);
+        if self.dice.one_in(2) {
+            self.inflict(Fault::BadPaths, victim, group)?;
+        }
+        self.inflict(Fault::Flurry, victim, group)?;
+        self.world.run_for(self.dice.between(0, 3 * self.world.layout().wiring.latency))?;
+        self.plots.set_now(self.world.now());
+        let bait = self.dice.pick(&[Fault::Leave, Fault::Leave, Fault::Crash, Fault::BadPaths]);
+        let victim = if self.dice.one_in(2) { victim } else { self.anyone() };
+        self.inflict(bait, victim, group)?;
+        self.pursue(duration)
+    }
+
+    fn pursue(mut self, duration: Micros) -> Checked {
+        self.end = self.world.now() + duration;
+        while self.world.now() < self.end {
+            let reached = self.world.advance(self.plots.next_due().min(self.end))?;
             self.plots.set_now(self.world.now());
             if let Some((server, mark)) = reached {
                 self.on_mark(server, mark);
@@ -122,13 +152,16 @@ impl<'a> Nemesis<'a> {
         let (dice, rarity) = (&mut self.dice, self.trap_rarity);
         let arm = || if dice.one_in(rarity) { dice.between(1, 3) } else { 0 };
         let springs = self.traps.entry(mark).or_insert_with(arm);
-        if *springs > 0 && self.dice.one_in(2) {
-            *springs -= 1;
+        if *springs > 0 && self.strikes_left > 0 && self.dice.one_in(3) {
+            (*springs, self.strikes_left) = (*springs - 1, self.strikes_left - 1);
             // At once, or while the answer to what it has just said is on its way.
             let round_trips = 4 * self.world.layout().wiring.latency;
             let delay = if self.dice.one_in(2) { 0 } else { self.dice.spread(1, round_trips) };
             let victim = if self.dice.one_in(3) { self.anyone() } else { server };
             self.plots.after(delay, Plot::Strike(victim));
+            if self.strikes_left == 0 && self.dice.one_in(2) {
+                self.end = self.world.now() + delay + self.dice.between(1, round_trips);
+            }
         }
     }
 
@@ -159,7 +192,15 @@ impl<'a> Nemesis<'a> {
 
     fn strike(&mut self, victim: usize) -> Checked {
         let group = self.dice.below(self.operators.len());
-        match self.dice.weighted(&self.faults) {
+        if self.dice.one_in(3) {
+            self.inflict(Fault::Flurry, victim, group)?;
+        }
+        let fault = self.dice.weighted(&self.faults);
+        self.inflict(fault, victim, group)
+    }
+
+    fn inflict(&mut self, fault: Fault, victim: usize, group: usize) -> Checked {
+        match fault {
             Fault::Crash => self.kill(victim, World::crash),
             Fault::Vanish => self.kill(victim, World::vanish),
             Fault::Outage => {
@@ -188,6 +229,13 @@ impl<'a> Nemesis<'a> {
                 let others = self.some_with(other);
                 self.spoil(&[victim], others, path);
             }
+            Fault::Weather => {
+                for _ in 0..self.dice.spread(1, 3 * self.world.servers().len() as u64) {
+                    let (from, to) = (self.anyone(), self.anyone());
+                    self.world.set_path(from, to, Path::Cut);
+                    self.undo_later(Plot::Mend(vec![(from, to)]));
+                }
+            }
             Fault::Reset => {
                 let other = self.anyone();
                 self.some_with(other).into_iter().for_each(|other| self.world.reset(victim, other));
@@ -208,9 +256,11 @@ impl<'a> Nemesis<'a> {
                     self.condemned.extend(gone);
                 }
             }
-            Fault::Send => {
-                self.world.send(victim, group, 0, self.dice.one_in(2))?;
-                self.world.begin_barrier(victim, group)?;
+            Fault::Flurry => {
+                for server in self.some_with(victim) {
+                    self.world.send(server, group, 0, self.dice.one_in(4))?;
+                    self.world.begin_barrier(server, group)?;
+                }
             }
         }
         Ok(())

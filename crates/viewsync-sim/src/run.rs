@@ -26,8 +26,8 @@ pub struct Report {
     pub duration: Micros,
     /// How many things happened.
     pub steps: u64,
-    /// How long a view took once a majority was healed. Calm runs have none.
-    pub recovery: Option<Micros>,
+    /// The longest that a working view took once a majority was healed.
+    pub recovery: Micros,
     /// How often each of the protocol's marks was reached.
     pub reached: BTreeMap<Mark, u64>,
 }
@@ -48,45 +48,55 @@ pub fn run(seed: u64, verbosity: Verbosity) -> Report {
         servers: world.servers().len(),
         duration: world.now(),
         steps: world.steps(),
-        recovery: result.clone().ok().flatten(),
+        recovery: result.clone().unwrap_or(0),
         violation: result.err(),
         reached: world.reached().clone(),
     }
 }
 
-fn play(world: &mut World, dice: &mut Dice) -> Checked<Option<Micros>> {
-    let mut operators: Vec<_> = world.groups().map(|group| Operator::new(world, group)).collect();
-    let everyone: Vec<usize> = world.servers().collect();
-    let calm = dice.one_in(12).then(|| dice.pick(&Calm::ALL));
-    if calm.is_some() || !dice.one_in(5) {
-        heal(world, &everyone, dice);
-        await_everyone(world, &mut operators)?;
+/// Returns the longest recovery.
+fn play(world: &mut World, dice: &mut Dice) -> Checked<Micros> {
+    let operators =
+        &mut world.groups().map(|group| Operator::new(world, group)).collect::<Vec<_>>();
+    let troubled_start = dice.one_in(6);
+    if !troubled_start {
+        restore(world, operators, dice)?;
     }
-
-    let duration = dice.between(200 * MS, 3 * SECOND);
-    let load = Load::draw(dice, duration);
-    tell!("== {calm:?} for {duration} µs under {load:?}");
-    world.set_load(Some(load));
-    let mut recovery = None;
-    if let Some(calm) = calm {
-        calm.visit(world, dice)?;
-    } else {
-        Nemesis::new(world, &mut operators, dice.fork()).rage(duration)?;
+    let mut longest = 0;
+    for bout in 0..dice.between(1, if world.servers().len() > 7 { 1 } else { 4 }) {
+        let duration = dice.between(200 * MS, 3 * SECOND);
+        let load = Load::draw(dice, duration);
+        tell!("== trouble for up to {duration} µs under {load:?}");
+        world.set_load(Some(load));
+        if bout == 0 && !troubled_start && dice.one_in(6) {
+            dice.pick(&Calm::ALL).visit(world, dice)?;
+        } else {
+            let nemesis = Nemesis::new(world, operators, dice.fork());
+            if bout == 0 && troubled_start || dice.one_in(3) {
+                nemesis.rage(duration)?;
+            } else {
+                nemesis.ambush(duration)?;
+            }
+            world.set_load(dice.one_in(2).then_some(Load::LIGHT));
+            let group = dice.below(operators.len());
+            let operator = &mut operators[group];
+            longest = longest.max(Recovery { world, operator, group, dice: dice.fork() }.demand()?);
+        }
         world.set_load(dice.one_in(2).then_some(Load::LIGHT));
-        let group = dice.below(operators.len());
-        let operator = &mut operators[group];
-        recovery = Some(Recovery { world, operator, group, dice: dice.fork() }.demand()?);
+        restore(world, operators, dice)?;
     }
+    come_to_rest(world, operators)?;
+    Ok(longest)
+}
 
+/// Heals everything, and waits until every server is in all its groups.
+fn restore(world: &mut World, operators: &mut [Operator], dice: &mut Dice) -> Checked {
     tell!("== healing everything");
-    heal(world, &everyone, dice);
-    for operator in &mut operators {
+    heal(world, &world.servers().collect::<Vec<_>>(), dice);
+    for operator in &mut *operators {
         operator.give_up_on(Vec::new());
         operator.settle(world);
     }
     world.seats().for_each(|(server, group)| world.join(server, group));
-    world.set_load(dice.one_in(2).then_some(Load::LIGHT));
-    await_everyone(world, &mut operators)?;
-    come_to_rest(world, &operators)?;
-    Ok(recovery)
+    await_everyone(world, operators)
 }
