@@ -121,14 +121,19 @@ impl Timeline {
     pub fn holds(&self, server: usize, group: usize, lives: &[&Life]) -> Vec<Hold> {
         let hold = |fault: &Fault| {
             let undone = fault.until + fault.slack;
-            let next_fault = self.on(server).map(|next| next.at).find(|&at| at > undone);
-            let next_fault = next_fault.unwrap_or(NEVER);
+            // From there on, the server is another fault's to answer for.
+            let others = self.on(server).filter(|other| other.until + other.slack > undone);
+            let next_fault = others.map(|other| other.at.max(undone)).min().unwrap_or(NEVER);
             let back =
                 (lives.iter().filter(|life| !fault.kind.is_deadly() || life.born > fault.at))
                     .flat_map(|life| life.stays.iter().map(move |stay| (life, stay)))
                     .filter(|(_, stay)| stay.group == group)
                     .find_map(|(life, stay)| ready_at(life, stay, undone, next_fault));
-            Hold { from: fault.at, undone, until: back.unwrap_or(NEVER).min(next_fault) }
+            Hold {
+                from: fault.at,
+                undone: fault.until,
+                until: back.unwrap_or(NEVER).min(next_fault),
+            }
         };
         self.on(server).map(hold).collect()
     }

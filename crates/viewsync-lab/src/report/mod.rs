@@ -180,7 +180,11 @@ fn add_fault_costs(
         stalls.extend(
             own.iter().filter_map(|&stall| churn::healthy_part(story, server, &holds, stall)),
         );
-        for (fault, hold) in story.timeline.on(server).zip(&holds) {
+        // A machine that was replaced has no record of the rejoins before that.
+        let recorded_from = lives[server].first().map_or(NEVER, |life| life.born);
+        let is_on_record =
+            |(fault, _): &(&Fault, _)| fault.until + fault.slack + SECOND > recorded_from;
+        for (fault, hold) in story.timeline.on(server).zip(&holds).filter(is_on_record) {
             let line = &mut report.faults[index_of(fault.id)];
             churn::rejoin(story, hold)
                 .into_iter()

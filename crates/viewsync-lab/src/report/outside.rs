@@ -7,6 +7,7 @@ use serde::Deserialize;
 
 use crate::clock::{Micros, NEVER, SECOND, Window, from_seconds};
 use crate::histogram::Histogram;
+use crate::plan::faults::{firings, forecast};
 use crate::plan::layout::Layout;
 use crate::plan::scenario::{Direction, Kind};
 use crate::record::life::{Ending, Life};
@@ -87,50 +88,89 @@ pub fn apply(
             Deed::PowerLoss | Deed::Replace => {
                 for &machine in &fault.machines {
                     let part = parts.iter().find(|part| part.machine == machine);
-                    add(
-                        Kind::Vanish,
-                        &[machine],
-                        outage(part.map_or(&[], |part| &part.lives), at, slack),
-                    );
+                    add(Kind::Vanish, &[machine], outage(part, at, slack));
                 }
             }
         }
     }
-    added.0.sort_by_key(|fault| fault.at);
+    timeline.0.extend(added.0);
+    restore_forgotten(outside, layout, parts, timeline, skew);
+    timeline.0.sort_by_key(|fault| fault.at);
     for part in parts {
-        let replaced = outside
-            .iter()
-            .filter(|f| f.deed == Deed::Replace && f.machines.contains(&part.machine));
-        let mut held: Vec<_> =
-            replaced.map(|fault| (part.window.warmup, from_seconds(fault.at))).collect();
+        let mut held = vec![(Micros::MIN / 2, recorded_from(outside, part.machine))];
         for server in layout.servers_on(part.machine) {
             let lives: Vec<&Life> =
                 part.lives.iter().filter(|life| life.server == server).collect();
-            // One that the scenario kept down meanwhile is accounted for already.
-            let is_own =
-                |at| part.faults.iter().any(|fault| fault.hits(server) && fault.in_force(at));
             for &group in &layout.groups_of[server] {
-                let holds = added.holds(server, group, &lives).into_iter();
-                held.extend(holds.map(|hold| {
-                    (hold.from, if is_own(hold.undone) { hold.undone } else { hold.until })
-                }));
+                let holds = timeline.on(server).zip(timeline.holds(server, group, &lives));
+                let from_outside = holds.filter(|(fault, _)| fault.id >= FIRST_ID);
+                held.extend(from_outside.map(|(_, hold)| (hold.from, hold.until)));
             }
         }
         write_off(part, &held);
     }
-    timeline.0.extend(added.0);
-    timeline.0.sort_by_key(|fault| fault.at);
+}
+
+/// When a machine was last replaced, and so lost its records.
+fn recorded_from(outside: &[Outside], machine: usize) -> Micros {
+    let replaced = outside
+        .iter()
+        .filter(|fault| fault.deed == Deed::Replace && fault.machines.contains(&machine));
+    replaced.map(|fault| from_seconds(fault.at + fault.within_s)).max().unwrap_or(0)
+}
+
+/// The scenario's faults that were fired by machines whose records are lost, as they were planned.
+fn restore_forgotten(
+    outside: &[Outside],
+    layout: &Layout,
+    parts: &[Part],
+    timeline: &mut Timeline,
+    skew: Micros,
+) {
+    let planned = firings(layout, parts[0].window);
+    for (firing, victims) in planned.iter().zip(forecast(layout, &planned)) {
+        let mut servers = victims.servers;
+        servers.retain(|&server| {
+            let machine = layout.machine_of(server);
+            firing.due < recorded_from(outside, machine)
+                || parts.iter().all(|part| part.machine != machine)
+        });
+        let at = firing.due - skew;
+        match timeline.0.iter_mut().find(|known| known.id == firing.id) {
+            _ if servers.is_empty() => {}
+            Some(known) => {
+                servers.retain(|&server| !known.hits(server));
+                known.servers.extend(servers);
+                known.at = known.at.min(at);
+            }
+            None => {
+                let (until, slack) = ((at + firing.length()).min(NEVER), 2 * skew);
+                timeline.0.push(Fault {
+                    until,
+                    slack,
+                    ..Fault::new(firing.id, firing.spec.kind, servers, at)
+                });
+            }
+        }
+    }
 }
 
 /// When a machine went down and came back, and the slack in that. Its own records say it best.
-fn outage(lives: &[Life], at: Micros, slack: Micros) -> (Micros, Micros, Micros) {
-    let cut_short = lives.iter().filter(|life| life.ending == Ending::Abrupt).map(|life| life.died);
-    let last_seen = cut_short.filter(|died| (at - SECOND..=at + slack).contains(died)).max();
-    let (at, slack) = last_seen.map_or((at, slack), |died| (died, 0));
-    let back = lives.iter().map(|life| life.born).filter(|&born| born > at).min().unwrap_or(NEVER);
-    // The slack is also added to `until`, and must not reach the processes that came after.
+fn outage(part: Option<&Part>, at: Micros, slack: Micros) -> (Micros, Micros, Micros) {
+    let Some(Part { lives, faults, .. }) = part else { return (at, NEVER, slack) };
+    let own = Timeline(faults.clone());
+    let cut_short = lives.iter().filter(|life| {
+        life.ending == Ending::Abrupt
+            && (at - SECOND..=at + slack).contains(&life.died)
+            && own.death(life.server, life.born).is_none_or(|fault| fault.at > life.died)
+    });
+    let (at, slack) = cut_short.map(|life| life.died).min().map_or((at, slack), |died| (died, 0));
+    let Some(back) = lives.iter().map(|life| life.born).filter(|&born| born > at).min() else {
+        return (at, NEVER, slack);
+    };
+    // The slack is added to both times, and must not reach the processes that came after.
     let slack = slack.min(back - at - 1);
-    (at, if back == NEVER { NEVER } else { back - slack }, slack)
+    (at, back - slack, slack)
 }
 
 /// A part knows its sends only by the second, so every second that a hold touches goes whole.
