@@ -60,6 +60,23 @@ fn a_reload_cannot_make_a_minority_into_a_second_primary() {
     assert_eq!(cluster.wait_for("g", |_| true).view.unwrap().epoch, epoch);
 }
 
+/// The protocol has no defence of its own here: the new process has never seen a view.
+#[test]
+fn a_reload_cannot_make_a_restarted_server_into_a_second_primary() {
+    let mut cluster = Cluster::formed("abc", &[NO_EVICTION, &channel("g", "abc")]);
+    cluster.stop('a', Signal::KILL);
+    cluster.wait_for("g", |g| members(g) == "bc");
+    "bc".chars().for_each(|server| cluster.signal(server, Signal::STOP));
+    cluster.start('a');
+    cluster.wait_for("g", |g| g.waiting_for.len() == 2);
+
+    cluster.write_fleet("a", &[NO_EVICTION, &channel("g", "a")]);
+    cluster.run("reload").expect(0, &[]);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(cluster.send('a', "g").contains("REFUSED"));
+    assert_eq!(roster_at(&cluster, 'a'), "abc");
+}
+
 #[test]
 fn when_one_of_two_has_left_taking_it_off_the_roster_lets_the_other_go_on() {
     let mut cluster = Cluster::formed("ab", &[NO_EVICTION, &channel("g", "ab")]);
