@@ -1,11 +1,13 @@
 //! What each fuzz target does with its input. A panic is a finding, and so is running out of memory.
 
+mod client;
 mod forge;
 mod input;
 mod peers;
 mod text;
 mod world;
 
+pub use client::client;
 pub use peers::{frames, nonsense};
 pub use text::{config, resp};
 

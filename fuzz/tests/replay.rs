@@ -16,6 +16,11 @@ fn check(target: &str, run: fn(&[u8])) {
 }
 
 #[test]
+fn client() {
+    check("client", viewsync_fuzz::client);
+}
+
+#[test]
 fn config() {
     check("config", viewsync_fuzz::config);
 }

@@ -1,5 +1,7 @@
 //! Tokens, TLS and the Unix socket.
 
+use std::collections::VecDeque;
+use std::io::Write;
 use std::os::unix::net::UnixStream;
 
 use rustix::process::Signal;
@@ -9,7 +11,7 @@ use viewsync::tls::{DEFAULT_VALIDITY, client_config, issue_missing};
 use viewsync_resp::Value;
 
 use crate::client::{Client, STABLE, assert_error, eventually};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, EVICTION};
 
 #[test]
 fn every_socket_wants_the_token_and_a_reload_changes_it() {
@@ -51,4 +53,37 @@ fn it_will_not_start_open_to_the_network() {
     assert!(!eventually("the exit", || cluster.servers[0].try_wait().unwrap()).success());
     let log = std::fs::read_to_string(cluster.path("s0.log")).unwrap();
     assert!(log.contains("client_token_file"), "{log}");
+}
+
+#[test]
+fn a_flood_of_strangers_disturbs_no_view() {
+    let guarded = format!("{EVICTION}[auth]\nclient_token_file = \"token\"");
+    let mut cluster = Cluster::prepare(3, &guarded);
+    std::fs::write(cluster.path("token"), "open-sesame").unwrap();
+    cluster.spawn();
+    let mut client = cluster.connect(0);
+    assert_eq!(client.call("AUTH open-sesame"), Value::OK);
+    let view = client.read_until("chat", "view").pop().unwrap().remove(1);
+    let send = format!("SEND chat load VIEW {view}");
+
+    std::thread::scope(|scope| {
+        let flood = scope.spawn(|| {
+            let kinds = [&b""[..], b"*2\r\n$4\r\nAUTH\r\n$999", &[0xfe; 30_000], b"JOIN g\r\n"];
+            let mut held = VecDeque::new();
+            for bytes in kinds.iter().cycle().take(3000) {
+                let mut stranger = cluster.tcp(0);
+                let _ = stranger.write_all(bytes);
+                held.push_front(stranger);
+                held.truncate(300);
+            }
+            held
+        });
+        while !flood.is_finished() {
+            assert_eq!(client.call(&send), STABLE);
+        }
+        let _held = flood.join().unwrap();
+        let mut newcomer = cluster.connect(0);
+        assert_eq!(newcomer.call("AUTH open-sesame"), Value::OK);
+        assert_eq!(newcomer.call(&send), STABLE);
+    });
 }
