@@ -6,7 +6,7 @@ const net = require("node:net");
 const os = require("node:os");
 const path = require("node:path");
 const { setTimeout: sleep } = require("node:timers/promises");
-const { chromium } = require("playwright-core");
+const { chromium } = require(process.env.PLAYWRIGHT);
 
 const VIEWSYNC = path.resolve("target/release/viewsync");
 const SHOTS = "target/status-page";

@@ -1,10 +1,13 @@
 #!/usr/bin/env bash
 # Drives the status page in Chromium, against real servers with 150 groups.
 # Screenshots are left in target/status-page/; docs/images/status-page.png is a copy of held-up.png.
-# needs: chromium fonts-inter nodejs npm
+# needs: chromium fonts-inter python3-venv
 set -euo pipefail
 
-tools=$PWD/target/browser
-[ -d "$tools/node_modules/playwright-core" ] ||
-    npm install --silent --prefix "$tools" playwright-core@1.65.2
-NODE_PATH=$tools/node_modules CHROMIUM=$(command -v chromium) timeout 110 node tests/status-page.js
+# Playwright's wheel brings its own Node. Debian's npm cannot be installed beside other Node builds.
+venv=$PWD/target/browser-venv
+[ -x "$venv/bin/python" ] || python3 -m venv "$venv"
+"$venv/bin/pip" install --quiet --disable-pip-version-check playwright==1.65.2
+driver=$(echo "$venv"/lib/python*/site-packages/playwright/driver)
+
+PLAYWRIGHT=$driver/package CHROMIUM=$(command -v chromium) timeout 110 "$driver/node" tests/status-page.js
