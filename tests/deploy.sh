@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks what is in deploy/ as far as is possible without systemd as PID 1 or a Kubernetes cluster.
-# needs: promtool systemd python3-venv curl
+# needs: prometheus systemd python3-venv curl
 set -euo pipefail
 
 viewsync=$PWD/target/release/viewsync
