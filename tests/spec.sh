@@ -1,0 +1,5 @@
+#!/usr/bin/env bash
+# Model-checks the protocol at small sizes, and checks that removing any one of its rules breaks it. See spec/README.md.
+# needs: spin gcc
+set -euo pipefail
+exec spec/check quick
