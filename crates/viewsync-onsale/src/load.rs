@@ -3,12 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::front_end::FrontEnd;
 
 pub struct Load {
+    /// Threads of their own, so that a backlog of operations cannot hold up the faults and probes.
+    pub threads: Handle,
     /// Operations a second; or none, to start one whenever there is room.
     pub rate: Option<u32>,
     pub at_once: usize,
@@ -46,7 +49,8 @@ impl Load {
                 Some(done) = running.join_next() => record(done?),
                 () = turn, if more => {
                     let front_end = front_ends[started as usize % self.front_ends].clone();
-                    running.spawn(start(front_end, started, due.unwrap_or_else(Instant::now)));
+                    let operation = start(front_end, started, due.unwrap_or_else(Instant::now));
+                    running.spawn_on(operation, &self.threads);
                     started += 1;
                 }
                 else => return Ok(()),

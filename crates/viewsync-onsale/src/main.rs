@@ -15,6 +15,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::{Parser, ValueEnum};
+use tokio::runtime::{Builder, Handle};
 
 use crate::cluster::{Cluster, System};
 use crate::faults::Victim;
@@ -59,14 +60,11 @@ struct Args {
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     network::enter_namespaces()?;
-    tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(4)
-        .enable_all()
-        .build()?
-        .block_on(run(args))
+    let clients = Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+    Builder::new_current_thread().enable_all().build()?.block_on(run(args, clients.handle()))
 }
 
-async fn run(args: Args) -> anyhow::Result<()> {
+async fn run(args: Args, clients: &Handle) -> anyhow::Result<()> {
     let beside = std::env::current_exe()?.with_file_name("viewsync-cache");
     let program = std::path::absolute(args.program.unwrap_or(beside))?;
     std::fs::create_dir(&args.dir)
@@ -76,6 +74,7 @@ async fn run(args: Args) -> anyhow::Result<()> {
     let victim = Victim::default();
     let faults = faults::inflict(&mut cluster, args.faults, args.seed, &victim);
     let load = |front_ends, patience| Load {
+        threads: clients.clone(),
         rate: args.flat_out.is_none().then_some(args.rate),
         at_once: args.flat_out.unwrap_or(100_000),
         at_least: args.operations,
