@@ -19,6 +19,8 @@ use crate::state::{Chore, Shared};
 const EPOCH_WRITE_LIMIT: Duration = Duration::from_secs(1);
 /// Stands in for a deadline of "never".
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
+/// The protocol's shortest timeout on the path of ordinary messages.
+const TIMER_LEAD: Duration = Duration::from_millis(8);
 
 pub(crate) struct Driver {
     pub shared: Arc<Shared>,
@@ -50,13 +52,13 @@ impl Driver {
             drop(state);
             chores.drain(..).for_each(|chore| self.start(chore));
 
-            // A deadline that has only moved later is left to fire early: that is rare, and cheap.
             let deadline = deadline.min(now + LONGEST_SLEEP);
             if deadline <= now {
                 cx.waker().wake_by_ref();
-            } else if deadline < armed_for || armed_for <= now {
-                armed_for = deadline;
-                timer.as_mut().reset(self.shared.instant_of(deadline));
+            } else if let Some(time) = rearming(now, armed_for, deadline) {
+                armed_for = time;
+                // A new timer, since one that is merely reset still wakes the thread at its old time.
+                timer.set(tokio::time::sleep_until(self.shared.instant_of(time)));
                 if pin!(tokio::task::unconstrained(timer.as_mut())).poll(cx).is_ready() {
                     cx.waker().wake_by_ref();
                 }
@@ -86,6 +88,18 @@ impl Driver {
             }
         }
     }
+}
+
+/// When the timer should ring, if it has to be moved.
+///
+/// In a busy group the deadline flips between near and far with every batch. Moving the timer earlier
+/// costs a system call, and letting it ring for nothing costs a wake-up. So it is kept a little ahead.
+fn rearming(now: Time, armed_for: Time, deadline: Time) -> Option<Time> {
+    if deadline < armed_for || armed_for <= now {
+        return Some(deadline);
+    }
+    let ahead = deadline.min(now + TIMER_LEAD);
+    (ahead - armed_for >= TIMER_LEAD / 4).then_some(ahead)
 }
 
 /// Also runs if the runtime is shut down under the server, whose handles may outlive it.

@@ -7,7 +7,8 @@ use super::context::Context;
 use super::failure::{Detector, Introspection};
 use super::flush::{Acceptor, Coordinator, Step, serve_fetch};
 use super::join::Donor;
-use super::stream::{Spread, Streams};
+use super::spread::{Offer, Spread};
+use super::stream::Streams;
 use crate::link::Source;
 use crate::name::Name;
 use crate::ranks::Rank;
@@ -252,10 +253,10 @@ impl Membership {
             app.outbox.ensure_chunk();
         }
         hand_out(cx, view, streams, app, donor);
-        let my_turn =
-            spread.is_my_turn(cx, streams, app.outbox.can_seal(streams), app.inbox.busy_since());
-        if let Some(messages) = app.outbox.seal(cx, view.id, streams, *me, my_turn) {
-            spread.credit(messages);
+        let offer =
+            Offer { has_sends: app.outbox.can_seal(streams), busy_since: app.inbox.busy_since() };
+        let my_turn = spread.is_my_turn(cx, streams, offer);
+        if app.outbox.seal(cx, view.id, streams, *me, my_turn) {
             spread.gather(streams);
             hand_out(cx, view, streams, app, donor);
         }
@@ -272,7 +273,7 @@ fn hand_out(
     app: &mut App,
     donor: &mut Donor,
 ) {
-    for sender in 0..streams.len() {
+    for sender in streams.unqueued().iter() {
         let last = match cx.charter.delivery {
             Delivery::OnReceipt => u64::MAX,
             Delivery::Safe => streams.agreed(sender).held,

@@ -22,6 +22,7 @@ mod join;
 mod membership;
 mod report;
 mod seeking;
+mod spread;
 mod stream;
 mod succession;
 

@@ -52,7 +52,7 @@ pub(crate) struct Frame {
 
 impl Frame {
     pub fn new(head: &Head<&Message>) -> Frame {
-        let mut inline = Vec::with_capacity(256);
+        let mut inline = Vec::with_capacity(512);
         inline.extend([0; LENGTH_BYTES]);
         let inline = postcard::to_extend(head, inline).expect("a head always encodes");
         Frame { inline, large: Vec::new(), large_bytes: 0 }
@@ -60,6 +60,10 @@ impl Frame {
 
     pub fn len(&self) -> usize {
         self.inline.len() + self.large_bytes
+    }
+
+    pub fn reserve(&mut self, bytes: usize) {
+        self.inline.reserve(bytes);
     }
 
     pub fn is_full(&self) -> bool {

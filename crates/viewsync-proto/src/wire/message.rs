@@ -87,12 +87,12 @@ impl Progress {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Data {
     pub wave: Wave,
-    /// By sender, those that have changed. Going up the tree, the least progress in the author's
-    /// subtree. Going down, the least in the whole view.
+    /// By sender, those that have changed. Towards the root, or straight to that sender: the least
+    /// progress in the author's subtree. The other way: the least in the whole view.
     pub counters: Vec<(u8, Progress)>,
 }
 
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Wave {
     /// Going down, the latest wave. Going up, the latest that has been answered.
     pub number: u64,

@@ -12,7 +12,8 @@ use std::collections::VecDeque;
 
 use crate::action::{Action, BarrierId, Refusal};
 use crate::group::context::Context;
-use crate::group::stream::{DIRECT, Streams};
+use crate::group::spread::DIRECT_UP_TO;
+use crate::group::stream::Streams;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
 use crate::view::View;
@@ -74,7 +75,7 @@ impl Barriers {
         loop {
             if self.round.is_none() && self.begun > self.passed {
                 self.started += 1;
-                let chunk = (view.members.len() > DIRECT).then(|| streams.held(me) + 1);
+                let chunk = (view.members.len() > DIRECT_UP_TO).then(|| streams.held(me) + 1);
                 let ask_at = chunk.map_or(cx.now, |_| cx.now + cx.beat() / 2);
                 self.round = Some(Round {
                     id: BarrierId(self.started),

@@ -87,6 +87,11 @@ impl Inbox {
         bytes: usize,
     ) {
         self.bytes += bytes;
+        if self.is_drained() {
+            // This moves each ring back to its start, which is still in the processor's cache.
+            self.waiting.clear();
+            self.taken.clear();
+        }
         self.waiting.push_back(Entry {
             event,
             mark,

@@ -116,7 +116,7 @@ impl Outbox {
     }
 
     /// Numbers waiting sends in `view`, as far as the window allows. The last batch can still grow,
-    /// and is left to do so unless `all` is set. If any chunk was sealed, returns how many sends were.
+    /// and is left to do so unless `all` is set. Returns whether any chunk was sealed.
     pub fn seal(
         &mut self,
         cx: &mut Context,
@@ -124,8 +124,8 @@ impl Outbox {
         streams: &mut Streams,
         me: Rank,
         all: bool,
-    ) -> Option<usize> {
-        let mut messages = None;
+    ) -> bool {
+        let before = self.sealed.len();
         while self.waiting.len() > usize::from(!all)
             && self.can_seal(streams)
             && let Some(Batch { ticket, tie, chunk, cost }) = self.waiting.pop_front()
@@ -146,10 +146,9 @@ impl Outbox {
             });
             self.waiting_bytes -= cost;
             self.sealed_bytes += cost;
-            *messages.get_or_insert(0) += count as usize;
         }
         self.offer_room(cx);
-        messages
+        self.sealed.len() > before
     }
 
     /// Reports everything up to chunk `stable` of `view`. Its chunk 1 vouches for all earlier views.

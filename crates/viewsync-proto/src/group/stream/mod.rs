@@ -1,8 +1,6 @@
-//! The steady state: each sender's numbered chunks, who carries them, and when they are stable.
+//! The steady state: each sender's numbered chunks, and when they are stable.
 
-mod edge;
-mod spread;
+mod blocks;
 mod streams;
 
-pub(crate) use spread::{DIRECT, Spread};
-pub(crate) use streams::Streams;
+pub(crate) use streams::{Changes, Streams};

@@ -5,54 +5,63 @@
 
 use std::collections::VecDeque;
 
-use bytes::{Bytes, BytesMut};
-
+use super::blocks::Blocks;
 use crate::chunk::Chunk;
-use crate::ranks::Rank;
+use crate::ranks::{Rank, Ranks};
 use crate::view::View;
 use crate::wire::{Malformed, Progress};
 
 /// A larger share makes no sender faster, and pushes its chunks out of the processor's cache.
-const MAX_SHARE_BYTES: u64 = 2 << 20;
-const BLOCK_BYTES: usize = 8 << 10;
+const MAX_SHARE_BYTES: usize = 2 << 20;
 
 #[derive(Debug, Default)]
 struct Stream {
     /// The chunks after `discarded`.
     log: VecDeque<Chunk>,
     discarded: u64,
-    /// Small chunks are copied into this one after another, and discarded in the same order. That
-    /// spares an allocation for each, which was a sixth of a member's work.
-    block: BytesMut,
     /// The last chunk that has been queued for the application.
     queued: u64,
-    delivered: u64,
-    /// What every member is known to have reached. Its `delivered` is the last stable chunk.
-    agreed: Progress,
     unstable_bytes: usize,
 }
 
 impl Stream {
-    fn held(&self) -> u64 {
-        self.discarded.saturating_add(self.log.len() as u64)
-    }
-
     fn get(&self, number: u64) -> Option<&Chunk> {
         self.log.get(usize::try_from(number.checked_sub(self.discarded)?.checked_sub(1)?).ok()?)
     }
 }
 
+/// What has changed since somebody last looked, so that nobody has to look at every stream.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Changes {
+    /// The senders with new chunks, and how much those hold.
+    pub grown: Ranks,
+    pub bytes: usize,
+    pub messages: usize,
+    /// The senders in whose streams this member has delivered more.
+    pub delivered: Ranks,
+}
+
 #[derive(Debug)]
 pub(crate) struct Streams {
     streams: Vec<Stream>,
+    /// This member's own progress in each.
+    progress: Vec<Progress>,
+    /// What every member is known to have reached in each. Its `delivered` is the last stable chunk.
+    agreed: Vec<Progress>,
+    /// The senders that have chunks which are not yet queued for the application.
+    unqueued: Ranks,
+    changes: Changes,
+    blocks: Blocks,
+    bytes: usize,
     window_bytes: usize,
+    /// A sender seals nothing more while it has this much out.
+    share_bytes: usize,
     /// The senders of the stable chunks that are still kept, oldest first. A learner that is nearly
     /// level can be served from these by any member, so admitting one takes no preparation.
     history: VecDeque<Rank>,
     history_bytes: usize,
     /// Only while somebody may be learning. Otherwise chunks are freed while still in the cache.
     pub keeps_history: bool,
-    bytes: usize,
 }
 
 impl Streams {
@@ -71,13 +80,24 @@ impl Streams {
             queued,
             ..Stream::default()
         };
+        let streams: Vec<_> = position.iter().zip(base).map(stream).collect();
+        let window_bytes = view.window_bytes.min(limit_bytes) as usize;
         Streams {
-            streams: position.iter().zip(base).map(stream).collect(),
-            window_bytes: view.window_bytes.min(limit_bytes) as usize,
+            progress: streams
+                .iter()
+                .map(|s| Progress { held: s.discarded, delivered: 0 })
+                .collect(),
+            agreed: vec![Progress::default(); streams.len()],
+            unqueued: Ranks::NONE,
+            changes: Changes::default(),
+            blocks: Blocks::new(window_bytes / 4),
+            bytes: 0,
+            window_bytes,
+            share_bytes: (window_bytes / streams.len()).clamp(1, MAX_SHARE_BYTES),
             history: VecDeque::new(),
             history_bytes: 0,
             keeps_history: false,
-            bytes: 0,
+            streams,
         }
     }
 
@@ -89,9 +109,8 @@ impl Streams {
         self.bytes
     }
 
-    /// A sender seals nothing more while it has this much out.
     pub fn share_bytes(&self) -> usize {
-        (self.window_bytes / self.len()).clamp(1, MAX_SHARE_BYTES as usize)
+        self.share_bytes
     }
 
     pub fn history_limit_bytes(&self) -> usize {
@@ -99,11 +118,11 @@ impl Streams {
     }
 
     pub fn held(&self, sender: Rank) -> u64 {
-        self.streams[sender].held()
+        self.progress[sender].held
     }
 
     pub fn all_held(&self) -> Vec<u64> {
-        self.streams.iter().map(Stream::held).collect()
+        self.progress.iter().map(|progress| progress.held).collect()
     }
 
     pub fn all_discarded(&self) -> Vec<u64> {
@@ -114,27 +133,33 @@ impl Streams {
         self.streams.iter().map(|stream| stream.queued).collect()
     }
 
+    pub fn all_progress(&self) -> &[Progress] {
+        &self.progress
+    }
+
+    pub fn all_agreed(&self) -> &[Progress] {
+        &self.agreed
+    }
+
+    pub fn agreed(&self, sender: Rank) -> Progress {
+        self.agreed[sender]
+    }
+
     pub fn holds(&self, cut: &[u64]) -> bool {
-        self.streams.iter().zip(cut).all(|(stream, &last)| stream.held() >= last)
+        self.progress.iter().zip(cut).all(|(progress, &last)| progress.held >= last)
     }
 
     pub fn get(&self, sender: Rank, number: u64) -> Option<&Chunk> {
         self.streams.get(sender)?.get(number)
     }
 
-    /// This member's own progress.
-    pub fn progress(&self, sender: Rank) -> Progress {
-        let stream = &self.streams[sender];
-        Progress { held: stream.held(), delivered: stream.delivered }
-    }
-
-    pub fn agreed(&self, sender: Rank) -> Progress {
-        self.streams[sender].agreed
+    pub fn take_changes(&mut self) -> Changes {
+        std::mem::take(&mut self.changes)
     }
 
     /// Whether the sender could rightly have sealed one more chunk.
     pub fn is_within_share(&self, sender: Rank) -> bool {
-        self.streams[sender].unstable_bytes < self.share_bytes()
+        self.streams[sender].unstable_bytes < self.share_bytes
     }
 
     /// Whether a flush could rightly need one more chunk. What is held already and what is missing
@@ -147,35 +172,35 @@ impl Streams {
 
     /// Appends the sender's next chunk, and returns its number.
     pub fn push(&mut self, sender: Rank, chunk: Chunk) -> u64 {
-        let stream = &mut self.streams[sender];
-        stream.unstable_bytes += chunk.cost();
         self.bytes += chunk.cost();
-        stream.log.push_back(chunk);
-        stream.held()
+        self.unqueued.insert(sender);
+        self.changes.grown.insert(sender);
+        self.changes.bytes += chunk.cost();
+        self.changes.messages += chunk.count();
+        self.streams[sender].unstable_bytes += chunk.cost();
+        self.streams[sender].log.push_back(chunk);
+        self.progress[sender].held = self.held(sender).saturating_add(1);
+        self.held(sender)
     }
 
-    /// Appends the sender's next chunk as it came off the wire, and returns its count of messages.
-    pub fn receive(&mut self, sender: Rank, bytes: &[u8]) -> Result<usize, Malformed> {
-        let block = &mut self.streams[sender].block;
-        let keep = |bytes: &[u8]| {
-            if bytes.len() > BLOCK_BYTES / 8 {
-                return Bytes::copy_from_slice(bytes);
-            } else if bytes.len() > block.capacity() {
-                *block = BytesMut::with_capacity(BLOCK_BYTES);
-            }
-            block.extend_from_slice(bytes);
-            block.split().freeze()
-        };
-        let chunk = Chunk::parse(bytes, keep).ok_or(Malformed("a chunk does not parse"))?;
-        let messages = chunk.count();
-        self.push(sender, chunk);
-        Ok(messages)
+    /// Appends the sender's next chunk as it came off the wire.
+    pub fn receive(&mut self, sender: Rank, bytes: &[u8]) -> Result<(), Malformed> {
+        let chunk = Chunk::parse(bytes, |bytes| self.blocks.keep(bytes));
+        self.push(sender, chunk.ok_or(Malformed("a chunk does not parse"))?);
+        Ok(())
+    }
+
+    pub fn unqueued(&self) -> Ranks {
+        self.unqueued
     }
 
     /// The sender's next chunk for the application, if it is no later than `last`.
     pub fn next_to_queue(&mut self, sender: Rank, last: u64) -> Option<(u64, &Chunk)> {
         let stream = &mut self.streams[sender];
-        if stream.queued >= last.min(stream.held()) {
+        if stream.queued >= self.progress[sender].held {
+            self.unqueued.remove(sender);
+            return None;
+        } else if stream.queued >= last {
             return None;
         }
         stream.queued += 1;
@@ -183,18 +208,22 @@ impl Streams {
     }
 
     pub fn mark_delivered(&mut self, sender: Rank, number: u64) {
-        self.streams[sender].delivered = number;
+        self.progress[sender].delivered = number;
+        self.changes.delivered.insert(sender);
     }
 
     pub fn mark_view_delivered(&mut self) {
-        self.streams.iter_mut().for_each(|stream| stream.delivered = Self::VIEW_CHUNK);
+        (0..self.len()).for_each(|sender| self.mark_delivered(sender, Self::VIEW_CHUNK));
     }
 
     /// Records that every member has got this far.
     pub fn agree(&mut self, sender: Rank, progress: Progress) {
-        let agreed = progress.least(self.progress(sender)).most(self.agreed(sender));
+        let agreed = progress.least(self.progress[sender]).most(self.agreed[sender]);
+        let before = std::mem::replace(&mut self.agreed[sender], agreed);
+        if agreed.delivered == before.delivered {
+            return;
+        }
         let stream = &mut self.streams[sender];
-        let before = std::mem::replace(&mut stream.agreed, agreed);
         for number in before.delivered.max(stream.discarded) + 1..=agreed.delivered {
             let cost = stream.get(number).map_or(0, Chunk::cost);
             stream.unstable_bytes -= cost;
@@ -210,6 +239,13 @@ impl Streams {
             stream.discarded += 1;
             self.history_bytes -= cost;
             self.bytes -= cost;
+            // A ring that once grew large would be walked all the way round, through cold memory.
+            if !self.keeps_history && stream.log.capacity() > 64.max(8 * stream.log.len()) {
+                stream.log.shrink_to(8);
+            }
+        }
+        if self.history.is_empty() {
+            self.history.clear();
         }
     }
 }

@@ -1,0 +1,151 @@
+//! Who carries the bytes, and when.
+//!
+//! Cost follows writes and wake-ups, not messages, and latency follows hops. Sending straight to
+//! everyone has the fewest hops, and a tree the fewest writes, so the view's size decides. Either
+//! way, batches are clocked by acknowledgements: they are as small as the path allows, and no smaller.
+//!
+//! Nothing here bears on safety. It may lose, repeat or delay whatever it likes, as long as the
+//! counters that it reports are true.
+
+mod direct;
+mod edge;
+mod layout;
+mod tree;
+
+use std::sync::Arc;
+
+use self::direct::Direct;
+use self::edge::Edge;
+pub(crate) use self::edge::Offer;
+use self::tree::Tree;
+use super::context::Context;
+use super::stream::Streams;
+use crate::ranks::{Rank, Ranks};
+use crate::time::Time;
+use crate::view::View;
+use crate::wire::{Data, InView, Malformed, Pieces};
+
+/// In a view no larger than this, everyone sends straight to everyone.
+pub(crate) const DIRECT_UP_TO: usize = 9;
+
+enum Plan {
+    Direct(Direct),
+    Tree(Tree),
+}
+
+pub(crate) struct Spread {
+    view: Arc<View>,
+    me: Rank,
+    plan: Plan,
+    /// The neighbours that have not yet said where to resume, and when to ask them next.
+    unresumed: Ranks,
+    resume_at: Time,
+}
+
+impl Spread {
+    pub fn new(view: Arc<View>, me: Rank) -> Spread {
+        let plan = match view.members.len() {
+            size @ ..=DIRECT_UP_TO => Plan::Direct(Direct::new(size, me)),
+            size => Plan::Tree(Tree::new(size, me)),
+        };
+        let mut spread =
+            Spread { view, me, plan, unresumed: Ranks::NONE, resume_at: Time::default() };
+        spread.unresumed = spread.neighbours();
+        spread
+    }
+
+    /// The members that this one exchanges data with, and so must keep an eye on.
+    pub fn neighbours(&self) -> Ranks {
+        match &self.plan {
+            Plan::Direct(_) => Ranks::all(self.view.members.len()) - Ranks::only(self.me),
+            Plan::Tree(tree) => tree.neighbours(),
+        }
+    }
+
+    pub fn unresumed(&self) -> Ranks {
+        self.unresumed
+    }
+
+    fn edge_to(&mut self, rank: Rank) -> Option<&mut Edge> {
+        match &mut self.plan {
+            Plan::Direct(direct) => direct.edge_to(rank),
+            Plan::Tree(tree) => tree.edge_to(rank),
+        }
+    }
+
+    /// Whatever was on its way over the old connection may have been lost.
+    pub fn handle_reconnect(&mut self, rank: Rank) {
+        if let Some(edge) = self.edge_to(rank) {
+            edge.suspend();
+            self.unresumed.insert(rank);
+            self.resume_at = Time::default();
+        }
+    }
+
+    pub fn handle_resume(
+        &mut self,
+        cx: &mut Context,
+        streams: &Streams,
+        from: Rank,
+        held: &[u64],
+        answer: bool,
+    ) {
+        if self.unresumed.contains(from) {
+            self.unresumed.remove(from);
+            self.edge_to(from).into_iter().for_each(|edge| edge.resume(streams, held));
+        }
+        if !answer {
+            cx.send_to_rank(
+                &self.view,
+                from,
+                InView::Resume { held: streams.all_held(), answer: true },
+            );
+        }
+    }
+
+    pub fn handle_data(
+        &mut self,
+        streams: &mut Streams,
+        from: Rank,
+        data: Data,
+        pieces: Pieces,
+    ) -> Result<(), Malformed> {
+        if data.counters.iter().any(|&(sender, _)| usize::from(sender) >= streams.len()) {
+            return Err(Malformed("a counter names an impossible sender"));
+        }
+        // Counters come first, since they free the room that the chunks may need.
+        match &mut self.plan {
+            Plan::Direct(direct) => direct.handle_data(streams, from, &data),
+            Plan::Tree(tree) => tree.handle_data(streams, from, &data)?,
+        }
+        edge::receive(streams, self.me, pieces)
+    }
+
+    /// Takes note of what has changed in the streams, and works out what follows for stability.
+    pub fn gather(&mut self, streams: &mut Streams) {
+        let changes = streams.take_changes();
+        match &mut self.plan {
+            Plan::Direct(direct) => direct.gather(streams, &changes),
+            Plan::Tree(tree) => tree.gather(streams, &changes),
+        }
+    }
+
+    /// Whether this member is about to write, and so should seal what it has to send.
+    pub fn is_my_turn(&mut self, cx: &mut Context, streams: &Streams, offer: Offer) -> bool {
+        match &mut self.plan {
+            Plan::Direct(direct) => direct.is_my_turn(cx, streams, offer),
+            Plan::Tree(tree) => tree.is_my_turn(cx, streams, offer),
+        }
+    }
+
+    pub fn transmit(&mut self, cx: &mut Context, streams: &Streams, my_turn: bool) {
+        if !self.unresumed.is_empty() && cx.every(cx.beat(), &mut self.resume_at) {
+            let resume = InView::Resume { held: streams.all_held(), answer: false };
+            cx.send_to_ranks(&self.view, self.unresumed, resume);
+        }
+        match &mut self.plan {
+            Plan::Direct(direct) => direct.transmit(cx, &self.view, streams),
+            Plan::Tree(tree) => tree.transmit(cx, &self.view, streams, my_turn),
+        }
+    }
+}
