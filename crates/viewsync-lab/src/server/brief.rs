@@ -43,6 +43,8 @@ impl Brief {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
+    /// Everybody is running: form the groups. One that knows its window does not wait for this.
+    Form,
     /// Send on schedule.
     Go(Window),
     /// Write the last notes, and wait to be ended.

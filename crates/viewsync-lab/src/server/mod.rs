@@ -53,6 +53,10 @@ async fn serve(brief: Brief, recorder: Arc<Recorder>) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let stdin = pipe::Receiver::from_owned_fd(std::io::stdin().as_fd().try_clone_to_owned()?)?;
     let mut lines = BufReader::new(stdin).lines();
+    if brief.window.is_none() {
+        // Wait for `Order::Form`. Dialling the others while they are being started slows that down.
+        lines.next_line().await?.context("the lab has gone")?;
+    }
     let fleet = Fleet::from_toml(&brief.fleet)?;
     let server = Server::builder(fleet, &brief.name).data_dir(&brief.data_dir).start().await?;
     let (orders, listener) = watch::channel(None);

@@ -31,14 +31,17 @@ const FORMING_LIMIT: Micros = 60 * SECOND;
 const DRAIN_LIMIT: Micros = 10 * SECOND;
 /// How long there must have been no news and no fault for a run to count as drained.
 const QUIET: Micros = SECOND;
-/// How long servers have to write their last notes. Many machines wait all of it, since a server
-/// that ended early would look to the others like a crash.
-const FINISH_LIMIT: Micros = 5 * SECOND;
+/// How long servers have to write their last notes.
+const FINISH_LIMIT: Micros = 30 * SECOND;
+/// How long a machine's servers stay up after those: to one that is still running, an end would
+/// look like a crash.
+const LINGER: Micros = 5 * SECOND;
 
 /// Runs a whole scenario on this machine. Returns its window, and when it had drained.
 pub fn run_alone(site: &Site) -> Result<(Window, Micros)> {
     let (layout, mut run) = (&site.layout, Run::new(site, None)?);
     (0..layout.servers()).try_for_each(|server| run.servers.start(server))?;
+    run.servers.order(Order::Form);
     let unformed = |servers: &Servers<'_>| {
         (0..layout.groups.len())
             .find(|&group| servers.members(group).len() < layout.groups[group].roster.len())
@@ -79,7 +82,8 @@ pub fn run_share(site: &Site, window: Window) -> Result<Micros> {
         run.measure(window, injector)?;
         run.until(finished, |_| false)?;
         let told = run.order_finish();
-        run.until(told + FINISH_LIMIT, |_| false)?;
+        run.until(told + LINGER, |_| false)?;
+        run.until(told + FINISH_LIMIT, Run::has_finished)?;
     }
     Ok(finished)
 }
@@ -164,7 +168,7 @@ impl<'a> Run<'a> {
 
     fn order_finish(&mut self) -> Micros {
         let now = self.site.clock.now();
-        self.servers.running.values_mut().for_each(|process| process.order(Order::Finish));
+        self.servers.order(Order::Finish);
         now
     }
 

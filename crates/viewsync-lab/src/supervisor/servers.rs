@@ -55,7 +55,11 @@ impl<'a> Servers<'a> {
 
     pub fn go(&mut self, window: Window) {
         (self.window, self.progress.window) = (Some(window), Some(window));
-        self.running.values_mut().for_each(|process| process.order(Order::Go(window)));
+        self.order(Order::Go(window));
+    }
+
+    pub fn order(&mut self, order: Order) {
+        self.running.values_mut().for_each(|process| process.order(order));
     }
 
     pub fn kill(&mut self, server: usize) -> Result<()> {
