@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use crate::agenda::{MS, Micros, SECOND};
-use crate::marks::{Mark, Verbosity};
-use crate::run::{Report, run};
+use crate::marks::Mark;
+use crate::run::{Options, Report, run};
 use crate::violation::Violation;
 
 /// The sum of many runs.
@@ -32,7 +32,7 @@ impl Campaign {
         seeds: Range<u64>,
         threads: usize,
         max_failures: usize,
-        verbosity: Verbosity,
+        options: Options,
     ) -> Campaign {
         let shared = Mutex::new((seeds, Campaign::default()));
         let trade = |finished: Option<(u64, Report)>| {
@@ -47,7 +47,7 @@ impl Campaign {
                 scope.spawn(|| {
                     let mut finished = None;
                     while let Some(seed) = trade(finished) {
-                        finished = Some((seed, run(seed, verbosity)));
+                        finished = Some((seed, run(seed, options)));
                     }
                 });
             }

@@ -6,6 +6,18 @@ use crate::agenda::{MS, Micros};
 use crate::dice::Dice;
 use crate::network::Wiring;
 
+/// How many runs in a thousand have a first group with this many members.
+const SIZES: [(u64, (u64, u64)); 8] = [
+    (10, (1, 1)),
+    (70, (2, 2)),
+    (360, (3, 3)),
+    (190, (4, 4)),
+    (270, (5, 5)),
+    (70, (6, 7)),
+    (27, (8, 14)),
+    (3, (15, 40)),
+];
+
 /// The servers, groups and machines of one run. Servers and groups are known by their index.
 #[derive(Debug, Clone)]
 pub struct Layout {
@@ -29,7 +41,7 @@ impl Layout {
         Layout {
             budgets: vec![64 << 20; servers],
             groups: vec![((0..servers).collect(), delivery)],
-            wiring: Wiring { latency: MS, jitter: 0, buffer_bytes: 256 << 10 },
+            wiring: Wiring { latency: MS, jitter: 0, buffer_bytes: 256 << 10, backs_off: false },
             turn_delay: 0,
             snapshot_ballast: 0,
             spill_records: None,
@@ -37,11 +49,9 @@ impl Layout {
     }
 
     /// Mostly small groups, because they reach the same corners in a fraction of the time.
-    pub(crate) fn draw(dice: &mut Dice) -> Layout {
-        let sizes = [(1, 1), (2, 2), (3, 3), (4, 4), (5, 5), (6, 7), (8, 12), (13, 40)];
-        let weights = [10, 80, 380, 190, 260, 65, 13, 2];
-        let (least, most) = dice.weighted(&weights.into_iter().zip(sizes).collect::<Vec<_>>());
-        let size = dice.between(least, most) as usize;
+    pub(crate) fn draw(dice: &mut Dice, size: Option<usize>) -> Layout {
+        let (least, most) = dice.weighted(&SIZES);
+        let size = size.unwrap_or(dice.between(least, most) as usize);
         let servers = size + usize::from(size < 40 && dice.one_in(4));
         let groups = (0..dice.weighted(&[(17, 1), (2, 2), (1, 3)])).map(|group| {
             let mut roster = dice.shuffled(0..servers);
@@ -58,6 +68,7 @@ impl Layout {
                 latency,
                 jitter: latency * dice.pick(&[0, 1, 1, 3]),
                 buffer_bytes: dice.pick(&[4 << 10, 64 << 10, 1 << 20]).max(latency as usize * 8),
+                backs_off: dice.one_in(2),
             },
             turn_delay: dice.pick(&[0, 50, 500]),
             snapshot_ballast: dice.weighted(&[(12, 0), (7, 3_000), (1, 70_000)]),

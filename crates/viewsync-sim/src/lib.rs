@@ -32,7 +32,7 @@ pub use disk::Disk;
 pub use layout::{Layout, Load};
 pub use marks::{Mark, Verbosity};
 pub use network::{Path, Wiring};
-pub use run::{Report, run};
+pub use run::{Options, Report, run};
 pub use state::{MessageId, State};
 pub use violation::{Checked, Violation};
 pub use world::World;

@@ -4,19 +4,22 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use clap::{ArgAction, Parser};
-use viewsync_sim::{Campaign, Verbosity};
+use viewsync_sim::{Campaign, Options, Verbosity};
 
 /// Drives the viewsync protocol through seeded faults and checks its promises at every step.
 /// Exits 1 if any is broken.
 #[derive(Parser)]
 #[command(version)]
-struct Options {
+struct Arguments {
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
     seeds: u64,
+    /// Give every run's first group this many members, instead of mostly few.
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=128))]
+    members: Option<u8>,
     /// Print what happens. Given twice, print every message and frame as well.
     #[arg(long, action = ArgAction::Count)]
     trace: u8,
@@ -29,17 +32,19 @@ struct Options {
 }
 
 fn main() -> ExitCode {
-    let options = Options::parse();
-    let cores = options.threads.or(std::thread::available_parallelism().ok());
-    let (verbosity, threads) = match options.trace {
+    let arguments = Arguments::parse();
+    let cores = arguments.threads.or(std::thread::available_parallelism().ok());
+    let (verbosity, threads) = match arguments.trace {
         0 => (Verbosity::Quiet, cores.map_or(1, NonZeroUsize::get)),
         1 => (Verbosity::Story, 1),
         _ => (Verbosity::Everything, 1),
     };
-    let seeds = options.from..options.from.saturating_add(options.seeds);
-    let campaign = Campaign::run(seeds, threads, options.max_failures.get(), verbosity);
+    let seeds = arguments.from..arguments.from.saturating_add(arguments.seeds);
+    let options = Options { members: arguments.members.map(usize::from), verbosity };
+    let campaign = Campaign::run(seeds, threads, arguments.max_failures.get(), options);
     println!("{campaign}");
     let Some(seed) = campaign.failures.keys().next() else { return ExitCode::SUCCESS };
-    println!("To replay the first failure: viewsync-sim --from {seed} --trace");
+    let members = arguments.members.map(|n| format!(" --members {n}")).unwrap_or_default();
+    println!("To replay the first failure: viewsync-sim --from {seed}{members} --trace");
     ExitCode::FAILURE
 }

@@ -20,6 +20,8 @@ pub struct Wiring {
     pub jitter: Micros,
     /// How much a connection takes before its writer has to wait.
     pub buffer_bytes: usize,
+    /// Whether a connection takes a while to notice that a cut has healed, as TCP does.
+    pub backs_off: bool,
 }
 
 /// The state of one direction between two servers.
@@ -78,6 +80,12 @@ pub(crate) enum Arrival {
 enum Packet {
     Syn,
     For(Arrival),
+}
+
+impl Packet {
+    fn bytes(&self) -> Option<&[u8]> {
+        if let Packet::For(Arrival::Bytes(data)) = self { Some(data) } else { None }
+    }
 }
 
 #[derive(Default)]
@@ -208,7 +216,7 @@ impl Network {
                 // TCP backs off, so the longer a cut has lasted, the later a sender tries again.
                 let stalled = self.ends[socket.0].cut_since.take().map_or(0, |since| now - since);
                 let delay = self.dice.spread(1, stalled.clamp(MS, SECOND));
-                self.schedule(socket, delay);
+                self.schedule(socket, if self.wiring.backs_off { delay } else { 0 });
             }
         }
     }
@@ -251,6 +259,15 @@ impl Network {
 
     fn hand_over(&mut self, socket: Socket) -> Option<Arrival> {
         let end = &mut self.ends[socket.0];
+        // A read takes all that has arrived. Otherwise splits would wear the stream down to crumbs.
+        let now = self.due.now();
+        let is_ready = |(due, packet): &&(Micros, Packet)| *due <= now && packet.bytes().is_some();
+        if let count @ 2.. = end.inbound.iter().take_while(is_ready).count() {
+            let parts = end.inbound.range(..count).filter_map(|(_, packet)| packet.bytes());
+            let joined = parts.collect::<Vec<_>>().concat();
+            end.inbound.drain(..count);
+            end.inbound.push_front((now, Packet::For(Arrival::Bytes(joined.into()))));
+        }
         let arrival = match end.inbound.front_mut()? {
             (_, Packet::For(Arrival::Bytes(data))) if data.len() > 1 && self.dice.one_in(12) => {
                 Arrival::Bytes(data.split_to(1 + self.dice.below(data.len() - 1)))
@@ -294,7 +311,7 @@ impl Network {
     }
 
     fn post(&mut self, to: Socket, packet: Packet) {
-        if self.ends[to.0].severed && matches!(packet, Packet::For(Arrival::Bytes(_))) {
+        if self.ends[to.0].severed && packet.bytes().is_some() {
             return;
         }
         let extra = match self.path(self.server_at(to.peer()), self.server_at(to)) {

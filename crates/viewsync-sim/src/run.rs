@@ -32,11 +32,20 @@ pub struct Report {
     pub reached: BTreeMap<Mark, u64>,
 }
 
+/// What may be chosen about a run, besides its seed.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Options {
+    /// How many members the first group has, if that is not left to the seed.
+    pub members: Option<usize>,
+    /// How much to print. It changes nothing else.
+    pub verbosity: Verbosity,
+}
+
 /// Draws a fleet, a load and faults from the seed, and runs them.
-pub fn run(seed: u64, verbosity: Verbosity) -> Report {
+pub fn run(seed: u64, options: Options) -> Report {
     // Neighbouring seeds give the generator neighbouring states; its output has no such pattern.
     let mut dice = Dice::new(seed).fork();
-    let mut world = World::new(Layout::draw(&mut dice), dice.any(), verbosity);
+    let mut world = World::new(Layout::draw(&mut dice, options.members), dice.any(), options.verbosity);
     tell!("== seed {seed}: {:?}", world.layout());
     let result = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut dice)));
     let result = result.unwrap_or_else(|panic| {

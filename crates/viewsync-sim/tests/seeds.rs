@@ -1,0 +1,42 @@
+//! A slice of the seeded runs, and the properties that make a failing seed worth having.
+
+use viewsync_sim::{Campaign, Options, run};
+
+fn campaign(seeds: u64, members: Option<usize>) -> Campaign {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
+    let campaign = Campaign::run(0..seeds, threads, 3, Options { members, ..Options::default() });
+    assert!(campaign.failures.is_empty(), "with --members {members:?}:\n{campaign}");
+    campaign
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise_and_reach_the_rare_branches() {
+    let campaign = campaign(2_000, None);
+    for branch in [
+        "took up a value that an earlier ballot may have decided",
+        "gave way to a rival coordinator",
+        "searching for another holder of a cut",
+        "kept a member only to make up a majority",
+        "a learner followed its donor into another view",
+        "a ready learner has lost its donor, and asks how the view ends",
+        "the group has gone on without this server",
+        "the group has been formed anew without this server",
+        "an operator has named servers as gone for good",
+    ] {
+        assert!(campaign.reached.contains_key(branch), "never reached {branch:?}:\n{campaign}");
+    }
+}
+
+#[test]
+fn large_groups_keep_every_promise() {
+    campaign(40, Some(16));
+    campaign(6, Some(40));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..50 {
+        let elsewhere = std::thread::spawn(move || run(seed, Options::default()));
+        assert_eq!(run(seed, Options::default()), elsewhere.join().unwrap());
+    }
+}

@@ -1,0 +1,95 @@
+//! What becomes of a send.
+
+use viewsync_proto::{Delivery, MAX_MESSAGE_BYTES, Outcome, Refusal, SendError};
+use viewsync_sim::{MS, NEVER, SECOND};
+
+use crate::stage::Stage;
+
+#[test]
+fn a_crash_halfway_through_a_broadcast_is_repaired_by_whoever_got_it() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.mute(a, &[c]);
+    let message = stage.send(a);
+    stage.wait(20 * MS);
+    assert!(stage.has(b, message) && !stage.has(c, message));
+
+    stage.crash(a);
+    stage.until_view_of(&[b, c]);
+    assert!(stage.has(c, message));
+}
+
+#[test]
+fn a_sender_that_is_cut_off_is_in_doubt_and_comes_back_without_its_message() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.isolate(a);
+    let message = stage.send(a);
+    stage.until_view_of(&[b, c]);
+    stage.until(|stage| stage.app(a, 0).unwrap().in_minority());
+    assert!(stage.has(a, message));
+    assert_eq!(stage.outcome(message), Some(Outcome::InDoubt));
+    assert_eq!(stage.try_send(a, false), Err(SendError::Refused(Refusal::Minority)));
+
+    stage.heal();
+    stage.until_view_of(&[a, b, c]);
+    assert!(!stage.has(a, message));
+}
+
+#[test]
+fn with_safe_delivery_it_never_sees_that_message_at_all() {
+    let (mut stage, [a, b, c]) = Stage::with(Delivery::Safe);
+    stage.isolate(a);
+    let message = stage.send(a);
+    stage.until_view_of(&[b, c]);
+    assert!(!stage.has(a, message));
+}
+
+#[test]
+fn doubt_turns_to_stable_when_the_same_view_goes_on() {
+    let (mut stage, [a, b]) = Stage::of();
+    stage.isolate(a);
+    let message = stage.send(a);
+    stage.until(|stage| stage.outcome(message) == Some(Outcome::InDoubt));
+
+    stage.heal();
+    stage.until(|stage| stage.outcome(message) == Some(Outcome::Stable));
+    assert_eq!(stage.views(), [[a, b]]);
+}
+
+#[test]
+fn a_message_that_is_held_but_not_delivered_is_not_stable() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.set_pace(c, 0, NEVER);
+    let message = stage.send(a);
+    stage.wait(200 * MS);
+    assert_eq!(stage.outcome(message), None);
+
+    // It becomes so when the laggard is evicted.
+    stage.until(|stage| stage.outcome(message) == Some(Outcome::Stable));
+    assert_eq!(stage.views(), [vec![a, b, c], vec![a, b]]);
+}
+
+#[test]
+fn a_send_during_a_flush_waits_unless_it_is_tied_to_the_view() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.crash(c);
+    stage.until_it(b, "wedged");
+    let (tied, free) = (stage.try_send(b, true).unwrap(), stage.send(b));
+
+    stage.until(|stage| stage.outcome(free) == Some(Outcome::Stable));
+    assert_eq!(stage.outcome(tied), Some(Outcome::Refused(Refusal::ViewEnded)));
+    assert!(stage.has(a, free) && !stage.has(a, tied));
+}
+
+#[test]
+fn the_largest_message_gets_through_a_reset_and_a_larger_one_is_refused() {
+    let (mut stage, [a, b, _]) = Stage::of();
+    let mut send = |bytes| (*stage).send(a, 0, bytes, false).unwrap().unwrap();
+    assert!(matches!(send(MAX_MESSAGE_BYTES + 1), Err(SendError::TooLarge { .. })));
+    let message = send(MAX_MESSAGE_BYTES).unwrap();
+    stage.wait(MS + MS / 2);
+    stage.reset(a, b);
+
+    stage.wait(SECOND);
+    assert_eq!(stage.outcome(message), Some(Outcome::Stable));
+    assert_eq!(stage.views().len(), 1);
+}

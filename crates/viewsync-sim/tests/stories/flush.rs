@@ -1,0 +1,140 @@
+//! Trouble in the middle of a view change.
+
+use viewsync_proto::{Delivery, Outcome};
+use viewsync_sim::{MS, NEVER, SECOND};
+
+use crate::stage::Stage;
+
+#[test]
+fn a_second_crash_at_any_point_of_a_flush_only_restarts_it() {
+    for point in ["began a ballot", "proposed", "decided"] {
+        let (mut stage, [a, b, c, d, e]) = Stage::of();
+        stage.mute(e, &[c, d]);
+        let message = stage.send(e);
+        stage.wait(20 * MS);
+        stage.vanish(e);
+
+        stage.until_it(a, point);
+        stage.crash(a);
+        stage.until_view_of(&[b, c, d]);
+        assert!(stage.has(c, message) && stage.has(d, message));
+    }
+}
+
+#[test]
+fn a_decision_that_only_its_coordinator_knew_is_reached_again() {
+    let (mut stage, [a, b, c, d, e]) = Stage::of();
+    stage.crash(e);
+    stage.until_it(a, "decided");
+    stage.isolate(a);
+
+    stage.until_view_of(&[b, c, d]);
+    assert_eq!(stage.views()[1..], [vec![a, b, c, d], vec![b, c, d]]);
+}
+
+#[test]
+fn of_two_rival_coordinators_only_the_later_can_decide() {
+    let (mut stage, [a, b, c, d, e]) = Stage::of();
+    stage.crash(e);
+
+    // The first proposes a view with itself in it, and freezes with the proposal still on the wire.
+    stage.until_it(a, "proposed");
+    stage.pause(a, true);
+    stage.mute(a, &[b, c, d]);
+    stage.mute(b, &[a]);
+
+    // The second gets everyone's promise and proposes another. Then the old proposal overtakes it.
+    stage.until_it(b, "proposed");
+    stage.mute(b, &[c, d]);
+    stage.unmute(a, &[c, d]);
+    stage.wait(10 * MS);
+    stage.mute(a, &[c, d]);
+    stage.unmute(b, &[c, d]);
+    stage.until_view_of(&[b, c, d]);
+
+    // The first wakes to find that it was turned down.
+    stage.resume(a);
+    stage.wait(10 * MS);
+    stage.heal();
+    stage.until_view_of(&[a, b, c, d]);
+    assert_eq!(stage.views()[1], [b, c, d]);
+}
+
+#[test]
+fn a_cut_that_only_the_dead_held_is_never_decided() {
+    let (mut stage, [a, b, c, d, e]) = Stage::of();
+    stage.mute(e, &[b, c, d]);
+    let message = stage.send(e);
+    stage.wait(20 * MS);
+    stage.vanish(e);
+
+    // The proposal arrives, with the message in its cut. Requests for the message do not.
+    stage.until_it(a, "proposed");
+    stage.wait(MS + MS / 2);
+    stage.vanish(a);
+
+    stage.until_view_of(&[b, c, d]);
+    assert!(!stage.has(b, message));
+}
+
+#[test]
+fn leavers_serve_the_decision_until_the_rest_have_it() {
+    let (mut stage, [a, b, c, d, e]) = Stage::of();
+    stage.leave(d, 0);
+    stage.leave(e, 0);
+
+    // The coordinator and the two leavers are the majority that decides. Then the coordinator dies.
+    stage.until_it(a, "proposed");
+    stage.mute(a, &[b, c]);
+    stage.until_anyone("left the view");
+    stage.wait(MS);
+    stage.vanish(a);
+
+    stage.until_view_of(&[b, c]);
+    assert_eq!(stage.views()[1..], [vec![a, b, c], vec![b, c]]);
+}
+
+/// The corner of promise 3.
+#[test]
+fn a_member_dropped_while_paused_never_claims_the_view_that_it_finds_in_its_socket() {
+    let (mut stage, [a, b, c, d, e]) = Stage::of();
+    stage.set_pace(d, 0, NEVER);
+    let message = stage.send(a);
+    stage.wait(20 * MS);
+
+    // It is kept in view 2 and dropped in view 3, and the message becomes stable without it.
+    stage.crash(e);
+    stage.until_it(d, "accepted a proposal");
+    stage.pause(d, false);
+    stage.until(|stage| stage.outcome(message) == Some(Outcome::Stable));
+    assert_eq!(stage.views()[1..], [vec![a, b, c, d], vec![a, b, c]]);
+
+    // It wakes to the first decision, and cannot ask anyone what came after.
+    stage.mute(d, &[a, b, c]);
+    stage.set_pace(d, 0, 0);
+    stage.resume(d);
+    stage.wait(SECOND);
+    assert_ne!(stage.number_at(d), Some(2));
+}
+
+#[test]
+fn a_member_that_missed_the_ballot_gets_no_word_from_the_wedged() {
+    let (mut stage, [a, b, c]) = Stage::with(Delivery::Safe);
+    stage.isolate(c);
+    stage.until_it(a, "proposed");
+    stage.mute(a, &[b]);
+
+    // The others have cut without it. It comes back on new connections, knowing nothing of that.
+    stage.reset(c, a);
+    stage.reset(c, b);
+    stage.unmute(c, &[a, b]);
+    stage.unmute(a, &[c]);
+    stage.unmute(b, &[c]);
+    stage.until(|stage| !stage.app(c, 0).unwrap().in_minority());
+    let message = stage.send(c);
+    stage.wait(20 * MS);
+    assert!(!stage.has(c, message));
+
+    stage.heal();
+    stage.until_view_of(&[a, b, c]);
+}

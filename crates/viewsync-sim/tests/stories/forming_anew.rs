@@ -1,0 +1,93 @@
+//! When a majority has died.
+
+use viewsync_proto::{Origin, Why};
+use viewsync_sim::{Disk, SECOND};
+
+use crate::stage::Stage;
+
+#[test]
+fn two_old_disks_are_not_a_majority() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    let sale = stage.send_until_stable(a);
+    stage.isolate(c);
+    stage.restart(a, Disk::Kept);
+    stage.restart(b, Disk::Kept);
+
+    // They can talk, and both remember the epoch. But only the third has the sale.
+    stage.wait(30 * SECOND);
+    assert_eq!(stage.views().len(), 1);
+    let waits = stage.status(a, 0).unwrap().waiting_for;
+    let waits: Vec<_> = waits.iter().map(|wait| (stage.server_named(&wait.server), wait.why)).collect();
+    assert_eq!(waits, [(c, Why::Silent)]);
+
+    stage.heal();
+    stage.until_view_of(&[a, b, c]);
+    assert!(stage.has(a, sale) && stage.has(b, sale));
+    // For all that the third can tell, the two had gone on without it before they restarted.
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+#[test]
+fn half_of_a_view_of_two_needs_no_operator_and_loses_nothing() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.vanish(c);
+    stage.until_view_of(&[a, b]);
+    let (sale, old) = (stage.send_until_stable(a), stage.view());
+
+    stage.restart(a, Disk::Empty);
+    stage.until_view_of(&[a, b]);
+    assert_ne!(stage.view().id.epoch, old.id.epoch);
+    assert_eq!(stage.view().origin, Origin::NothingLost);
+    assert!(stage.has(a, sale));
+}
+
+#[test]
+fn a_lone_survivor_goes_on_only_at_an_operators_word() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    let sale = stage.send_until_stable(a);
+    stage.vanish(a);
+    stage.vanish(b);
+    stage.wait(30 * SECOND);
+    assert!(stage.app(c, 0).unwrap().in_minority());
+
+    assert!(stage.force(c, 0, &[a, b]));
+    stage.until_view_of(&[c]);
+    assert!(stage.has(c, sale));
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+#[test]
+fn one_disk_is_enough_to_tell_a_loss_from_a_first_start() {
+    for (disk, origin) in [(Disk::Kept, Origin::MayHaveLost), (Disk::Empty, Origin::FirstStart)] {
+        let (mut stage, [a, b, c]) = Stage::of();
+        stage.restart(a, Disk::Empty);
+        stage.restart(b, Disk::Empty);
+        stage.restart(c, disk);
+        stage.until_view_of(&[a, b, c]);
+        assert_eq!(stage.view().origin, origin);
+    }
+}
+
+#[test]
+fn a_founder_that_slept_between_its_rounds_founds_nothing() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.restart(a, Disk::Empty);
+    stage.restart(b, Disk::Empty);
+
+    // The survivor has everyone's answer, and sleeps with them in its socket.
+    stage.until_it(c, "began to canvass for a new epoch");
+    stage.pause(c, true);
+    stage.wait(SECOND);
+
+    // Those who answered forget that they did, and are told to go on without it.
+    stage.restart(a, Disk::Empty);
+    stage.restart(b, Disk::Empty);
+    stage.wait(SECOND);
+    assert!(stage.force(a, 0, &[c]));
+    stage.until_view_of(&[a, b]);
+    let epoch = stage.view().id.epoch;
+
+    stage.resume(c);
+    stage.until_view_of(&[a, b, c]);
+    assert_eq!(stage.view().id.epoch, epoch);
+}

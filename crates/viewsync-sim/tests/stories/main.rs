@@ -1,0 +1,10 @@
+//! The classic ways for a group to go wrong, one to a test.
+//!
+//! The simulator's oracle watches every step, so a story needs to assert only its own point.
+//! `STORY_TRACE=1 cargo test -p viewsync-sim --test stories NAME -- --nocapture` narrates one.
+
+mod broadcast;
+mod flush;
+mod forming_anew;
+mod joining;
+mod stage;

@@ -1,0 +1,147 @@
+//! One group on an even network with a latency of a millisecond, and verbs to tell stories with.
+
+use std::ops::{Deref, DerefMut};
+
+use viewsync_proto::{Delivery, Outcome, SendError, View};
+use viewsync_sim::{Disk, Layout, MS, Mark, MessageId, Micros, Path, SECOND, Verbosity, World};
+
+/// Promise 5, which is also all the patience that a story has.
+const PATIENCE: Micros = 5 * SECOND;
+
+pub struct Stage(World);
+
+impl Stage {
+    /// A group that has formed and come to rest, and its servers in order of rank.
+    pub fn of<const N: usize>() -> (Stage, [usize; N]) {
+        Stage::with(Delivery::OnReceipt)
+    }
+
+    pub fn with<const N: usize>(delivery: Delivery) -> (Stage, [usize; N]) {
+        let traced = std::env::var_os("STORY_TRACE").is_some();
+        let verbosity = if traced { Verbosity::Story } else { Verbosity::Quiet };
+        let mut stage = Stage(World::new(Layout::plain(N, delivery), 1, verbosity));
+        (0..N).for_each(|server| stage.start(server, Disk::Empty));
+        stage.until_view_of(&(0..N).collect::<Vec<_>>());
+        stage.wait(SECOND);
+        let ranked = stage.servers_of(&stage.view());
+        (stage, ranked.try_into().unwrap())
+    }
+
+    /// The newest view that any application has installed.
+    pub fn view(&self) -> View {
+        View::clone(self.latest_view(0).unwrap())
+    }
+
+    /// The number of the view that this server's application is in.
+    pub fn number_at(&self, server: usize) -> Option<u64> {
+        Some(self.app(server, 0)?.view()?.id.number)
+    }
+
+    /// The members of each view that any application has installed.
+    pub fn views(&self) -> Vec<Vec<usize>> {
+        self.history(0).map(|view| self.servers_of(view)).collect()
+    }
+
+    pub fn has(&self, server: usize, message: MessageId) -> bool {
+        self.app(server, 0).unwrap().state().contains(message)
+    }
+
+    pub fn outcome(&self, message: MessageId) -> Option<Outcome> {
+        self.0.outcome(0, message)
+    }
+
+    pub fn try_send(&mut self, server: usize, tied: bool) -> Result<MessageId, SendError> {
+        self.0.send(server, 0, 16, tied).unwrap().expect("the server is running")
+    }
+
+    pub fn send(&mut self, server: usize) -> MessageId {
+        self.try_send(server, false).unwrap()
+    }
+
+    pub fn send_until_stable(&mut self, server: usize) -> MessageId {
+        let message = self.send(server);
+        self.until(|stage| stage.outcome(message) == Some(Outcome::Stable));
+        message
+    }
+
+    /// Holds up all that one server says to these others, including what is on its way.
+    pub fn mute(&mut self, from: usize, to: &[usize]) {
+        to.iter().for_each(|to| self.set_path(from, *to, Path::Cut));
+    }
+
+    pub fn unmute(&mut self, from: usize, to: &[usize]) {
+        to.iter().for_each(|to| self.set_path(from, *to, Path::Open));
+    }
+
+    pub fn isolate(&mut self, server: usize) {
+        let everyone: Vec<_> = self.servers().collect();
+        self.set_paths(&[server], &everyone, Path::Cut);
+    }
+
+    pub fn heal(&mut self) {
+        let everyone: Vec<_> = self.servers().collect();
+        self.set_paths(&everyone, &everyone, Path::Open);
+    }
+
+    pub fn restart(&mut self, server: usize, disk: Disk) {
+        self.crash(server);
+        self.start(server, disk);
+    }
+
+    #[track_caller]
+    pub fn wait(&mut self, span: Micros) {
+        self.run_for(span).unwrap();
+    }
+
+    #[track_caller]
+    pub fn until(&mut self, holds: impl Fn(&Stage) -> bool) {
+        let deadline = self.now() + PATIENCE;
+        while !holds(self) {
+            assert!(self.now() < deadline, "it did not come true; the views: {:?}", self.views());
+            self.wait(MS / 4);
+        }
+    }
+
+    /// Runs until exactly these servers' applications are in the newest view.
+    #[track_caller]
+    pub fn until_view_of(&mut self, servers: &[usize]) {
+        self.until(|stage| {
+            let Some(latest) = stage.latest_view(0) else { return false };
+            let is_in = |server: &usize| stage.app(*server, 0).and_then(|app| app.view()) == Some(latest);
+            latest.members.len() == servers.len() && servers.iter().all(is_in)
+        });
+    }
+
+    /// Runs until some server's protocol logs this, and returns the server. What it has just said
+    /// is then on the wire, and has reached nobody.
+    #[track_caller]
+    pub fn until_anyone(&mut self, mark: Mark) -> usize {
+        let deadline = self.now() + PATIENCE;
+        loop {
+            match self.advance(deadline).unwrap() {
+                Some((server, reached)) if reached == mark => return server,
+                Some(_) => {}
+                None => panic!("nobody reached {mark:?}"),
+            }
+        }
+    }
+
+    #[track_caller]
+    pub fn until_it(&mut self, server: usize, mark: Mark) {
+        while self.until_anyone(mark) != server {}
+    }
+}
+
+impl Deref for Stage {
+    type Target = World;
+
+    fn deref(&self) -> &World {
+        &self.0
+    }
+}
+
+impl DerefMut for Stage {
+    fn deref_mut(&mut self) -> &mut World {
+        &mut self.0
+    }
+}
