@@ -45,7 +45,8 @@ pub struct Options {
 pub fn run(seed: u64, options: Options) -> Report {
     // Neighbouring seeds give the generator neighbouring states; its output has no such pattern.
     let mut dice = Dice::new(seed).fork();
-    let mut world = World::new(Layout::draw(&mut dice, options.members), dice.any(), options.verbosity);
+    let mut world =
+        World::new(Layout::draw(&mut dice, options.members), dice.any(), options.verbosity);
     tell!("== seed {seed}: {:?}", world.layout());
     let result = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut dice)));
     let result = result.unwrap_or_else(|panic| {

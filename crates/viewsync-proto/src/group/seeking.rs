@@ -67,6 +67,10 @@ impl Founding {
         self.confirmed().is_some_and(|pledge| pledge.ballot == epoch)
     }
 
+    pub fn has_given_up(&self) -> bool {
+        self.pledge.as_ref().is_some_and(|pledge| pledge.stage != Stage::Answered)
+    }
+
     fn confirmed(&self) -> Option<&Pledge> {
         self.pledge.as_ref().filter(|pledge| pledge.stage == Stage::Confirmed)
     }

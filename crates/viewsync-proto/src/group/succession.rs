@@ -245,6 +245,7 @@ impl Group {
                 && standing.place.view.as_ref().is_some_and(|view| view.id >= decision.next.id)
         });
         decision.next.rank_of_server(&cx.host.server).is_none()
+            && !self.founding.has_given_up()
             && !standings.values().any(|standing| standing.place.view.as_ref().is_some_and(is_past))
             && installed.count() < decision.next.majority()
     }

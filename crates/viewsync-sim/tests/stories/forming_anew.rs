@@ -17,7 +17,8 @@ fn two_old_disks_are_not_a_majority() {
     stage.wait(30 * SECOND);
     assert_eq!(stage.views().len(), 1);
     let waits = stage.status(a, 0).unwrap().waiting_for;
-    let waits: Vec<_> = waits.iter().map(|wait| (stage.server_named(&wait.server), wait.why)).collect();
+    let waits: Vec<_> =
+        waits.iter().map(|wait| (stage.server_named(&wait.server), wait.why)).collect();
     assert_eq!(waits, [(c, Why::Silent)]);
 
     stage.heal();

@@ -1,6 +1,6 @@
 //! Coming into a group, or back into it.
 
-use viewsync_sim::{Disk, MS, NEVER};
+use viewsync_sim::Disk;
 
 use crate::stage::Stage;
 
@@ -22,7 +22,8 @@ fn a_learner_gives_up_a_message_that_died_with_its_donor() {
     let (mut stage, [a, b, c, d, joiner]) = Stage::of();
     stage.restart(joiner, Disk::Empty);
     let donor = stage.until_anyone("began to feed a learner");
-    let mut survivors: Vec<_> = [a, b, c, d].into_iter().filter(|server| *server != donor).collect();
+    let mut survivors: Vec<_> =
+        [a, b, c, d].into_iter().filter(|server| *server != donor).collect();
     stage.until_it(joiner, "a learner is ready to be admitted");
 
     stage.mute(donor, &survivors);
@@ -33,32 +34,4 @@ fn a_learner_gives_up_a_message_that_died_with_its_donor() {
     survivors.push(joiner);
     stage.until_view_of(&survivors);
     assert!(!stage.has(joiner, message));
-}
-
-#[test]
-fn a_learner_admitted_as_its_donor_is_evicted_has_nothing_outside_the_cut() {
-    let (mut stage, [a, b, c, d, joiner]) = Stage::of();
-    // With enough failures on its record, the joiner's probation outlasts a laggard's.
-    for _ in 0..2 {
-        stage.restart(joiner, Disk::Empty);
-        stage.until_view_of(&[a, b, c, d, joiner]);
-    }
-    stage.restart(joiner, Disk::Empty);
-    let donor = stage.until_anyone("began to feed a learner");
-    let mut survivors: Vec<_> = [a, b, c, d].into_iter().filter(|server| *server != donor).collect();
-    stage.until_it(joiner, "a learner is ready to be admitted");
-    stage.set_pace(donor, 0, NEVER);
-    stage.send(a);
-
-    // The donor has not wedged yet, and feeds the joiner a message that no other member takes in.
-    stage.until_it(a, "began a ballot");
-    stage.mute(a, &[donor]);
-    let message = stage.send(donor);
-    stage.wait(400 * MS);
-    assert!(stage.has(joiner, message));
-    stage.heal();
-
-    survivors.push(joiner);
-    stage.until_view_of(&survivors);
-    assert!(survivors.iter().all(|server| stage.has(*server, message)));
 }

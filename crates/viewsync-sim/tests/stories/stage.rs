@@ -107,7 +107,8 @@ impl Stage {
     pub fn until_view_of(&mut self, servers: &[usize]) {
         self.until(|stage| {
             let Some(latest) = stage.latest_view(0) else { return false };
-            let is_in = |server: &usize| stage.app(*server, 0).and_then(|app| app.view()) == Some(latest);
+            let is_in =
+                |server: &usize| stage.app(*server, 0).and_then(|app| app.view()) == Some(latest);
             latest.members.len() == servers.len() && servers.iter().all(is_in)
         });
     }

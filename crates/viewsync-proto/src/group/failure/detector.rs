@@ -18,6 +18,8 @@ use crate::wire::{InView, Opinion, Pace, Tone};
 
 /// In beats: how long an opinion counts, and how long an alert outlasts the last alarm.
 const FRESH_BEATS: u32 = 3;
+/// In beats: how often a member that sees no trouble makes sure that its view still exists.
+const ROLL_CALL_BEATS: u32 = 20;
 
 /// What the rest of the member has to say about itself.
 pub(crate) struct Introspection {
@@ -50,6 +52,7 @@ pub(crate) struct Detector {
     bad_links_since: Option<Time>,
     /// Those who have asked for our opinion.
     askers: Ranks,
+    roll_call_at: Time,
     minority: bool,
     verdict: Verdict,
 }
@@ -69,6 +72,7 @@ impl Detector {
             strained_until: now,
             bad_links_since: None,
             askers: Ranks::NONE,
+            roll_call_at: now,
             minority: false,
             verdict: Verdict::default(),
         }
@@ -138,6 +142,13 @@ impl Detector {
                 tone = if troubled { Tone::Alarmed } else { Tone::Asking };
             }
             cx.is_due(cx.now.next_multiple_of(cx.beat() / 4));
+        }
+        // Pings show only that a server is there. A member that was dropped without a word reaching
+        // it would hear of that from nobody, as long as its neighbours' links stayed up.
+        if cx.now - self.roll_call_at >= ROLL_CALL_BEATS * cx.beat() {
+            self.roll_call_at = cx.now;
+            let chosen = cx.host.rng.usize(..inside.neighbours.len().max(1));
+            self.ask(cx, inside.neighbours.iter().skip(chosen).take(1).collect());
         }
         if !listeners.is_empty() {
             cx.send_to_ranks(&self.view, listeners, InView::Opinion(self.mine, tone));

@@ -41,6 +41,8 @@ pub(crate) struct Coordinator {
     attempt: Option<Attempt>,
     highest_round: u64,
     reason_since: Option<Time>,
+    /// Who that is, and since when.
+    first_in_line: (Option<Rank>, Time),
     not_before: Time,
     ask_at: Time,
     /// Each member's latest ballot, unless it has been seen to get as far as a proposal.
@@ -149,7 +151,7 @@ impl Coordinator {
     }
 
     fn is_my_turn(
-        &self,
+        &mut self,
         cx: &mut Context,
         view: &View,
         me: Rank,
@@ -158,7 +160,11 @@ impl Coordinator {
     ) -> bool {
         let unable = detector.suspects() | detector.verdict(cx).out() | self.stuck;
         let able = Ranks::all(view.members.len()) - unable;
-        let mut from = self.reason_since.unwrap_or(cx.now);
+        // When the first in line fails, the turns are counted afresh, or everyone's would have come.
+        if self.first_in_line.0 != able.first() {
+            self.first_in_line = (able.first(), cx.now);
+        }
+        let mut from = self.reason_since.unwrap_or(cx.now).max(self.first_in_line.1);
         if let Some((ballot, heard_at)) = promised
             && ballot.coordinator != me
             && able.contains(ballot.coordinator)
