@@ -232,7 +232,7 @@ impl Membership {
     fn review(&mut self, cx: &mut Context, app: &App) -> Option<Step> {
         let inside = Introspection {
             neighbours: self.spread.neighbours(),
-            unsettled: !self.spread.unresumed().is_empty(),
+            unsettled: !self.spread.unresumed().is_empty() || app.barriers.is_overdue(cx),
             lag: app.inbox.lag(cx.now),
             wedged: self.is_wedged(),
             wants_change: self.wants_change,

@@ -24,6 +24,7 @@ struct Round {
     confirmed: Ranks,
     /// This member's first chunk since the round began.
     chunk: Option<u64>,
+    began_at: Time,
     ask_at: Time,
 }
 
@@ -57,6 +58,11 @@ impl Barriers {
         id.0 <= self.passed
     }
 
+    /// A gate that never opens stalls the whole view, even if this member's neighbours are well.
+    pub fn is_overdue(&self, cx: &Context) -> bool {
+        self.round.as_ref().is_some_and(|round| cx.now - round.began_at >= cx.beat())
+    }
+
     pub fn handle_checked(&mut self, from: Rank, id: u64) {
         if let Some(round) = self.round.as_mut().filter(|round| round.id.0 == id) {
             round.confirmed.insert(from);
@@ -81,6 +87,7 @@ impl Barriers {
                     id: BarrierId(self.started),
                     confirmed: Ranks::only(me),
                     chunk,
+                    began_at: cx.now,
                     ask_at,
                 });
             }
