@@ -1,6 +1,6 @@
 //! What a simulated fleet is made of.
 
-use viewsync_proto::Delivery;
+use viewsync_proto::{Delivery, Settings};
 
 use crate::agenda::{MS, Micros};
 use crate::dice::Dice;
@@ -21,8 +21,8 @@ const SIZES: [(u64, (u64, u64)); 8] = [
 /// The servers, groups and machines of one run. Servers and groups are known by their index.
 #[derive(Debug, Clone)]
 pub struct Layout {
-    /// Each server's memory budget for a group. Its length is the number of servers.
-    pub budgets: Vec<usize>,
+    /// Each server's settings.
+    pub servers: Vec<Settings>,
     /// Each group's first roster, and its kind of delivery.
     pub groups: Vec<(Vec<usize>, Delivery)>,
     /// The network.
@@ -39,13 +39,18 @@ impl Layout {
     /// One group on a quick and even network.
     pub fn plain(servers: usize, delivery: Delivery) -> Layout {
         Layout {
-            budgets: vec![64 << 20; servers],
+            servers: vec![Settings::default(); servers],
             groups: vec![((0..servers).collect(), delivery)],
             wiring: Wiring { latency: MS, jitter: 0, buffer_bytes: 256 << 10, backs_off: false },
             turn_delay: 0,
             snapshot_ballast: 0,
             spill_records: None,
         }
+    }
+
+    /// Whether every server waits as long for a silent member as it does by default.
+    pub(crate) fn is_patient(&self) -> bool {
+        self.servers.iter().all(|server| server.evict_after == Settings::default().evict_after)
     }
 
     /// Mostly small groups, because they reach the same corners in a fraction of the time.
@@ -61,8 +66,14 @@ impl Layout {
         let groups = groups.collect();
         let budget = dice.pick(&[2 << 10, 8 << 10, 256 << 10, 8 << 20]) * size.max(4);
         let latency = dice.spread(20, 8 * MS);
+        let some_are_hasty = latency < MS && dice.one_in(12);
+        let settings = |_| Settings {
+            group_budget_bytes: budget * dice.pick(&[1, 1, 1, 2]),
+            evict_after: Settings::default().evict_after
+                / if some_are_hasty { dice.pick(&[1, 4]) } else { 1 },
+        };
         Layout {
-            budgets: (0..servers).map(|_| budget * dice.pick(&[1, 1, 1, 2])).collect(),
+            servers: (0..servers).map(settings).collect(),
             groups,
             wiring: Wiring {
                 latency,

@@ -241,7 +241,8 @@ impl<'a> Nemesis<'a> {
                 self.some_with(other).into_iter().for_each(|other| self.world.reset(victim, other));
             }
             Fault::Leave => {
-                self.world.leave(victim, group);
+                let how = if self.dice.one_in(5) { World::abandon } else { World::leave };
+                how(self.world, victim, group);
                 self.undo_later(Plot::Rejoin { server: victim, group });
             }
             Fault::AbortSnapshots => self.world.abort_snapshots(victim, group),

@@ -78,7 +78,7 @@ fn play(world: &mut World, dice: &mut Dice) -> Checked<Micros> {
         let load = Load::draw(dice, duration);
         tell!("== trouble for up to {duration} µs under {load:?}");
         world.set_load(Some(load));
-        if bout == 0 && !troubled_start && dice.one_in(6) {
+        if bout == 0 && !troubled_start && world.layout().is_patient() && dice.one_in(6) {
             dice.pick(&Calm::ALL).visit(world, dice)?;
         } else {
             let nemesis = Nemesis::new(world, operators, dice.fork());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use viewsync_proto::{Config, Node, Settings, Time};
+use viewsync_proto::{Config, Node, Time};
 
 use super::state::{Process, Task, World, name};
 use crate::agenda::{Micros, NEVER, SECOND};
@@ -30,10 +30,7 @@ impl World {
             cluster: name("sim"),
             server: self.servers[server].name.clone(),
             seed: self.dice.any(),
-            settings: Settings {
-                group_budget_bytes: self.layout.budgets[server],
-                ..Settings::default()
-            },
+            settings: self.layout.servers[server],
         };
         let clock = self.dice.pick(&[0, 1_000 * SECOND]);
         self.servers[server].process = Some(Process {
@@ -157,6 +154,17 @@ impl World {
             app.leaving = true;
             at.node.leave(at.clock, app.group);
         });
+    }
+
+    /// Has a server drop a group without leaving it, which to the group is a crash.
+    pub fn abandon(&mut self, server: usize, group: usize) {
+        if self.is_running(server) {
+            self.operate(server, group, format_args!("drops out"), |app, at| {
+                at.node.forget(at.clock, app.group)
+            });
+            self.process(server).apps[group] = None;
+            self.servers[server].seats[group].wanted = false;
+        }
     }
 
     /// Has an application give up the snapshots that it is writing.

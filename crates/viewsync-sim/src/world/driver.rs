@@ -336,8 +336,10 @@ impl World {
         // The budget is promised apart from one large message for each member, and three more.
         let largest = self.oracles[group].largest_send().max(self.layout.snapshot_ballast)
             + BOOKKEEPING_BYTES;
-        let (now, budget) =
-            (self.now(), self.layout.budgets[server] + (self.servers.len() + 3) * largest);
+        let (now, budget) = (
+            self.now(),
+            self.layout.servers[server].group_budget_bytes + (self.servers.len() + 3) * largest,
+        );
         let Server { name, process: Some(process), seats, .. } = &mut self.servers[server] else {
             return Ok(());
         };

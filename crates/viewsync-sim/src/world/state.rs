@@ -111,8 +111,8 @@ impl World {
         };
         World {
             agenda: Agenda::new(),
-            network: Network::new(layout.budgets.len(), layout.wiring, dice.fork()),
-            servers: (0..layout.budgets.len()).map(server).collect(),
+            network: Network::new(layout.servers.len(), layout.wiring, dice.fork()),
+            servers: (0..layout.servers.len()).map(server).collect(),
             oracles: layout.groups.iter().map(|(_, delivery)| Oracle::new(*delivery)).collect(),
             handles: Vec::new(),
             load: None,
