@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use viewsync::{Event, Fleet, Name, Server, View, ViewId};
 
 use crate::layout::{GroupSettings, owner_of};
@@ -20,6 +20,8 @@ const SWEEP_EVERY: Duration = Duration::from_millis(50);
 const POLL_EVERY: Duration = Duration::from_millis(25);
 /// How long to wait for one server, when any of several would do.
 const MOVE_ON_AFTER: Duration = Duration::from_millis(200);
+/// A server in a minority may just have been quicker to answer than those in the majority.
+const BELIEVE_MINORITY_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Shard {
     pub name: Name,
@@ -96,31 +98,36 @@ impl Shard {
 
     /// Asks the roster for the view, but only when a request has reason to think it has changed.
     async fn watch_from_outside(&self) {
-        self.doubt.notified().await;
         for turn in 0.. {
-            let roster = self.roster(&self.server.fleet());
-            let mut found = None;
-            for server in roster.iter().cycle().skip(turn % roster.len().max(1)).take(roster.len())
-            {
+            self.doubt.notified().await;
+            let heard = self.find_view(turn).await;
+            let known = self.route.borrow().view_id();
+            if known.is_none_or(|known| known.epoch != heard.id.epoch || known < heard.id) {
+                self.route.send_replace(Route::Primary(heard));
+            }
+            sleep(POLL_EVERY).await;
+        }
+    }
+
+    /// Each turn starts with another server, so that one which lags cannot hide a new view.
+    async fn find_view(&self, turn: usize) -> Arc<View> {
+        let began = Instant::now();
+        loop {
+            let mut roster = self.roster(&self.server.fleet());
+            let first = turn % roster.len().max(1);
+            roster.rotate_left(first);
+            let mut minority = false;
+            for server in &roster {
                 match timeout(MOVE_ON_AFTER, self.ask(server, Question::Route)).await {
-                    Ok(Answer::Route(Route::Minority)) => found = Some(Route::Minority),
-                    Ok(Answer::Route(route @ Route::Primary(_))) => {
-                        found = Some(route);
-                        break;
-                    }
+                    Ok(Answer::Route(Route::Primary(view))) => return view,
+                    Ok(Answer::Route(Route::Minority)) => minority = true,
                     _ => {}
                 }
             }
-            let known = self.route.borrow().view_id();
-            let is_stale =
-                |heard: ViewId| known.is_some_and(|id| id.epoch == heard.epoch && id >= heard);
-            if let Some(route) = found.filter(|route| !route.view_id().is_some_and(is_stale)) {
-                self.route.send_replace(route);
+            if minority && began.elapsed() > BELIEVE_MINORITY_AFTER {
+                self.route.send_replace(Route::Minority);
             }
             sleep(POLL_EVERY).await;
-            if self.route.borrow().view_id().is_some() {
-                self.doubt.notified().await;
-            }
         }
     }
 

@@ -11,7 +11,7 @@ use tokio::process::Command;
 pub const HOSTS: usize = 6;
 
 pub fn address(host: usize) -> String {
-    format!("10.77.0.{}", host + 1)
+    format!("198.18.0.{}", host + 1)
 }
 
 /// Starts this program again as the first process of new namespaces, unless it is that already.
@@ -33,7 +33,7 @@ pub fn enter_namespaces() -> anyhow::Result<()> {
 
 pub async fn build() -> anyhow::Result<()> {
     shell("mount -t tmpfs none /run; ip link add name hub type bridge").await?;
-    shell("ip address add 10.77.0.254/24 dev hub; ip link set dev hub up").await?;
+    shell("ip address add 198.18.0.254/24 dev hub; ip link set dev hub up").await?;
     for host in 0..HOSTS {
         let address = address(host);
         shell(&format!(
