@@ -11,20 +11,48 @@ fn encode(number: u64) -> Vec<u8> {
     postcard::to_stdvec(&number).unwrap()
 }
 
-fn integers(body: &[u8]) -> Vec<Vec<u8>> {
-    body.split_inclusive(|byte| byte & 0x80 == 0).map(<[u8]>::to_vec).collect()
+fn ends_integer(byte: &u8) -> bool {
+    byte & 0x80 == 0
 }
 
-/// Changes one integer of a real frame.
+fn integers(body: &[u8]) -> Vec<Vec<u8>> {
+    body.split_inclusive(ends_integer).map(<[u8]>::to_vec).collect()
+}
+
+/// Where a frame says what kind of message it is, after its own tag and its group.
+const FAMILY_AT: usize = 2;
+/// How many values [`kind_of`] spreads over.
+pub const KINDS: usize = 32;
+
+/// Tells kinds of message apart, so that rare ones can be aimed at. Each family names its subject
+/// (a view, a transfer or nothing) and then its variant.
+pub fn kind_of(body: &[u8]) -> Option<usize> {
+    let mut tags = body.split_inclusive(ends_integer).map(|integer| usize::from(integer[0]));
+    let family = tags.nth(FAMILY_AT)?;
+    let (subject_integers, first_kind) = *[(3, 0), (1, 18), (0, 24)].get(family)?;
+    Some((first_kind + tags.nth(subject_integers)?) % KINDS)
+}
+
+/// Changes one integer of a real frame, or the length of one list of integers.
 pub fn alter(body: &mut Vec<u8>, input: &mut Input) {
     let mut integers = integers(body);
-    let at = input.below(integers.len().max(1));
-    let Some(integer) = integers.get_mut(at) else { return };
-    let old: u64 = postcard::from_bytes(integer).unwrap_or(0);
-    *integer = match input.below(5) {
-        0 => encode(old.wrapping_add(1)),
-        1 => encode(old.wrapping_sub(1)),
-        2 => vec![input.byte()],
+    let how = input.below(8);
+    let could_be_length =
+        |at: usize| matches!(integers[at][..], [1..=8]) && at + 2 < integers.len();
+    let places: Vec<usize> =
+        (FAMILY_AT..integers.len()).filter(|&at| how > 2 || could_be_length(at)).collect();
+    let Some(&at) = places.get(input.below(places.len().max(1))) else { return };
+    let old: u64 = postcard::from_bytes(&integers[at]).unwrap_or(0);
+    integers[at] = match how {
+        // The list loses an element and another is padded, so a piece around it keeps its length.
+        0 | 1 => {
+            integers[at + 1].iter_mut().for_each(|byte| *byte |= 0x80);
+            encode(old - 1)
+        }
+        2 => [encode(old + 1), encode(input.number())].concat(),
+        3 => encode(old.wrapping_add(1)),
+        4 => encode(old.wrapping_sub(1)),
+        5 => vec![input.byte()],
         _ => encode(input.number()),
     };
     *body = integers.concat();
@@ -52,6 +80,8 @@ pub fn invent(real: &[u8], view: Option<&View>, serial: u64, input: &mut Input) 
             _ => encode(input.number()),
         });
     }
+    // Zeros complete almost any head that was cut short. Thirteen of them are also an empty piece.
+    body.resize(body.len() + 13 * input.below(4), 0);
     body
 }
 
@@ -65,8 +95,8 @@ fn relative_of(view: &View, input: &mut Input) -> View {
 }
 
 /// `tag | number | length | bytes`, holding one message.
-fn piece(number: u64, input: &mut Input) -> Vec<u8> {
-    let (tag, length) = (input.number() as u8, u32::from(input.byte()) * 16);
+pub fn piece(number: u64, input: &mut Input) -> Vec<u8> {
+    let (tag, length) = (input.number() as u8, u32::from(input.byte()) * 32);
     let mut piece = vec![tag];
     piece.extend(number.to_le_bytes());
     piece.extend((length + 4).to_le_bytes());

@@ -5,12 +5,11 @@
 
 use viewsync_proto::Delivery;
 
-use crate::forge;
+use crate::forge::{self, KINDS};
 use crate::input::Input;
 use crate::world::{Packet, World};
 
 const FLOOD: u64 = 600;
-const FRAMES_REMEMBERED: usize = 64;
 
 /// Raw bytes, split anywhere, on a new connection or on a member's.
 pub fn frames(data: &[u8]) {
@@ -32,35 +31,57 @@ pub fn frames(data: &[u8]) {
 pub fn nonsense(data: &[u8]) {
     let mut input = Input(data);
     // The largest is big enough for messages to be relayed.
-    let size = [3, 3, 3, 2, 4, 5, 3, 12][input.below(8)];
+    let size = [3, 3, 3, 2, 4, 5, 3, 7][input.below(8)];
     let mut world = World::new(size, [Delivery::OnReceipt, Delivery::Safe][input.below(2)]);
     if input.below(8) > 0 {
         form(&mut world);
     }
-    let mut seen: Vec<Packet> = Vec::new();
+    let mut meddler = Meddler::default();
     while !input.0.is_empty() {
         match input.below(8) {
-            0..3 => {
-                for _ in 0..=input.below(4) {
-                    world.step();
-                    seen.extend(world.in_flight.iter().cloned());
-                }
-                seen.drain(..seen.len().saturating_sub(FRAMES_REMEMBERED));
-            }
-            3 => act(&mut world, &mut input),
-            4 | 5 => {
-                let index = input.below(world.in_flight.len().max(1));
-                if let Some(packet) = world.in_flight.get_mut(index) {
-                    forge::alter(&mut packet.body, &mut input);
+            0 => meddler.watch(&mut world, 1 + input.below(4)),
+            1 => act(&mut world, &mut input),
+            2 => {
+                // A whole flush, and a whole join.
+                let index = input.below(size);
+                for _ in 0..2 {
+                    world.crash_or_restart(index);
+                    meddler.watch(&mut world, 4 + input.below(24));
                 }
             }
+            3..6 => meddler.traps[input.below(KINDS)] = Some(input.take(4)),
             _ => {
-                let real = seen.iter().rev().nth(input.below(seen.len().max(1)));
+                let real = meddler.latest.iter().flatten().cycle().nth(input.below(KINDS));
                 real.inspect(|real| inject(&mut world, real, &mut input));
             }
         }
     }
     world.finish();
+}
+
+/// Sits on every wire. Both tables go by kind of message, so that votes get as much attention as data.
+#[derive(Default)]
+struct Meddler<'a> {
+    latest: [Option<Packet>; KINDS],
+    /// How to alter the next frames of this kind.
+    traps: [Option<&'a [u8]>; KINDS],
+}
+
+impl Meddler<'_> {
+    fn watch(&mut self, world: &mut World, steps: usize) {
+        for _ in 0..steps {
+            world.step();
+            let armed = self.traps;
+            for packet in &mut world.in_flight {
+                let Some(kind) = forge::kind_of(&packet.body) else { continue };
+                self.latest[kind] = Some(packet.clone());
+                if let Some(recipe) = armed[kind] {
+                    self.traps[kind] = None;
+                    forge::alter(&mut packet.body, &mut Input(recipe));
+                }
+            }
+        }
+    }
 }
 
 fn form(world: &mut World) {
@@ -104,15 +125,15 @@ fn inject(world: &mut World, real: &Packet, input: &mut Input) {
         _ => (input.below(size), input.below(size)),
     };
     let Some(end) = world.wire(from, to) else { return };
-    let (copies, invented) = (if input.below(32) == 0 { FLOOD } else { 1 }, input.below(2) == 0);
+    let (copies, how) = (if input.below(16) == 0 { FLOOD } else { 1 }, input.below(3));
     let recipe = input.0;
     for serial in 0..copies {
         *input = Input(recipe);
         let mut body = real.body.clone();
-        if invented {
-            body = forge::invent(&body, world.view.as_deref(), serial, input);
-        } else {
-            (0..input.below(4)).for_each(|_| forge::alter(&mut body, input));
+        match how {
+            0 => body = forge::invent(&body, world.view.as_deref(), serial, input),
+            1 => body.extend(forge::piece(serial, input)),
+            _ => (0..input.below(4)).for_each(|_| forge::alter(&mut body, input)),
         }
         world.deliver(end, &body);
     }

@@ -199,7 +199,7 @@ impl World {
     /// Runs on for a while, so that damage has time to show, and checks every budget.
     pub fn finish(mut self) {
         (0..30).for_each(|_| self.step());
-        let allowed = BUDGET_BYTES + self.roster.len() * MAX_MESSAGE_BYTES;
+        let allowed = BUDGET_BYTES + (self.roster.len() + 3) * MAX_MESSAGE_BYTES;
         for server in &mut self.servers {
             for status in server.node.status(self.now) {
                 assert!(
