@@ -1,0 +1,6 @@
+#!/usr/bin/env bash
+# The fuzz targets build, and pass on the inputs that are kept and on some random ones.
+# needs: g++
+set -euo pipefail
+
+cargo test --quiet --manifest-path fuzz/Cargo.toml --target-dir target --test replay
