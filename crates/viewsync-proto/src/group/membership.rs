@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::app::{App, Done};
 use super::context::Context;
 use super::failure::{Detector, Introspection};
-use super::flush::{Acceptor, Coordinator, Step, serve_fetch};
+use super::flush::{Acceptor, Coordinator, Step, offer, serve_fetch, take_offer};
 use super::join::Donor;
 use super::spread::{Offer, Spread};
 use super::stream::Streams;
@@ -15,7 +15,7 @@ use crate::ranks::Rank;
 use crate::settings::Delivery;
 use crate::time::Time;
 use crate::view::View;
-use crate::wire::{Ballot, InView, Malformed, Pieces, Promise, Proposal};
+use crate::wire::{Ballot, InView, Malformed, Pieces, Promise, Proposal, Want};
 
 pub(super) struct Membership {
     pub view: Arc<View>,
@@ -92,6 +92,8 @@ impl Membership {
             (InView::Repair, _) => {
                 if let Some(repair) = self.acceptor.repair() {
                     repair.handle_repair(cx, &mut self.streams, &source.server, pieces)?;
+                } else if self.is_wedged() && member.is_some() {
+                    take_offer(&mut self.streams, self.me, pieces)?;
                 }
             }
             (InView::Gone, _) => {
@@ -148,7 +150,10 @@ impl Membership {
             InView::Prepare(ballot) if ballot.coordinator == from => {
                 self.coordinator.observe_prepare(cx, ballot);
                 Some(match self.acceptor.promise(cx, &self.view, ballot) {
-                    Ok(()) => InView::Promise(ballot, Box::new(self.promise(cx, donor))),
+                    Ok(()) => {
+                        self.offer_own_chunks(cx, from);
+                        InView::Promise(ballot, Box::new(self.promise(cx, donor)))
+                    }
                     Err(higher) => InView::Outbid(higher),
                 })
             }
@@ -189,6 +194,14 @@ impl Membership {
         Ok(())
     }
 
+    /// Any chunk that is still on its way is held by its sender. So these let a coordinator hold
+    /// the whole cut, a dead sender's chunks aside, without asking.
+    fn offer_own_chunks(&self, cx: &mut Context, coordinator: Rank) {
+        let first = self.streams.agreed(self.me).held.max(Streams::VIEW_CHUNK) + 1;
+        let want = Want { sender: self.me, first, last: self.streams.held(self.me) };
+        offer(cx, &self.view, &self.streams, coordinator, &[want]);
+    }
+
     fn promise(&self, cx: &Context, donor: &Donor) -> Promise {
         Promise {
             held: self.streams.all_held(),
@@ -217,6 +230,12 @@ impl Membership {
             }
             match self.review(cx, app) {
                 Some(Step::Decided(decision)) => return Some(decision),
+                Some(Step::Proposed(vote, shortfalls)) => {
+                    for (rank, wants) in shortfalls {
+                        offer(cx, &self.view, &self.streams, rank, &wants);
+                    }
+                    self.handle_vote(cx, donor, self.me, vote).ok();
+                }
                 Some(Step::Vote(vote)) => drop(self.handle_vote(cx, donor, self.me, vote)),
                 None => {}
             }
@@ -252,6 +271,8 @@ impl Membership {
         if app.barriers.poll(cx, view, *me, streams) {
             app.outbox.ensure_chunk();
         }
+        // Again, so that a wave which opens the gate also waits for what is behind it.
+        app.work_gate(cx);
         hand_out(cx, view, streams, app, donor);
         let offer =
             Offer { has_sends: app.outbox.can_seal(streams), busy_since: app.inbox.busy_since() };
@@ -260,7 +281,6 @@ impl Membership {
             spread.gather(streams);
             hand_out(cx, view, streams, app, donor);
         }
-        app.work_gate(cx);
         spread.transmit(cx, streams, my_turn);
     }
 }

@@ -47,7 +47,7 @@ pub(crate) enum InView {
     /// "I am not the member that this view lists, and never will be."
     Gone,
     Fetch(Vec<Want>),
-    /// Answers `Fetch`, with chunks as the frame's pieces.
+    /// Answers `Fetch`, or forestalls it, with chunks as the frame's pieces.
     Repair,
 }
 
@@ -212,6 +212,14 @@ pub(crate) struct Want {
     pub sender: Rank,
     pub first: u64,
     pub last: u64,
+}
+
+impl Want {
+    /// What one who holds this much lacks of a cut.
+    pub fn between(held: &[u64], cut: &[u64]) -> impl Iterator<Item = Want> + Clone {
+        let streams = held.iter().zip(cut).enumerate().filter(|(_, (held, last))| held < last);
+        streams.map(|(sender, (&held, &last))| Want { sender, first: held + 1, last })
+    }
 }
 
 /// Between a learner and its donor.

@@ -5,7 +5,7 @@ mod hello;
 mod message;
 
 pub(crate) use frame::{
-    Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Pieces, digest, parse,
+    Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Piece, Pieces, digest, parse,
 };
 pub(crate) use hello::{Hello, MAX_HELLO_BYTES};
 pub(crate) use message::*;

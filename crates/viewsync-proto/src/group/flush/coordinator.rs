@@ -10,7 +10,7 @@ use crate::group::failure::{Detector, Verdict};
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
 use crate::view::View;
-use crate::wire::{Ballot, InView, Promise, Proposal};
+use crate::wire::{Ballot, InView, Promise, Proposal, Want};
 
 /// However far down the ranks a member is, it waits no more turns than this.
 const MOST_TURNS: usize = 8;
@@ -33,6 +33,8 @@ struct Attempt {
 pub(crate) enum Step {
     /// This member's own acceptor is to be handed what the others have been sent.
     Vote(InView),
+    /// Likewise, for a new proposal. These members lack these chunks of its cut.
+    Proposed(InView, Vec<(Rank, Vec<Want>)>),
     Decided(Proposal),
 }
 
@@ -207,8 +209,12 @@ impl Coordinator {
                         Verdict { crashed: verdict.crashed | detector.crashed(), ..verdict };
                     let (ballot, proposal) = (*ballot, promises.propose(view, me, &verdict));
                     debug!(round = ballot.round, members = ?proposal.next.members, "proposed");
+                    let shortfalls = promises.shortfalls(&proposal.cut);
                     self.enter(cx, ballot, Phase::Accepting(proposal, Ranks::NONE));
-                    return self.drive(cx, view, me, detector);
+                    return self.drive(cx, view, me, detector).map(|step| match step {
+                        Step::Vote(vote) => Step::Proposed(vote, shortfalls),
+                        other => other,
+                    });
                 } else if timed_out {
                     debug!("abandoned a ballot that no majority promised");
                     let beats = self.back_off();

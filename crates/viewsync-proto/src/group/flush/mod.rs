@@ -11,4 +11,4 @@ mod repair;
 pub(crate) use acceptor::Acceptor;
 pub(crate) use closed::ClosedView;
 pub(crate) use coordinator::{Coordinator, Step};
-pub(crate) use repair::{Repair, serve_fetch};
+pub(crate) use repair::{Repair, offer, serve_fetch, take_offer};

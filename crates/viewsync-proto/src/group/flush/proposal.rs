@@ -8,7 +8,7 @@ use crate::group::failure::Verdict;
 use crate::ranks::{Rank, Ranks};
 use crate::status::Change;
 use crate::view::{MAX_MEMBERS, View};
-use crate::wire::{Promise, Proposal, Sponsored};
+use crate::wire::{Promise, Proposal, Sponsored, Want};
 
 /// The promises of one ballot, by rank.
 pub(super) struct Promises(Vec<Option<Promise>>);
@@ -42,6 +42,13 @@ impl Promises {
         };
         proposal.holders = self.holders(&proposal.cut, me, verdict.out());
         proposal
+    }
+
+    /// What each reporter lacks of a cut.
+    pub fn shortfalls(&self, cut: &[u64]) -> Vec<(Rank, Vec<Want>)> {
+        self.iter()
+            .map(|(rank, promise)| (rank, Want::between(&promise.held, cut).collect()))
+            .collect()
     }
 
     fn fresh_proposal(&self, view: &View, verdict: &Verdict) -> Proposal {

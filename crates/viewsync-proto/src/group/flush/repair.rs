@@ -10,7 +10,10 @@ use crate::name::Name;
 use crate::ranks::Rank;
 use crate::time::Time;
 use crate::view::{MAX_MEMBERS, View};
-use crate::wire::{InView, Malformed, Message, Pieces, Proposal, Want};
+use crate::wire::{FRAME_TARGET_BYTES, InView, Malformed, Message, Piece, Pieces, Proposal, Want};
+
+/// A coordinator offers this much to everyone. More is better fetched from many holders at once.
+const OFFER_BYTES: usize = 48 << 10;
 
 pub(crate) struct Repair {
     cut: Vec<u64>,
@@ -50,9 +53,8 @@ impl Repair {
             debug!("fetching chunks of a cut");
             self.note_progress(cx);
         }
-        let missing = (self.cut.iter().enumerate())
-            .filter(|&(sender, &last)| streams.held(sender) < last)
-            .map(|(sender, &last)| Want { sender, first: streams.held(sender) + 1, last });
+        let held = streams.all_held();
+        let missing = Want::between(&held, &self.cut);
         let source = |want: &Want| {
             self.sources[want.sender].as_ref().unwrap_or_else(|&rank| &view.members[rank].server)
         };
@@ -91,21 +93,44 @@ impl Repair {
         for piece in pieces {
             let piece = piece?;
             let sender = Rank::from(piece.tag);
-            let needed = self.cut.get(sender).is_some_and(|&last| piece.number <= last)
-                && piece.number.checked_sub(1) == Some(streams.held(sender));
-            if !needed {
-                continue;
+            if self.cut.get(sender).is_some_and(|&last| piece.number <= last)
+                && take(streams, piece)?
+            {
+                self.sources[sender] = Ok(from.clone());
+                self.note_progress(cx);
             }
-            if !streams.is_within_flush_limit(chunk::cost_of(MAX_CHUNK_BYTES)) {
-                return Err(Malformed("a cut is larger than any window"));
-            }
-            streams.receive(sender, piece.bytes)?;
-            self.sources[sender] = Ok(from.clone());
-            self.note_progress(cx);
         }
         self.asked.retain(|server| server != from);
         Ok(())
     }
+}
+
+/// Returns whether the piece was its sender's next chunk.
+fn take(streams: &mut Streams, piece: Piece) -> Result<bool, Malformed> {
+    let sender = Rank::from(piece.tag);
+    if sender >= streams.len() || piece.number.checked_sub(1) != Some(streams.held(sender)) {
+        return Ok(false);
+    } else if !streams.is_within_flush_limit(chunk::cost_of(MAX_CHUNK_BYTES)) {
+        return Err(Malformed("a cut is larger than any window"));
+    }
+    streams.receive(sender, piece.bytes).map(|()| true)
+}
+
+/// Sends chunks that a member is about to need, along with a vote. That usually spares it a fetch
+/// from each of their many holders, which was the longest step of a flush.
+pub(crate) fn offer(cx: &mut Context, view: &View, streams: &Streams, to: Rank, wants: &[Want]) {
+    send_chunks(cx, view, streams, &view.members[to].server, wants, OFFER_BYTES);
+}
+
+/// Only for a member that is wedged, and so neither delivers nor acknowledges what it takes.
+pub(crate) fn take_offer(streams: &mut Streams, me: Rank, pieces: Pieces) -> Result<(), Malformed> {
+    for piece in pieces {
+        let piece = piece?;
+        if Rank::from(piece.tag) != me {
+            take(streams, piece)?;
+        }
+    }
+    Ok(())
 }
 
 /// Answers with as much as fits in a frame. The fetcher asks again for the rest.
@@ -116,11 +141,23 @@ pub(crate) fn serve_fetch(
     to: &Name,
     wants: &[Want],
 ) {
+    send_chunks(cx, view, streams, to, wants, FRAME_TARGET_BYTES);
+}
+
+fn send_chunks(
+    cx: &mut Context,
+    view: &View,
+    streams: &Streams,
+    to: &Name,
+    wants: &[Want],
+    enough_bytes: usize,
+) {
     let mut frame = cx.frame(&Message::InView(view.id, InView::Repair));
     let empty = frame.len();
     for &Want { sender, first, last } in wants.iter().take(MAX_MEMBERS) {
         for number in first..=last {
-            let Some(chunk) = streams.get(sender, number).filter(|_| !frame.is_full()) else {
+            let Some(chunk) = streams.get(sender, number).filter(|_| frame.len() < enough_bytes)
+            else {
                 break;
             };
             frame.push(sender as u8, number, chunk.bytes());
