@@ -327,7 +327,7 @@ impl App {
         let remembered = std::mem::replace(&mut self.remembers, true);
         let amnesia = remembered && (view.origin, id.number) == (Origin::FirstStart, 1);
         require!(!amnesia, "origin", "{id} is a first start, though a member remembers an epoch");
-        refusals.told_view(id, self.leaving)?;
+        refusals.told_view(id)?;
         let stay = at.oracle.installed(old, &view, me, &self.state)?;
         (self.stage, self.state_from) = (Stage::Member { stay, view, refusals }, Some(id));
         Ok(())

@@ -57,10 +57,12 @@ impl Refusals {
         }
     }
 
-    /// A member that is leaving may refuse sends and still see the view before its last.
-    pub fn told_view(&mut self, view: ViewId, leaving: bool) -> Checked {
-        let fair = leaving || !self.disowned;
-        require!(fair, "refused-for-cause", "a send was refused as no member's before {view}");
+    pub fn told_view(&mut self, view: ViewId) -> Checked {
+        require!(
+            !self.disowned,
+            "refused-for-cause",
+            "a send was refused as no member's before {view}"
+        );
         self.told_minority(false);
         Ok(())
     }

@@ -144,7 +144,7 @@ impl Group {
     #[inline]
     fn admit(&self, tie: Option<ViewId>) -> Result<(), Refusal> {
         let is_current = |tie| matches!(&self.role, Role::Member(member) if member.view.id == tie);
-        if !self.app.inbox.is_in_stay() || self.leaving_since.is_some() {
+        if !self.app.inbox.is_in_stay() {
             Err(Refusal::NotMember)
         } else if self.app.inbox.is_in_minority() {
             Err(Refusal::Minority)
@@ -161,11 +161,18 @@ impl Group {
             return Err(SendError::TooLarge { bytes: payload.len() });
         }
         self.admit(tie).inspect_err(|_| self.app.outbox.counters.refused += 1)?;
+        if !self.has_room() {
+            return Err(SendError::Full);
+        }
         self.app.outbox.push(payload, tie)
     }
 
+    /// A leaver takes no more sends, yet must not refuse them while it may still be kept for another
+    /// view. So they wait until its stay is over.
+    #[inline]
     pub fn has_room(&self) -> bool {
-        self.app.outbox.has_room()
+        let waits = self.leaving_since.is_some() && self.admit(None).is_ok();
+        self.app.outbox.has_room() && !waits
     }
 
     pub fn barrier(&mut self, view: ViewId) -> Result<BarrierId, Refusal> {

@@ -58,6 +58,7 @@ impl App {
             tracing::warn!(group = %cx.charter.name, "cannot reach a majority, and refuses sends");
             self.outbox.lose_majority(cx);
             self.barriers.refuse(cx, Refusal::Minority);
+            cx.act(Action::Room(cx.charter.id));
         } else {
             tracing::info!(group = %cx.charter.name, "the majority is back in reach");
         }
@@ -73,5 +74,6 @@ impl App {
         self.inbox.cut_short(cx.now);
         self.outbox.end_stay(cx);
         self.barriers.refuse(cx, Refusal::NotMember);
+        cx.act(Action::Room(cx.charter.id));
     }
 }
