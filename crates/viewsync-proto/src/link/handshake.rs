@@ -15,8 +15,9 @@ use crate::name::Name;
 use crate::time::Time;
 use crate::wire::Hello;
 
-/// Short enough that a healed cut is noticed well inside the five seconds of promise 5.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Long enough that starved servers do not spend all they have on handshakes that time out. Within
+/// it TCP retries at least every two seconds, so a healed cut is noticed well inside promise 5.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const LINGER: Duration = Duration::from_millis(200);
 
 impl Links {
