@@ -234,6 +234,7 @@ impl Node {
     }
 
     /// Leaves gracefully. Within a few seconds at worst, the events end with [`Event::Left`].
+    /// New sends find no room until the stay is over, and are refused then.
     pub fn leave(&mut self, now: Time, group: GroupId) {
         self.touch(group).into_iter().for_each(|group| group.leave(now));
     }

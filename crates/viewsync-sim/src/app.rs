@@ -127,7 +127,8 @@ impl App {
         self.tickets.values().flatten().map(|(_, message, _)| *message)
     }
 
-    pub(crate) fn open_barriers(&self) -> usize {
+    /// How many barriers it is waiting for.
+    pub fn open_barriers(&self) -> usize {
         self.barriers.len()
     }
 
@@ -249,13 +250,15 @@ impl App {
         }
     }
 
-    pub(crate) fn on_readable(&mut self) {
+    pub(crate) fn on_readable(&mut self) -> Checked {
         self.readable = true;
+        Ok(())
     }
 
-    pub(crate) fn on_room(&mut self) {
+    pub(crate) fn on_room(&mut self) -> Checked {
         self.awaiting_room = false;
         self.snapshots.extend(self.parked.drain(..));
+        Ok(())
     }
 
     pub(crate) fn abort_snapshots(&mut self, node: &mut Node) {

@@ -20,13 +20,21 @@ pub(crate) enum Calm {
     Resets,
     /// Two healthy members cannot talk, in one direction or both.
     BrokenLink,
+    /// One server is deaf, mute or both for a while. Nobody else may pay for it.
+    CutOff,
     /// Every application of one group stops, with its windows full. The others must not notice.
     StuckGroup,
 }
 
 impl Calm {
-    pub const ALL: [Calm; 5] =
-        [Calm::Overload, Calm::ShortPauses, Calm::Resets, Calm::BrokenLink, Calm::StuckGroup];
+    pub const ALL: [Calm; 6] = [
+        Calm::Overload,
+        Calm::ShortPauses,
+        Calm::Resets,
+        Calm::BrokenLink,
+        Calm::CutOff,
+        Calm::StuckGroup,
+    ];
 
     pub fn visit(self, world: &mut World, dice: &mut Dice) -> Checked {
         let before: Vec<usize> = world.groups().map(|group| world.history(group).count()).collect();
@@ -64,6 +72,20 @@ impl Calm {
                 world.run_for(dice.between(2 * SECOND, 8 * SECOND))?;
                 link = Some([one, other]);
             }
+            Calm::CutOff => {
+                let (victim, all) = (dice.below(everyone), world.servers().collect::<Vec<_>>());
+                let (deaf, mute) = dice.pick(&[(true, true), (true, false), (false, true)]);
+                for &other in &all {
+                    world.set_path(other, victim, if deaf { Path::Cut } else { Path::Open });
+                    world.set_path(victim, other, if mute { Path::Cut } else { Path::Open });
+                }
+                world.run_for(dice.between(200 * MS, SECOND))?;
+                world.set_paths(&[victim], &all, Path::Open);
+                world.run_for(SECOND + SECOND / 2)?;
+                return world
+                    .groups()
+                    .try_for_each(|group| spares_others(world, group, before[group], victim));
+            }
             Calm::StuckGroup => {
                 world.servers().for_each(|server| world.set_pace(server, 0, NEVER));
                 world.set_load(Some(heavy));
@@ -91,10 +113,19 @@ impl Calm {
     }
 }
 
+fn spares_others(world: &World, group: usize, views_before: usize, victim: usize) -> Checked {
+    for view in world.history(group).skip(views_before) {
+        let (members, roster) = (world.servers_of(view), &world.layout().groups[group].0);
+        let spared = roster.iter().all(|server| *server == victim || members.contains(server));
+        require!(spared, "calm", "one server's cut cost {} another member", view.id);
+    }
+    Ok(())
+}
+
 fn demand_progress(world: &mut World, group: usize) -> Checked {
     let sent = world.send(world.layout().groups[group].0[0], group, 0, false)?;
     await_that(world, "groups-apart", SECOND, |world| {
-        let outcome = sent.clone().and_then(|sent| world.outcome(group, sent.ok()?));
+        let outcome = sent.and_then(|sent| world.outcome(group, sent.ok()?));
         (outcome != Some(Outcome::Stable)).then(|| format!("a stuck group holds up g{group}"))
     })
 }

@@ -190,5 +190,6 @@ impl Group {
 
     pub fn leave(&mut self, now: Time) {
         self.leaving_since.get_or_insert(now);
+        self.app.stop_sending();
     }
 }

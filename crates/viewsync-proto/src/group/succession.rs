@@ -206,6 +206,7 @@ impl Group {
     /// Returns whether the role has changed, or has something new to do.
     pub(super) fn step_leaving(&mut self, cx: &mut Context) -> bool {
         let Some(since) = self.leaving_since else { return false };
+        self.app.stop_sending();
         let out_of_time = cx.is_due(since + LEAVE_BEATS * cx.beat());
         let drained = self.app.outbox.is_empty() || cx.is_due(since + DRAIN_BEATS * cx.beat());
         match &mut self.role {

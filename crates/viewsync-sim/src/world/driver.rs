@@ -295,8 +295,8 @@ impl World {
                     self.transmit(socket);
                 }
             }
-            Action::Readable(id) => self.notify(server, id, |app, _| Ok(app.on_readable()))?,
-            Action::Room(id) => self.notify(server, id, |app, _| Ok(app.on_room()))?,
+            Action::Readable(id) => self.notify(server, id, |app, _| app.on_readable())?,
+            Action::Room(id) => self.notify(server, id, |app, _| app.on_room())?,
             Action::Outcome { group, ticket, outcome, last } => {
                 self.notify(server, group, |app, at| app.on_outcome(at, ticket, outcome, last))?;
             }

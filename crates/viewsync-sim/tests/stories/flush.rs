@@ -1,7 +1,7 @@
 //! Trouble in the middle of a view change.
 
 use viewsync_proto::{Delivery, Outcome};
-use viewsync_sim::{MS, NEVER, SECOND};
+use viewsync_sim::{MS, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -137,4 +137,22 @@ fn a_member_that_missed_the_ballot_gets_no_word_from_the_wedged() {
 
     stage.heal();
     stage.until_view_of(&[a, b, c]);
+}
+
+#[test]
+fn a_wedged_member_confirms_no_barrier_for_those_left_behind() {
+    let (mut stage, [a, b, c, d, e]) = Stage::of();
+    stage.set_paths(&[a, b, c], &[d, e], Path::Cut);
+    stage.until_it(a, "decided");
+
+    // Two of the new view go on. The third has not heard, and changes sides.
+    stage.set_paths(&[a, b], &[c], Path::Cut);
+    stage.until(|stage| stage.number_at(a) == Some(2) && stage.app(d, 0).unwrap().in_minority());
+    stage.set_paths(&[c], &[d, e], Path::Open);
+
+    // That makes three of the five, but view 1 is over: the oracle would object to a confirmation.
+    stage.until(|stage| !stage.app(d, 0).unwrap().in_minority());
+    stage.begin_barrier(d, 0).unwrap();
+    assert_eq!((stage.number_at(d), stage.app(d, 0).unwrap().open_barriers()), (Some(1), 1));
+    stage.until(|stage| stage.app(d, 0).unwrap().open_barriers() == 0);
 }
