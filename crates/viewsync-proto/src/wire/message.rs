@@ -105,6 +105,8 @@ pub(crate) struct Wave {
 pub(crate) struct Opinion {
     pub crashed: Ranks,
     pub silent: Ranks,
+    /// Those who have been quiet at any time during this alert. It accuses nobody, but breaks ties.
+    pub shaky: Ranks,
     pub pace: Pace,
     pub wedged: bool,
     /// It wants to leave, or has a learner to bring in.

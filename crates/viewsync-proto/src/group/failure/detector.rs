@@ -132,7 +132,7 @@ impl Detector {
         let mut listeners = std::mem::take(&mut self.askers);
         // News goes at once, but only to whoever will act on it: a crash is seen by everyone at the
         // same moment, and telling everyone would hold up the flush. A promise tells of a wedge.
-        if (Opinion { wedged: self.mine.wedged, ..before }) != self.mine {
+        if (Opinion { wedged: self.mine.wedged, shaky: self.mine.shaky, ..before }) != self.mine {
             listeners = listeners | self.first_in_line().map_or(Ranks::NONE, Ranks::only);
         }
         let mut tone = Tone::Telling;
@@ -170,7 +170,15 @@ impl Detector {
             Some(time) if time + cx.beat() < cx.evict_after() => Pace::Behind,
             Some(_) => Pace::Lagging,
         };
-        Opinion { crashed, silent, pace, wedged: inside.wedged, wants_change: inside.wants_change }
+        let shaky = self.alert.as_ref().map_or(Ranks::NONE, |_| self.mine.shaky | self.quiet(cx));
+        Opinion {
+            crashed,
+            silent,
+            shaky,
+            pace,
+            wedged: inside.wedged,
+            wants_change: inside.wants_change,
+        }
     }
 
     /// Those not heard for `quiet`, once the alert has given them `listening` to speak.

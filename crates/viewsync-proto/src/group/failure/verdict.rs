@@ -75,10 +75,16 @@ fn best_connected(opinions: &[Option<Opinion>], among: Ranks, majority: usize) -
             broken[other].insert(rank);
         }
     }
+    // When a server's cut heals, its connections recover one by one, and the last looks like any
+    // broken link. So of equals, the one that has had more trouble goes, and then the youngest.
+    let trouble = |rank: Rank| {
+        let named_by = opinions.iter().flatten().filter(|o| o.shaky.contains(rank)).count();
+        named_by + opinions[rank].map_or(0, |o| o.shaky.len())
+    };
+    let trouble: Vec<usize> = (0..opinions.len()).map(trouble).collect();
     let prune = |mut set: Ranks| {
-        // Of equals, the youngest goes.
-        while let Some((1.., worst)) =
-            set.iter().map(|rank| ((broken[rank] & set).len(), rank)).max()
+        while let Some((1.., _, worst)) =
+            set.iter().map(|rank| ((broken[rank] & set).len(), trouble[rank], rank)).max()
         {
             set.remove(worst);
         }
@@ -111,6 +117,13 @@ mod tests {
     #[test]
     fn one_bad_link_costs_its_younger_end() {
         assert_eq!(Verdict::reach(&with_broken_links(3, &[(0, 1)])).out(), Ranks::only(1));
+    }
+
+    #[test]
+    fn the_last_bad_link_of_a_healing_cut_costs_the_member_that_was_cut_off() {
+        let mut opinions = with_broken_links(3, &[(0, 1)]);
+        opinions[2] = Some(Opinion { shaky: Ranks::only(0), ..Opinion::default() });
+        assert_eq!(Verdict::reach(&opinions).out(), Ranks::only(0));
     }
 
     #[test]
