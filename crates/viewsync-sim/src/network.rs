@@ -194,11 +194,10 @@ impl Network {
         for socket in self.sockets_of(server) {
             match host {
                 Host::NoProcess => self.close(socket),
-                Host::Vanished => {
-                    self.ends[socket.0].open = false;
+                Host::Vanished if std::mem::take(&mut self.ends[socket.0].open) => {
                     self.lose_tail(socket.peer());
                 }
-                Host::Running | Host::Paused => {}
+                Host::Vanished | Host::Running | Host::Paused => {}
             }
             let delay = self.dice.between(0, self.wiring.latency);
             self.schedule(socket, delay);
