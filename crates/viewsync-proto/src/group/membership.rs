@@ -121,8 +121,8 @@ impl Membership {
         match body {
             InView::Data(_) | InView::Resume { .. } | InView::Check(_) if self.is_wedged() => {}
             InView::Data(data) => self.spread.handle_data(&mut self.streams, from, data, pieces)?,
-            InView::Resume { held, answer } if held.len() == self.streams.len() => {
-                self.spread.handle_resume(cx, &self.streams, from, &held, answer);
+            InView::Resume { layout, held, answer } if held.len() == self.streams.len() => {
+                self.spread.handle_resume(cx, &self.streams, from, layout, &held, answer);
                 if !answer {
                     app.barriers.ask_again(cx, &self.view, from);
                 }
@@ -251,7 +251,7 @@ impl Membership {
     fn review(&mut self, cx: &mut Context, app: &App) -> Option<Step> {
         let inside = Introspection {
             neighbours: self.spread.neighbours(),
-            unsettled: !self.spread.unresumed().is_empty() || app.barriers.is_overdue(cx),
+            unsettled: self.spread.is_unsettled() || app.barriers.is_overdue(cx),
             lag: app.inbox.lag(cx.now),
             wedged: self.is_wedged(),
             wants_change: self.wants_change,

@@ -24,8 +24,9 @@ pub(crate) enum Message {
 pub(crate) enum InView {
     /// Counters, with chunks as the frame's pieces.
     Data(Data),
-    /// "I hold this much of each stream. Go on from there."
+    /// "I hold this much of each stream. Go on from there, in this layout."
     Resume {
+        layout: Layout,
         held: Vec<u64>,
         answer: bool,
     },
@@ -84,8 +85,18 @@ impl Progress {
     }
 }
 
+/// Describes a view's tree.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    /// Rises with each change within the view, and decides who is where.
+    pub number: u64,
+    pub fan_out: u8,
+}
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Data {
+    /// Counters speak for a subtree, so they mean nothing in another layout.
+    pub layout: u64,
     pub wave: Wave,
     /// By sender, those that have changed. Towards the root, or straight to that sender: the least
     /// progress in the author's subtree. The other way: the least in the whole view.

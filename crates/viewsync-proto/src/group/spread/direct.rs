@@ -46,12 +46,16 @@ pub(super) struct Direct {
 impl Direct {
     pub fn new(size: usize, me: Rank) -> Direct {
         let peer = |rank| Peer {
-            edge: Edge::new(rank, Ranks::only(me)),
+            edge: Edge::new(rank, 0, Ranks::only(me)),
             ack: Progress::default(),
             sent_at: Time::default(),
         };
         let peers = (0..size).filter(|&rank| rank != me).map(peer).collect();
         Direct { me, peers, rested: true, counters: vec![Progress::default(); size] }
+    }
+
+    pub fn neighbours(&self) -> Ranks {
+        self.peers.iter().map(|peer| peer.edge.rank).collect()
     }
 
     pub fn edge_to(&mut self, rank: Rank) -> Option<&mut Edge> {

@@ -29,6 +29,8 @@ pub(crate) struct Offer {
 
 pub(super) struct Edge {
     pub rank: Rank,
+    /// The number of the layout that it belongs to.
+    layout: u64,
     /// The senders whose chunks go out along this edge.
     carries: Ranks,
     /// For each sender, the last chunk that the neighbour has or is being sent. Empty until it has
@@ -46,9 +48,10 @@ pub(super) struct Edge {
 }
 
 impl Edge {
-    pub fn new(rank: Rank, carries: Ranks) -> Edge {
+    pub fn new(rank: Rank, layout: u64, carries: Ranks) -> Edge {
         Edge {
             rank,
+            layout,
             carries,
             sent: Vec::new(),
             unsent: Ranks::NONE,
@@ -115,7 +118,8 @@ impl Edge {
         let server = &view.members[self.rank].server;
         self.owed = true;
         while self.owed && self.is_resumed() && cx.links.has_room(server, cx.data_lane()) {
-            let mut data = Data { wave, counters: Vec::with_capacity(counters.len()) };
+            let mut data =
+                Data { layout: self.layout, wave, counters: Vec::with_capacity(counters.len()) };
             for (sender, (&counter, told)) in counters.iter().zip(&mut self.told).enumerate() {
                 if std::mem::replace(told, counter) != counter {
                     data.counters.push((sender as u8, counter));

@@ -10,6 +10,7 @@
 mod direct;
 mod edge;
 mod layout;
+mod planner;
 mod tree;
 
 use std::sync::Arc;
@@ -17,13 +18,14 @@ use std::sync::Arc;
 use self::direct::Direct;
 use self::edge::Edge;
 pub(crate) use self::edge::Offer;
+use self::planner::{FIRST_LAYOUT, Planner};
 use self::tree::Tree;
 use super::context::Context;
 use super::stream::Streams;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
 use crate::view::View;
-use crate::wire::{Data, InView, Malformed, Pieces};
+use crate::wire::{Data, InView, Layout, Malformed, Pieces};
 
 /// In a view no larger than this, everyone sends straight to everyone.
 pub(crate) const DIRECT_UP_TO: usize = 9;
@@ -33,10 +35,28 @@ enum Plan {
     Tree(Tree),
 }
 
+impl Plan {
+    fn new(layout: Layout, size: usize, me: Rank) -> Plan {
+        match size {
+            ..=DIRECT_UP_TO => Plan::Direct(Direct::new(size, me)),
+            _ => Plan::Tree(Tree::new(layout, size, me)),
+        }
+    }
+
+    fn neighbours(&self) -> Ranks {
+        match self {
+            Plan::Direct(direct) => direct.neighbours(),
+            Plan::Tree(tree) => tree.neighbours(),
+        }
+    }
+}
+
 pub(crate) struct Spread {
     view: Arc<View>,
     me: Rank,
     plan: Plan,
+    layout: Layout,
+    planner: Planner,
     /// The neighbours that have not yet said where to resume, and when to ask them next.
     unresumed: Ranks,
     resume_at: Time,
@@ -44,26 +64,33 @@ pub(crate) struct Spread {
 
 impl Spread {
     pub fn new(view: Arc<View>, me: Rank) -> Spread {
-        let plan = match view.members.len() {
-            size @ ..=DIRECT_UP_TO => Plan::Direct(Direct::new(size, me)),
-            size => Plan::Tree(Tree::new(size, me)),
-        };
-        let mut spread =
-            Spread { view, me, plan, unresumed: Ranks::NONE, resume_at: Time::default() };
-        spread.unresumed = spread.neighbours();
-        spread
+        let plan = Plan::new(FIRST_LAYOUT, view.members.len(), me);
+        Spread {
+            unresumed: plan.neighbours(),
+            view,
+            me,
+            plan,
+            layout: FIRST_LAYOUT,
+            planner: Planner::default(),
+            resume_at: Time::default(),
+        }
+    }
+
+    /// The news spreads along the new edges, as each member asks its new neighbours where to resume.
+    fn lay_out(&mut self, layout: Layout) {
+        self.plan = Plan::new(layout, self.view.members.len(), self.me);
+        (self.layout, self.unresumed, self.resume_at) =
+            (layout, self.plan.neighbours(), Time::default());
     }
 
     /// The members that this one exchanges data with, and so must keep an eye on.
     pub fn neighbours(&self) -> Ranks {
-        match &self.plan {
-            Plan::Direct(_) => Ranks::all(self.view.members.len()) - Ranks::only(self.me),
-            Plan::Tree(tree) => tree.neighbours(),
-        }
+        self.plan.neighbours()
     }
 
-    pub fn unresumed(&self) -> Ranks {
-        self.unresumed
+    /// Whether it is waiting for something that should take only a round trip or two.
+    pub fn is_unsettled(&self) -> bool {
+        !self.unresumed.is_empty() || self.planner.is_baffled()
     }
 
     fn edge_to(&mut self, rank: Rank) -> Option<&mut Edge> {
@@ -87,10 +114,16 @@ impl Spread {
         cx: &mut Context,
         streams: &Streams,
         from: Rank,
+        layout: Layout,
         held: &[u64],
         answer: bool,
     ) {
-        if self.unresumed.contains(from) {
+        if layout.number > self.layout.number
+            && matches!(&self.plan, Plan::Tree(tree) if tree.waves().is_none())
+        {
+            self.lay_out(layout);
+        }
+        if layout == self.layout && self.unresumed.contains(from) {
             self.unresumed.remove(from);
             self.edge_to(from).into_iter().for_each(|edge| edge.resume(streams, held));
         }
@@ -98,7 +131,7 @@ impl Spread {
             cx.send_to_rank(
                 &self.view,
                 from,
-                InView::Resume { held: streams.all_held(), answer: true },
+                InView::Resume { layout: self.layout, held: streams.all_held(), answer: true },
             );
         }
     }
@@ -110,7 +143,9 @@ impl Spread {
         data: Data,
         pieces: Pieces,
     ) -> Result<(), Malformed> {
-        if data.counters.iter().any(|&(sender, _)| usize::from(sender) >= streams.len()) {
+        if data.layout != self.layout.number {
+            return Ok(());
+        } else if data.counters.iter().any(|&(sender, _)| usize::from(sender) >= streams.len()) {
             return Err(Malformed("a counter names an impossible sender"));
         }
         // Counters come first, since they free the room that the chunks may need.
@@ -124,6 +159,7 @@ impl Spread {
     /// Takes note of what has changed in the streams, and works out what follows for stability.
     pub fn gather(&mut self, streams: &mut Streams) {
         let changes = streams.take_changes();
+        self.planner.count_bytes(changes.bytes);
         match &mut self.plan {
             Plan::Direct(direct) => direct.gather(streams, &changes),
             Plan::Tree(tree) => tree.gather(streams, &changes),
@@ -134,13 +170,22 @@ impl Spread {
     pub fn is_my_turn(&mut self, cx: &mut Context, streams: &Streams, offer: Offer) -> bool {
         match &mut self.plan {
             Plan::Direct(direct) => direct.is_my_turn(cx, streams, offer),
-            Plan::Tree(tree) => tree.is_my_turn(cx, streams, offer),
+            Plan::Tree(tree) => {
+                match tree.waves().and_then(|waves| self.planner.poll(cx, self.layout, waves)) {
+                    None => tree.is_my_turn(cx, streams, offer),
+                    Some(layout) => {
+                        self.lay_out(layout);
+                        self.is_my_turn(cx, streams, offer)
+                    }
+                }
+            }
         }
     }
 
     pub fn transmit(&mut self, cx: &mut Context, streams: &Streams, my_turn: bool) {
         if !self.unresumed.is_empty() && cx.every(cx.beat(), &mut self.resume_at) {
-            let resume = InView::Resume { held: streams.all_held(), answer: false };
+            let resume =
+                InView::Resume { layout: self.layout, held: streams.all_held(), answer: false };
             cx.send_to_ranks(&self.view, self.unresumed, resume);
         }
         match &mut self.plan {

@@ -11,14 +11,15 @@
 use std::time::Duration;
 
 use super::edge::{Edge, Offer, PATIENCE};
-use super::layout::{parent_of, subtree};
+use super::layout::Shape;
+use super::planner::Waves;
 use crate::group::context::Context;
 use crate::group::stream::{Changes, Streams};
 use crate::ranks::{Rank, Ranks};
 use crate::settings::Delivery;
 use crate::time::Time;
 use crate::view::View;
-use crate::wire::{Data, Malformed, Progress, Wave};
+use crate::wire::{Data, Layout, Malformed, Progress, Wave};
 
 /// The longest that the root lets a thin wave wait for company.
 const FARE: Duration = Duration::from_millis(6);
@@ -79,22 +80,26 @@ pub(super) struct Tree {
 }
 
 impl Tree {
-    pub fn new(size: usize, me: Rank) -> Tree {
+    pub fn new(layout: Layout, size: usize, me: Rank) -> Tree {
+        let shape = Shape::new(layout, size);
         let nothing = vec![Progress::default(); size];
         let child = |rank| {
-            let subtree = subtree(rank, size);
-            let edge = Edge::new(rank, Ranks::all(size) - subtree);
+            let subtree = shape.subtree(rank);
+            let edge = Edge::new(rank, layout.number, Ranks::all(size) - subtree);
             Child { edge, subtree, acks: nothing.clone(), asked: Wave::default(), answered: 0 }
         };
         Tree {
-            parent: parent_of(me).map(|rank| Edge::new(rank, subtree(me, size))),
-            children: (0..size).filter(|&rank| parent_of(rank) == Some(me)).map(child).collect(),
+            parent: shape
+                .parent_of(me)
+                .map(|rank| Edge::new(rank, layout.number, shape.subtree(me))),
+            children: shape.children_of(me).map(child).collect(),
             wave: Wave::default(),
             answered: 0,
             asked_at: None,
             spoke_at: Time::default(),
             unasked_turns: 0,
-            wave_due: false,
+            // Whatever was under way in the last layout has to be done again.
+            wave_due: layout.number > 0,
             acks_moved: false,
             agreed_moved: false,
             fare: Fare::default(),
@@ -162,6 +167,13 @@ impl Tree {
                 .zip(&child.acks)
                 .for_each(|(ack, theirs)| *ack = ack.least(*theirs));
         }
+    }
+
+    /// Only the root knows.
+    pub fn waves(&self) -> Option<Waves> {
+        self.parent
+            .is_none()
+            .then(|| Waves { started: self.wave.number, answered: self.children_answered() })
     }
 
     fn children_answered(&self) -> u64 {

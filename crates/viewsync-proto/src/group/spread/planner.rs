@@ -1,0 +1,102 @@
+//! The root's choice of layout. Changing it takes no view change and loses nothing, only a round trip.
+//!
+//! - **Around a stalled edge.** One connection that is waiting out a retransmission holds up the whole
+//!   tree. So when waves stop coming back, the members are dealt new places.
+//! - **Wide or narrow.** When waves are light, hops are what takes the time, and a wide tree has few.
+//!   When they are heavy, copying them to each child is, and a narrow tree shares that out.
+
+use std::time::Duration;
+
+use tracing::debug;
+
+use crate::group::context::Context;
+use crate::time::Time;
+use crate::wire::Layout;
+
+const WIDE: u8 = 6;
+const NARROW: u8 = 3;
+/// Mean bytes for each wave. They are far apart because the choice itself changes the figure.
+const NARROW_ABOVE_BYTES: usize = 128 << 10;
+const WIDE_BELOW_BYTES: usize = 48 << 10;
+const WEIGHING_PERIOD: Duration = Duration::from_secs(1);
+/// Above a busy host's hiccups, and well below TCP's shortest retransmission timeout.
+const SHORTEST_STALL: Duration = Duration::from_millis(25);
+
+pub(super) const FIRST_LAYOUT: Layout = Layout { number: 0, fan_out: WIDE };
+
+/// The latest wave that the root has started, and the latest that everyone has answered.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Waves {
+    pub started: u64,
+    pub answered: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Planner {
+    /// The wave that is being timed, and when it started.
+    timed: Option<(u64, Time)>,
+    /// How long a wave usually takes to come back.
+    round: Option<Duration>,
+    /// How many layouts have been tried since a wave last came back.
+    tries: u32,
+    weighing_since: Option<Time>,
+    bytes: usize,
+    waves: usize,
+    last_started: u64,
+}
+
+impl Planner {
+    pub fn count_bytes(&mut self, bytes: usize) {
+        self.bytes = self.bytes.saturating_add(bytes);
+    }
+
+    /// Whether waves have stalled in spite of new layouts, so that some member must be at fault.
+    pub fn is_baffled(&self) -> bool {
+        self.tries > 1
+    }
+
+    /// Returns the layout to change to, if any.
+    pub fn poll(&mut self, cx: &mut Context, layout: Layout, waves: Waves) -> Option<Layout> {
+        let fan_out = self.weigh(cx.now, layout.fan_out, waves);
+        if self.has_stalled(cx, waves) {
+            debug!(group = %cx.charter.name, "laid the tree out anew, since waves had stalled");
+        } else if fan_out != layout.fan_out {
+            debug!(group = %cx.charter.name, fan_out, "changed the width of the tree");
+        } else {
+            return None;
+        }
+        self.timed = None;
+        Some(Layout { number: layout.number + 1, fan_out })
+    }
+
+    fn has_stalled(&mut self, cx: &mut Context, waves: Waves) -> bool {
+        if let Some((_, since)) = self.timed.take_if(|(wave, _)| *wave <= waves.answered) {
+            let took = cx.now - since;
+            self.round = Some(self.round.map_or(took, |round| (7 * round + took) / 8));
+            self.tries = 0;
+        }
+        if waves.answered == waves.started {
+            return false;
+        }
+        let (_, since) = *self.timed.get_or_insert((waves.started, cx.now));
+        let usual = self.round.map_or(2 * cx.beat(), |round| (3 * round).max(SHORTEST_STALL));
+        // A new layout has its handshakes to do first, and may not be the cure at all.
+        let stalled = cx.is_due(since + usual * (1 << self.tries.min(6)));
+        self.tries = self.tries.saturating_add(stalled.into());
+        stalled
+    }
+
+    fn weigh(&mut self, now: Time, fan_out: u8, waves: Waves) -> u8 {
+        self.waves +=
+            usize::from(std::mem::replace(&mut self.last_started, waves.started) != waves.started);
+        if now - *self.weighing_since.get_or_insert(now) < WEIGHING_PERIOD {
+            return fan_out;
+        }
+        self.weighing_since = Some(now);
+        match std::mem::take(&mut self.bytes).checked_div(std::mem::take(&mut self.waves)) {
+            Some(NARROW_ABOVE_BYTES..) => NARROW,
+            Some(..WIDE_BELOW_BYTES) => WIDE,
+            _ => fan_out,
+        }
+    }
+}
