@@ -10,12 +10,13 @@ the same kind. The stories here are the shortest that we know, not Spin's own.
 
 ## Found by the model
 
-**News of N+2 destroyed an acceptor of N+1** (`news_is_the_decision`). The review by hand had passed this rule as sound.
+**News of N+2 destroyed an acceptor of N+1** (`exclusion_waits_for_all`). The review by hand had passed this rule as sound.
 N+1 is {a,b,c,d}, and a is slow, still in N. The other three decide N+2 = {b,c,d}. Only d learns it and installs. From d,
 a hears of N+2 and is excluded. Then d crashes. Now b and c cannot decide again without a, which will never vote in
 N+1, and nobody can tell them the decision. They count as answering, so the group is not formed anew either. One
-crash stops it for good. *Fix:* news of a view is its decision, which the excluded member keeps and passes on. The
-first try at the fix failed too: if that member is leaving, it must wait for a majority of that view to install.
+crash stops it for good. Two fixes were modelled, and both hold. In the first (615bb43), news of a view is its decision, which the excluded
+member keeps and passes on; that needed a second rule, for a member that is leaving, before it held. *Chosen:* a member
+is told of N+2 only once all of N+2 have installed it, or N+3 exists. That needs no new message.
 
 ## Found by hand, confirmed by a model
 

@@ -21,7 +21,7 @@
 
 mtype = {
     joiner_keeps_unstable, position_is_kept, wedged_discard_nothing, chunks_kept_for_all, dropped_keep_chunks,
-    decision_outlives_chunks, exclusion_needs_decision, later_view_excludes, news_is_the_decision,
+    decision_outlives_chunks, exclusion_needs_decision, later_view_excludes, exclusion_waits_for_all,
     leaver_waits, ready_keeps_name, dismissal_before_wedge, few_joiners
 };
 bit no_ghosts, successor_installed, dropped_find_out, joiners_cost_nothing;
@@ -61,8 +61,9 @@ inline tidy() { i = 0; kept = 0; joiners = 0; acceptors = 0 }
 /* What a live server keeps trying, in storm and calm alike. */
 #define CAN_LEARN (knows[current] & ALIVE || \
                    MEMBER && MAJORITY(ALIVE & ~excluded & installed[current] & ~installed[current + 1], members[current]))
-/* The newest view that somebody alive has installed, looking no further back than matters. */
-#define NEWS      (installed[newest] & ALIVE -> newest : (newest > 0 && installed[newest - 1] & ALIVE -> newest - 1 : 0))
+/* Somebody alive in view v can tell this server that nobody will ever need its vote again. */
+#define TELLS(v)  (installed[v] & ALIVE && \
+                   (v >= current + 3 || v == current + 2 && (SETTLED(v) || !RULE(exclusion_waits_for_all))))
 inline advance() {
     if
     :: IN_PLAY && current < newest && !INFORMED && CAN_LEARN ->     /* from whoever knows, or by another ballot */
@@ -84,9 +85,8 @@ inline advance() {
         fi;
         current++; donor[me] = NONE; REMOVE(me, sponsored); ADD(me, installed[current]);
         moved = true
-    :: IN_PLAY && NEWS >= current + 2 && RULE(later_view_excludes) ->
+    :: IN_PLAY && newest > 0 && (TELLS(newest) || TELLS((newest - 1))) && RULE(later_view_excludes) ->
         ADD(me, excluded);
-        knows[NEWS - 1] = knows[NEWS - 1] | (RULE(news_is_the_decision) -> BIT(me) : 0);
         moved = true
     :: else
     fi
@@ -180,23 +180,24 @@ inline check_nobody_is_stuck() {
     :: newest > 0 && VIABLE ->
         CHECK(successor_installed, MAJORITY(installed[newest] & ALIVE, members[newest]));
         for (i : 0 .. SERVERS - 1) {
-            CHECK(dropped_find_out, !IN(i, ALIVE & ~excluded & ~members[newest]) || view[i] == NONE || donor[i] != NONE)
+            /* One that is two views behind may have to wait for the next, which drops whoever has not installed. */
+            CHECK(dropped_find_out, !IN(i, ALIVE & ~excluded & ~members[newest]) || view[i] == NONE || donor[i] != NONE ||
+                                    view[i] + 2 == newest && !SETTLED(newest))
         }
     :: else
     fi;
     tidy()
 }
 
-/* A leaver may end once a majority has installed the newest view that it knows of. */
+/* A leaver may end once a majority has installed the view after its own. */
 inline find_free_leavers() {
     for (me : 0 .. SERVERS - 1) {
-        for (i : 0 .. LAST - 1) { kept = (IN(me, knows[i]) || i == current -> i + 1 : kept) }
         if
-        :: IN(me, excluded) && (MAJORITY(installed[kept], members[kept]) || !RULE(leaver_waits)) -> ADD(me, exited)
+        :: IN(me, excluded) && (MAJORITY(installed[current + 1], members[current + 1]) || !RULE(leaver_waits)) ->
+            ADD(me, exited)
         :: else
         fi
     }
-    tidy()
 }
 
 /* Ends the run, in the same state every time so that the search stores only one. */
@@ -234,7 +235,7 @@ init {
         newest > 0 ->
         /* Any dropped member may have been leaving. If it was allowed to end, that does not count as a crash. */
         CHECK(no_ghosts, !(renamed & members[newest]));
-        d_step { find_free_leavers() };
+        find_free_leavers();
         choose(crashed, EVERYONE);
         exited = exited & crashed; crashed = crashed & ~exited;
         d_step { calm() };
