@@ -25,7 +25,9 @@ pub use action::{
 pub use event::{Event, Messages};
 pub use name::{BadName, Name};
 pub use node::Node;
-pub use settings::{Config, Delivery, GroupConfig, MAX_MESSAGE_BYTES, Settings, Spill};
+pub use settings::{
+    Config, Delivery, GroupConfig, LONGEST_HANDSHAKE, MAX_MESSAGE_BYTES, Settings, Spill,
+};
 pub use status::{Change, Counters, GroupStatus, PeerStatus, Phase, ViewChange, Wait, Why};
 pub use time::Time;
 pub use view::{Epoch, MAX_MEMBERS, Member, Origin, View, ViewId};

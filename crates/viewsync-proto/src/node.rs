@@ -155,7 +155,7 @@ impl Node {
         self.links.handle_accepted(now, identity)
     }
 
-    /// An [`Action::Dial`] has succeeded.
+    /// An [`Action::Dial`] has connected. TLS, if any, comes after this and before any bytes.
     pub fn handle_connected(&mut self, now: Time, connection: ConnectionId) {
         self.touched = true;
         self.links.handle_connected(now, connection);

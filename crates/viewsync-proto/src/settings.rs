@@ -11,6 +11,10 @@ use crate::view::Epoch;
 /// The largest message, and the largest part of a snapshot.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 10;
 
+/// The longest that a dialler waits between connecting and being answered. A driver should give a
+/// caller this long to finish TLS.
+pub const LONGEST_HANDSHAKE: Duration = Duration::from_secs(16);
+
 /// Who a [`Node`](crate::Node) is.
 #[derive(Debug, Clone)]
 pub struct Config {

@@ -12,12 +12,17 @@ use super::connection::{Connection, Stage};
 use super::{Links, Notice};
 use crate::action::{Action, Closed, ConnectionId};
 use crate::name::Name;
+use crate::settings::LONGEST_HANDSHAKE;
 use crate::time::Time;
 use crate::wire::Hello;
 
-/// Long enough that starved servers do not spend all they have on handshakes that time out. Within
-/// it TCP retries at least every two seconds, so a healed cut is noticed well inside promise 5.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Short enough that a healed cut is noticed well inside the five seconds of promise 5.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// For TLS and the hello. A peer whose host answers and whose process does not may be starved, and
+/// a fixed limit would have it spend all that it has on handshakes that come too late. So a dialler
+/// waits twice as long each time, and whoever is dialled always waits the longest.
+const HELLO_TIMEOUTS: [Duration; 3] =
+    [Duration::from_secs(4), Duration::from_secs(8), LONGEST_HANDSHAKE];
 const LINGER: Duration = Duration::from_millis(200);
 
 impl Links {
@@ -40,7 +45,8 @@ impl Links {
 
     fn add_connection(&mut self, now: Time, stage: Stage, peer: Option<Name>) -> ConnectionId {
         self.last_id += 1;
-        let deadline = now + HANDSHAKE_TIMEOUT;
+        let deadline =
+            now + if stage == Stage::Dialling { CONNECT_TIMEOUT } else { LONGEST_HANDSHAKE };
         self.deadline = self.deadline.min(deadline);
         let connection = Connection {
             stage,
@@ -59,9 +65,11 @@ impl Links {
     pub fn handle_connected(&mut self, now: Time, id: ConnectionId) {
         if let Some(connection) = self.connections.get_mut(&id)
             && connection.stage == Stage::Dialling
+            && let Some(peer) = connection.peer.as_ref().and_then(|server| self.peers.get(server))
         {
             connection.stage = Stage::AwaitingHello;
-            connection.deadline = now + HANDSHAKE_TIMEOUT;
+            connection.deadline =
+                now + *HELLO_TIMEOUTS.get(peer.late_hellos).unwrap_or(&LONGEST_HANDSHAKE);
             let generation = connection.generation;
             self.say_hello(id, generation);
         }
@@ -152,6 +160,7 @@ impl Links {
         peer.hear(now);
         peer.opened_at = now;
         peer.problem = None;
+        peer.late_hellos = 0;
         if let Some(replaced) = replaced {
             self.close(now, replaced);
         }
@@ -166,7 +175,7 @@ impl Links {
     }
 
     pub fn handle_closed(&mut self, now: Time, id: ConnectionId, how: Closed) {
-        let Some(Connection { peer: Some(server), process, stage, .. }) =
+        let Some(Connection { peer: Some(server), process, stage, deadline, .. }) =
             self.connections.remove(&id)
         else {
             return;
@@ -179,6 +188,8 @@ impl Links {
         } else if how == Closed::Refused || stage == Stage::Lingering {
             peer.give_time(now, &mut self.rng);
         } else {
+            let late = stage == Stage::AwaitingHello && deadline <= now;
+            peer.late_hellos = if late { peer.late_hellos + 1 } else { 0 };
             peer.back_off(now, &mut self.rng);
         }
         self.deadline = self.deadline.min(peer.redial_at);

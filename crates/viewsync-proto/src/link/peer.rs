@@ -27,6 +27,8 @@ pub(super) struct Peer {
     pub pinged: Option<(Time, Time)>,
     pub redial_at: Time,
     failures: u32,
+    /// How many dials in a row have connected, and then timed out.
+    pub late_hellos: usize,
     pub problem: Option<String>,
 }
 

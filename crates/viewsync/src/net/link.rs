@@ -49,9 +49,9 @@ impl<'a> Link<'a> {
         Ok(link)
     }
 
-    pub fn connected(&mut self) -> io::Result<&mut Self> {
+    pub fn connected(&self) -> io::Result<()> {
         self.lock()?.node.handle_connected(self.shared.now(), self.id);
-        Ok(self)
+        Ok(())
     }
 
     pub fn refused(&mut self) {

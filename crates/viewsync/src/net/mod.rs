@@ -15,7 +15,7 @@ use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tracing::debug;
-use viewsync_proto::{ConnectionId, Name};
+use viewsync_proto::{ConnectionId, LONGEST_HANDSHAKE, Name};
 
 use crate::config::Fleet;
 use crate::state::Shared;
@@ -26,8 +26,6 @@ use problems::Problems;
 use resolve::Resolver;
 pub(crate) use socket::{adopt, bind};
 
-/// How long a caller has to speak and, with TLS, to prove who it is.
-const INTRODUCTION_LIMIT: Duration = Duration::from_secs(3);
 /// So that a flood of callers takes turns with the groups' own work.
 const ACCEPTS_PER_TURN: usize = 16;
 const ACCEPT_RETRY: Duration = Duration::from_millis(10);
@@ -87,7 +85,7 @@ impl Network {
     }
 
     async fn try_answer(&self, stream: TcpStream, place: Place) -> io::Result<()> {
-        let deadline = tokio::time::Instant::now() + INTRODUCTION_LIMIT;
+        let deadline = tokio::time::Instant::now() + LONGEST_HANDSHAKE;
         // The caller speaks first. Until it does, it costs nothing but its place.
         tokio::time::timeout_at(deadline, stream.readable()).await??;
         socket::tune(&stream)?;
@@ -115,15 +113,16 @@ impl Network {
 
     async fn try_dial(&self, link: &mut Link<'_>, server: &Name) -> io::Result<()> {
         let stream = link.unless_closed(self.connect(server)).await?;
+        link.connected()?;
         let Some(credentials) = &self.credentials else {
             self.problems.clear(server);
-            return link.connected()?.carry(stream).await;
+            return link.carry(stream).await;
         };
         Box::pin(async {
             let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
             let stream = link.unless_closed(credentials.connect(stream, server)).await?;
             self.problems.clear(server);
-            link.connected()?.carry(stream).await
+            link.carry(stream).await
         })
         .await
     }

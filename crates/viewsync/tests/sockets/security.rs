@@ -199,40 +199,44 @@ async fn pester(
     Some(stream)
 }
 
-#[tokio::test]
-async fn a_flood_changes_no_view_and_locks_no_peer_out() {
-    for cluster in [Cluster::of(&ALL).with_tls(), Cluster::of(&ALL)] {
-        let mut cluster = cluster.with_proxies();
-        let [a, b, _c] = cluster.form().await;
-        let (target, anonymous) =
-            (cluster.address("a"), tls::client_config(&cluster.path("certs")).ok());
-        let flood = async {
-            let mut held = std::collections::VecDeque::new();
-            for number in 0..3000 {
-                held.extend(pester(target, number, anonymous.clone()).await);
-                // More than a server keeps, and few enough for the usual limit on descriptors.
-                held.drain(..held.len().saturating_sub(400));
-                if number % 1000 == 700 {
-                    cluster.reset_connections();
-                }
+async fn flood_changes_no_view_and_locks_no_peer_out(cluster: Cluster) {
+    let mut cluster = cluster.with_proxies();
+    let [a, b, _c] = cluster.form().await;
+    let (target, anonymous) =
+        (cluster.address("a"), tls::client_config(&cluster.path("certs")).ok());
+    let flood = async {
+        let mut held = std::collections::VecDeque::new();
+        for number in 0..3000 {
+            held.extend(pester(target, number, anonymous.clone()).await);
+            // More than a server keeps, and few enough for the usual limit on descriptors.
+            held.drain(..held.len().saturating_sub(400));
+            if number % 1000 == 700 {
+                cluster.reset_connections();
             }
-            held
-        };
-        let mut sent = 0;
-        let load = async {
-            loop {
-                sent += 50;
-                tokio::join!(
-                    a.send_stable(sent - 50..sent, 200),
-                    b.send_stable(sent - 50..sent, 200)
-                );
-            }
-        };
-        let held = tokio::select! { held = soon(flood) => held, () = load => unreachable!() };
-        assert!(sent > 50);
-        for mut stream in held {
-            let _ = soon(stream.read_to_end(&mut Vec::new())).await;
         }
-        assert_eq!(a.story().events, ["reset", "view", "message"]);
+        held
+    };
+    let mut sent = 0;
+    let load = async {
+        loop {
+            sent += 50;
+            tokio::join!(a.send_stable(sent - 50..sent, 200), b.send_stable(sent - 50..sent, 200));
+        }
+    };
+    let held = tokio::select! { held = soon(flood) => held, () = load => unreachable!() };
+    assert!(sent > 50);
+    for mut stream in held {
+        let _ = soon(stream.read_to_end(&mut Vec::new())).await;
     }
+    assert_eq!(a.story().events, ["reset", "view", "message"]);
+}
+
+#[tokio::test]
+async fn a_flood_does_no_harm_with_tls() {
+    flood_changes_no_view_and_locks_no_peer_out(Cluster::of(&ALL).with_tls()).await;
+}
+
+#[tokio::test]
+async fn a_flood_does_no_harm_without_tls() {
+    flood_changes_no_view_and_locks_no_peer_out(Cluster::of(&ALL)).await;
 }

@@ -1,0 +1,45 @@
+//! A dialler grows patient with a peer that is starved, and stays quick with one that is cut off.
+
+use std::time::Duration;
+
+use viewsync_proto::{Action, Config, Delivery, GroupConfig, Name, Node, Settings, Time};
+
+/// How many seconds each dial of a silent peer lasts, given whether it connects.
+fn patience(connects: &[bool]) -> Vec<u64> {
+    let name = |text: &str| text.parse::<Name>().unwrap();
+    let mut now = Time::default();
+    let config =
+        Config { cluster: name("c"), server: name("a"), seed: 1, settings: Settings::default() };
+    let mut node = Node::new(config, now);
+    let roster = vec![name("a"), name("b")];
+    let delivery = Delivery::OnReceipt;
+    node.join(
+        now,
+        GroupConfig { name: name("g"), roster, delivery, remembered: None, spill: None },
+    )
+    .unwrap();
+
+    let (mut dialled_at, mut lasted) = (now, Vec::new());
+    while lasted.len() < connects.len() {
+        node.poll(now);
+        while let Some(action) = node.poll_action() {
+            match action {
+                Action::Dial { connection, .. } => {
+                    dialled_at = now;
+                    if connects.get(lasted.len()) == Some(&true) {
+                        node.handle_connected(now, connection);
+                    }
+                }
+                Action::Close(_) => lasted.push((now - dialled_at).as_secs()),
+                _ => {}
+            }
+        }
+        now = now + Duration::from_millis(10);
+    }
+    lasted
+}
+
+#[test]
+fn only_a_peer_whose_host_answers_is_given_ever_longer() {
+    assert_eq!(patience(&[true, true, true, true, false, false, true]), [4, 8, 16, 16, 2, 2, 4]);
+}
