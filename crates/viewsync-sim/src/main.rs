@@ -1,5 +1,6 @@
 //! Runs the simulator from the command line.
 
+use std::io::{Write, stdout};
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
@@ -42,9 +43,9 @@ fn main() -> ExitCode {
     let seeds = arguments.from..arguments.from.saturating_add(arguments.seeds);
     let options = Options { members: arguments.members.map(usize::from), verbosity };
     let campaign = Campaign::run(seeds, threads, arguments.max_failures.get(), options);
-    println!("{campaign}");
+    let _closed = writeln!(stdout(), "{campaign}");
     let Some(seed) = campaign.failures.keys().next() else { return ExitCode::SUCCESS };
     let members = arguments.members.map(|n| format!(" --members {n}")).unwrap_or_default();
-    println!("To replay the first failure: viewsync-sim --from {seed}{members} --trace");
+    eprintln!("To replay the first failure: viewsync-sim --from {seed}{members} --trace");
     ExitCode::FAILURE
 }

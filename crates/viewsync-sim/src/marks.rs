@@ -5,7 +5,8 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::fmt::{self, Write};
+use std::fmt::{self, Write as _};
+use std::io::{Write as _, stdout};
 use std::sync::Once;
 
 use tracing::field::{Field, Visit};
@@ -77,7 +78,9 @@ pub(crate) fn print(level: Verbosity, line: fmt::Arguments<'_>) {
     LISTENER.with_borrow(|listener| {
         if listener.verbosity >= level {
             let (seconds, micros) = (listener.now / SECOND, listener.now % SECOND);
-            println!("{seconds:3}.{micros:06} {:2} {line}", server_name(listener.server));
+            let server = server_name(listener.server);
+            // A reader that has seen enough, such as `head`, is no reason to fail the run.
+            let _closed = writeln!(stdout(), "{seconds:3}.{micros:06} {server:2} {line}");
         }
     });
 }

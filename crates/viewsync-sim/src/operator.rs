@@ -71,12 +71,12 @@ impl Operator {
 
     /// Forces the group on if it waits only for servers that are gone.
     ///
-    /// Servers that were taken off the roster must need no such help, unless they were a majority of
-    /// some view: whoever knows no later one cannot tell them from a primary that is cut off.
+    /// Servers that were taken off the roster must need no such help, unless they could be a majority
+    /// of some view or its successor: whoever knows no later one takes them for a primary, cut off.
     pub fn look_in(&mut self, world: &mut World) {
         let retired = |server: &usize| !self.roster.contains(server);
         let outvoted = world.decided(self.group).any(|view| {
-            world.servers_of(view).into_iter().filter(retired).count() >= view.majority()
+            world.servers_of(view).into_iter().filter(retired).count() > view.majority() / 2
         });
         if self.given_up.is_empty() && !outvoted {
             return;

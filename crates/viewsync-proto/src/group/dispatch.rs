@@ -44,7 +44,7 @@ impl Group {
     }
 
     /// The view whose end this server is still concerned with.
-    fn unfinished_view(&self) -> Option<ViewId> {
+    pub(super) fn unfinished_view(&self) -> Option<ViewId> {
         match &self.role {
             Role::Member(member) => Some(member.view.id),
             Role::Installing(_) => self.closed.as_ref().map(|closed| closed.view.id),

@@ -68,6 +68,8 @@ pub(crate) struct Group {
     app: App,
     /// The newest view that this server knows to exist.
     known: Option<Arc<View>>,
+    /// The newest view that it has installed or learnt the decision for as a member.
+    first_hand: Option<ViewId>,
     closed: Option<ClosedView>,
     pub donor: Donor,
     backlog: Backlog,
@@ -89,6 +91,7 @@ impl Group {
             role: Role::Seeking,
             app: App::new(settings, remembered),
             known: None,
+            first_hand: None,
             closed: None,
             donor: Donor::default(),
             backlog: Backlog::new(settings.feed_bytes(), spill),
@@ -190,6 +193,5 @@ impl Group {
 
     pub fn leave(&mut self, now: Time) {
         self.leaving_since.get_or_insert(now);
-        self.app.stop_sending();
     }
 }

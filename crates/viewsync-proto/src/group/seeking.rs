@@ -15,7 +15,7 @@ use crate::link::Source;
 use crate::name::Name;
 use crate::time::Time;
 use crate::view::{Epoch, MAX_MEMBERS, Member, View};
-use crate::wire::{Anew, Malformed, Place, Standing, Witness};
+use crate::wire::{Anew, InView, Malformed, Place, Standing, Witness};
 
 /// How long an operator's word holds.
 const FORCE_LASTS: Duration = Duration::from_secs(10);
@@ -113,6 +113,7 @@ impl Group {
             _ => self.founding.witness.clone(),
         };
         let primary = self.has_primary() && matches!(self.role, Role::Member(_));
+        let hearsay = self.known.as_ref().map(|view| view.id) != self.first_hand;
         let state = self.app.inbox.state();
         let epochs = [
             self.known.as_ref().map(|view| view.id.epoch),
@@ -121,7 +122,7 @@ impl Group {
         ];
         Standing {
             roster_digest: cx.charter.roster_digest(),
-            place: Place { view: self.known.clone(), me: me.cloned(), primary, witness },
+            place: Place { view: self.known.clone(), hearsay, me: me.cloned(), primary, witness },
             state,
             remembers: self.app.remembered.is_some(),
             highest_round: epochs
@@ -163,6 +164,10 @@ impl Group {
             Anew::Standing(standing) => {
                 if let Some(view) = &standing.place.view {
                     self.enter_first_view(cx, view);
+                    if let Some(mine) = self.unfinished_view().filter(|mine| mine.next() == view.id)
+                    {
+                        cx.send_in(mine, from, InView::Behind);
+                    }
                 }
                 self.survey.record(cx.now, source, *standing);
             }

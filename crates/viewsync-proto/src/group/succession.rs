@@ -48,14 +48,19 @@ impl Group {
                 }
                 let lesson = learner.poll(cx, &mut self.app.inbox, &mut self.backlog, reaches_all);
                 let view = learner.view.clone();
-                self.know(cx, view);
+                self.hear_of(cx, view);
                 lesson.map(|lesson| self.end_learning(cx, lesson)).is_some()
             }
             Role::Seeking | Role::Left => false,
         }
     }
 
-    pub(super) fn know(&mut self, cx: &mut Context, view: Arc<View>) {
+    fn know(&mut self, cx: &mut Context, view: Arc<View>) {
+        self.first_hand = Some(view.id);
+        self.hear_of(cx, view);
+    }
+
+    fn hear_of(&mut self, cx: &mut Context, view: Arc<View>) {
         if self.known.as_ref().is_none_or(|known| known.id != view.id) {
             self.known = Some(view);
             self.founding.forget_witness();
@@ -206,7 +211,6 @@ impl Group {
     /// Returns whether the role has changed, or has something new to do.
     pub(super) fn step_leaving(&mut self, cx: &mut Context) -> bool {
         let Some(since) = self.leaving_since else { return false };
-        self.app.stop_sending();
         let out_of_time = cx.is_due(since + LEAVE_BEATS * cx.beat());
         let drained = self.app.outbox.is_empty() || cx.is_due(since + DRAIN_BEATS * cx.beat());
         match &mut self.role {

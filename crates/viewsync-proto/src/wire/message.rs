@@ -302,6 +302,8 @@ pub(crate) struct Standing {
 pub(crate) struct Place {
     /// The newest view that it knows to exist.
     pub view: Option<Arc<View>>,
+    /// Whether it knows of that view only as a learner, and so cannot tell anyone how it was decided.
+    pub hearsay: bool,
     /// The member that it answers as, or has undertaken to become.
     pub me: Option<Member>,
     /// Whether it is a member, and believes that a majority is within reach.

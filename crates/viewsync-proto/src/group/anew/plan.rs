@@ -41,12 +41,15 @@ pub(crate) fn judge(
     gone: &[Name],
     standings: &Standings,
 ) -> Finding {
+    let places = standings.values().map(|standing| &standing.place);
+    // A view that only learners have heard of cannot go on: its members would never get its decision.
+    let first_hand = places.clone().filter(|place| !place.hearsay);
     let mut newest_by_epoch = BTreeMap::<Epoch, &View>::new();
-    for view in standings.values().filter_map(|standing| standing.place.view.as_deref()) {
+    for view in first_hand.filter_map(|place| place.view.as_deref()) {
         let newest = newest_by_epoch.entry(view.id.epoch).or_insert(view);
         *newest = if view.id > newest.id { view } else { newest };
     }
-    let newest = newest_by_epoch.values().next_back().copied();
+    let newest = places.filter_map(|place| place.view.as_deref()).max_by_key(|view| view.id);
     let old_servers: Vec<_> =
         newest.iter().flat_map(|view| &view.members).map(|m| m.server.clone()).collect();
     let is_missing = |server: &&Name| !standings.contains_key(server) && !gone.contains(server);

@@ -64,13 +64,6 @@ impl App {
         }
     }
 
-    /// For a member that is leaving.
-    pub fn stop_sending(&mut self) {
-        if self.inbox.is_in_stay() {
-            self.outbox.shut();
-        }
-    }
-
     pub fn end_view(&mut self, cx: &mut Context) {
         self.outbox.refuse_tied(cx);
         self.barriers.refuse(cx, Refusal::ViewEnded);

@@ -47,9 +47,6 @@ pub(crate) struct Outbox {
     last_ticket: u64,
     /// Whether a send has been turned away for lack of room.
     awaited: bool,
-    /// The member is leaving, so new sends wait for its stay to end. To refuse them sooner would be
-    /// without cause if it were then kept in one more view.
-    shut: bool,
     pub counters: Counters,
 }
 
@@ -65,17 +62,12 @@ impl Outbox {
             typical_bytes: 0,
             last_ticket: 0,
             awaited: false,
-            shut: false,
             counters: Counters::default(),
         }
     }
 
     pub fn has_room(&self) -> bool {
-        self.waiting_bytes < self.limit_bytes && !self.shut
-    }
-
-    pub fn shut(&mut self) {
-        (self.shut, self.awaited) = (true, true);
+        self.waiting_bytes < self.limit_bytes
     }
 
     #[inline]
@@ -184,7 +176,7 @@ impl Outbox {
 
     pub fn end_stay(&mut self, cx: &mut Context) {
         self.doubt(cx, true);
-        (self.sealed, self.sealed_bytes, self.shut) = Default::default();
+        (self.sealed, self.sealed_bytes) = Default::default();
         self.refuse(cx, Refusal::NotMember, |_| true);
     }
 

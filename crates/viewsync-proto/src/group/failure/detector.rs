@@ -52,6 +52,9 @@ pub(crate) struct Detector {
     bad_links_since: Option<Time>,
     /// Those who have asked for our opinion.
     askers: Ranks,
+    /// Those who have asked since our last broadcast. One that asks twice has a shorter beat than
+    /// ours, and would take our pace for silence.
+    waiting: Ranks,
     roll_call_at: Time,
     minority: bool,
     verdict: Verdict,
@@ -72,6 +75,7 @@ impl Detector {
             strained_until: now,
             bad_links_since: None,
             askers: Ranks::NONE,
+            waiting: Ranks::NONE,
             roll_call_at: now,
             minority: false,
             verdict: Verdict::default(),
@@ -93,6 +97,10 @@ impl Detector {
 
     pub fn handle_opinion(&mut self, cx: &Context, from: Rank, opinion: Opinion, tone: Tone) {
         self.opinions[from] = Some((cx.now, opinion));
+        if tone != Tone::Telling {
+            self.askers = self.askers | (self.waiting & Ranks::only(from));
+            self.waiting.insert(from);
+        }
         match tone {
             Tone::Alarmed => self.raise_alert(cx),
             Tone::Asking if self.alert.is_none() => self.askers.insert(from),
@@ -138,7 +146,7 @@ impl Detector {
         let mut tone = Tone::Telling;
         if let Some(alert) = &mut self.alert {
             if cx.every(cx.beat(), &mut alert.broadcast_at) {
-                listeners = self.others();
+                (listeners, self.waiting) = (self.others(), Ranks::NONE);
                 tone = if troubled { Tone::Alarmed } else { Tone::Asking };
             }
             cx.is_due(cx.now.next_multiple_of(cx.beat() / 4));
