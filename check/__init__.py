@@ -1,0 +1,1 @@
+"""Checks the promises from outside, against real servers. See README.md."""

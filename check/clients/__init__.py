@@ -1,0 +1,1 @@
+"""The programs that use the servers, and record what they sent and what came back."""

@@ -1,0 +1,1 @@
+"""Runs a fleet under load and faults, and leaves a record."""

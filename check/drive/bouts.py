@@ -1,0 +1,164 @@
+"""Bouts: short stories of faults. Each starts from a whole fleet, and is undone before the next."""
+
+import random
+import time
+
+from ..plans import Group
+from ..record import Record
+from .faults import Fault, Injector
+from .fleet import Fleet
+
+DEADLY = ("kill", "vanish", "stop")
+PAST_THE_DEADLINE_S = 6
+
+
+class Bouts:
+    def __init__(self, fleet: Fleet, injector: Injector, record: Record, rng: random.Random):
+        self.fleet, self.injector, self.record, self.rng = fleet, injector, record, rng
+        self.inject = injector.inject
+        self.spared: set[str] = set()  # never killed, so that they live long enough to show a creep
+        self.long_share = 0.0
+        self.group: Group = fleet.plan.groups[0]
+        self._emptied: set[str] = set()
+
+    def deck(self) -> list:
+        bouts = [self.kill, self.stop, self.vanish, self.pause, self.isolate, self.one_way, self.partial]
+        bouts += [self.split, self.crash_in_flush, self.lose_majority, self.force, self.storm]
+        bouts += [] if self.fleet.plan.cache else [self.slow_client, self.lose_client, self.flood]
+        bouts += [] if self.spared else [self.blackout]
+        return self.rng.sample(bouts, len(bouts))
+
+    def play(self, bout) -> None:
+        self.group = self.rng.choice([g for g in self.fleet.plan.groups if len(g.roster) > 2])
+        self._emptied.clear()
+        self.record.write("bout", name=bout.__name__, group=self.group.name)
+        bout()
+        while self.injector.in_force:
+            self.undo(self.rng.choice(self.injector.in_force))
+            time.sleep(self.rng.random() * 0.1)
+
+    def undo(self, fault: Fault, disk: str | None = None) -> None:
+        restarted = fault.servers if fault.kind in DEADLY else []
+        self.injector.undo(fault, {server: disk or self._disk(server) for server in restarted})
+
+    def _disk(self, server: str) -> str:
+        """Any disk, short of leaving a whole roster with empty ones: that loss is allowed to be quiet."""
+        disk = self.rng.choice(("kept", "old", "empty"))
+        if disk == "empty":
+            if any(self._emptied | {server} >= set(group.roster) for group in self.fleet.plan.groups):
+                return "old"
+            self._emptied.add(server)
+        return disk
+
+    def pick(self, count: int | None = None, kind: str = "cut") -> list[str]:
+        """That many of the group's servers that no fault holds; by default, some minority."""
+        count = count or self.rng.choice((1, self.rng.randint(1, (len(self.group.roster) - 1) // 2)))
+        held = {s for fault in self.injector.in_force if fault.kind != "cut" for s in fault.servers}
+        free = sorted(set(self.group.roster) - held - (self.spared if kind in DEADLY else set()))
+        return self.rng.sample(free, min(count, len(free)))
+
+    def hold(self) -> None:
+        """Often for about `evict_after`, where the races are; sometimes past the five-second promises."""
+        long = self.rng.random() < self.long_share
+        brief = self.rng.choice(
+            (self.rng.uniform(0, 0.4), self.rng.uniform(0.4, 0.8), self.rng.uniform(0.8, 2))
+        )
+        time.sleep(PAST_THE_DEADLINE_S if long else brief)
+
+    def _alone(self, kind: str, **how) -> None:
+        self.inject(kind, self.pick(kind=kind), alone=True, **how)
+        self.hold()
+
+    def kill(self) -> None:
+        self._alone("kill")
+
+    def stop(self) -> None:
+        self._alone("stop")
+
+    def vanish(self) -> None:
+        self._alone("vanish")
+
+    def pause(self) -> None:
+        self._alone("pause")
+
+    def one_way(self) -> None:
+        self._alone("cut", direction=self.rng.choice(("in", "out")))
+
+    def isolate(self) -> None:
+        self.inject("cut", self.pick(1), alone=True)
+        time.sleep(PAST_THE_DEADLINE_S)
+
+    def partial(self) -> None:
+        near, *far = self.pick(self.rng.randint(2, len(self.group.roster) - 1))
+        self.inject("cut", [near], far=far, direction=self.rng.choice(("both", "in", "out")))
+        self.hold()
+
+    def split(self) -> None:
+        """Into two sides, or into three, of which none may have a majority."""
+        sides, servers = self.rng.choice((2, 3)), self.pick(len(self.group.roster))
+        for side in range(sides - 1):
+            self.inject("cut", servers[side::sides])
+        self.hold()
+
+    def slow_client(self) -> None:
+        self.inject("slow", self.pick(), delay=self.rng.choice((0.05, 0.4, 10)))
+        self.hold()
+
+    def lose_client(self) -> None:
+        self._alone(self.rng.choice(("leave", "kill-client")))
+
+    def flood(self) -> None:
+        """More than the budget, from two clients, while a third reads slowly."""
+        self.inject("slow", self.pick(1), delay=0.3)
+        for server in self.pick(2):
+            self.fleet.tell(server, "flood")
+        time.sleep(1.5)
+
+    def crash_in_flush(self) -> None:
+        """A flush takes under a millisecond, so hold one open: pause a member that it will wait for."""
+        paused = self.inject("pause", self.pick(1))
+        self.inject("kill", self.pick(1, "kill"))
+        for victim in self.pick(1, "kill"):
+            flushing = self._await_flush(victim)
+            self.inject("kill", [victim], in_flush=flushing)
+        time.sleep(self.rng.random() * 0.2)
+        self.undo(paused)
+        self.hold()
+
+    def _await_flush(self, server: str) -> bool:
+        deadline = time.monotonic() + 1
+        wanted = f'viewsync_group_phase{{group="{self.group.name}",phase="flushing"}} 1'
+        while time.monotonic() < deadline:
+            if wanted in (self.fleet.get(server, "/metrics") or ""):
+                return True
+        return False
+
+    def _kill_majority(self) -> Fault:
+        return self.inject("kill", self.pick(len(self.group.roster) // 2 + 1, "kill"))
+
+    def lose_majority(self) -> None:
+        self._kill_majority()
+        self.hold()
+
+    def force(self) -> None:
+        fault = self._kill_majority()
+        time.sleep(0.7)
+        done = self.fleet.command("force", self.group.name, "--yes", "--gone", *fault.servers)
+        self.record.write("force", group=self.group.name, status=done.returncode, said=done.stderr)
+        time.sleep(0.5)
+
+    def blackout(self) -> None:
+        fault = self.inject("kill", self.fleet.plan.servers)
+        if not self.fleet.plan.cache and self.rng.random() < 0.3:
+            self.undo(fault, "empty")
+
+    def storm(self) -> None:
+        """Faults that overlap each other, and each other's recoveries."""
+        kinds = ["kill", "vanish", "pause", "cut", "cut"] + ([] if self.fleet.plan.cache else ["slow"])
+        for _ in range(self.rng.randint(4, 8)):
+            kind = self.rng.choice(kinds)
+            if servers := self.pick(kind=kind):
+                self.inject(kind, servers, direction=self.rng.choice(("both", "in", "out")), delay=0.4)
+            time.sleep(self.rng.random() * 0.6)
+            if self.injector.in_force and self.rng.random() < 0.6:
+                self.undo(self.rng.choice(self.injector.in_force))

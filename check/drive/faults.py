@@ -1,0 +1,90 @@
+"""Single faults, how each is undone, and the record of both."""
+
+import itertools
+import signal
+import subprocess
+from contextlib import suppress
+from dataclasses import dataclass
+
+from ..record import Record, now
+from .fleet import Fleet
+from .network import Network
+
+EXIT_S = 30
+# What the history format calls the faults that it has no word for.
+AS_RECORDED = {"leave": "stop", "kill-client": "stop"}
+
+
+@dataclass
+class Fault:
+    id: int
+    kind: str
+    servers: list[str]
+
+
+class Injector:
+    """A line's `t` is just after the deed, and its `began` just before."""
+
+    def __init__(self, fleet: Fleet, network: Network, record: Record):
+        self._fleet, self._network, self._record = fleet, network, record
+        self._ids = itertools.count(1)
+        self.in_force: list[Fault] = []
+
+    def inject(self, kind: str, servers: list[str], *, far=None, direction="both", delay=0.0, **notes):
+        fleet, fault, began = self._fleet, Fault(next(self._ids), kind, servers), now()
+        if kind in ("cut", "vanish"):
+            far = far or [server for server in fleet.plan.servers if server not in servers]
+            self._network.cut(fault.id, servers, far, direction)
+            notes |= {"from": far, "direction": direction}
+        for server in servers:
+            match kind:
+                case "kill" | "vanish":
+                    fleet.servers[server].kill()
+                case "stop":
+                    fleet.servers[server].terminate()
+                case "pause":
+                    fleet.servers[server].send_signal(signal.SIGSTOP)
+                case "slow":
+                    fleet.tell(server, f"delay {delay}")
+                case "leave":
+                    fleet.tell(server, "leave")
+                case "kill-client":
+                    fleet.clients[server].kill()
+        do = AS_RECORDED.get(kind, kind)
+        self._record.write("fault", id=fault.id, do=do, kind=kind, servers=servers, began=began, **notes)
+        self.in_force.append(fault)
+        return fault
+
+    def undo(self, fault: Fault, disks: dict[str, str]) -> None:
+        fleet, began = self._fleet, now()
+        self._network.heal(fault.id)
+        for server in fault.servers:
+            match fault.kind:
+                case "kill" | "vanish" | "stop":
+                    self._await_exit(fleet.servers[server], server, fault)
+                    if not fleet.plan.cache:
+                        with suppress(subprocess.TimeoutExpired):  # one that never connected dials on
+                            fleet.clients[server].wait(EXIT_S if fault.kind == "stop" else 0.3)
+                        fleet.start_client(server)
+                    fleet.start_server(server, disks[server])
+                case "pause":
+                    fleet.servers[server].send_signal(signal.SIGCONT)
+                case "slow":
+                    fleet.tell(server, "delay 0")
+                case "leave" | "kill-client":
+                    self._await_exit(fleet.clients[server], server, fault)
+                    fleet.start_client(server)
+        do = AS_RECORDED.get(fault.kind, fault.kind)
+        self._record.write("undo", id=fault.id, do=do, servers=fault.servers, began=began, disks=disks)
+        self.in_force.remove(fault)
+
+    def _await_exit(self, process: subprocess.Popen, server: str, fault: Fault) -> None:
+        try:
+            status = process.wait(EXIT_S)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            process.wait()
+            status = f"still running after {EXIT_S} s"
+        expected = (0,) if fault.kind in ("stop", "leave") else (0, -signal.SIGKILL)
+        ok = status in expected
+        self._record.write("probe", name="exits", ok=ok, detail=f"{server}, {fault.kind}: {status}")

@@ -1,0 +1,59 @@
+"""A network namespace for each server, joined by a router that can drop their packets.
+
+The router is the driver's own private namespace. Clients live there too, so a cut parts servers from
+each other and never from their clients.
+"""
+
+import subprocess
+from pathlib import Path
+
+
+def _batch(command: list[str], lines: list[str]) -> None:
+    subprocess.run(command, input="\n".join(lines) + "\n", text=True, check=True)
+
+
+def address(server: str) -> str:
+    return f"10.9.{int(server[1:])}.2"
+
+
+def inside(server: str) -> list[str]:
+    return ["nsenter", f"--net=/run/netns/{server}"]
+
+
+class Network:
+    def __init__(self, servers: list[str]):
+        self._cuts: dict[int, list[str]] = {}
+        subprocess.run(["mount", "-t", "tmpfs", "run", "/run"], check=True)
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        _batch(["ip", "-b", "-"], ["link set lo up"])
+        for server in servers:
+            router = address(server)[:-1] + "1"
+            here = [
+                f"netns add {server}",
+                f"link add {server} mtu 9000 type veth peer name eth0 mtu 9000 netns {server}",
+                f"address add {router}/24 dev {server}",
+                f"link set {server} up",
+            ]
+            there = [
+                f"address add {address(server)}/24 dev eth0",
+                "link set lo up",
+                "link set eth0 up",
+                f"route add default via {router}",
+            ]
+            _batch(["ip", "-b", "-"], here)
+            _batch([*inside(server), "ip", "-b", "-"], there)
+
+    def cut(self, cut_id: int, near: list[str], far: list[str], direction: str) -> None:
+        ours, theirs = (",".join(map(address, side)) for side in (near, far))
+        ways = {"out": [(ours, theirs)], "in": [(theirs, ours)], "both": [(ours, theirs), (theirs, ours)]}
+        self._cuts[cut_id] = [f"ip saddr {{ {a} }} ip daddr {{ {b} }} drop" for a, b in ways[direction]]
+        self._apply()
+
+    def heal(self, cut_id: int) -> None:
+        if self._cuts.pop(cut_id, None):
+            self._apply()
+
+    def _apply(self) -> None:
+        rules = [rule for cut in self._cuts.values() for rule in cut]
+        chain = ["chain cuts {", "type filter hook forward priority 0", *rules, "}"]
+        _batch(["nft", "-f", "-"], ["flush ruleset", "table ip check {", *chain, "}"])

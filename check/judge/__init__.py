@@ -1,0 +1,1 @@
+"""Holds a record to the promises. Nothing here talks to a server."""

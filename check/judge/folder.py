@@ -1,0 +1,56 @@
+"""Reads a fleet's folder, and puts each part of it before its judges."""
+
+import json
+import subprocess
+from datetime import datetime
+from pathlib import Path
+
+from ..plans import Group, Plan
+from ..record import SECOND, read
+from . import errors, keys, messages, servers, views
+from .history import History
+from .requests import Requests
+from .timeline import Timeline
+from .verdict import Verdict, rule
+
+TROUBLE = ("was dropped from the view", "cannot reach a majority")
+
+
+def _timeline(folder: Path) -> Timeline:
+    return Timeline(read(folder / "faults.jsonl"))
+
+
+def judge_servers(plan: Plan, folder: Path) -> dict[str, Verdict]:
+    gauges = list(read(folder / "gauges.jsonl"))
+    return rule(servers.JUDGES, servers.Servers(plan, _timeline(folder), gauges))
+
+
+def judge_group(group: Group, folder: Path) -> dict[str, Verdict]:
+    files = {path.stem: read(path) for path in (folder / "history" / group.name).glob("s*.jsonl")}
+    return rule(views.JUDGES + messages.JUDGES, History(group, _timeline(folder), files))
+
+
+def judge_cache(plan: Plan, folder: Path) -> dict[str, Verdict]:
+    timeline = _timeline(folder)
+    (clock,) = timeline.lines["clock"]
+    warnings = []
+    for log in folder.glob("logs/*.log"):
+        for text in log.read_text().splitlines():
+            if any(trouble in text for trouble in TROUBLE):
+                line = json.loads(text)
+                since = datetime.fromisoformat(line["timestamp"]).timestamp() - clock["wall"]
+                warnings.append((clock["t"] + since * SECOND, log.stem, line["group"]))
+    lines = (line for path in folder.glob("requests/*.jsonl") for line in read(path))
+    return rule(keys.JUDGES + errors.JUDGES, Requests(plan, timeline, lines, warnings))
+
+
+def audit_group(program: Path, group: Group, folder: Path) -> dict[str, Verdict]:
+    """A second opinion, from an auditor that reads the same histories."""
+    command = [program, "--json", *["--uniform"] * group.safe, folder / "history" / group.name]
+    done = subprocess.run(command, capture_output=True, text=True)
+    if done.returncode not in (0, 1) or not done.stdout:
+        return {"audit": Verdict(1, 1, [done.stderr])}
+    return {
+        f"audit: {name}": Verdict(found["checked"], found["violations"], found["evidence"])
+        for name, found in json.loads(done.stdout)["promises"].items()
+    }

@@ -1,0 +1,174 @@
+"""What one group's members saw, in memory."""
+
+from __future__ import annotations
+
+from array import array
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import NamedTuple
+
+from ..plans import Group
+from ..record import NEVER
+from .timeline import Timeline
+
+OUTCOMES = ("stable", "refused", "in_doubt", "doubt_final", "lost")
+
+
+def server_of(member: str) -> str:
+    return member.partition("/")[0]
+
+
+class Send(NamedTuple):
+    t: int
+    sum: int
+    tied: int | None
+    outcomes: list[tuple[str, int, str]]  # what, when and why
+
+    def when(self, outcome: str) -> int | None:
+        return next((t for ev, t, _ in self.outcomes if ev == outcome), None)
+
+
+class Stream:
+    """What a member was handed from one sender in one view."""
+
+    def __init__(self):
+        self.seqs, self.sums, self.times = array("q"), array("q"), array("q")
+
+
+@dataclass(eq=False)
+class Process:
+    name: str
+    first: int = 0
+    last: int = 0
+    ended: bool = False
+    left: bool = False
+    resets: list[int] = field(default_factory=list)
+    stays: list[Stay] = field(default_factory=list)
+
+
+@dataclass(eq=False)
+class Member:
+    name: str
+    process: Process
+    sends: list[Send] = field(default_factory=list)  # the one with seq n is at n - 1
+    stays: list[Stay] = field(default_factory=list)
+    minorities: list[list[float]] = field(default_factory=list)  # each from and until
+    excluded: float = NEVER
+
+    def __repr__(self):
+        return self.name
+
+    def in_minority(self, t: float) -> bool:
+        return any(start <= t <= end for start, end in self.minorities)
+
+
+@dataclass(eq=False)
+class Stay:
+    """One member's time in one view."""
+
+    member: Member
+    t: int
+    view: tuple[str, int]
+    members: list[str]
+    origin: str
+    tally: dict[str, list[int]]
+    streams: dict[str, Stream] = field(default_factory=lambda: defaultdict(Stream))
+    next: Stay | None = None  # in the same epoch
+    survived: bool = False  # moved on to the next view, or finished the run in the last
+
+    def __repr__(self):
+        return f"{self.member} in {self.view} from t={self.t}"
+
+    def seqs(self, sender: str):
+        return self.streams[sender].seqs if sender in self.streams else array("q")
+
+
+class History:
+    def __init__(self, group: Group, timeline: Timeline, files: dict[str, Iterable[dict]]):
+        self.group, self.timeline = group, timeline
+        self.members: dict[str, Member] = {}
+        self.processes: list[Process] = []
+        self.barriers, self.snapshots, self.oddities = [], [], []
+        for name, lines in files.items():
+            self._read(Process(name), lines)
+        self.stays = sorted((s for m in self.members.values() for s in m.stays), key=lambda s: s.t)
+        # Views and epochs are in the order of their first installs, and so are each one's stays.
+        self.views: dict[tuple[str, int], list[Stay]] = {}
+        self.epochs: dict[str, list[Stay]] = {}
+        for stay in self.stays:
+            self.views.setdefault(stay.view, []).append(stay)
+            self.epochs.setdefault(stay.view[0], []).append(stay)
+        for stay in self.stays:
+            stay.survived = stay.next is not None
+        for stay in self.views[last_view(list(self.epochs.values())[-1])] if self.stays else ():
+            member = stay.member
+            running = member.process.last >= timeline.end and member.excluded == NEVER
+            stay.survived = running and not member.in_minority(NEVER)
+
+    @cached_property
+    def delivered_in(self) -> dict[str, dict[int, tuple[str, int]]]:
+        """For each sender and seq, a view in which somebody delivered it."""
+        found = defaultdict(dict)
+        for stay in self.stays:
+            for sender, stream in stay.streams.items():
+                found[sender].update(dict.fromkeys(stream.seqs, stay.view))
+        return found
+
+    def _read(self, process: Process, lines: Iterable[dict]) -> None:
+        self.processes.append(process)
+        stay = None
+        for line in lines:
+            t, ev = line["t"], line["ev"]
+            process.first, process.last = process.first or t, t
+            if ev == "deliver" and stay:
+                stream = stay.streams[line["from"]]
+                stream.seqs.append(line["seq"])
+                stream.sums.append(line["sum"])
+                stream.times.append(t)
+            elif ev in OUTCOMES:
+                self.members[line["me"]].sends[line["seq"] - 1].outcomes.append((ev, t, line["detail"]))
+            elif ev == "send":
+                stay.member.sends.append(Send(t, line["sum"], line["tied"], []))
+            elif ev == "barrier":
+                self.barriers.append(line)
+            elif ev == "view":
+                stay = self._install(process, stay, line)
+            elif ev == "minority" and stay:
+                stay.member.minorities.append([t, NEVER])
+            elif ev == "primary" and stay:
+                _end_minority(stay.member, t)
+            elif ev == "excluded" and stay:
+                stay.member.excluded, stay = t, None
+            elif ev in ("reset", "left") and not stay:
+                process.resets.append(t)
+                process.left |= ev == "left"
+            elif ev == "snapshot" and not stay:
+                self.snapshots.append(line)
+            elif ev in ("start", "end"):
+                process.ended = ev == "end"
+            else:
+                self.oddities.append((process.name, line))
+
+    def _install(self, process: Process, before: Stay | None, line: dict) -> Stay:
+        member = self.members.setdefault(line["me"], Member(line["me"], process))
+        view = line["epoch"], line["view"]
+        stay = Stay(member, line["t"], view, line["members"], line["origin"], line["tally"])
+        if before is not (member.stays[-1] if member.stays else None):
+            self.oddities.append((process.name, line))  # a name came back, or changed unannounced
+        elif before and before.view[0] == view[0]:
+            before.next = stay
+        _end_minority(member, stay.t)
+        member.stays.append(stay)
+        process.stays.append(stay)
+        return stay
+
+
+def _end_minority(member: Member, t: int) -> None:
+    for minority in member.minorities:
+        minority[1] = min(minority[1], t)
+
+
+def last_view(epoch: list[Stay]) -> tuple[str, int]:
+    return max(stay.view for stay in epoch)

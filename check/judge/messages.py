@@ -1,0 +1,155 @@
+"""What is delivered, where and in what order, and what its sender is told."""
+
+from collections import defaultdict
+
+from ..record import NEVER, SECOND
+from .history import History, Member, Send
+from .verdict import Verdict
+
+LAG = SECOND  # how long an application that no fault holds may take to read an event
+ANSWERS = {("stable",), ("refused",), *(("in_doubt", then) for then in ("stable", "refused"))}
+
+
+def _sends(history: History):
+    for member in history.members.values():
+        for seq, send in enumerate(member.sends, 1):
+            yield member, seq, send, history.delivered_in[member.name].get(seq)
+
+
+def same_messages(history: History, verdict: Verdict):
+    for stays in history.views.values():
+        survivors = [stay for stay in stays if stay.survived]
+        for stay in survivors[1:]:
+            senders = {*stay.streams, *survivors[0].streams}
+            differ = [name for name in senders if stay.seqs(name) != survivors[0].seqs(name)]
+            verdict.expect(not differ, "%s and %s differ on %s", survivors[0], stay, differ)
+
+
+def in_order_once(history: History, verdict: Verdict):
+    """Each delivery is of a message that was sent, intact, in its one view, and next in its sender's order."""
+    earliest = defaultdict(dict)
+    for stay in history.stays:
+        for sender, stream in stay.streams.items():
+            first = earliest[stay.view].get(sender, NEVER)
+            earliest[stay.view][sender] = min(first, *stream.seqs)
+    for member in history.members.values():
+        last = {}
+        for stay in member.stays:
+            for sender, stream in stay.streams.items():
+                sends = history.members[sender].sends if sender in history.members else []
+                views = history.delivered_in[sender]
+                from_the_start = (
+                    sender in history.members and history.members[sender].stays[0].view == stay.view
+                )
+                before = last.get(sender, 0 if from_the_start else earliest[stay.view][sender] - 1)
+                for seq, checksum in zip(stream.seqs, stream.sums):
+                    sent = sender in stay.members and seq <= len(sends) and sends[seq - 1].sum == checksum
+                    follows = (
+                        seq == before + 1
+                        or seq > before
+                        and all(
+                            gap not in views and _may_be_refused(sends[gap - 1])
+                            for gap in range(before + 1, seq)
+                        )
+                    )
+                    right = sent and follows and views[seq] == stay.view
+                    verdict.expect(right, "%s delivered %s#%s after #%s", stay, sender, seq, before)
+                    before = seq
+                last[sender] = before
+
+
+def _may_be_refused(send: Send) -> bool:
+    return all(ev in ("refused", "lost") for ev, _, _ in send.outcomes[-1:])
+
+
+def stable_means_saved(history: History, verdict: Verdict):
+    acknowledged = {}  # by the last of the survivors to do so
+    for stays in history.views.values():
+        survivors = [stay for stay in stays if stay.survived]
+        for sender in {sender for stay in stays for sender in stay.streams}:
+            each = [
+                dict(zip(s.seqs(sender), s.streams[sender].times if s.seqs(sender) else ()))
+                for s in survivors
+            ]
+            for seq in {seq for stay in stays for seq in stay.seqs(sender)}:
+                acknowledged[sender, seq] = max((times.get(seq, NEVER) for times in each), default=0)
+    for member, seq, send, view in _sends(history):
+        if (t := send.when("stable")) is not None:
+            saved = acknowledged.get((member.name, seq), NEVER)
+            verdict.expect(
+                saved <= t, "%s#%s of %s: stable at t=%s, saved at t=%s", member, seq, view, t, saved
+            )
+
+
+def safe_delivery(history: History, verdict: Verdict):
+    for stays in history.views.values():
+        survivor = next((stay for stay in stays if stay.survived), None)
+        for stay in (stay for stay in stays if survivor and not stay.survived):
+            extra = [name for name in stay.streams if set(stay.seqs(name)).difference(survivor.seqs(name))]
+            if history.group.safe:
+                verdict.expect(not extra, "%s delivered more from %s than %s", stay, extra, survivor)
+            else:  # shows whether the faults were sharp enough for this judge to matter
+                verdict.figures["doomed members that saw more, where that is allowed"] += bool(extra)
+
+
+def every_send_answered(history: History, verdict: Verdict):
+    for member, seq, send, _ in _sends(history):
+        story = tuple(ev for ev, _, _ in send.outcomes)
+        stayed = member.stays[-1].survived or send.outcomes and member.stays[-1].t > send.outcomes[-1][1]
+        gave_up = story in (("in_doubt",), ("in_doubt", "doubt_final")) and not member.stays[-1].survived
+        gave_up &= story == ("in_doubt",) or not stayed
+        died = story in ((), ("lost",)) and member.process.last < history.timeline.end
+        died &= story == ("lost",) or not member.process.ended
+        verdict.expect(story in ANSWERS or gave_up or died, "%s#%s was told %s", member, seq, send.outcomes)
+        verdict.figures[" then ".join(story) or "sender killed"] += 1
+
+
+def refusals(history: History, verdict: Verdict):
+    """A refused send is delivered nowhere, and neither a flush nor a full window is a reason for one."""
+    for member, seq, send, view in _sends(history):
+        for _, t, reason in (outcome for outcome in send.outcomes if outcome[0] == "refused"):
+            right = view is None and _had_cause(member, send, t, reason)
+            verdict.expect(
+                right, "%s#%s, refused (%s) at t=%s, delivered in %s", member, seq, reason, t, view
+            )
+            verdict.figures[reason] += 1
+
+
+def _had_cause(member: Member, send: Send, t: int, reason: str) -> bool:
+    last = member.stays[-1]
+    if reason == "view-ended":
+        return send.tied is not None and not (send.tied == last.view[1] and last.survived)
+    if last.t < t and not last.survived:
+        return True  # it was on its way out
+    next_view = next((stay.t for stay in member.stays if stay.t > t + LAG), NEVER)
+    return reason == "minority" and any(
+        end >= send.t and start <= next_view for start, end in member.minorities
+    )
+
+
+def minority_refuses(history: History, verdict: Verdict):
+    for member in history.members.values():
+        for start, end in member.minorities:
+            held = history.timeline.hits(member.name.partition("/")[0], start, end, ("slow", "pause"))
+            for seq, send in enumerate(member.sends if not held or end == NEVER else (), 1):
+                if start <= send.t <= min(end, member.process.last) - LAG:
+                    verdict.expect(send.when("refused"), "%s#%s, in a minority: %s", member, seq, send)
+
+
+def tied_sends(history: History, verdict: Verdict):
+    for member, seq, send, view in _sends(history):
+        if send.tied is not None:
+            right = view is None or view[1] == send.tied
+            verdict.expect(right, "%s#%s, tied to %s, was delivered in %s", member, seq, send.tied, view)
+
+
+JUDGES = [
+    same_messages,
+    in_order_once,
+    stable_means_saved,
+    safe_delivery,
+    every_send_answered,
+    refusals,
+    minority_refuses,
+    tied_sends,
+]

@@ -1,0 +1,73 @@
+"""What the cache's clients asked and were told, in memory."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from ..clients.buyer import KEEP_S
+from ..plans import Plan
+from ..record import NEVER, SECOND
+from .timeline import Timeline
+
+UNSURE = ("INDOUBT", "LOST")  # any other error promises that the command had no effect
+
+
+class Request(NamedTuple):
+    began: int
+    end: float
+    server: str
+    command: list
+    reply: str | int | None
+    error: str | None
+
+    @property
+    def value(self) -> str | None:
+        return self.command[2] if self.command[0] == "SET" else None
+
+    @property
+    def group(self) -> str:
+        return self.command[1].partition(":")[0]
+
+
+class Requests:
+    def __init__(self, plan: Plan, timeline: Timeline, lines: Iterable[dict], warnings: list[tuple]):
+        self.plan, self.timeline = plan, timeline
+        self.warnings = (
+            warnings  # (t, server, group) whenever one logged that it was dropped, or in a minority
+        )
+        self.all = [
+            Request(
+                line["began"],
+                line["t"],
+                line["server"],
+                line["command"],
+                line.get("reply"),
+                line.get("error"),
+            )
+            for line in lines
+        ]
+        self.all.sort(key=lambda request: request.began)
+        self._keys = defaultdict(list)
+        for request in self.all:
+            self._keys[request.command[1]].append(request)
+
+    def by_key(self, kind: str) -> Iterator[tuple[str, list[Request], list[Request]]]:
+        """Each key of a kind, its answered requests, and the writes that may have happened at any later time.
+
+        A key is judged until it could have expired, or an operator accepted a loss in its group.
+        """
+        for key, requests in self._keys.items():
+            if key.split(":")[1] != kind:
+                continue
+            born, group = requests[0].began, requests[0].group
+            resumes = [
+                r["began"] for r in self.timeline.lines["resume"] if r["group"] == group and r["t"] > born
+            ]
+            until = min([born + (KEEP_S - 1) * SECOND, *resumes])
+            answered, unsure = [], []
+            for request in requests:
+                if not request.error and request.end < until:
+                    answered.append(request)
+                elif request.error in (None, *UNSURE) and request.command[0] != "GET":
+                    unsure.append(request._replace(end=NEVER))
+            yield key, answered, unsure

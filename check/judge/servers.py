@@ -1,0 +1,69 @@
+"""The servers as processes: what they use, and what the driver's probes found."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from statistics import median
+
+from ..plans import BUDGET_MIB, Plan
+from ..record import SECOND
+from .timeline import Timeline
+from .verdict import Verdict
+
+MIB = 1 << 20
+LARGEST_MESSAGE = 256 << 10
+MOST_RSS = 128 * MIB  # five groups' budgets, the 64 MiB that clients share, and the program
+LONG_LIFE = 300 * SECOND
+# The most by which a long life's last quarter may exceed its second. The first is for warming up.
+CREEP = {"rss": 4 * MIB, "descriptors": 4, "disk": 4096}
+
+
+@dataclass
+class Servers:
+    plan: Plan
+    timeline: Timeline
+    gauges: list[dict]
+
+
+def _most(verdict: Verdict, name: str, value: float) -> None:
+    verdict.figures[f"most {name}"] = max(verdict.figures[f"most {name}"], round(value))
+
+
+def bounded(servers: Servers, verdict: Verdict):
+    allowed = {g.name: BUDGET_MIB * MIB + len(g.roster) * LARGEST_MESSAGE for g in servers.plan.groups}
+    for gauge in servers.gauges:
+        within = all(gauge["groups"].get(group, 0) <= limit for group, limit in allowed.items())
+        verdict.expect(within and gauge["peak"] <= MOST_RSS, "%s", gauge)
+        _most(verdict, "KiB in a group", max(gauge["groups"].values(), default=0) / 1024)
+        _most(verdict, "KiB resident", gauge["peak"] / 1024)
+        _most(verdict, "descriptors", gauge["descriptors"])
+        _most(verdict, "bytes on disk", gauge["disk"])
+
+
+def no_creep(servers: Servers, verdict: Verdict):
+    lives = defaultdict(list)
+    for gauge in servers.gauges:
+        lives[gauge["server"], gauge["pid"]].append(gauge)
+    for life, gauges in lives.items():
+        if gauges[-1]["t"] - gauges[0]["t"] < LONG_LIFE:
+            continue
+        quarter = len(gauges) // 4
+        for name, allowed in CREEP.items():
+            early, late = (
+                median(g[name] for g in part) for part in (gauges[quarter : 2 * quarter], gauges[-quarter:])
+            )
+            verdict.expect(late - early <= allowed, "%s: %s grew from %s to %s", life, name, early, late)
+            _most(verdict, f"growth in {name}", late - early)
+        _most(verdict, "seconds lived", (gauges[-1]["t"] - gauges[0]["t"]) / SECOND)
+
+
+def probes(servers: Servers, verdict: Verdict):
+    for probe in servers.timeline.lines["probe"]:
+        verdict.expect(probe["ok"], "%s at t=%s: %s", probe["name"], probe["t"], probe["detail"])
+        _most(verdict, "ms to mend", probe.get("took", 0) * 1000)
+    for fault in servers.timeline.faults:
+        verdict.figures["faults"] += 1
+        verdict.figures[fault["kind"]] += 1
+    verdict.figures["forced"] = sum(force["status"] == 0 for force in servers.timeline.lines["force"])
+
+
+JUDGES = [bounded, no_creep, probes]

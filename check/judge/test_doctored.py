@@ -1,0 +1,206 @@
+"""Every judge passes a small honest record, and fails each doctored copy that is aimed at it."""
+
+import unittest
+
+from ..plans import Group, Plan
+from ..record import SECOND
+from . import errors, keys, messages, servers, views
+from .history import History
+from .requests import Requests
+from .timeline import Timeline
+from .verdict import rule
+
+GROUP = Group("g", ("a", "b", "c"), safe=True)
+PLAN = Plan("doctored", False, (GROUP,), 1)
+
+
+def line(seconds: float, ev: str, **fields) -> dict:
+    return {"t": round(seconds * SECOND), "ev": ev, **fields}
+
+
+def fault(seconds: float, number: int, do: str, server: str, **fields) -> dict:
+    return line(
+        seconds, "fault", id=number, do=do, kind=do, servers=[server], began=seconds * SECOND, **fields
+    )
+
+
+def view(seconds, me, number, members, count, epoch="one", origin="first-start") -> dict:
+    members, tally = [f"{server}/1" for server in members], {"a": [count, 0]}
+    return line(seconds, "view", me=me, epoch=epoch, view=number, members=members, origin=origin, tally=tally)
+
+
+def deliver(seconds: float, seq: int, sender: str = "a/1") -> dict:
+    return line(seconds, "deliver", seq=seq, sum=seq, **{"from": sender})
+
+
+def group_record() -> dict[str, list[dict]]:
+    """`a` sends. `c` is cut off, and dropped. `b` is killed, and `a` forms the group anew."""
+
+    def send(seconds, seq, tied=None):
+        return line(seconds, "send", seq=seq, sum=seq, tied=tied)
+
+    def told(seconds, ev, seq, me="a/1", detail=""):
+        return line(seconds, ev, me=me, seq=seq, detail=detail)
+
+    def member(me):
+        first = [view(1, me, 1, "abc", 0), deliver(3, 1), deliver(3.1, 2)]
+        return first + [view(11, me, 2, "ab", 2), deliver(13, 3)] * (me != "c/1")
+
+    a = [send(2, 1, tied=1), send(2.1, 2), told(4, "stable", 1), told(4, "stable", 2), send(12, 3)]
+    a += [told(14, "stable", 3), line(5, "barrier", began=4 * SECOND, epoch="one", view=1, passed=True)]
+    a += [line(31, "minority"), line(32, "excluded"), line(40, "end")]
+    a += [view(33, "a/2", 1, "", 3, "two", "nothing-lost") | {"members": ["a/2"]}]
+    b = [line(29, "barrier", began=28 * SECOND, epoch="one", view=2, passed=True)]
+    c = [line(11, "minority"), send(12, 1), told(12.1, "refused", 1, "c/1", "minority")]
+    c += [line(20, "excluded"), line(21, "reset"), line(22, "snapshot", whole=True), line(40, "end")]
+    faults = [fault(10, 1, "cut", "c", alone=True), line(19, "undo", id=1, began=19 * SECOND, disks={})]
+    faults += [fault(30, 2, "kill", "b"), line(39, "end")]
+    return {"a.1": member("a/1") + a, "b.1": member("b/1") + b, "c.1": member("c/1") + c, "faults": faults}
+
+
+def judge_group(record):
+    timeline = Timeline(record.pop("faults"))
+    files = {name: sorted(lines, key=lambda line: line["t"]) for name, lines in record.items()}
+    return rule(views.JUDGES + messages.JUDGES, History(GROUP, timeline, files))
+
+
+def cache_record() -> dict[str, list[dict]]:
+    story = {
+        1: ("SET g:seat:1 ann NX GET", None),
+        2: ("SET g:seat:1 bob NX GET", "ann"),
+        3: ("GET g:seat:1", "ann"),
+        4: ("INCR g:count:1", 1),
+        5: ("INCR g:count:1", 2),
+        6: ("GET g:count:1", "2"),
+        7: ("SET g:cell:1 x", "OK"),
+        8: ("SET g:cell:1 y", "OK"),
+        9: ("GET g:cell:1", "y"),
+        10: ("SET g:hold:1 h NX PX 100", "OK"),
+        11: ("GET g:hold:1", None),
+        12: ("GET g:hold:1", None),
+        21: ("GET g:seat:2", None),
+        22: ("GET g:seat:2", None),
+    }
+    requests = [
+        line(t, "request", began=(t - 0.5) * SECOND, server="a", command=command.split(), reply=reply)
+        for t, (command, reply) in story.items()
+    ]
+    requests[-1] |= {"server": "c", "error": "CLUSTERDOWN"}
+    return {"requests": requests, "faults": [fault(20, 1, "cut", "c", alone=True), line(30, "end")]}
+
+
+def judge_cache(record):
+    return rule(
+        keys.JUDGES + errors.JUDGES, Requests(PLAN, Timeline(record["faults"]), record["requests"], [])
+    )
+
+
+def servers_record() -> dict[str, list[dict]]:
+    usage = {"rss": 9 << 20, "peak": 9 << 20, "descriptors": 20, "disk": 36, "groups": {"g": 1000}}
+    gauges = [line(t, "gauge", server="a", pid=7, **usage) for t in (100, 200, 300, 400)]
+    return {
+        "gauges": gauges,
+        "faults": [line(1, "probe", name="mends", ok=True, detail=""), line(500, "end")],
+    }
+
+
+def judge_servers(record):
+    return rule(servers.JUDGES, servers.Servers(PLAN, Timeline(record["faults"]), record["gauges"]))
+
+
+def change(file: str, seconds: float, **fields):
+    """Alters the first line at that time."""
+
+    def doctor(record):
+        next(line for line in record[file] if line["t"] == round(seconds * SECOND)).update(fields)
+
+    return doctor
+
+
+def drop(file: str, seconds: float):
+    return lambda record: record[file].remove(
+        next(x for x in record[file] if x["t"] == round(seconds * SECOND))
+    )
+
+
+def add(file: str, extra: dict):
+    return lambda record: record[file].append(extra)
+
+
+GROUP_CASES = [
+    ("one-story", change("b.1", 11, members=["b/1", "c/1"])),
+    ("one-story", change("b.1", 11, view=3)),
+    ("one-primary", add("c.1", view(12.5, "c/1", 3, "c", 2))),
+    ("recovery", change("b.1", 11, t=16 * SECOND)),
+    ("recovery", drop("c.1", 11)),
+    ("barriers", change("a.1", 5, t=13 * SECOND, began=12 * SECOND)),
+    ("barriers", change("a.1", 5, t=35 * SECOND, began=34 * SECOND, view=2)),
+    ("state-transfer", change("b.1", 11, tally={"a": [1, 0]})),
+    ("state-transfer", change("c.1", 22, whole=False)),
+    ("new-epochs", change("a.1", 33, tally={"a": [1, 0]})),
+    ("new-epochs", add("c.1", view(21.5, "c/2", 1, "c", 3, "rival"))),
+    ("origins", change("a.1", 33, tally={"a": [2, 0]})),
+    ("origins", change("a.1", 33, origin="first-start")),
+    ("protocol", add("c.1", deliver(23, 3))),
+    ("protocol", drop("faults", 30)),
+    ("protocol", change("faults", 30, do="stop", kind="stop")),
+    ("same-messages", drop("b.1", 3.1)),
+    ("in-order-once", drop("c.1", 3)),
+    ("in-order-once", change("c.1", 3, t=3_200_000)),
+    ("in-order-once", add("c.1", deliver(3.2, 2))),
+    ("in-order-once", add("c.1", deliver(3.2, 3))),
+    ("in-order-once", change("c.1", 3, sum=99)),
+    ("stable-means-saved", change("b.1", 3.1, t=5 * SECOND)),
+    ("stable-means-saved", drop("b.1", 3.1)),
+    ("safe-delivery", add("c.1", deliver(12.05, 1, "c/1"))),
+    ("every-send-answered", drop("a.1", 14)),
+    ("every-send-answered", add("a.1", line(15, "refused", me="a/1", seq=3, detail="minority"))),
+    ("refusals", add("c.1", deliver(12.05, 1, "c/1"))),
+    ("refusals", change("c.1", 12.1, detail="view-ended")),
+    ("minority-refuses", change("c.1", 12.1, ev="in_doubt")),
+    ("tied-sends", change("a.1", 12, tied=1)),
+]
+CACHE_CASES = [
+    ("no-seat-sold-twice", change("requests", 2, reply=None)),
+    ("no-seat-sold-twice", change("requests", 3, reply=None)),
+    ("no-seat-sold-twice", change("requests", 3, reply="bob")),
+    ("no-seat-sold-twice", change("requests", 1, error="CLUSTERDOWN")),
+    ("counted-exactly-once", change("requests", 5, reply=1)),
+    ("counted-exactly-once", change("requests", 6, reply="1")),
+    ("counted-exactly-once", change("requests", 6, reply="3")),
+    ("reads-the-latest", change("requests", 9, reply="x")),
+    ("reads-the-latest", change("requests", 9, reply=None)),
+    ("reads-the-latest", change("requests", 8, error="HALTED")),
+    ("expired-stays-gone", change("requests", 12, reply="h")),
+    ("known-errors", change("requests", 3, error="ERR")),
+    ("minority-errs", change("requests", 22, error=None)),
+    ("view-changes-only-delay", change("requests", 21, error="INDOUBT")),
+]
+SERVER_CASES = [
+    ("bounded", change("gauges", 200, groups={"g": 9 << 20})),
+    ("bounded", change("gauges", 200, peak=200 << 20)),
+    ("no-creep", change("gauges", 400, rss=14 << 20)),
+    ("no-creep", change("gauges", 400, descriptors=25)),
+    ("no-creep", change("gauges", 400, disk=10_000)),
+    ("probes", change("faults", 1, ok=False)),
+]
+
+
+class Doctored(unittest.TestCase):
+    def _try(self, honest, judge, cases):
+        verdicts = judge(honest())
+        self.assertEqual({name: v.evidence for name, v in verdicts.items() if v.broken or not v.checked}, {})
+        self.assertEqual({name for name, _ in cases}, set(verdicts), "a judge has no doctored record")
+        for number, (name, doctor) in enumerate(cases):
+            with self.subTest(name, number=number):
+                doctor(record := honest())
+                self.assertTrue(judge(record)[name].broken)
+
+    def test_group(self):
+        self._try(group_record, judge_group, GROUP_CASES)
+
+    def test_cache(self):
+        self._try(cache_record, judge_cache, CACHE_CASES)
+
+    def test_servers(self):
+        self._try(servers_record, judge_servers, SERVER_CASES)

@@ -1,0 +1,165 @@
+"""Views, epochs, barriers, state transfer and the five-second deadlines."""
+
+from bisect import bisect_right
+from collections import Counter
+from itertools import pairwise
+
+from ..record import NEVER, SECOND
+from .history import History, Stay, last_view, server_of
+from .verdict import Verdict
+
+DEADLINE = 5 * SECOND
+
+
+def one_story(history: History, verdict: Verdict):
+    for first, *others in history.views.values():
+        for stay in others:
+            verdict.expect(stay.members == first.members, "%s and %s disagree", first, stay)
+    for stay in history.stays:
+        verdict.expect(stay.member.name in stay.members, "%s is not listed", stay)
+        if stay.next:
+            verdict.expect(stay.next.view[1] == stay.view[1] + 1, "%s went on to %s", stay, stay.next)
+    verdict.figures["views"] = len(history.views)
+
+
+def one_primary(history: History, verdict: Verdict):
+    for (epoch, number), (stay, *_) in history.views.items():
+        if before := history.views.get((epoch, number - 1)):
+            kept = set(before[0].members).intersection(stay.members)
+            verdict.expect(2 * len(kept) > len(before[0].members), "%s keeps only %s", stay, kept)
+    for fault in history.timeline.faults:
+        # It counts only if the flush that the victim was seen in had not ended when it died.
+        if fault.get("in_flush") and fault["servers"][0] in history.group.roster:
+            old = _newest(history, fault["t"])
+            verdict.figures["crashes in a flush"] += _lists_an_earlier_victim(history, old, fault)
+
+
+def _lists_an_earlier_victim(history: History, stay: Stay, fault: dict) -> bool:
+    first = next(f for f in history.timeline.faults if f["id"] == fault["id"] - 1)
+    return not set(first["servers"]).isdisjoint(map(server_of, stay.members))
+
+
+def _newest(history: History, t: float) -> Stay:
+    firsts = [stays[0] for stays in history.views.values()]
+    return firsts[max(bisect_right(firsts, t, key=lambda stay: stay.t) - 1, 0)]
+
+
+def recovery(history: History, verdict: Verdict):
+    """After a lone fault, in 5 s, a majority has a view without the rest, and the rest know it."""
+    for fault in history.timeline.faults:
+        due = fault["t"] + DEADLINE
+        if not fault.get("alone") or fault["until"] < due:
+            continue
+        listed = set(_newest(history, fault["t"]).members)
+        hit = {name for name in listed if server_of(name) in fault["servers"]}
+        for side in [listed - hit] + [hit] * (fault["do"] == "cut") if hit else ():
+            members = [history.members[name] for name in side if name in history.members]
+            if 2 * len(side) <= len(listed):
+                for member in members:
+                    knows = member.excluded <= due or member.in_minority(due)
+                    verdict.expect(knows, "%s knew of no minority 5 s after %s", member, fault)
+                continue
+            new = {
+                member: next(
+                    (
+                        s.t
+                        for s in member.stays
+                        if s.t > fault["began"] and not (listed - side) & set(s.members)
+                    ),
+                    NEVER,
+                )
+                for member in members
+            }
+            late = [member for member, t in new.items() if min(t, member.excluded) > due]
+            verdict.expect(not late and min(new.values()) <= due, "no view at %s 5 s after %s", late, fault)
+            slowest = max((t for t in new.values() if t != NEVER), default=fault["t"]) - fault["t"]
+            verdict.figures["most ms to a view"] = max(verdict.figures["most ms to a view"], slowest // 1000)
+
+
+def barriers(history: History, verdict: Verdict):
+    ended, newer_epoch = {}, NEVER
+    for epoch in reversed(history.epochs.values()):
+        soonest = newer_epoch
+        for view in sorted({stay.view for stay in epoch}, reverse=True):
+            ended[view], soonest = soonest, min(soonest, history.views[view][0].t)
+        newer_epoch = soonest
+    for barrier in history.barriers:
+        end = ended[barrier["epoch"], barrier["view"]]
+        verdict.expect(not barrier["passed"] or barrier["began"] <= end, "ended at t=%s: %s", end, barrier)
+        verdict.figures["passed"] += barrier["passed"]
+        verdict.figures["begun after their view had ended"] += barrier["began"] > end
+
+
+def state_transfer(history: History, verdict: Verdict):
+    for first, *others in history.views.values():
+        for stay in others:
+            verdict.expect(stay.tally == first.tally, "%s and %s differ in state", first, stay)
+    for snapshot in history.snapshots:
+        verdict.expect(snapshot["whole"], "damaged: %s", snapshot)
+    verdict.figures["snapshots"] = len(history.snapshots)
+
+
+def _counts(stay: Stay) -> Counter:
+    return Counter({server: count for server, (count, _) in stay.tally.items()})
+
+
+def new_epochs(history: History, verdict: Verdict):
+    """Only when the old one is dead, and from the most advanced state that is left."""
+    for old, (founder, *_) in pairwise(history.epochs.values()):
+        last, t = history.views[last_view(old)], founder.t
+        members = [history.members[name] for name in last[0].members if name in history.members]
+        alive = [member for member in members if min(member.excluded, member.process.last) > t]
+        verdict.expect(2 * len(alive) <= len(last[0].members), "%s, though %s lived", founder, alive)
+        verdict.expect(last[0].t < t, "%s after %s", last[0], founder)
+        for process in (process for process in history.processes if process.first < t < process.last):
+            stay = next((stay for stay in reversed(process.stays) if stay.t < t), None)
+            if stay and stay.view[0] == old[0].view[0] and not any(stay.t < r < t for r in process.resets):
+                verdict.expect(_counts(founder) >= _counts(stay), "%s has less than %s", founder, stay)
+        verdict.figures["new epochs"] += 1
+
+
+def _stable_by_the_end(history: History, epoch: list[Stay]) -> Counter:
+    view = last_view(epoch)
+    counts = _counts(history.views[view][0])
+    for name in history.views[view][0].members:
+        sends = history.members[name].sends if name in history.members else []
+        here = [seq for seq, where in history.delivered_in[name].items() if where == view]
+        counts[server_of(name)] += sum(sends[seq - 1].when("stable") is not None for seq in here)
+    return counts
+
+
+def origins(history: History, verdict: Verdict):
+    old = None
+    for epoch in history.epochs.values():
+        founder = epoch[0]
+        verdict.expect({stay.origin for stay in epoch} == {founder.origin}, "origins differ: %s", founder)
+        verdict.figures[founder.origin] += 1
+        if old and founder.origin == "nothing-lost":
+            lost = _stable_by_the_end(history, old) - _counts(founder)
+            verdict.expect(not lost, "%s says that nothing is lost, and lacks %s", founder, lost)
+        elif old and founder.origin == "first-start":
+            restarts = [
+                undo for undo in history.timeline.lines["undo"] if old[0].t < undo["began"] < founder.t
+            ]
+            wiped = {server for undo in restarts for server, disk in undo["disks"].items() if disk == "empty"}
+            verdict.expect(wiped >= set(history.group.roster), "%s says first-start", founder)
+        elif not old:
+            verdict.expect(founder.origin == "first-start", "%s says %s", founder, founder.origin)
+        old = epoch
+
+
+def protocol(history: History, verdict: Verdict):
+    """Only documented replies and events, in a possible order; and no client is dropped unbidden."""
+    for name, line in history.oddities:
+        verdict.expect(False, "%s: %s", name, line)
+    for process in history.processes:
+        server = process.name.partition(".")[0]
+        deaths = history.timeline.hits(server, process.first, NEVER, ("kill", "vanish", "stop"))
+        death = next((fault for fault in deaths if fault["t"] > process.first), None)
+        if death is None:
+            verdict.expect(process.last >= history.timeline.end, "%s stops for no reason", process.name)
+        elif death["kind"] in ("stop", "leave"):
+            verdict.expect(process.left, "%s never read `left` after %s", process.name, death)
+
+
+JUDGES = [one_story, one_primary, recovery, barriers, state_transfer, new_epochs, origins, protocol]
