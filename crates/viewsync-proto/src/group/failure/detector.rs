@@ -1,8 +1,8 @@
 //! Who is well, as one member of one view sees it.
 //!
-//! In calm, a member pings every other that has been quiet for a beat. One that sees trouble
+//! In calm, a member watches only its neighbours, which costs next to nothing. One that sees trouble
 //! raises an alert, and while that lasts everyone sends its opinion to everyone. So nobody is
-//! evicted on one observer's word, and every member is always observed by all.
+//! evicted on one observer's word, yet the all-to-all traffic is paid for only when it is needed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -184,7 +184,7 @@ impl Detector {
     fn is_troubled(&mut self, cx: &mut Context, inside: &Introspection) -> bool {
         let beat = cx.beat();
         let mut unanswered = false;
-        for rank in self.others().iter() {
+        for rank in inside.neighbours.iter() {
             unanswered |= cx.links.watch(cx.now, &self.view.members[rank].server) >= beat * 3 / 4;
         }
         let Opinion { crashed, wedged, wants_change, .. } = self.mine;
