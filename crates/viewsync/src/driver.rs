@@ -1,7 +1,6 @@
 //! The task that polls the node: after each round of inputs, and at its deadlines.
 
 use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -9,6 +8,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use viewsync_proto::Time;
 
+use crate::alarm::Alarm;
 use crate::answer::Answer;
 use crate::data_dir::DataDir;
 use crate::net::Network;
@@ -39,7 +39,7 @@ impl Driver {
     }
 
     async fn drive(&self) {
-        let mut timer = pin!(tokio::time::sleep(LONGEST_SLEEP));
+        let mut alarm = Alarm::new();
         let mut armed_for = Time::NEVER;
         let mut chores = Vec::new();
         poll_fn(|cx| {
@@ -57,11 +57,7 @@ impl Driver {
                 cx.waker().wake_by_ref();
             } else if let Some(time) = rearming(now, armed_for, deadline) {
                 armed_for = time;
-                // A new timer, since one that is merely reset still wakes the thread at its old time.
-                timer.set(tokio::time::sleep_until(self.shared.instant_of(time)));
-                if pin!(tokio::task::unconstrained(timer.as_mut())).poll(cx).is_ready() {
-                    cx.waker().wake_by_ref();
-                }
+                alarm.set(cx, self.shared.instant_of(time), time - now);
             }
             Poll::Pending
         })
