@@ -1,6 +1,7 @@
 //! The task that polls the node: after each round of inputs, and at its deadlines.
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -8,7 +9,6 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use viewsync_proto::Time;
 
-use crate::alarm::Alarm;
 use crate::answer::Answer;
 use crate::data_dir::DataDir;
 use crate::net::Network;
@@ -39,7 +39,7 @@ impl Driver {
     }
 
     async fn drive(&self) {
-        let mut alarm = Alarm::new();
+        let mut timer = pin!(tokio::time::sleep(LONGEST_SLEEP));
         let mut armed_for = Time::NEVER;
         let mut chores = Vec::new();
         poll_fn(|cx| {
@@ -57,7 +57,11 @@ impl Driver {
                 cx.waker().wake_by_ref();
             } else if let Some(time) = rearming(now, armed_for, deadline) {
                 armed_for = time;
-                alarm.set(cx, self.shared.instant_of(time), time - now);
+                // A new timer, since one that is merely reset still wakes the thread at its old time.
+                timer.set(tokio::time::sleep_until(self.shared.instant_of(time)));
+                if pin!(tokio::task::unconstrained(timer.as_mut())).poll(cx).is_ready() {
+                    cx.waker().wake_by_ref();
+                }
             }
             Poll::Pending
         })

@@ -1,9 +1,9 @@
 //! Small views: every sender writes straight to every other member, and hears straight back.
 //!
-//! A member writes whatever news it has, at most once in each interval.
+//! On each edge, a member sends when it owes an acknowledgement, or when what it sent before has been
+//! acknowledged. So each edge carries about one write each way for each round trip.
 
 use super::edge::{Edge, Offer, PATIENCE};
-use super::interval::INTERVAL;
 use crate::group::context::Context;
 use crate::group::stream::{Changes, Streams};
 use crate::ranks::{Rank, Ranks};
@@ -16,6 +16,7 @@ struct Peer {
     edge: Edge,
     /// Its progress in this member's stream.
     ack: Progress,
+    sent_at: Time,
 }
 
 impl Peer {
@@ -23,6 +24,12 @@ impl Peer {
         self.edge
             .told(self.edge.rank)
             .is_some_and(|told| told != streams.all_progress()[self.edge.rank])
+    }
+
+    fn is_clear(&self, cx: &mut Context, me: Rank) -> bool {
+        self.edge.sent(me).is_some_and(|sent| {
+            sent <= self.ack.held.max(Streams::VIEW_CHUNK) || cx.is_due(self.sent_at + PATIENCE)
+        })
     }
 }
 
@@ -32,22 +39,19 @@ pub(super) struct Direct {
     /// Whether the application has caught up, or been waited for long enough. Writing only then lets
     /// "held" and "delivered" go in one acknowledgement.
     rested: bool,
-    wrote_at: Time,
     /// Kept only to spare an allocation.
     counters: Vec<Progress>,
 }
 
 impl Direct {
     pub fn new(size: usize, me: Rank) -> Direct {
-        let peer = |rank| Peer { edge: Edge::new(rank, Ranks::only(me)), ack: Progress::default() };
+        let peer = |rank| Peer {
+            edge: Edge::new(rank, Ranks::only(me)),
+            ack: Progress::default(),
+            sent_at: Time::default(),
+        };
         let peers = (0..size).filter(|&rank| rank != me).map(peer).collect();
-        Direct {
-            me,
-            peers,
-            rested: true,
-            wrote_at: Time::default(),
-            counters: vec![Progress::default(); size],
-        }
+        Direct { me, peers, rested: true, counters: vec![Progress::default(); size] }
     }
 
     pub fn edge_to(&mut self, rank: Rank) -> Option<&mut Edge> {
@@ -71,29 +75,28 @@ impl Direct {
         streams.agree(self.me, self.peers.iter().map(|peer| peer.ack).fold(own, Progress::least));
     }
 
-    pub fn is_my_turn(&mut self, cx: &mut Context, offer: Offer) -> bool {
+    pub fn is_my_turn(&mut self, cx: &mut Context, streams: &Streams, offer: Offer) -> bool {
         self.rested = offer.busy_since.is_none_or(|since| cx.is_due(since + PATIENCE));
-        offer.has_sends && self.rested && cx.is_due(self.wrote_at + *INTERVAL)
+        let is_due = |peer: &Peer| peer.is_owed_ack(streams) || peer.is_clear(cx, self.me);
+        offer.has_sends && self.rested && (self.peers.is_empty() || self.peers.iter().any(is_due))
     }
 
     pub fn transmit(&mut self, cx: &mut Context, view: &View, streams: &Streams) {
         let agreed = streams.agreed(self.me);
-        let tick = self.wrote_at + *INTERVAL;
         for peer in &mut self.peers {
             // Others hear of stability with the next chunk, unless they are waiting to deliver.
             let awaited = cx.charter.delivery == Delivery::Safe
                 && peer.edge.told(self.me).is_some_and(|told| told.held < agreed.held);
-            let has_news = awaited || peer.is_owed_ack(streams) || peer.edge.has_chunks();
-            let ticked = has_news && self.rested && cx.is_due(tick);
-            if ticked {
-                self.wrote_at = cx.now;
-            }
-            if peer.edge.is_pressing() || ticked {
-                let edge = &mut peer.edge;
+            let has_news = awaited
+                || peer.is_owed_ack(streams)
+                || peer.edge.has_chunks() && peer.is_clear(cx, self.me);
+            if peer.edge.is_pressing() || has_news && self.rested {
+                let Peer { edge, sent_at, .. } = peer;
                 self.counters.fill(Progress::default());
                 self.counters[self.me] = agreed;
                 self.counters[edge.rank] = streams.all_progress()[edge.rank];
                 edge.flush(cx, view, streams, &self.counters, Wave::default());
+                *sent_at = cx.now;
             }
         }
     }

@@ -92,6 +92,11 @@ impl Edge {
         self.owed || self.unsent_bytes >= WORTH_A_WRITE_BYTES
     }
 
+    /// The last chunk of this sender that has been sent.
+    pub fn sent(&self, sender: Rank) -> Option<u64> {
+        self.sent.get(sender).copied()
+    }
+
     /// The counter that the neighbour has been told for this sender.
     pub fn told(&self, sender: Rank) -> Option<Progress> {
         self.told.get(sender).copied()

@@ -9,7 +9,6 @@
 
 mod direct;
 mod edge;
-mod interval;
 mod layout;
 mod tree;
 
@@ -134,7 +133,7 @@ impl Spread {
     /// Whether this member is about to write, and so should seal what it has to send.
     pub fn is_my_turn(&mut self, cx: &mut Context, streams: &Streams, offer: Offer) -> bool {
         match &mut self.plan {
-            Plan::Direct(direct) => direct.is_my_turn(cx, offer),
+            Plan::Direct(direct) => direct.is_my_turn(cx, streams, offer),
             Plan::Tree(tree) => tree.is_my_turn(cx, streams, offer),
         }
     }

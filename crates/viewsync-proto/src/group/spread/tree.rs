@@ -8,8 +8,9 @@
 //! A wave wakes everyone, so the root lets a thin one wait a little for company. And unless waves
 //! are following each other closely, a member with something to send does not wait to be asked.
 
+use std::time::Duration;
+
 use super::edge::{Edge, Offer, PATIENCE};
-use super::interval::{AT_ROOT, INTERVAL};
 use super::layout::{parent_of, subtree};
 use crate::group::context::Context;
 use crate::group::stream::{Changes, Streams};
@@ -19,6 +20,8 @@ use crate::time::Time;
 use crate::view::View;
 use crate::wire::{Data, Malformed, Progress, Wave};
 
+/// The longest that the root lets a thin wave wait for company.
+const FARE: Duration = Duration::from_millis(6);
 /// How often a member may speak unasked between two waves.
 const UNASKED_TURNS: u32 = 4;
 
@@ -30,6 +33,28 @@ struct Child {
     /// The last word that it has been sent, and the last wave that it has answered.
     asked: Wave,
     answered: u64,
+}
+
+/// The root's account of whether another wave is worth its writes. One message for each member pays
+/// for a wave, and so does waiting; a quiet group always has one wave in hand.
+#[derive(Default)]
+struct Fare {
+    /// When the waves so far will have been paid for.
+    paid_at: Time,
+    messages: usize,
+}
+
+impl Fare {
+    fn earn(&mut self, messages: usize, size: usize) {
+        self.messages += messages;
+        self.paid_at = self.paid_at - FARE.mul_f64(messages as f64 / size as f64);
+    }
+
+    /// Returns whether the wave is so full that the next one is sure to follow soon.
+    fn spend(&mut self, now: Time, size: usize) -> bool {
+        self.paid_at = self.paid_at.max(now - FARE) + FARE;
+        std::mem::take(&mut self.messages) >= size * 2 / 3
+    }
 }
 
 pub(super) struct Tree {
@@ -48,11 +73,7 @@ pub(super) struct Tree {
     acks_moved: bool,
     /// Whether what is agreed may have moved since the children were last considered.
     agreed_moved: bool,
-    /// When this member last wrote to its children.
-    wrote_down_at: Time,
-    rested: bool,
-    /// How many have reached the root since the last wave.
-    messages: usize,
+    fare: Fare,
     /// The least progress in this member's subtree.
     acks: Vec<Progress>,
 }
@@ -76,9 +97,7 @@ impl Tree {
             wave_due: false,
             acks_moved: false,
             agreed_moved: false,
-            wrote_down_at: Time::default(),
-            rested: true,
-            messages: 0,
+            fare: Fare::default(),
             acks: nothing,
         }
     }
@@ -128,7 +147,7 @@ impl Tree {
         self.acks_moved |= !(changes.grown | changes.delivered).is_empty();
         if self.parent.is_none() && std::mem::take(&mut self.acks_moved) {
             self.wave_due |= !changes.grown.is_empty();
-            self.messages += changes.messages;
+            self.fare.earn(changes.messages, streams.len());
             self.add_up_acks(streams);
             self.acks.iter().enumerate().for_each(|(sender, &ack)| streams.agree(sender, ack));
             self.agreed_moved = true;
@@ -150,11 +169,6 @@ impl Tree {
     }
 
     pub fn is_my_turn(&mut self, cx: &mut Context, streams: &Streams, offer: Offer) -> bool {
-        if !*AT_ROOT {
-            self.rested = offer.busy_since.is_none_or(|since| cx.is_due(since + PATIENCE));
-            let wrote_at = if self.parent.is_some() { self.spoke_at } else { self.wrote_down_at };
-            return offer.has_sends && self.rested && cx.is_due(wrote_at + *INTERVAL);
-        }
         match &self.parent {
             None => self.start_wave(cx, streams, offer),
             Some(_) if self.answered < self.wave.number => {
@@ -187,12 +201,12 @@ impl Tree {
     fn start_wave(&mut self, cx: &mut Context, streams: &Streams, offer: Offer) -> bool {
         let has_chunks = offer.has_sends || self.wave_due;
         let answered = self.children_answered() == self.wave.number;
-        let go = has_chunks && cx.is_due(self.spoke_at + *INTERVAL);
+        let go = has_chunks
+            && (answered || cx.is_due(self.spoke_at + PATIENCE))
+            && cx.is_due(self.fare.paid_at);
         if go {
-            self.wave = Wave {
-                number: self.wave.number + 1,
-                hold: std::mem::take(&mut self.messages) >= streams.len() * 2 / 3,
-            };
+            self.wave =
+                Wave { number: self.wave.number + 1, hold: self.fare.spend(cx.now, streams.len()) };
             self.spoke_at = cx.now;
         } else if answered && !has_chunks {
             self.wave.hold = false;
@@ -201,9 +215,6 @@ impl Tree {
     }
 
     pub fn transmit(&mut self, cx: &mut Context, view: &View, streams: &Streams, my_turn: bool) {
-        if !*AT_ROOT {
-            return self.transmit_by_the_clock(cx, view, streams);
-        }
         self.transmit_down(cx, view, streams);
         self.wave_due &= !(my_turn && self.parent.is_none());
         if !self.parent.as_ref().is_some_and(|parent| my_turn || parent.is_pressing()) {
@@ -221,36 +232,6 @@ impl Tree {
         self.acks_moved = false;
         let wave = Wave { number: self.answered, hold: false };
         self.parent.iter_mut().for_each(|parent| parent.flush(cx, view, streams, &self.acks, wave));
-    }
-
-    /// With no waves: news goes each way at most once in each interval.
-    fn transmit_by_the_clock(&mut self, cx: &mut Context, view: &View, streams: &Streams) {
-        let safe = cx.charter.delivery == Delivery::Safe;
-        let tick = self.wrote_down_at + *INTERVAL;
-        for Child { edge, subtree, .. } in &mut self.children {
-            let senders = if safe { Ranks::all(streams.len()) } else { *subtree };
-            let is_new = |sender| edge.told(sender).is_some_and(|t| t != streams.agreed(sender));
-            let ticked = (edge.has_chunks() || senders.iter().any(is_new)) && cx.is_due(tick);
-            if ticked {
-                self.wrote_down_at = cx.now;
-            }
-            if ticked || edge.is_pressing() {
-                edge.flush(cx, view, streams, streams.all_agreed(), Wave::default());
-            }
-        }
-        let Some(parent) = &self.parent else { return };
-        let pressing = parent.is_pressing();
-        let has_news = parent.has_chunks() || self.has_acks_for_parent(streams);
-        let ticked = has_news && self.rested && cx.is_due(self.spoke_at + *INTERVAL);
-        if ticked {
-            self.spoke_at = cx.now;
-        }
-        if ticked || pressing {
-            self.add_up_acks(streams);
-            self.acks_moved = false;
-            let (acks, wave) = (&self.acks, Wave::default());
-            self.parent.iter_mut().for_each(|parent| parent.flush(cx, view, streams, acks, wave));
-        }
     }
 
     fn transmit_down(&mut self, cx: &mut Context, view: &View, streams: &Streams) {
