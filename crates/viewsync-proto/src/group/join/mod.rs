@@ -1,5 +1,6 @@
 //! Joining: all the slow work happens before the view change, and holds nobody up.
 
+mod archive;
 mod backlog;
 mod damping;
 mod donor;
