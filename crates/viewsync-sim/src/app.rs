@@ -274,10 +274,7 @@ impl App {
                     self.unacknowledged.push((stay, message));
                 }
             }
-            (Event::Replay(messages), Stage::Replaying | Stage::Excluded) => {
-                self.stage = Stage::Replaying;
-                self.apply(at.oracle, messages)?;
-            }
+            (Event::Replay(messages), Stage::Replaying) => drop(self.apply(at.oracle, messages)?),
             (event @ (Event::Minority | Event::Primary), Stage::Member { refusals, .. }) => {
                 tell!("is told {event:?}");
                 refusals.told_minority(matches!(event, Event::Minority));

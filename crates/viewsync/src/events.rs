@@ -15,7 +15,6 @@ use crate::snapshot::SnapshotWriter;
 /// - At a group's first start, everyone gets `Reset`, then `View`.
 /// - A joiner gets `Reset`, any `SnapshotPart`s, `SnapshotEnd`, any `Replay`s, then `View`. Another
 ///   `Reset` may interrupt that at any point.
-/// - A member that was out only briefly may keep its state: `Excluded`, any `Replay`s, then `View`.
 /// - When a group is formed anew, its founder gets `Excluded` and then a `View` of itself alone, and
 ///   keeps its state. The others join it. [`View::origin`] says whether data may have been lost.
 #[derive(Debug)]

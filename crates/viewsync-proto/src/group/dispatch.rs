@@ -156,7 +156,7 @@ impl Group {
                 }
                 return Ok(());
             }
-            (Transfer::Learn { member: learner, window_bytes, bookmark }, Role::Member(member))
+            (Transfer::Learn { member: learner, window_bytes }, Role::Member(member))
                 if source.is(&learner)
                     && cx.charter.roster.contains(from)
                     && member.view.rank_of_server(from).is_none()
@@ -171,9 +171,8 @@ impl Group {
                     window_bytes,
                     &member.view,
                     &member.streams,
-                    bookmark,
                 );
-                id.into_iter().for_each(|id| self.app.inbox.push_snapshot_request(cx.now, id));
+                self.app.inbox.push_snapshot_request(cx.now, id);
                 true
             }
             (Transfer::Learn { .. }, _) => false,

@@ -123,7 +123,6 @@ impl Group {
             roster_digest: cx.charter.roster_digest(),
             place: Place { view: self.known.clone(), me: me.cloned(), primary, witness },
             state,
-            archive: self.donor.archived_since(),
             remembers: self.app.remembered.is_some(),
             highest_round: epochs
                 .into_iter()
@@ -334,23 +333,13 @@ impl Group {
             .filter_map(|place| place.me.as_ref())
             .filter_map(|member| view.rank_of(member));
         let half = view.members.len() / 2;
-        let bookmark = self.app.inbox.bookmark().cloned();
-        let can_replay = |rank: usize| {
-            let since = standings[&view.members[rank].server].archive;
-            since.zip(bookmark.as_ref()).is_some_and(|(since, bookmark)| since <= bookmark.view)
-        };
-        let merit = |&rank: &usize| (can_replay(rank), rank >= half, cx.host.rng.u32(..));
-        let Some(donor) = willing.max_by_key(merit) else {
+        let Some(donor) = willing.max_by_key(|&rank| (rank >= half, cx.host.rng.u32(..))) else {
             return false;
         };
         self.founding.close();
         self.app.remember(cx, view.id.epoch);
-        self.role = Role::Learning(Box::new(Learner::begin(
-            cx,
-            view.clone(),
-            view.members[donor].clone(),
-            bookmark,
-        )));
+        self.role =
+            Role::Learning(Box::new(Learner::begin(cx, view.clone(), view.members[donor].clone())));
         true
     }
 

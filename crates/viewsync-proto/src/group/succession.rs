@@ -47,10 +47,8 @@ impl Group {
                     learner.donor_answered_at = cx.now;
                 }
                 let lesson = learner.poll(cx, &mut self.app.inbox, &mut self.backlog, reaches_all);
-                if !learner.is_in_the_past() {
-                    let view = learner.view.clone();
-                    self.know(cx, view);
-                }
+                let view = learner.view.clone();
+                self.know(cx, view);
                 lesson.map(|lesson| self.end_learning(cx, lesson)).is_some()
             }
             Role::Seeking | Role::Left => false,
@@ -161,7 +159,7 @@ impl Group {
                 }
             }
         }
-        self.donor.record_decision(cx, view, streams, decision);
+        self.donor.record_decision(cx, decision);
         self.journal.record(cx, &decision.next, &decision.changes, cx.now - installing.flush_began);
         let (next, me) = (decision.next.clone(), installing.me);
         self.install(cx, next, me);

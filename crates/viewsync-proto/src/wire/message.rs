@@ -214,20 +214,12 @@ pub(crate) struct Want {
     pub last: u64,
 }
 
-/// Exactly what a former member's application has: everything before `view`, and these chunks of it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Bookmark {
-    pub view: ViewId,
-    pub position: Vec<u64>,
-}
-
 /// Between a learner and its donor.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Transfer {
     Learn {
         member: Member,
         window_bytes: u64,
-        bookmark: Option<Bookmark>,
     },
     /// The feed's items are the frame's pieces.
     Feed,
@@ -281,8 +273,6 @@ pub(crate) struct Standing {
     pub remembers: bool,
     /// The highest round of any epoch or ballot that it knows of.
     pub highest_round: u64,
-    /// The oldest view from which it could replay to a returning member.
-    pub archive: Option<ViewId>,
     pub window_bytes: u64,
 }
 

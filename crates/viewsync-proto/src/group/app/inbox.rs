@@ -16,11 +16,10 @@ use super::barrier::Barriers;
 use crate::action::{BarrierId, SnapshotId};
 use crate::chunk::{self, Chunk};
 use crate::event::{Event, Messages};
-use crate::group::stream::Streams;
 use crate::ranks::Rank;
 use crate::time::Time;
 use crate::view::{View, ViewId};
-use crate::wire::{Bookmark, StateMark};
+use crate::wire::StateMark;
 
 /// What an acknowledgement means to the protocol.
 #[derive(Debug, Clone, Copy)]
@@ -73,8 +72,6 @@ pub(crate) struct Inbox {
     told_minority: bool,
     snapshots_untaken: usize,
     state: Option<StateMark>,
-    /// Known only while the application has taken nothing since its last stay.
-    bookmark: Option<Bookmark>,
     /// Whether the driver has been told that there is something to take.
     announced: bool,
     pub delivered_messages: u64,
@@ -200,18 +197,6 @@ impl Inbox {
     fn advance(&mut self) -> Option<Event> {
         let Entry { event, mark, slip } = self.waiting.pop_front()?;
         self.state = mark.or(self.state);
-        match (&event, slip.done, &mut self.bookmark) {
-            (Some(Event::View { view, .. }), _, bookmark) => {
-                let position = vec![Streams::VIEW_CHUNK; view.members.len()];
-                *bookmark = Some(Bookmark { view: view.id, position });
-            }
-            (_, Some(Done::Chunk { sender, number, .. }), Some(bookmark)) => {
-                bookmark.position[sender] = number
-            }
-            (Some(Event::Reset | Event::Replay(_)), _, bookmark) => *bookmark = None,
-            (_, _, bookmark) if mark.is_some() => *bookmark = None,
-            _ => {}
-        }
         self.taken.push_back(Slip { count: self.taken_count, ..slip });
         event
     }
@@ -303,10 +288,6 @@ impl Inbox {
 
     pub fn snapshots_untaken(&self) -> usize {
         self.snapshots_untaken
-    }
-
-    pub fn bookmark(&self) -> Option<&Bookmark> {
-        self.bookmark.as_ref()
     }
 
     pub fn state(&self) -> Option<StateMark> {

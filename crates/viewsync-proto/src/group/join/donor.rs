@@ -6,7 +6,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tracing::debug;
 
-use super::archive::Archive;
 use super::damping::Damping;
 use super::feed::Item;
 use crate::action::{Action, SnapshotError, SnapshotId};
@@ -19,8 +18,8 @@ use crate::ranks::Rank;
 use crate::settings::MAX_MESSAGE_BYTES;
 use crate::status::Change;
 use crate::time::Time;
-use crate::view::{Member, View, ViewId};
-use crate::wire::{Bookmark, Message, Proposal, Report, Sponsored, Transfer};
+use crate::view::{Member, View};
+use crate::wire::{Message, Proposal, Report, Sponsored, Transfer};
 
 /// More learners than this are better off with another donor.
 const MOST_LEARNERS: usize = 4;
@@ -78,7 +77,6 @@ impl Feed {
 pub(crate) struct Donor {
     feeds: Vec<Feed>,
     damping: Damping,
-    archive: Option<Archive>,
     last_snapshot: u64,
     /// Until when to reckon with a learner somewhere, at this donor or another.
     learners_until: Time,
@@ -100,9 +98,7 @@ impl Donor {
         self.feeds.len().max(untaken_requests) < MOST_LEARNERS
     }
 
-    /// Begins a feed at the learner's bookmark if it can. Otherwise it begins at the last chunks that
-    /// have been queued for the application, which must then supply a snapshot.
-    #[allow(clippy::too_many_arguments)]
+    /// Begins a feed at the last chunks that have been queued for the application.
     pub fn begin(
         &mut self,
         cx: &Context,
@@ -111,8 +107,7 @@ impl Donor {
         window_bytes: u64,
         view: &Arc<View>,
         streams: &Streams,
-        bookmark: Option<Bookmark>,
-    ) -> Option<SnapshotId> {
+    ) -> SnapshotId {
         self.drop_feeds(|feed| feed.learner.server == learner.server);
         debug!(%learner, "began to feed a learner");
         self.last_snapshot += 1;
@@ -135,20 +130,9 @@ impl Donor {
             ready_since: None,
             sponsored: false,
         };
-        match bookmark.and_then(|bookmark| self.archive.as_ref()?.replay(&bookmark)) {
-            Some(items) => {
-                feed.snapshot = None;
-                items.iter().for_each(|item| feed.push(item));
-            }
-            None => feed.push(&Item::Start(view.clone(), streams.all_queued())),
-        }
-        let snapshot = feed.snapshot;
+        feed.push(&Item::Start(view.clone(), streams.all_queued()));
         self.feeds.push(feed);
-        snapshot
-    }
-
-    pub fn archived_since(&self) -> Option<ViewId> {
-        self.archive.as_ref().map(Archive::oldest_view)
+        SnapshotId(self.last_snapshot)
     }
 
     fn drop_feeds(&mut self, mut ends: impl FnMut(&Feed) -> bool) {
@@ -158,20 +142,11 @@ impl Donor {
     }
 
     pub fn record_chunk(&mut self, sender: Rank, chunk: &Chunk) {
-        self.archive.iter_mut().for_each(|archive| archive.record_chunk(sender, chunk));
         self.feeds.iter_mut().for_each(|feed| feed.push(&Item::Chunk(sender, chunk.clone())));
     }
 
     /// A view has ended, and all its chunks have been recorded.
-    pub fn record_decision(
-        &mut self,
-        cx: &Context,
-        view: &Arc<View>,
-        streams: &Streams,
-        decision: &Proposal,
-    ) {
-        self.archive = self.archive.take().or_else(|| Archive::open(cx, view, streams, decision));
-        self.archive.iter_mut().for_each(|archive| archive.record_decision(cx, decision));
+    pub fn record_decision(&mut self, cx: &Context, decision: &Proposal) {
         self.drop_feeds(|feed| decision.next.rank_of_server(&feed.learner.server).is_some());
         for feed in &mut self.feeds {
             feed.push(&Item::Decided(Box::new(decision.clone())));
@@ -252,12 +227,10 @@ impl Donor {
     }
 
     pub fn end_stay(&mut self) {
-        self.archive = None;
         self.drop_feeds(|_| true);
     }
 
     pub fn poll(&mut self, cx: &mut Context) {
-        self.archive.take_if(|archive| archive.is_spent(cx));
         self.drop_feeds(|feed| {
             let lost = cx.links.has_crashed(&feed.learner)
                 || cx.now - feed.heard_at > PATIENCE_BEATS * cx.beat();
@@ -312,7 +285,6 @@ impl Donor {
 
     /// Feeds share their chunks, so the longest stands for all of them.
     pub fn bytes(&self) -> usize {
-        let archived = self.archive.as_ref().map_or(0, |archive| archive.bytes);
-        self.feeds.iter().map(|feed| feed.bytes).fold(archived, usize::max)
+        self.feeds.iter().map(|feed| feed.bytes).max().unwrap_or(0)
     }
 }

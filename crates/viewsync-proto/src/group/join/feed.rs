@@ -19,13 +19,10 @@ const START: u8 = MAX_MEMBERS as u8;
 const PART: u8 = START + 1;
 const END: u8 = START + 2;
 const DECIDED: u8 = START + 3;
-const RESUME: u8 = START + 4;
 
 pub(super) enum Item {
     /// The snapshot reflects this view up to these chunks.
     Start(Arc<View>, Vec<u64>),
-    /// In place of a snapshot: the learner's own state, which reflects this much, will do.
-    Resume(Arc<View>, Vec<u64>),
     Part(Bytes),
     End,
     /// The sender's next chunk.
@@ -46,7 +43,6 @@ impl Item {
         }
         match self {
             Item::Start(view, position) => (START, encoded(&(view, position))),
-            Item::Resume(view, position) => (RESUME, encoded(&(view, position))),
             Item::Part(part) => (PART, part.clone()),
             Item::End => (END, Bytes::new()),
             Item::Chunk(sender, chunk) => (*sender as u8, chunk.bytes().clone()),
@@ -58,15 +54,12 @@ impl Item {
         let item = match tag {
             ..START => Chunk::parse(bytes, Bytes::copy_from_slice)
                 .map(|chunk| Item::Chunk(tag.into(), chunk)),
-            START | RESUME => postcard::from_bytes::<(Arc<View>, Vec<u64>)>(bytes)
+            START => postcard::from_bytes::<(Arc<View>, Vec<u64>)>(bytes)
                 .ok()
                 .filter(|(view, position)| {
                     view.is_well_formed() && position.len() == view.members.len()
                 })
-                .map(|(view, position)| match tag {
-                    START => Item::Start(view, position),
-                    _ => Item::Resume(view, position),
-                }),
+                .map(|(view, position)| Item::Start(view, position)),
             PART if bytes.len() <= MAX_MESSAGE_BYTES => {
                 Some(Item::Part(Bytes::copy_from_slice(bytes)))
             }

@@ -18,7 +18,7 @@ use crate::ranks::Ranks;
 use crate::settings::MAX_MESSAGE_BYTES;
 use crate::time::Time;
 use crate::view::{Member, View, ViewId};
-use crate::wire::{Bookmark, InView, Malformed, Pieces, Proposal, Report, Transfer};
+use crate::wire::{InView, Malformed, Pieces, Proposal, Report, Transfer};
 
 /// In beats: how long a donor's application may take over the next part of a snapshot.
 const PATIENCE_BEATS: u32 = 600;
@@ -48,8 +48,6 @@ pub(crate) struct Learner {
     /// The view that the queued chunks belong to, and the last one of each sender.
     pub view: Arc<View>,
     pub position: Vec<u64>,
-    /// The view that it found the group in. A replay begins before that.
-    found_in: ViewId,
     snapshot: Snapshot,
     snapshot_moved_at: Time,
     pub donor_answered_at: Time,
@@ -66,12 +64,7 @@ pub(crate) struct Learner {
 }
 
 impl Learner {
-    pub fn begin(
-        cx: &mut Context,
-        view: Arc<View>,
-        donor: Member,
-        bookmark: Option<Bookmark>,
-    ) -> Learner {
+    pub fn begin(cx: &mut Context, view: Arc<View>, donor: Member) -> Learner {
         let (me, transfer) = (cx.new_member(), cx.host.rng.u64(..));
         debug!(group = %cx.charter.name, %donor, "began to learn");
         // Never repeated: if it is lost, the next report is declined and a new attempt begins.
@@ -79,13 +72,12 @@ impl Learner {
         cx.send_transfer(
             &donor.server,
             transfer,
-            Transfer::Learn { member: me.clone(), window_bytes, bookmark },
+            Transfer::Learn { member: me.clone(), window_bytes },
         );
         Learner {
             me,
             donor,
             transfer,
-            found_in: view.id,
             view,
             position: Vec::new(),
             snapshot: Snapshot::Awaited,
@@ -102,10 +94,6 @@ impl Learner {
 
     pub fn committed_in(&self) -> Option<ViewId> {
         self.committed.then_some(self.view.id)
-    }
-
-    pub fn is_in_the_past(&self) -> bool {
-        self.view.id.epoch == self.found_in.epoch && self.view.id < self.found_in
     }
 
     pub fn is_stranded(&self) -> bool {
@@ -151,15 +139,6 @@ impl Learner {
         match item {
             Item::Start(view, position) if self.position.is_empty() => {
                 (self.view, self.position) = (view, position)
-            }
-            Item::Resume(view, position)
-                if self.position.is_empty()
-                    && inbox
-                        .bookmark()
-                        .is_some_and(|b| b.view == view.id && b.position == position) =>
-            {
-                debug!("a learner keeps its state, and replays what it missed");
-                (self.view, self.position, self.snapshot) = (view, position, Snapshot::Applied)
             }
             Item::Part(part) if expected => inbox.push_snapshot_part(cx.now, part),
             Item::End if expected => {
@@ -236,7 +215,6 @@ impl Learner {
         }
         let level = self.snapshot == Snapshot::Applied
             && backlog.is_empty()
-            && !self.is_in_the_past()
             && inbox.lag(cx.now) < cx.beat() / 2;
         // While it waits for the feed to bring the next view, it stays ready in the last, which
         // commits it to nothing but keeps its probation running.

@@ -1,6 +1,5 @@
 //! Joining: all the slow work happens before the view change, and holds nobody up.
 
-mod archive;
 mod backlog;
 mod damping;
 mod donor;
