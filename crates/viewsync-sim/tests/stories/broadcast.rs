@@ -83,7 +83,7 @@ fn a_send_during_a_flush_waits_unless_it_is_tied_to_the_view() {
 #[test]
 fn the_largest_message_gets_through_a_reset_and_a_larger_one_is_refused() {
     let (mut stage, [a, b, _]) = Stage::of();
-    let mut send = |bytes| (*stage).send(a, 0, bytes, false).unwrap().unwrap();
+    let mut send = |bytes| stage.send_bytes(a, bytes, false);
     assert!(matches!(send(MAX_MESSAGE_BYTES + 1), Err(SendError::TooLarge { .. })));
     let message = send(MAX_MESSAGE_BYTES).unwrap();
     stage.wait(MS + MS / 2);

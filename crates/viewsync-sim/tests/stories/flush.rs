@@ -64,8 +64,11 @@ fn of_two_rival_coordinators_only_the_later_can_decide() {
 fn a_cut_that_only_the_dead_held_is_never_decided() {
     let (mut stage, [a, b, c, d, e]) = Stage::of();
     stage.mute(e, &[b, c, d]);
-    let message = stage.send(e);
+    // A proposal brings a little of its cut along, and the first of these uses up that room.
+    stage.send_bytes(e, 100_000, false).unwrap();
+    let message = stage.send_bytes(e, 100_000, false).unwrap();
     stage.wait(20 * MS);
+    assert!(stage.has(a, message));
     stage.vanish(e);
 
     // The proposal arrives, with the message in its cut. Requests for the message do not.

@@ -35,3 +35,25 @@ fn a_learner_gives_up_a_message_that_died_with_its_donor() {
     stage.until_view_of(&survivors);
     assert!(!stage.has(joiner, message));
 }
+
+#[test]
+fn a_learner_admitted_as_its_donor_leaves_has_nothing_outside_the_cut() {
+    let (mut stage, [a, b, c, d, e, joiner]) = Stage::of();
+    stage.restart(joiner, Disk::Empty);
+    let donor = stage.until_anyone("began to feed a learner");
+    let mut survivors: Vec<_> = [a, b, c, d, e].into_iter().filter(|s| *s != donor).collect();
+    let sender = survivors.pop().unwrap();
+    stage.until_it(joiner, "a learner is ready to be admitted");
+
+    // Only the donor gets the message, and so the joiner. Neither the donor nor the sender is kept.
+    stage.mute(sender, &survivors);
+    let message = stage.send(sender);
+    stage.until(|stage| stage.has(joiner, message));
+    stage.leave(donor, 0);
+
+    let before = stage.view().id.number;
+    survivors.push(joiner);
+    stage.until_view_of(&survivors);
+    assert_eq!(stage.view().id.number, before + 1);
+    assert!(survivors.iter().all(|server| stage.has(*server, message)));
+}

@@ -51,7 +51,16 @@ impl Stage {
     }
 
     pub fn try_send(&mut self, server: usize, tied: bool) -> Result<MessageId, SendError> {
-        self.0.send(server, 0, 16, tied).unwrap().expect("the server is running")
+        self.send_bytes(server, 16, tied)
+    }
+
+    pub fn send_bytes(
+        &mut self,
+        server: usize,
+        bytes: usize,
+        tied: bool,
+    ) -> Result<MessageId, SendError> {
+        self.0.send(server, 0, bytes, tied).unwrap().expect("the server is running")
     }
 
     pub fn send(&mut self, server: usize) -> MessageId {

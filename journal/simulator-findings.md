@@ -1,0 +1,61 @@
+# What the simulator found
+
+Seeds replay only at the commit named. "Before X" is X's parent. Rates are of the runs made at the time.
+
+## In the protocol
+
+| found at | seed | what happened | fix |
+| --- | --- | --- | --- |
+| a373c51 | 4547 | **Safety** (`epoch-keeps-stable`), 1 in 60,000. c's application was two views behind when its only partner in a view of two rebooted. The half rule let c found the next epoch without asking a, which had left one view earlier, was alive, and had more. Nothing stable was lost, but the state went backwards. | 3f4afc6: the half rule needs a founder that has reached the view before. Otherwise the whole roster is asked. |
+| a373c51 | 4940 | Equally slow applications, near the load that they could bear: one hovered above the lag limit while the others hovered below it, and a flush began. 27 in 60,000. | 3f4afc6: a member that was lately *strained* does not count as keeping up. |
+| a373c51 | 4202 | A ready learner whose donor had died went on naming only the donor in its status, so the operator could not tell whom to force out. | 3f4afc6 |
+| a373c51 | 7486 | A donor's feed could overshoot by 256 KiB however small the messages were. Also, the documented bound forgot the one large message that may wait in the outbox, the feed and the backlog. | 3f4afc6: the feed overshoots by its own largest item; the bound says "and three more". |
+| 3f4afc6 | 98772 | A donor left one group while another group kept its link alive. Its learner waited for ever. | cac6d4c: a learner needs answers in its own group. |
+| 3f4afc6 | 3751, 63672 | `force` was said once, and lost on a founder that still believed in its majority. It also refused a name that the status was asking for. | cac6d4c |
+| before cac6d4c | 10389 | A coordinator on a link with a round trip above `evict_after` could never finish, began again every 600 ms, and everyone kept deferring to it. | cac6d4c: nobody waits twice for one that did not get to propose. |
+| before b51fe78 | 38295, 9912 | Duels. Each ballot waited 500 ms for a slow straggler, and a rival rested only 100 to 200 ms. The fix above made this worse, by removing deference. | b51fe78: exponential back-off, and stragglers get their time once for each flush. |
+| before 75c687a | 2664, `--members 12` | In a tree, a member that missed its own eviction, and whose neighbours' links stayed up, believed itself primary for ever. Pings are not about any view. | 75c687a: it asks one neighbour every two seconds. |
+| before 75c687a | a story | When the coordinator froze, all the others began ballots in the same instant, because their turns were counted from the first trouble. | 75c687a |
+| 75c687a | 33571 | In a tree, a member that reached its neighbours but no majority could not pass its gate. That stalled the whole view, and nobody saw any trouble. | f54d0d7: an overdue barrier raises the alert. |
+| before 353857d | 6386, 12359 | A cut healed link by link. The last link looked like any broken one, and the healthy end was dropped. The cache's fault runs saw it first; a new calm mode reproduced it 7 times in 30,000. | 353857d: ties go against the end that had more trouble. |
+| 423228a | 1054572 | The coordinator fed a decision to a learner and died. The learner knew of the new view but could not pass the decision on, so its members counted as alive and could never install it: neither live nor dead, for ever. 3 in 250,000. | ead1769: a view that only learners know of does not count as alive. |
+| 423228a | 1231453 | With timeouts that differed fourfold, the hasty members found the patient ones' opinions stale, and flushed twice a second without dropping anyone. | ead1769: whoever asks twice within a beat is answered. |
+
+No seed has broken view agreement, same messages or stability.
+
+## In the simulator
+
+Each of these made a correct protocol fail, or let a wrong one pass.
+
+- **It excused a leaver** that refused sends and was then kept in one more view. The lab's audit did not, and was
+  right. The excuse is gone (8aac0a7).
+- **Healing a majority of the newest view was too little** (seed 673 at 3f4afc6). The coordinator decided and was cut
+  off before it told anyone. Two of the new view's three could talk, but they were two of the old view's four and
+  could not know. No protocol can do better in general, so the view before is healed too until an application has seen
+  the new one.
+- **A roster edit can need `force`.** If the servers taken off a roster were a majority of the last view that a
+  survivor knows, it rightly takes them for a primary that is cut off. The simulated operator now reads the status and
+  forces the group on, in that case only. This was most of the first 403 recovery failures in 60,000.
+- **Splitting reads at random wore streams down to crumbs**, until a heavily loaded link looked dead. A read now takes
+  all that has arrived. And a vanishing host silenced connections that it had not yet accepted.
+
+## Random faults were not enough
+
+The first nemesis struck at random times and at random marks. It ran 100,000 seeds clean, and then missed four of the
+design's twelve mistakes in 20,000 seeds each. Flushes were too few (2.3 a run), and seldom had anything at stake. So
+came the ambush (6457bd5), which provokes a flush while messages are unevenly spread and often ends right after a
+blow, and several bouts for each seed. A seed went from 2.3 to 4.6 ms.
+
+| mistake | failures for 10,000 seeds, before | after |
+| --- | --- | --- |
+| accepting before holding the data | 0.5 | 11 |
+| delivering before the decision | 0.5 | 3 |
+| delivering while wedged | 13.5 | 82 |
+| keeping a member that did not report | 4 | 46 |
+| a learner keeping a message outside the cut | 0 | 1 |
+
+Some mistakes still need a script. On ordered connections, a ballot's first message nearly always arrives ahead of the
+acknowledgement or stale proposal that would do the harm. [docs/testing.md](../docs/testing.md) has the whole table.
+
+Marks were chosen over test hooks because they cost the protocol nothing and cannot fall out of date: any new log
+event is at once a place to strike and a line in the report of rare branches.
