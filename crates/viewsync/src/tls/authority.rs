@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, SanType,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SanType,
 };
 use viewsync_proto::Name;
 
@@ -41,7 +41,7 @@ impl Authority {
         let mut params = params(Vec::new(), &format!("viewsync {cluster}"), expires)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate().map_err(TlsError::not_made)?;
+        let key = generate_key()?;
         let certificate_pem = params.self_signed(&key).map_err(TlsError::not_made)?.pem();
         Ok(Authority { certificate_pem, issuer: Issuer::new(params, key) })
     }
@@ -94,7 +94,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate().map_err(TlsError::not_made)?;
+        let key = generate_key()?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(TlsError::not_made)?;
         Ok(Certificate {
             server: server.name.clone(),
@@ -124,6 +124,11 @@ pub fn issue_missing(fleet: &Fleet, dir: &Path, validity: Duration) -> Result<Ve
         }
     }
     Ok(issued)
+}
+
+/// P-256 by name: *ring* has no fast code for P-384, and every pair of peers shakes hands at start.
+fn generate_key() -> Result<KeyPair, TlsError> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(TlsError::not_made)
 }
 
 fn params(

@@ -22,8 +22,12 @@ use super::files::{self, AUTHORITY, TlsError};
 
 /// *ring* builds quickly and anywhere. It has no post-quantum key exchange: see docs/security.md.
 #[allow(deprecated)]
-static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| Arc::new(rustls::crypto::ring::default_provider()));
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    use rustls::crypto::ring::{default_provider, kx_group};
+    // Not P-384: rustls prefers it whenever it can, and it is too slow for a fleet to connect at once.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
+});
 
 /// A server's certificate, its key, and the authorities that it trusts. Clones share them, and
 /// all follow a [`Server::reload`](crate::Server::reload).
@@ -233,5 +237,34 @@ impl ServerCertVerifier for ChainVerifier {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         PROVIDER.signature_verification_algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::NamedGroup;
+
+    use super::*;
+    use crate::config::Fleet;
+    use crate::tls::{DEFAULT_VALIDITY, issue_missing};
+
+    #[tokio::test]
+    async fn peers_use_the_curves_that_are_fast_whatever_the_libraries_default_to() {
+        let dir = tempfile::tempdir().unwrap();
+        let fleet = Fleet::builder("c").server("a", "127.0.0.1:1").build().unwrap();
+        let name = &issue_missing(&fleet, dir.path(), DEFAULT_VALIDITY).unwrap()[0];
+        let ours = Credentials::load(dir.path(), fleet.cluster(), name).unwrap();
+        assert!(
+            ours.current()
+                .key
+                .key
+                .choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256])
+                .is_some()
+        );
+
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (stream, _) = tokio::try_join!(ours.connect(near, name), ours.accept(far)).unwrap();
+        let exchange = stream.get_ref().1.negotiated_key_exchange_group().unwrap();
+        assert_eq!(exchange.name(), NamedGroup::X25519);
     }
 }
