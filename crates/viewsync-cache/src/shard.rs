@@ -1,6 +1,7 @@
 //! One group as this server sees it, member or not: finds a key's owner, and sees a request
 //! through any view changes on its way.
 
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -96,10 +97,13 @@ impl Shard {
         }
     }
 
-    /// Asks the roster for the view, but only when a request has reason to think it has changed.
+    /// Asks the roster for the view, from when a request is slow or turned back until all are done.
     async fn watch_from_outside(&self) {
         for turn in 0.. {
-            self.doubt.notified().await;
+            // Requests in flight each hold a receiver, and may be waiting for a view to end.
+            if self.route.receiver_count() == 0 {
+                self.doubt.notified().await;
+            }
             let heard = self.find_view(turn).await;
             let known = self.route.borrow().view_id();
             if known.is_none_or(|known| known.epoch != heard.id.epoch || known < heard.id) {
@@ -232,9 +236,11 @@ impl Shard {
 
     async fn end_of(&self, view: ViewId) {
         let mut routes = self.route.subscribe();
-        while timeout(POLL_EVERY, routes.wait_for(|now| now.view_id() != Some(view))).await.is_err()
-        {
+        let mut ended = pin!(routes.wait_for(|now| now.view_id() != Some(view)));
+        // Only once: a backlog of requests that kept waking would slow down its own recovery.
+        if timeout(POLL_EVERY, &mut ended).await.is_err() {
             self.doubt.notify_one();
+            let _ = ended.await;
         }
     }
 

@@ -10,8 +10,10 @@ import (
 	"maps"
 	"math"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -19,6 +21,9 @@ import (
 
 // absent stands for a nil reply and for a key that does not exist. No value is ever empty.
 const absent = ""
+
+// patience is how long the search for one key may take.
+const patience = time.Minute
 
 type operation struct {
 	Server   int      `json:"server"`
@@ -100,12 +105,28 @@ func must(err error) {
 func main() {
 	path := os.Args[1]
 	byKey := read(path)
+	keys := slices.Sorted(maps.Keys(byKey))
+	verdicts := make([]porcupine.CheckResult, len(keys))
+	cores := make(chan struct{}, runtime.NumCPU())
+	var checks sync.WaitGroup
+	for i, key := range keys {
+		cores <- struct{}{}
+		checks.Add(1)
+		go func() {
+			defer checks.Done()
+			verdicts[i] = porcupine.CheckOperationsTimeout(model, byKey[key], patience)
+			<-cores
+		}()
+	}
+	checks.Wait()
+
 	results := map[porcupine.CheckResult]int{}
-	for _, key := range slices.Sorted(maps.Keys(byKey)) {
-		result := porcupine.CheckOperationsTimeout(model, byKey[key], time.Minute)
-		results[result]++
-		if result == porcupine.Illegal && results[result] == 1 {
-			_, info := porcupine.CheckOperationsVerbose(model, byKey[key], time.Minute)
+	for i, key := range keys {
+		results[verdicts[i]]++
+		if verdicts[i] == porcupine.Unknown {
+			fmt.Printf("key %s is undecided after %v\n", key, patience)
+		} else if verdicts[i] == porcupine.Illegal && results[porcupine.Illegal] == 1 {
+			_, info := porcupine.CheckOperationsVerbose(model, byKey[key], patience)
 			must(porcupine.VisualizePath(model, info, path+".html"))
 			fmt.Printf("key %s is not linearizable: see %s.html\n", key, path)
 		}

@@ -17,10 +17,30 @@ pub const FRONT_ENDS: usize = 64;
 /// Longer than any pause, so that what a server says on waking up is recorded.
 pub const PATIENCE: Duration = Duration::from_secs(15);
 
-/// The search is exponential in how many operations on one key overlap, as they do in a pause.
-const KEYS: u64 = 1000;
-/// An operation with no answer overlaps all that follow it, so keys are retired now and then.
+const KEYS: usize = 1000;
+/// The search is exponential in how many operations on one key overlap, as they do in a stall. A
+/// key that reaches this many is retired, and a new one takes its place.
+const MAX_OVERLAP: usize = 16;
+/// An operation with no answer overlaps all that follow it, so keys also retire with age.
 const OPERATIONS_PER_KEY: u64 = 100;
+
+/// A key in use. Each operation in flight holds a clone of its name.
+#[derive(Clone, Default)]
+struct Key {
+    name: Option<Arc<str>>,
+    uses: u64,
+}
+
+impl Key {
+    fn take(&mut self, operation: u64) -> Arc<str> {
+        let crowded = self.name.as_ref().is_some_and(|name| Arc::strong_count(name) > MAX_OVERLAP);
+        if crowded || self.uses == OPERATIONS_PER_KEY {
+            *self = Key::default();
+        }
+        self.uses += 1;
+        self.name.get_or_insert_with(|| format!("k{operation}").into()).clone()
+    }
+}
 
 #[derive(Serialize)]
 struct Operation {
@@ -32,8 +52,7 @@ struct Operation {
     reply: Option<String>,
 }
 
-fn choose_command(random: &mut fastrand::Rng, number: u64) -> String {
-    let key = format!("{}:{}", number / (KEYS * OPERATIONS_PER_KEY), random.u64(..KEYS));
+fn choose_command(random: &mut fastrand::Rng, key: &str, number: u64) -> String {
     // Far enough apart that no run of INCRs turns one into another.
     let value = (number + 1) * 1000;
     match random.u8(..100) {
@@ -68,7 +87,15 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let (mut random, began) = (fastrand::Rng::with_seed(seed), Instant::now());
     let mut results = Vec::new();
-    let start = |via, number, _| perform(via, choose_command(&mut random, number), began);
+    let mut keys = vec![Key::default(); KEYS];
+    let start = |via, number, _| {
+        let key = keys[random.usize(..KEYS)].take(number);
+        let command = choose_command(&mut random, &key, number);
+        async move {
+            let _in_flight = key;
+            perform(via, command, began).await
+        }
+    };
     load.run(faults, start, |result| results.push(result)).await?;
 
     let mut file = BufWriter::new(File::create(path)?);
