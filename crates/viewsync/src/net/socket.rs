@@ -48,9 +48,54 @@ fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
 }
 
 pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
-    // What is in the kernel's queue can no longer be overtaken by a heartbeat or a vote. Not every
-    // kernel has the option, and all works without it.
     #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(128 << 10);
+    linux::tune(stream);
     stream.set_nodelay(true)
+}
+
+/// Not every kernel has these options, and all works without them.
+#[cfg(target_os = "linux")]
+mod linux {
+    use std::io;
+    use std::os::fd::AsRawFd;
+
+    use libc::c_int;
+    use tokio::net::TcpStream;
+
+    /// Since Linux 6.15. Neither `libc` nor `socket2` knows it yet.
+    const TCP_RTO_MIN_US: c_int = 45;
+    /// Added to the round trip. With the default of 200 ms, one lost packet stalls a group for that
+    /// long, and two in a row look like a broken link.
+    const LEAST_RETRANSMIT_WAIT_MICROS: c_int = 20_000;
+
+    pub fn tune(stream: &TcpStream) {
+        // What is in the kernel's queue can no longer be overtaken by a heartbeat or a vote.
+        let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(128 << 10);
+        let _ = set_option(stream, TCP_RTO_MIN_US, LEAST_RETRANSMIT_WAIT_MICROS);
+    }
+
+    #[allow(unsafe_code)]
+    fn set_option(stream: &TcpStream, name: c_int, value: c_int) -> io::Result<()> {
+        let (value, size) = ((&raw const value).cast(), size_of::<c_int>() as libc::socklen_t);
+        // SAFETY: the socket is open while it is borrowed, and the kernel only reads `value`.
+        match unsafe { libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, name, value, size) }
+        {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    #[cfg(test)]
+    mod tests {
+        use super::*;
+
+        #[tokio::test]
+        async fn the_kernel_takes_the_shorter_wait_or_does_not_know_the_option() {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            if let Err(error) = set_option(&stream, TCP_RTO_MIN_US, LEAST_RETRANSMIT_WAIT_MICROS) {
+                assert_eq!(error.raw_os_error(), Some(libc::ENOPROTOOPT));
+            }
+        }
+    }
 }
