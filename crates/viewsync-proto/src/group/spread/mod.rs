@@ -172,7 +172,10 @@ impl Spread {
             Plan::Direct(direct) => direct.is_my_turn(cx, streams, offer),
             Plan::Tree(tree) => {
                 match tree.waves().and_then(|waves| self.planner.poll(cx, self.layout, waves)) {
-                    None => tree.is_my_turn(cx, streams, offer),
+                    None => {
+                        tree.set_round_trip(self.planner.round_trip());
+                        tree.is_my_turn(cx, streams, offer)
+                    }
                     Some(layout) => {
                         self.lay_out(layout);
                         self.is_my_turn(cx, streams, offer)
@@ -190,7 +193,10 @@ impl Spread {
         }
         match &mut self.plan {
             Plan::Direct(direct) => direct.transmit(cx, &self.view, streams),
-            Plan::Tree(tree) => tree.transmit(cx, &self.view, streams, my_turn),
+            Plan::Tree(tree) => {
+                tree.transmit(cx, &self.view, streams, my_turn);
+                tree.waves().into_iter().for_each(|waves| self.planner.time(cx, waves));
+            }
         }
     }
 }

@@ -50,6 +50,10 @@ impl Planner {
         self.bytes = self.bytes.saturating_add(bytes);
     }
 
+    pub fn round_trip(&self) -> Duration {
+        self.round.unwrap_or_default()
+    }
+
     /// Whether waves have stalled in spite of new layouts, so that some member must be at fault.
     pub fn is_baffled(&self) -> bool {
         self.tries > 1
@@ -75,15 +79,25 @@ impl Planner {
             self.round = Some(self.round.map_or(took, |round| (7 * round + took) / 8));
             self.tries = 0;
         }
-        if waves.answered == waves.started {
-            return false;
-        }
-        let (_, since) = *self.timed.get_or_insert((waves.started, cx.now));
-        let usual = self.round.map_or(2 * cx.beat(), |round| (3 * round).max(SHORTEST_STALL));
-        // A new layout has its handshakes to do first, and may not be the cure at all.
-        let stalled = cx.is_due(since + usual * (1 << self.tries.min(6)));
+        let stalled = self.stalls_at(cx).is_some_and(|time| time <= cx.now);
         self.tries = self.tries.saturating_add(stalled.into());
         stalled
+    }
+
+    /// Call when a wave may have started.
+    pub fn time(&mut self, cx: &mut Context, waves: Waves) {
+        if waves.answered < waves.started {
+            self.timed.get_or_insert((waves.started, cx.now));
+        }
+        if let Some(time) = self.stalls_at(cx) {
+            cx.is_due(time);
+        }
+    }
+
+    fn stalls_at(&self, cx: &Context) -> Option<Time> {
+        let usual = self.round.map_or(2 * cx.beat(), |round| (3 * round).max(SHORTEST_STALL));
+        // A new layout has its handshakes to do first, and may not be the cure at all.
+        self.timed.map(|(_, since)| since + usual * (1 << self.tries.min(6)))
     }
 
     fn weigh(&mut self, now: Time, fan_out: u8, waves: Waves) -> u8 {

@@ -21,8 +21,10 @@ use crate::time::Time;
 use crate::view::View;
 use crate::wire::{Data, Layout, Malformed, Progress, Wave};
 
-/// The longest that the root lets a thin wave wait for company.
-const FARE: Duration = Duration::from_millis(6);
+/// A thin wave waits for company until this many round trips after the last. So the busier the
+/// machines or the network are, the fewer waves they are asked to carry.
+const FARE_ROUNDS: u32 = 3;
+const HIGHEST_FARE: Duration = Duration::from_millis(6);
 /// How often a member may speak unasked between two waves.
 const UNASKED_TURNS: u32 = 4;
 
@@ -43,17 +45,18 @@ struct Fare {
     /// When the waves so far will have been paid for.
     paid_at: Time,
     messages: usize,
+    price: Duration,
 }
 
 impl Fare {
     fn earn(&mut self, messages: usize, size: usize) {
         self.messages += messages;
-        self.paid_at = self.paid_at - FARE.mul_f64(messages as f64 / size as f64);
+        self.paid_at = self.paid_at - self.price.mul_f64(messages as f64 / size as f64);
     }
 
     /// Returns whether the wave is so full that the next one is sure to follow soon.
     fn spend(&mut self, now: Time, size: usize) -> bool {
-        self.paid_at = self.paid_at.max(now - FARE) + FARE;
+        self.paid_at = self.paid_at.max(now - self.price) + self.price;
         std::mem::take(&mut self.messages) >= size * 2 / 3
     }
 }
@@ -167,6 +170,10 @@ impl Tree {
                 .zip(&child.acks)
                 .for_each(|(ack, theirs)| *ack = ack.least(*theirs));
         }
+    }
+
+    pub fn set_round_trip(&mut self, round: Duration) {
+        self.fare.price = (FARE_ROUNDS * round).min(HIGHEST_FARE);
     }
 
     /// Only the root knows.
