@@ -64,7 +64,7 @@ impl Settings {
 
     /// Sends that are waiting to be sealed.
     pub(crate) fn outbox_bytes(&self) -> usize {
-        self.group_budget_bytes / 32
+        self.group_budget_bytes / 128
     }
 
     /// What a learner queues for its application out of its backlog.

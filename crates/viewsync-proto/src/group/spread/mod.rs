@@ -30,6 +30,10 @@ use crate::wire::{Data, InView, Layout, Malformed, Pieces};
 /// In a view no larger than this, everyone sends straight to everyone.
 pub(crate) const DIRECT_UP_TO: usize = 9;
 
+#[allow(
+    clippy::large_enum_variant,
+    reason = "there is one for each view, and a box costs a cache miss"
+)]
 enum Plan {
     Direct(Direct),
     Tree(Tree),

@@ -11,8 +11,9 @@ use crate::ranks::{Rank, Ranks};
 use crate::view::View;
 use crate::wire::{Malformed, Progress};
 
-/// A larger share makes no sender faster, and pushes its chunks out of the processor's cache.
-const MAX_SHARE_BYTES: usize = 2 << 20;
+/// Enough for one sender to keep up Tidewell's whole peak over a round trip of 30 ms. More pushes
+/// chunks out of the processor's cache, and slows a group that is running flat out.
+const MAX_SHARE_BYTES: usize = 512 << 10;
 
 #[derive(Debug, Default)]
 struct Stream {
