@@ -45,7 +45,7 @@ pub(crate) struct Outbox {
     /// The size of the last chunk: a good guess at the next one's.
     typical_bytes: usize,
     last_ticket: u64,
-    /// Whether a send has been turned away for lack of room.
+    /// Whether a send may have been turned away for lack of room.
     awaited: bool,
     pub counters: Counters,
 }
@@ -86,10 +86,9 @@ impl Outbox {
         let batch = self.waiting.back_mut().expect("a batch has just been opened");
         let grown = batch.chunk.push(payload);
         batch.cost += grown;
-        self.waiting_bytes += grown;
-        self.awaited |= self.waiting_bytes >= self.limit_bytes;
+        self.grow(grown);
         self.counters.sent += 1;
-        Ok(batch.ticket)
+        Ok(Ticket(self.last_ticket))
     }
 
     fn open_batch(&mut self, tie: Option<ViewId>) {
@@ -101,7 +100,13 @@ impl Outbox {
         self.last_ticket += 1;
         let chunk = OpenChunk::with_capacity(self.typical_bytes.min(self.chunk_bytes));
         self.waiting.push_back(Batch { ticket: Ticket(self.last_ticket), tie, chunk, cost });
-        self.waiting_bytes += cost;
+        self.grow(cost);
+    }
+
+    #[inline]
+    fn grow(&mut self, bytes: usize) {
+        self.waiting_bytes += bytes;
+        self.awaited |= !self.has_room();
     }
 
     /// Sees to it that another chunk will be sealed, if only an empty one.
