@@ -215,7 +215,7 @@ impl Membership {
 
     /// Returns the decision, if this member has just reached one as coordinator.
     pub fn poll(&mut self, cx: &mut Context, app: &mut App, donor: &mut Donor) -> Option<Proposal> {
-        let wants_change = donor.review(cx, &self.view, &self.streams) || self.leaving;
+        let wants_change = donor.review(cx, &self.view, &self.streams, &app.inbox) || self.leaving;
         if std::mem::replace(&mut self.wants_change, wants_change) != wants_change {
             self.review_soon();
         }

@@ -256,6 +256,8 @@ pub(crate) struct Report {
     pub received: u64,
     /// Parts of the snapshot that the application has applied.
     pub applied_parts: u64,
+    /// Whether its application is slow to take what it is given.
+    pub strained: bool,
     /// If it is ready to be admitted: in which view, and its last chunk of each sender there.
     pub ready: Option<(ViewId, Vec<u64>)>,
 }

@@ -265,6 +265,11 @@ impl Inbox {
         self.busy_since().map_or(Duration::ZERO, |since| now - since)
     }
 
+    /// Whether that is too long for an application that has time to spare.
+    pub fn is_strained(&self, now: Time, beat: Duration) -> bool {
+        self.lag(now) >= beat / 2
+    }
+
     /// When that event was queued.
     pub fn busy_since(&self) -> Option<Time> {
         let waiting = self.waiting.front().filter(|_| self.has_entry_to_take());

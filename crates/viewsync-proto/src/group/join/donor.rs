@@ -10,6 +10,7 @@ use super::damping::Damping;
 use super::feed::Item;
 use crate::action::{Action, SnapshotError, SnapshotId};
 use crate::chunk::{Chunk, cost_of};
+use crate::group::app::Inbox;
 use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::link::Lane;
@@ -80,6 +81,8 @@ pub(crate) struct Donor {
     last_snapshot: u64,
     /// Until when to reckon with a learner somewhere, at this donor or another.
     learners_until: Time,
+    /// Until when this member's own application counts as overloaded.
+    strained_until: Time,
     /// Whether a feed was dropped while the application waited to write to it.
     room_due: bool,
 }
@@ -210,7 +213,10 @@ impl Donor {
             feed.parts_bytes -= cost;
             feed.report.applied_parts += 1;
         }
-        feed.ready_since = report.ready.is_some().then(|| feed.ready_since.unwrap_or(now));
+        // A slow learner would only be evicted again. But in an overloaded group all are slow, and
+        // it must still be able to regain a member.
+        let fit = !report.strained || now < self.strained_until;
+        feed.ready_since = (report.ready.is_some() && fit).then(|| feed.ready_since.unwrap_or(now));
         (feed.report.ready, feed.heard_at) = (report.ready, now);
         true
     }
@@ -252,7 +258,16 @@ impl Donor {
     }
 
     /// Decides whom to put forward in this view. Returns whether there is anyone.
-    pub fn review(&mut self, cx: &mut Context, view: &View, streams: &Streams) -> bool {
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        streams: &Streams,
+        inbox: &Inbox,
+    ) -> bool {
+        if !self.feeds.is_empty() && inbox.is_strained(cx.now, cx.beat()) {
+            self.strained_until = cx.now + 5 * cx.beat();
+        }
         for feed in &mut self.feeds {
             let mut probation = self.damping.probation(cx.now, cx.beat(), &feed.learner.server);
             if view.members.len() < 3 {

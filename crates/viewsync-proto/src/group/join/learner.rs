@@ -213,9 +213,8 @@ impl Learner {
             }
             return (!self.committed).then_some(Lesson::Abandoned);
         }
-        let level = self.snapshot == Snapshot::Applied
-            && backlog.is_empty()
-            && inbox.lag(cx.now) < cx.beat() / 2;
+        let level = self.snapshot == Snapshot::Applied && backlog.is_empty();
+        self.report.strained = inbox.is_strained(cx.now, cx.beat());
         // While it waits for the feed to bring the next view, it stays ready in the last, which
         // commits it to nothing but keeps its probation running.
         let ready = level && reaches_all;
