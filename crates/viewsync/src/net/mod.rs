@@ -94,7 +94,10 @@ impl Network {
         };
         // Boxed, so that connections without TLS do not pay for its state.
         Box::pin(async {
-            let handshake = credentials.accept(BufReader::with_capacity(TLS_READ_BYTES, stream));
+            let handshake = credentials.accept(BufReader::with_capacity(
+                if *crate::VARIANT == 2 { 1 } else { TLS_READ_BYTES },
+                stream,
+            ));
             let (stream, peer) = tokio::time::timeout_at(deadline, handshake).await??;
             Link::accepted(&self.shared, Some(peer), place)?.carry(stream).await
         })
@@ -119,7 +122,10 @@ impl Network {
             return link.carry(stream).await;
         };
         Box::pin(async {
-            let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
+            let stream = BufReader::with_capacity(
+                if *crate::VARIANT == 2 { 1 } else { TLS_READ_BYTES },
+                stream,
+            );
             let stream = link.unless_closed(credentials.connect(stream, server)).await?;
             self.problems.clear(server);
             link.carry(stream).await
