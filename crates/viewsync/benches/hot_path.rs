@@ -15,24 +15,12 @@ const RUN: Duration = Duration::from_secs(1);
 fn main() -> anyhow::Result<()> {
     for secure in [false, true] {
         for in_flight in [1, 100, 10_000] {
-            let before = spent();
             let rate = run(secure, in_flight)? as f64 / RUN.as_secs_f64();
-            let [cpu, segments] = [0, 1].map(|at| (spent()[at] - before[at]) / rate);
-            print!("{:8.0} ns {segments:8.4} segments  ", cpu * 1e7);
             let micros = 1e6 * (SERVERS.len() * in_flight) as f64 / rate;
             println!("tls {secure:5}  in flight {in_flight:5}  {rate:9.0} msg/s  {micros:6.0} us");
         }
     }
     Ok(())
-}
-
-/// Processor ticks, and TCP segments sent in this network namespace.
-fn spent() -> [f64; 2] {
-    let field = |line: &str, at| line.split(' ').nth(at).unwrap().parse::<f64>().unwrap();
-    let stat = std::fs::read_to_string("/proc/self/stat").unwrap();
-    let snmp = std::fs::read_to_string("/proc/net/snmp").unwrap();
-    let tcp = snmp.lines().filter(|line| line.starts_with("Tcp:")).nth(1).unwrap();
-    [field(&stat, 13) + field(&stat, 14), field(tcp, 11)]
 }
 
 fn run(secure: bool, in_flight: usize) -> anyhow::Result<u64> {

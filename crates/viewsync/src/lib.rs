@@ -30,11 +30,6 @@ mod snapshot;
 mod state;
 pub mod tls;
 
-/// Which alternative to run, for measuring.
-static VARIANT: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| {
-    std::env::var("VARIANT").ok().and_then(|variant| variant.parse().ok()).unwrap_or(0)
-});
-
 pub use bytes::Bytes;
 pub use config::{Auth, ConfigError, Fleet, FleetBuilder, GroupSpec, ServerSpec, Settings, Token};
 pub use error::Error;

@@ -23,12 +23,6 @@ thread_local! {
 /// Notes that the current task has sent or taken a message.
 #[inline]
 pub(crate) fn count_message() {
-    if *crate::VARIANT == 1 {
-        if let Poll::Ready(unit) = coop::poll_proceed(&mut Context::from_waker(Waker::noop())) {
-            unit.made_progress();
-        }
-        return;
-    }
     let messages = MESSAGES.get().wrapping_add(1);
     MESSAGES.set(messages);
     if messages.is_multiple_of(MESSAGES_PER_CLOCK_READ) {

@@ -11,7 +11,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tracing::debug;
@@ -29,8 +28,6 @@ pub(crate) use socket::{adopt, bind};
 /// So that a flood of callers takes turns with the groups' own work.
 const ACCEPTS_PER_TURN: usize = 16;
 const ACCEPT_RETRY: Duration = Duration::from_millis(10);
-/// By itself, rustls makes a system call for every 4 KiB.
-const TLS_READ_BYTES: usize = 64 << 10;
 
 pub(crate) struct Network {
     shared: Arc<Shared>,
@@ -94,10 +91,7 @@ impl Network {
         };
         // Boxed, so that connections without TLS do not pay for its state.
         Box::pin(async {
-            let handshake = credentials.accept(BufReader::with_capacity(
-                if *crate::VARIANT == 2 { 1 } else { TLS_READ_BYTES },
-                stream,
-            ));
+            let handshake = credentials.accept(stream);
             let (stream, peer) = tokio::time::timeout_at(deadline, handshake).await??;
             Link::accepted(&self.shared, Some(peer), place)?.carry(stream).await
         })
@@ -122,10 +116,6 @@ impl Network {
             return link.carry(stream).await;
         };
         Box::pin(async {
-            let stream = BufReader::with_capacity(
-                if *crate::VARIANT == 2 { 1 } else { TLS_READ_BYTES },
-                stream,
-            );
             let stream = link.unless_closed(credentials.connect(stream, server)).await?;
             self.problems.clear(server);
             link.carry(stream).await
