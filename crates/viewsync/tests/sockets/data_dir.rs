@@ -1,6 +1,8 @@
 //! A data directory helps, and no state of it does harm.
 
-use viewsync::Origin;
+use std::time::{Duration, Instant};
+
+use viewsync::{Origin, Server};
 
 use crate::harness::*;
 
@@ -41,6 +43,23 @@ async fn a_wiped_directory_is_a_first_start_in_an_epoch_of_its_own() {
     assert_eq!(origin_after(wipe).await, Origin::FirstStart);
 }
 
+#[test]
+fn a_disk_that_hangs_holds_the_first_view_back_but_not_for_ever() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+        // The write queues behind this, which ends only when the test does.
+        let (_until_the_end, hang) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || hang.recv());
+
+        let (cluster, started) = (Cluster::of(&["a"]), Instant::now());
+        let server = Server::builder(cluster.fleet_of("a"), "a").data_dir(cluster.path("a"));
+        let a = Replica::join(&server.start().await.unwrap(), GROUP);
+        eventually(|| a.group.try_send(b"").is_ok()).await;
+        assert!(a.story().saw("view") && started.elapsed() >= Duration::from_secs(1));
+        assert!(!cluster.path("a/g.epoch").exists());
+    });
+}
+
 /// Has `c` rejoin with four times its budget piled up behind the snapshot. Returns how many
 /// messages it was replayed: after a restart of the join, more of them are in the snapshot.
 async fn join_behind_a_pile(mut cluster: Cluster) -> usize {
@@ -55,7 +74,7 @@ async fn join_behind_a_pile(mut cluster: Cluster) -> usize {
     for round in 1..=160 {
         a.send_stable(round * 10..(round + 1) * 10, 10_000).await;
         assert!(cluster.status("c").memory_bytes <= 4 << 20);
-        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        tokio::time::sleep(Duration::from_millis(5)).await;
     }
     for donor in [&a, &b] {
         donor.withhold_snapshots(false);
