@@ -20,10 +20,15 @@ use crate::wire::{InView, Opinion, Pace, Tone};
 const FRESH_BEATS: u32 = 3;
 /// In beats: how often a member that sees no trouble makes sure that its view still exists.
 const ROLL_CALL_BEATS: u32 = 20;
+/// In beats: how long a broken link is borne if it holds something up, and if data goes around it.
+const BAD_LINK_BEATS: u32 = 2;
+const BYPASSED_LINK_BEATS: u32 = 15;
 
 /// What the rest of the member has to say about itself.
 pub(crate) struct Introspection {
     pub neighbours: Ranks,
+    /// Whether data can go around a broken link.
+    pub can_bypass: bool,
     /// Whether it is waiting for something that should take only a round trip or two.
     pub unsettled: bool,
     pub lag: Duration,
@@ -50,6 +55,8 @@ pub(crate) struct Detector {
     behind_since: Option<Time>,
     strained_until: Time,
     bad_links_since: Option<Time>,
+    /// Whether those have lasted long enough to cost a member its place.
+    bad_links_count: bool,
     /// Those who have asked for our opinion.
     askers: Ranks,
     /// Those who have asked since our last broadcast. One that asks twice has a shorter beat than
@@ -74,6 +81,7 @@ impl Detector {
             behind_since: None,
             strained_until: now,
             bad_links_since: None,
+            bad_links_count: false,
             askers: Ranks::NONE,
             waiting: Ranks::NONE,
             roll_call_at: now,
@@ -130,9 +138,9 @@ impl Detector {
         let before = std::mem::replace(&mut self.mine, formed);
         self.opinions[self.me] = Some((cx.now, self.mine));
         self.judge_minority(cx);
-        self.judge_others(cx);
-
         let troubled = self.is_troubled(cx, inside);
+        self.judge_others(cx, inside);
+
         if troubled {
             self.raise_alert(cx);
         }
@@ -223,10 +231,16 @@ impl Detector {
         self.minority = in_reach.count() + 1 < self.view.majority();
     }
 
-    fn judge_others(&mut self, cx: &mut Context) {
+    fn judge_others(&mut self, cx: &mut Context, inside: &Introspection) {
         let opinions: Vec<_> = (0..self.opinions.len()).map(|rank| self.fresh(cx, rank)).collect();
         self.verdict = Verdict::reach(&opinions);
-        held_for(&mut self.bad_links_since, !self.verdict.badly_linked.is_empty(), cx.now);
+        let held_up =
+            inside.wedged || self.unsettled_since.is_some_and(|since| cx.now - since >= cx.beat());
+        let beats =
+            if inside.can_bypass && !held_up { BYPASSED_LINK_BEATS } else { BAD_LINK_BEATS };
+        let broken = !self.verdict.badly_linked.is_empty();
+        self.bad_links_count = held_for(&mut self.bad_links_since, broken, cx.now)
+            .is_some_and(|time| time >= beats * cx.beat());
     }
 
     fn fresh(&self, cx: &Context, rank: Rank) -> Option<Opinion> {
@@ -252,11 +266,10 @@ impl Detector {
 
     /// The verdict to act on. The first accusations of a silent member look like broken links, and
     /// so does packet loss, so these have to last.
-    pub fn verdict(&self, cx: &Context) -> Verdict {
-        match self.bad_links_since {
-            Some(since) if cx.now - since >= 2 * cx.beat() => self.verdict,
-            _ => Verdict { badly_linked: Ranks::NONE, ..self.verdict },
-        }
+    pub fn verdict(&self) -> Verdict {
+        let badly_linked =
+            if self.bad_links_count { self.verdict.badly_linked } else { Ranks::NONE };
+        Verdict { badly_linked, ..self.verdict }
     }
 
     /// Those whom this member finds crashed or silent.

@@ -134,7 +134,7 @@ impl Coordinator {
     /// Ask before wedging: a member that is cut off, or has just woken, must not disturb the rest.
     fn has_reason(&mut self, cx: &mut Context, view: &View, me: Rank, detector: &Detector) -> bool {
         let everyone = Ranks::all(view.members.len());
-        let out = detector.verdict(cx).out();
+        let out = detector.verdict().out();
         let needed = !out.is_empty() && (everyone - out).len() >= view.majority()
             || !detector.who(cx, |opinion| opinion.wedged).is_empty();
         let wanted = !detector.who(cx, |opinion| opinion.wants_change).is_empty();
@@ -160,7 +160,7 @@ impl Coordinator {
         detector: &Detector,
         promised: Option<(Ballot, Time)>,
     ) -> bool {
-        let unable = detector.suspects() | detector.verdict(cx).out() | self.stuck;
+        let unable = detector.suspects() | detector.verdict().out() | self.stuck;
         let able = Ranks::all(view.members.len()) - unable;
         // When the first in line fails, the turns are counted afresh, or everyone's would have come.
         if self.first_in_line.0 != able.first() {
@@ -189,7 +189,7 @@ impl Coordinator {
         let everyone = Ranks::all(view.members.len());
         let (answered, request): (_, &dyn Fn() -> InView) = match &*phase {
             Phase::Preparing(promises) => {
-                let (reporters, mut verdict) = (promises.reporters(), detector.verdict(cx));
+                let (reporters, mut verdict) = (promises.reporters(), detector.verdict());
                 let absent = everyone - reporters - verdict.out() - detector.crashed();
                 let timed_out = cx.is_due(*phase_began + cx.evict_after());
                 // Stragglers get their time once for each flush. If they got it for each ballot, a

@@ -10,9 +10,10 @@ impl Shape {
     pub fn new(layout: Layout, size: usize) -> Shape {
         let mut order: Vec<Rank> = (0..size).collect();
         // At first the youngest are leaves, since they are the likeliest to fail again.
-        if layout.number > 0 {
-            order[1..].sort_by_key(|&rank| mix(layout.number, rank));
-        }
+        // Moving everyone up by one family gives each a new parent, which shuffling would not.
+        let turns = (size as u64 - 1).max(1);
+        order[1..]
+            .rotate_left((layout.number % turns * u64::from(layout.fan_out) % turns) as usize);
         let mut parents = vec![None; size];
         for place in 1..size {
             parents[order[place]] = Some(order[(place - 1) / usize::from(layout.fan_out.max(1))]);
@@ -34,25 +35,19 @@ impl Shape {
     }
 }
 
-/// Spelt out, since every version of every server must come to the same order.
-fn mix(number: u64, rank: Rank) -> u64 {
-    let stir = |x: u64| (x ^ x >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    stir(stir(stir(number) ^ rank as u64))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn every_layout_reaches_everyone_and_shares_few_edges_with_the_last() {
-        let shape = |number| Shape::new(Layout { number, fan_out: 3 }, 40);
-        for number in 1..100 {
-            let (old, new) = (shape(number - 1), shape(number));
-            assert_eq!(new.subtree(0), Ranks::all(40));
-            assert!(
-                (1..40).filter(|&rank| old.parent_of(rank) == new.parent_of(rank)).count() < 13
-            );
+    fn every_layout_reaches_everyone_and_gives_each_a_new_parent() {
+        for (size, fan_out) in (13..=64).flat_map(|size| [(size, 3), (size, 6)]) {
+            let shape = |number| Shape::new(Layout { number, fan_out }, size);
+            for number in 1..70 {
+                let (old, new) = (shape(number - 1), shape(number));
+                assert_eq!(new.subtree(0), Ranks::all(size));
+                assert!((1..size).all(|rank| old.parent_of(rank) != new.parent_of(rank)));
+            }
         }
     }
 }

@@ -92,6 +92,11 @@ impl Spread {
         self.plan.neighbours()
     }
 
+    /// A tree can be laid out anew around a broken link. Sending straight to everyone needs them all.
+    pub fn can_bypass(&self) -> bool {
+        matches!(self.plan, Plan::Tree(_))
+    }
+
     /// Whether it is waiting for something that should take only a round trip or two.
     pub fn is_unsettled(&self) -> bool {
         !self.unresumed.is_empty() || self.planner.is_baffled()
