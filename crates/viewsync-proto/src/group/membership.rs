@@ -250,7 +250,7 @@ impl Membership {
 
     fn review(&mut self, cx: &mut Context, app: &App) -> Option<Step> {
         let inside = Introspection {
-            neighbours: self.spread.neighbours(),
+            neighbours: self.spread.watched(&self.streams),
             can_bypass: self.spread.can_bypass(),
             unsettled: self.spread.is_unsettled() || app.barriers.is_overdue(cx),
             lag: app.inbox.lag(cx.now),

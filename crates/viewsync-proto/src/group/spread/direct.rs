@@ -58,6 +58,16 @@ impl Direct {
         self.peers.iter().map(|peer| peer.edge.rank).collect()
     }
 
+    /// A ring, which any partition cuts, and whoever owes an acknowledgement.
+    pub fn watched(&self, streams: &Streams) -> Ranks {
+        let size = streams.len();
+        let matters = |peer: &&Peer| {
+            [1, size - 1].contains(&((peer.edge.rank + size - self.me) % size))
+                || peer.ack.delivered < streams.held(self.me)
+        };
+        self.peers.iter().filter(matters).map(|peer| peer.edge.rank).collect()
+    }
+
     pub fn edge_to(&mut self, rank: Rank) -> Option<&mut Edge> {
         self.peers.iter_mut().map(|peer| &mut peer.edge).find(|edge| edge.rank == rank)
     }

@@ -87,9 +87,12 @@ impl Spread {
             (layout, self.plan.neighbours(), Time::default());
     }
 
-    /// The members that this one exchanges data with, and so must keep an eye on.
-    pub fn neighbours(&self) -> Ranks {
-        self.plan.neighbours()
+    /// The members that this one must keep an eye on.
+    pub fn watched(&self, streams: &Streams) -> Ranks {
+        match &self.plan {
+            Plan::Direct(direct) => direct.watched(streams),
+            Plan::Tree(tree) => tree.neighbours(),
+        }
     }
 
     /// A tree can be laid out anew around a broken link. Sending straight to everyone needs them all.
