@@ -77,5 +77,5 @@ mostly show that this knob cannot fix the fleet: see below. A fixed batching int
   operator. **Fat LTO** gained about 3% for three times the build. Neither was kept.
 - **`fleet-peak`'s CPU was not solved.** It stays at 26 to 29 cores whatever the waves do, and the limit is about 20. Its
   135 small groups seldom have two messages to batch, so each message wakes every member, and among 600 processes each
-  wake-up finds its caches cold. The profile is flat: half kernel, and no function of ours above 2%. Putting the small
-  groups on trees too made no difference (27.8 cores).
+  wake-up finds its caches cold. The profile is flat: half kernel, and no function of ours above 2%. Putting the
+  groups of 5 and 9 on trees too made no difference (27.8 cores).
