@@ -118,6 +118,8 @@ pub(crate) struct Opinion {
     pub silent: Ranks,
     /// Those who have been quiet at any time during this alert. It accuses nobody, but breaks ties.
     pub shaky: Ranks,
+    /// Whether any of those is quiet still.
+    pub uneasy: bool,
     pub pace: Pace,
     pub wedged: bool,
     /// It wants to leave, or has a learner to bring in.

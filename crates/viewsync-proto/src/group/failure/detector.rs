@@ -186,11 +186,13 @@ impl Detector {
             Some(time) if time + cx.beat() < cx.evict_after() => Pace::Behind,
             Some(_) => Pace::Lagging,
         };
-        let shaky = self.alert.as_ref().map_or(Ranks::NONE, |_| self.mine.shaky | self.quiet(cx));
+        let quiet = self.quiet(cx);
+        let shaky = self.alert.as_ref().map_or(Ranks::NONE, |_| self.mine.shaky | quiet);
         Opinion {
             crashed,
             silent,
             shaky,
+            uneasy: !quiet.is_empty(),
             pace,
             wedged: inside.wedged,
             wants_change: inside.wants_change,

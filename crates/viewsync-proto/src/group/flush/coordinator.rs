@@ -142,14 +142,14 @@ impl Coordinator {
         if self.reason_since.is_none() || out.contains(me) {
             return false;
         }
-        // A join or a leave can wait until the flush is sure to be quick.
+        // A join or a leave can wait until the flush is sure to be quick, and not followed by another.
         let heard = detector.who(cx, |_| true);
         let enough = heard.len() >= if needed { view.majority() } else { everyone.len() };
         let first = (everyone - out - detector.suspects()).first() == Some(me);
         if !enough && first && cx.every(cx.beat(), &mut self.ask_at) {
             detector.ask(cx, everyone - heard);
         }
-        enough
+        enough && (needed || detector.who(cx, |opinion| opinion.uneasy).is_empty())
     }
 
     fn is_my_turn(
