@@ -35,7 +35,7 @@ pub struct Settings {
     /// How long a member may be silent, or behind, before it is evicted.
     pub evict_after: Duration,
     /// The most memory that one group's messages and snapshots take in this server, apart from one
-    /// message of the largest size for each member, and three more.
+    /// message of the largest size for each member. Below 4 MiB, three more may wait in queues.
     pub group_budget_bytes: usize,
 }
 

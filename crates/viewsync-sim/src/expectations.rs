@@ -1,6 +1,6 @@
 //! What must come true in the end. Each function names what is still missing, if anything is.
 
-use viewsync_proto::{Outcome, View};
+use viewsync_proto::{Outcome, Phase, View};
 
 use crate::agenda::{MS, Micros, SECOND};
 use crate::marks::{server_name, tell};
@@ -62,7 +62,9 @@ pub(crate) fn await_everyone(world: &mut World, operators: &mut [Operator]) -> C
 /// Stops the load, waits until every question has its answer, and checks the end of the run.
 pub(crate) fn come_to_rest(world: &mut World, operators: &[Operator]) -> Checked {
     world.set_load(None);
-    let missing = |world: &mut World| absentee(world, operators).or_else(|| unfinished(world));
+    let missing = |world: &mut World| {
+        absentee(world, operators).or_else(|| unfinished(world)).or_else(|| in_flux(world))
+    };
     await_that(world, "no-lost-sends", PATIENCE, missing)?;
     world.check_at_rest()
 }
@@ -104,6 +106,17 @@ fn unfinished(world: &World) -> Option<String> {
             return None;
         };
         Some(format!("{} still waits for {what} in g{group}", server_name(server)))
+    })
+}
+
+/// Applications hear of a view change last, so they may all be content in the middle of one.
+fn in_flux(world: &mut World) -> Option<String> {
+    world.seats().find_map(|(server, group)| {
+        let status = world.status(server, group)?;
+        let current = status.view.as_ref() == world.latest_view(group).map(|view| &**view);
+        let settled = current && status.phase == Phase::Primary;
+        (!settled)
+            .then(|| format!("{} is still {:?} in g{group}", server_name(server), status.phase))
     })
 }
 

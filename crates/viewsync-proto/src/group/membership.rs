@@ -160,7 +160,7 @@ impl Membership {
             InView::Accept(ballot, proposal)
                 if ballot.coordinator == from && proposal.follows(&self.view) =>
             {
-                self.coordinator.observe_accept(cx, ballot);
+                self.coordinator.observe(cx, ballot);
                 self.acceptor.consider(cx, &self.view, ballot, *proposal).err().map(InView::Outbid)
             }
             InView::Promise(ballot, promise) if promise.fits(&self.view) => {

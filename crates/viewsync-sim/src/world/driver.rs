@@ -331,15 +331,18 @@ impl World {
         apps.iter().position(|app| app.as_ref().is_some_and(|app| app.group == id))
     }
 
-    /// Checks a group's budget and debts, and keeps its application going.
-    fn tend_app(&mut self, server: usize, group: usize) -> Checked {
-        // The budget is promised apart from one large message for each member, and three more.
+    /// Promise 6, with the largest message of this run in place of the largest that there can be.
+    fn memory_limit(&self, server: usize, group: usize) -> usize {
+        let budget = self.layout.servers[server].group_budget_bytes;
         let largest = self.oracles[group].largest_send().max(self.layout.snapshot_ballast)
             + BOOKKEEPING_BYTES;
-        let (now, budget) = (
-            self.now(),
-            self.layout.servers[server].group_budget_bytes + (self.servers.len() + 3) * largest,
-        );
+        let queued = if budget < 16 * largest { 3 } else { 0 };
+        budget + (self.servers.len() + queued) * largest
+    }
+
+    /// Checks a group's budget and debts, and keeps its application going.
+    fn tend_app(&mut self, server: usize, group: usize) -> Checked {
+        let (now, budget) = (self.now(), self.memory_limit(server, group));
         let Server { name, process: Some(process), seats, .. } = &mut self.servers[server] else {
             return Ok(());
         };

@@ -159,3 +159,18 @@ fn a_wedged_member_confirms_no_barrier_for_those_left_behind() {
     assert_eq!((stage.number_at(d), stage.app(d, 0).unwrap().open_barriers()), (Some(1), 1));
     stage.until(|stage| stage.app(d, 0).unwrap().open_barriers() == 0);
 }
+
+#[test]
+fn a_member_that_accepted_a_cut_delivers_none_of_it_before_the_decision() {
+    let (mut stage, [a, b, c, d, e]) = Stage::with(Delivery::Safe);
+    stage.mute(e, &[b, c, d]);
+    let message = stage.send(e);
+    stage.wait(20 * MS);
+    stage.vanish(e);
+
+    // Only the coordinator holds the message. It accepts its own proposal, which nobody else sees.
+    stage.until_it(a, "proposed");
+    stage.isolate(a);
+    stage.until_view_of(&[b, c, d]);
+    assert!(!stage.has(a, message) && !stage.has(b, message));
+}

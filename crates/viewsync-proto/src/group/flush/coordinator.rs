@@ -18,7 +18,8 @@ const MOST_TURNS: usize = 8;
 const MOST_DOUBLINGS: u32 = 3;
 
 enum Phase {
-    Preparing(Promises),
+    /// With the verdict that the ballot began on.
+    Preparing(Promises, Verdict),
     Accepting(Proposal, Ranks),
 }
 
@@ -47,10 +48,10 @@ pub(crate) struct Coordinator {
     first_in_line: (Option<Rank>, Time),
     not_before: Time,
     ask_at: Time,
-    /// Each member's latest ballot, unless it has been seen to get as far as a proposal.
-    unproposed: BTreeMap<Rank, Ballot>,
-    /// Those who have had to begin again before they could propose. Their link may be too slow for
-    /// them ever to finish, so nobody waits for them a second time.
+    /// Each member's first ballot, and when it was seen.
+    first_ballots: BTreeMap<Rank, (Ballot, Time)>,
+    /// Those who have had their time and begun again. Their links may be too slow for them ever to
+    /// finish, so nobody waits for them a second time.
     stuck: Ranks,
     first_ballot_at: Option<Time>,
     setbacks: u32,
@@ -58,7 +59,7 @@ pub(crate) struct Coordinator {
 
 impl Coordinator {
     pub fn handle_promise(&mut self, from: Rank, ballot: Ballot, promise: Promise) {
-        if let Some(Phase::Preparing(promises)) = self.phase_of(ballot) {
+        if let Some(Phase::Preparing(promises, _)) = self.phase_of(ballot) {
             promises.insert(from, promise);
         }
     }
@@ -77,15 +78,10 @@ impl Coordinator {
     }
 
     pub fn observe_prepare(&mut self, cx: &mut Context, ballot: Ballot) {
-        if self.unproposed.insert(ballot.coordinator, ballot).is_some_and(|last| last < ballot) {
+        let (first, at) = *self.first_ballots.entry(ballot.coordinator).or_insert((ballot, cx.now));
+        if first < ballot && cx.now - at >= cx.evict_after() {
             self.stuck.insert(ballot.coordinator);
         }
-        self.observe(cx, ballot);
-    }
-
-    pub fn observe_accept(&mut self, cx: &mut Context, ballot: Ballot) {
-        self.unproposed.remove(&ballot.coordinator);
-        self.stuck.remove(ballot.coordinator);
         self.observe(cx, ballot);
     }
 
@@ -122,7 +118,7 @@ impl Coordinator {
             self.highest_round = self.highest_round.saturating_add(1);
             let ballot = Ballot { round: self.highest_round, coordinator: me };
             debug!(round = ballot.round, "began a ballot");
-            self.enter(cx, ballot, Phase::Preparing(Promises::new(view)));
+            self.enter(cx, ballot, Phase::Preparing(Promises::new(view), detector.verdict()));
         }
         self.drive(cx, view, me, detector)
     }
@@ -188,7 +184,7 @@ impl Coordinator {
         let Attempt { ballot, phase, phase_began, repeat_at } = self.attempt.as_mut()?;
         let everyone = Ranks::all(view.members.len());
         let (answered, request): (_, &dyn Fn() -> InView) = match &*phase {
-            Phase::Preparing(promises) => {
+            Phase::Preparing(promises, at_start) => {
                 let (reporters, mut verdict) = (promises.reporters(), detector.verdict());
                 let absent = everyone - reporters - verdict.out() - detector.crashed();
                 let timed_out = cx.is_due(*phase_began + cx.evict_after());
@@ -205,8 +201,14 @@ impl Coordinator {
                         debug!("stood down: the bad links are this coordinator's own");
                         return self.abandon(cx, 3);
                     }
-                    let verdict =
-                        Verdict { crashed: verdict.crashed | detector.crashed(), ..verdict };
+                    // A member behind a slow link is heard just too late in every view. To pardon
+                    // it for that would be to flush for ever.
+                    let verdict = Verdict {
+                        crashed: verdict.crashed | detector.crashed(),
+                        silent: verdict.silent | at_start.silent,
+                        badly_linked: verdict.badly_linked | at_start.badly_linked,
+                        ..verdict
+                    };
                     let (ballot, proposal) = (*ballot, promises.propose(view, me, &verdict));
                     debug!(round = ballot.round, members = ?proposal.next.members, "proposed");
                     let shortfalls = promises.shortfalls(&proposal.cut);

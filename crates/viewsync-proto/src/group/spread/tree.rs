@@ -198,16 +198,17 @@ impl Tree {
             }
             Some(parent) => {
                 let has_news =
-                    offer.has_sends || parent.has_chunks() || self.has_acks_for_parent(streams);
+                    offer.has_sends || parent.has_chunks() || self.has_acks_for_parent(cx, streams);
                 let free = !self.wave.hold && self.unasked_turns < UNASKED_TURNS;
                 has_news && (free || cx.is_due(self.spoke_at + PATIENCE))
             }
         }
     }
 
-    fn has_acks_for_parent(&mut self, streams: &Streams) -> bool {
+    fn has_acks_for_parent(&mut self, cx: &Context, streams: &Streams) -> bool {
         // Chunks that have gone up bring a wave, and its answer will say all that there is to say.
-        if !self.acks_moved || self.wave_due {
+        // Unless the root had them already, from another layout: so this waits only for a beat.
+        if !self.acks_moved || self.wave_due && cx.now - self.spoke_at < cx.beat() {
             return false;
         }
         self.add_up_acks(streams);
