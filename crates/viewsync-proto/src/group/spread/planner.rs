@@ -21,6 +21,9 @@ const WIDE_BELOW_BYTES: usize = 48 << 10;
 const WEIGHING_PERIOD: Duration = Duration::from_secs(1);
 /// Above a busy host's hiccups, and well below TCP's shortest retransmission timeout.
 const SHORTEST_STALL: Duration = Duration::from_millis(25);
+/// How many layouts are tried in quick succession, and how many beats each later one is given.
+const QUICK_TRIES: u32 = 3;
+const LAST_RESORT_BEATS: u32 = 20;
 
 pub(super) const FIRST_LAYOUT: Layout = Layout { number: 0, fan_out: WIDE };
 
@@ -95,9 +98,15 @@ impl Planner {
     }
 
     fn stalls_at(&self, cx: &Context) -> Option<Time> {
-        let usual = self.round.map_or(2 * cx.beat(), |round| (3 * round).max(SHORTEST_STALL));
+        let usual = self.round.map_or(10 * cx.beat(), |round| (3 * round).max(SHORTEST_STALL));
         // A new layout has its handshakes to do first, and may not be the cure at all.
-        self.timed.map(|(_, since)| since + usual * (1 << self.tries.min(6)))
+        // After a few, it is a member that is slow, and each would only undo that member's progress.
+        let wait = if self.tries < QUICK_TRIES {
+            usual * (1 << self.tries)
+        } else {
+            LAST_RESORT_BEATS * cx.beat()
+        };
+        self.timed.map(|(_, since)| since + wait.max(usual))
     }
 
     fn weigh(&mut self, now: Time, fan_out: u8, waves: Waves) -> u8 {
