@@ -1,0 +1,39 @@
+# A fuzzer that finds nothing has to be tested too
+
+**The problem.** The first `nonsense` target (8def4d9) ran for ten minutes against a protocol that was half an hour old,
+and found nothing. That said more about the target than about the protocol.
+
+So we took eight checks on peers' input out of the protocol, one at a time, and gave the fuzzer three minutes on one busy
+core for each, from an empty corpus.
+
+| Check removed | alters one integer of any frame | aims at kinds of message and lengths of lists (46ec7b2) |
+|---|---|---|
+| the length of `Resume`'s counters | found | found |
+| a counter's sender | found | found |
+| a chunk's sender | found | found |
+| a chunk's order and the window | missed | found |
+| the shape of a decision | missed | found |
+| the shape of a proposal | missed | found |
+| the shape of a promise | missed | found |
+| the shape of a feed's first item | missed | **missed** |
+
+The first version spent its time on data frames, since most frames are, and a changed list length only made a frame
+undecodable. The second sets traps for a kind of message, shortens and lengthens lists consistently, and can run a whole
+crash and rejoin in one step.
+
+Deriving `Arbitrary` for the wire's types would reach more. It was not tried: it puts a fuzzing feature into the protocol's
+crate, and its values would still need real view and member names pasted in to get past the first comparison.
+
+## What has been run
+
+With debug assertions and overflow checks on, and no sanitizer, since these crates have no `unsafe` of their own.
+
+| Target | Minutes | Inputs | Found |
+|---|---|---|---|
+| `config` | 10 | 6.5M | nothing |
+| `resp` | 10 | 4.8M | nothing |
+| `frames`, at fa339eb | 10 | 1.6M | nothing |
+| `nonsense`, at f54d0d7 | 10 on four cores | 185,000 | nothing |
+| `nonsense`, at fa339eb | 10 on two cores | 130,000 | nothing |
+
+`nonsense` manages only a few hundred inputs a second, so ten minutes is thin. It is weakest inside a learner's feed.
