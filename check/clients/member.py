@@ -48,7 +48,7 @@ class Member:
             self.path = Sender(self.group, link, Pipeline(await self.dial()))
         await send(link, "JOIN", self.group)
         if (reply := await receive(link)) != b"OK":
-            self.write("odd", detail=f"JOIN: {reply!r}")
+            self.write("odd", detail=f"JOIN: {reply}")
         background = asyncio.create_task(self.in_background())
         try:
             await self.read_events(link)
@@ -176,7 +176,7 @@ class Member:
             if reply == b"OK" or isinstance(reply, ResponseError) and code(reply) == "REFUSED":
                 self.write("barrier", began=began, epoch=epoch, view=number, passed=reply == b"OK")
             elif reply is not Pipeline.LOST:
-                self.write("odd", detail=f"BARRIER: {reply!r}")
+                self.write("odd", detail=f"BARRIER: {reply}")
 
         return on_reply
 

@@ -28,7 +28,7 @@ class Message:
 
     def fail(self, error: ResponseError) -> None:
         ev = {"REFUSED": "refused", "INDOUBT": "in_doubt"}.get(code(error), "odd")
-        self.answer(ev, str(error).partition(" ")[2] if ev != "odd" else repr(error))
+        self.answer(ev, str(error).partition(" ")[2] if ev != "odd" else f"{code(error)}: {error}")
 
 
 class Submitter:
@@ -53,13 +53,15 @@ class Submitter:
         await send(self._link, "NEXT", self._group, "COUNT", count, "TIMEOUT", timeout_ms)
         return await receive(self._link)
 
-    async def send(self, message: Message) -> None:
+    async def send(self, message: Message, excluded: bool = False) -> None:
         await send(self._link, "SUBMIT", *message.arguments())
         reply, self._held = await receive(self._link), None
         if not isinstance(reply, ResponseError):
             self._tickets[reply] = message
         elif code(reply) == "FULL":
             self._held = message
+        elif excluded and code(reply) == "NOTJOINED":  # `left` came in the same reply as `excluded`
+            message.answer("refused", "not-member")
         else:
             message.fail(reply)
 
@@ -70,7 +72,7 @@ class Submitter:
 
     async def end_stay(self) -> None:
         if self._held:
-            await self.send(self._held)
+            await self.send(self._held, excluded=True)
 
 
 class Sender:

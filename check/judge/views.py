@@ -1,6 +1,5 @@
 """Views, epochs, barriers, state transfer and the five-second deadlines."""
 
-from bisect import bisect_right
 from collections import Counter
 from itertools import pairwise
 
@@ -40,8 +39,9 @@ def _lists_an_earlier_victim(history: History, stay: Stay, fault: dict) -> bool:
 
 
 def _newest(history: History, t: float) -> Stay:
-    firsts = [stays[0] for stays in history.views.values()]
-    return firsts[max(bisect_right(firsts, t, key=lambda stay: stay.t) - 1, 0)]
+    """By number, since a slow application can be the first to hear of a view that is already over."""
+    epoch = next(stays for stays in reversed(history.epochs.values()) if stays[0].t <= t)
+    return max((stay for stay in epoch if stay.t <= t), key=lambda stay: stay.view)
 
 
 def recovery(history: History, verdict: Verdict):
