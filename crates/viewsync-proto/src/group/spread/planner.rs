@@ -23,7 +23,7 @@ const WEIGHING_PERIOD: Duration = Duration::from_secs(1);
 const SHORTEST_STALL: Duration = Duration::from_millis(25);
 /// How many layouts are tried in quick succession, and how many beats each later one is given.
 const QUICK_TRIES: u32 = 3;
-const LAST_RESORT_BEATS: u32 = 20;
+const LAST_RESORT_BEATS: u32 = 50;
 
 pub(super) const FIRST_LAYOUT: Layout = Layout { number: 0, fan_out: WIDE };
 

@@ -258,6 +258,8 @@ impl Tree {
         // Between waves, only those who are waiting for news are woken by it.
         let between_waves = !self.wave.hold && std::mem::take(&mut self.agreed_moved);
         let safe = cx.charter.delivery == Delivery::Safe;
+        // A chunk that the root had already, from another layout, brings no wave to take it down.
+        let no_wave_comes = cx.now - self.spoke_at >= cx.beat();
         for Child { edge, subtree, asked, .. } in &mut self.children {
             let is_awaited = |sender: Rank| {
                 let (told, agreed) =
@@ -267,6 +269,7 @@ impl Tree {
             let senders = if safe { Ranks::all(streams.len()) } else { *subtree };
             if *asked != self.wave
                 || edge.is_pressing()
+                || no_wave_comes && edge.has_chunks()
                 || between_waves && senders.iter().any(is_awaited)
             {
                 edge.flush(cx, view, streams, streams.all_agreed(), self.wave);
