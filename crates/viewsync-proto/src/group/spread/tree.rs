@@ -219,8 +219,16 @@ impl Tree {
     }
 
     fn start_wave(&mut self, cx: &mut Context, streams: &Streams, offer: Offer) -> bool {
-        let has_chunks = offer.has_sends || self.wave_due;
         let answered = self.children_answered() == self.wave.number;
+        // A chunk that the root had from an earlier layout brings no wave, yet somewhere below it may
+        // be waiting for one.
+        let is_missing =
+            |sender| streams.agreed(sender).held.max(Streams::VIEW_CHUNK) < streams.held(sender);
+        let has_chunks = offer.has_sends
+            || self.wave_due
+            || answered
+                && (0..streams.len()).any(is_missing)
+                && cx.is_due(self.spoke_at + cx.beat() / 4);
         let go = has_chunks
             && (answered || cx.is_due(self.spoke_at + PATIENCE))
             && cx.is_due(self.fare.paid_at);
