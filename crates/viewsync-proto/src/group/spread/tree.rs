@@ -198,17 +198,16 @@ impl Tree {
             }
             Some(parent) => {
                 let has_news =
-                    offer.has_sends || parent.has_chunks() || self.has_acks_for_parent(cx, streams);
+                    offer.has_sends || parent.has_chunks() || self.has_acks_for_parent(streams);
                 let free = !self.wave.hold && self.unasked_turns < UNASKED_TURNS;
                 has_news && (free || cx.is_due(self.spoke_at + PATIENCE))
             }
         }
     }
 
-    fn has_acks_for_parent(&mut self, cx: &Context, streams: &Streams) -> bool {
+    fn has_acks_for_parent(&mut self, streams: &Streams) -> bool {
         // Chunks that have gone up bring a wave, and its answer will say all that there is to say.
-        // Unless the root had them already, from another layout: so this waits only for a beat.
-        if !self.acks_moved || self.wave_due && cx.now - self.spoke_at < cx.beat() {
+        if !self.acks_moved || self.wave_due {
             return false;
         }
         self.add_up_acks(streams);
@@ -220,14 +219,13 @@ impl Tree {
 
     fn start_wave(&mut self, cx: &mut Context, streams: &Streams, offer: Offer) -> bool {
         let answered = self.children_answered() == self.wave.number;
-        // A chunk that the root had from an earlier layout brings no wave, yet somewhere below it may
-        // be waiting for one.
-        let is_missing =
-            |sender| streams.agreed(sender).held.max(Streams::VIEW_CHUNK) < streams.held(sender);
+        // A chunk that the root had from an earlier layout brings no wave, yet somebody below may be
+        // waiting for one, to pass it on or to acknowledge it. So waves go on until all is stable.
+        let is_unstable = |sender| streams.agreed(sender).delivered < streams.held(sender);
         let has_chunks = offer.has_sends
             || self.wave_due
             || answered
-                && (0..streams.len()).any(is_missing)
+                && (0..streams.len()).any(is_unstable)
                 && cx.is_due(self.spoke_at + cx.beat() / 4);
         let go = has_chunks
             && (answered || cx.is_due(self.spoke_at + PATIENCE))
@@ -266,8 +264,6 @@ impl Tree {
         // Between waves, only those who are waiting for news are woken by it.
         let between_waves = !self.wave.hold && std::mem::take(&mut self.agreed_moved);
         let safe = cx.charter.delivery == Delivery::Safe;
-        // A chunk that the root had already, from another layout, brings no wave to take it down.
-        let no_wave_comes = cx.now - self.spoke_at >= cx.beat();
         for Child { edge, subtree, asked, .. } in &mut self.children {
             let is_awaited = |sender: Rank| {
                 let (told, agreed) =
@@ -277,7 +273,6 @@ impl Tree {
             let senders = if safe { Ranks::all(streams.len()) } else { *subtree };
             if *asked != self.wave
                 || edge.is_pressing()
-                || no_wave_comes && edge.has_chunks()
                 || between_waves && senders.iter().any(is_awaited)
             {
                 edge.flush(cx, view, streams, streams.all_agreed(), self.wave);
