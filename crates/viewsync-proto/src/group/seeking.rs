@@ -1,5 +1,6 @@
 //! What a server does with no primary: look for one to join, or help to found one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,7 +51,8 @@ pub(super) struct Founding {
     /// What this server can still swear to about `Group::known`, having given it up.
     witness: Option<Witness>,
     /// Whom an operator has named as gone, here or elsewhere, and until when that holds.
-    forced: Option<(Vec<Name>, Time)>,
+    /// Orders add up, since a second may be given for a server that has died since the first.
+    forced: BTreeMap<Name, Time>,
     order: Option<Order>,
 }
 
@@ -79,8 +81,17 @@ impl Founding {
         self.witness = None;
     }
 
-    fn gone(&self, now: Time) -> &[Name] {
-        self.forced.as_ref().filter(|(_, until)| now < *until).map_or(&[], |(gone, _)| gone)
+    fn gone(&self, now: Time) -> Vec<Name> {
+        let current = self.forced.iter().filter(|(_, until)| now < **until);
+        current.map(|(server, _)| server.clone()).collect()
+    }
+
+    fn hear_order(&mut self, cx: &Context, gone: Vec<Name>) {
+        self.forced.retain(|_, until| cx.now < *until);
+        if self.forced.len() <= 2 * MAX_MEMBERS {
+            let until = cx.now + HEARSAY_BEATS * cx.beat();
+            self.forced.extend(gone.into_iter().map(|server| (server, until)));
+        }
     }
 
     /// This server has joined a chain, or begun to.
@@ -137,7 +148,7 @@ impl Group {
     pub(super) fn finding(&self, cx: &Context) -> Finding {
         let (own, mut standings) = (self.standing(cx), self.survey.standings());
         standings.insert(&cx.host.server, &own);
-        judge(&cx.charter.roster, own.roster_digest, self.founding.gone(cx.now), &standings)
+        judge(&cx.charter.roster, own.roster_digest, &self.founding.gone(cx.now), &standings)
     }
 
     pub(super) fn handle_anew(
@@ -184,7 +195,7 @@ impl Group {
                 self.founding.founder.iter_mut().for_each(|f| f.handle_confirmed(from, ballot))
             }
             Anew::Force(gone) if gone.len() <= MAX_MEMBERS && !self.has_primary() => {
-                self.founding.forced = Some((gone, cx.now + HEARSAY_BEATS * cx.beat()));
+                self.founding.hear_order(cx, gone);
             }
             Anew::Force(_) => {}
         }
@@ -278,7 +289,7 @@ impl Group {
         if self.has_primary() || matches!(self.role, Role::Left) {
             self.survey.stop();
             let Founding { founder, forced, order, .. } = &mut self.founding;
-            (*founder, *forced, *order) = (None, None, None);
+            (*founder, *forced, *order) = Default::default();
             return false;
         }
         self.survey.poll(cx, self.known.as_deref());
@@ -362,7 +373,7 @@ impl Group {
     }
 
     fn step_founder(&mut self, cx: &mut Context) -> bool {
-        let gone = self.founding.gone(cx.now).to_vec();
+        let gone = self.founding.gone(cx.now);
         let Some(step) = self.founding.founder.as_mut().and_then(|founder| founder.poll(cx, &gone))
         else {
             return false;
