@@ -21,6 +21,7 @@ LARGEST = 262_144
 SIZES, SHARES = (8, 64, 600, 20_000, LARGEST), (100, 700, 195, 4.9, 0.1)
 FLOOD_MESSAGES = 48  # half as much again as a group's budget
 TIED_SHARE = 0.3
+SENDING_TURN_S = 0.02
 
 
 class Member:
@@ -142,7 +143,9 @@ class Member:
 
     async def send_what_is_due(self) -> None:
         self.next_send = max(self.next_send, time.monotonic() - 0.1)
-        for _ in range(16):  # events must be read too
+        # Events must be read too, or on a busy machine this is a slow member that no fault accounts for.
+        until = time.monotonic() + SENDING_TURN_S
+        while time.monotonic() < until:
             due = self.flood or self.next_send <= time.monotonic()
             if not (due and self.sending and self.me and self.path.has_room(self.in_minority)):
                 return
