@@ -1,6 +1,7 @@
 //! A web server's view of the cluster: one pipelined connection to each server, by a stock client.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use redis::aio::MultiplexedConnection;
@@ -39,7 +40,7 @@ impl Failure {
 pub type Response = Result<Option<String>, Failure>;
 
 pub struct FrontEnd {
-    connections: [Mutex<Option<MultiplexedConnection>>; HOSTS],
+    connections: [Arc<Mutex<Option<MultiplexedConnection>>>; HOSTS],
     /// Where Redis Cluster last said each slot is. Stays empty for the cache, which never redirects.
     slots: std::sync::Mutex<HashMap<u16, usize>>,
     patience: Duration,
@@ -80,16 +81,14 @@ impl FrontEnd {
     }
 
     async fn connection(&self, host: usize) -> Result<MultiplexedConnection, RedisError> {
-        let mut held = self.connections[host].lock().await;
+        let mut held = self.connections[host].clone().lock_owned().await;
         if let Some(connection) = &*held {
             return Ok(connection.clone());
         }
-        let config =
-            AsyncConnectionConfig::new().set_response_timeout(None).set_connection_timeout(None);
-        let info = redis::IntoConnectionInfo::into_connection_info((address(host), PORT))?
-            .set_tcp_settings(redis::io::tcp::TcpSettings::default().set_nodelay(true));
-        let client = redis::Client::open(info)?;
-        Ok(held.insert(client.get_multiplexed_async_connection_with_config(&config).await?).clone())
+        // The dial must outlive its caller. Whoever is first in a long queue for the lock is about
+        // to time out, so otherwise dial after dial is abandoned, and the server is never asked.
+        let dial = tokio::spawn(async move { Ok(held.insert(dial(host).await?).clone()) });
+        dial.await.expect("dialling does not panic")
     }
 
     async fn classify(&self, host: usize, error: &RedisError) -> Failure {
@@ -103,6 +102,14 @@ impl FrontEnd {
         *self.connections[host].lock().await = None;
         Failure::Broken
     }
+}
+
+async fn dial(host: usize) -> Result<MultiplexedConnection, RedisError> {
+    let config =
+        AsyncConnectionConfig::new().set_response_timeout(None).set_connection_timeout(None);
+    let info = redis::IntoConnectionInfo::into_connection_info((address(host), PORT))?
+        .set_tcp_settings(redis::io::tcp::TcpSettings::default().set_nodelay(true));
+    redis::Client::open(info)?.get_multiplexed_async_connection_with_config(&config).await
 }
 
 /// Redis Cluster's slot for a key with no hash tag.
