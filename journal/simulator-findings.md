@@ -9,7 +9,8 @@ Seeds replay only at the commit named. "Before X" is X's parent. Rates are of th
 | a373c51 | 4547 | **Safety** (`epoch-keeps-stable`), 1 in 60,000. c's application was two views behind when its only partner in a view of two rebooted. The half rule let c found the next epoch without asking a, which had left one view earlier, was alive, and had more. Nothing stable was lost, but the state went backwards. | 3f4afc6: the half rule needs a founder that has reached the view before. Otherwise the whole roster is asked. |
 | a373c51 | 4940 | Equally slow applications, near the load that they could bear: one hovered above the lag limit while the others hovered below it, and a flush began. 27 in 60,000. | 3f4afc6: a member that was lately *strained* does not count as keeping up. |
 | a373c51 | 4202 | A ready learner whose donor had died went on naming only the donor in its status, so the operator could not tell whom to force out. | 3f4afc6 |
-| a373c51 | 7486 | A donor's feed could overshoot by 256 KiB however small the messages were. Also, the documented bound forgot the one large message that may wait in the outbox, the feed and the backlog. | 3f4afc6: the feed overshoots by its own largest item; the bound says "and three more". |
+| a373c51 | 7486 | A donor's feed could overshoot by 256 KiB however small the messages were. | 3f4afc6: the feed overshoots by its own largest item. |
+| a373c51 | 38495 | Memory passed the documented bound: one large message may also wait in each of the outbox, the feed and the backlog. | Not fixed, since a message must get through however small the budget is. 3f4afc6 raised the check for every run, which was too much; 813e283 allows it only in a budget of under sixteen largest messages (4 MiB), and promise 6 says so. |
 | 3f4afc6 | 98772 | A donor left one group while another group kept its link alive. Its learner waited for ever. | cac6d4c: a learner needs answers in its own group. |
 | 3f4afc6 | 3751, 63672 | `force` was said once, and lost on a founder that still believed in its majority. It also refused a name that the status was asking for. | cac6d4c |
 | before cac6d4c | 10389 | A coordinator on a link with a round trip above `evict_after` could never finish, began again every 600 ms, and everyone kept deferring to it. | cac6d4c: nobody waits twice for one that did not get to propose. |
@@ -20,6 +21,16 @@ Seeds replay only at the commit named. "Before X" is X's parent. Rates are of th
 | before 353857d | 6386, 12359 | A cut healed link by link. The last link looked like any broken one, and the healthy end was dropped. The cache's fault runs saw it first; a new calm mode reproduced it 7 times in 30,000. | 353857d: ties go against the end that had more trouble. |
 | 423228a | 1054572 | The coordinator fed a decision to a learner and died. The learner knew of the new view but could not pass the decision on, so its members counted as alive and could never install it: neither live nor dead, for ever. 3 in 250,000. | ead1769: a view that only learners know of does not count as alive. |
 | 423228a | 1231453 | With timeouts that differed fourfold, the hasty members found the patient ones' opinions stale, and flushed twice a second without dropping anyone. | ead1769: whoever asks twice within a beat is answered. |
+| before ead1769 | 259455 | A member half a second away was accused in every view, and pardoned when its word arrived during the flush. | 813e283: a ballot keeps the verdict that it began on. |
+| before ead1769 | 527406 | A coordinator on a thin link got as far as proposing each time, so the fix for 10389 did not apply. | 813e283: nobody waits twice for any coordinator. |
+| before ead1769, and before 474add7 | 395752; 7426, `--members 11` | After the tree was laid out anew, a chunk came up that the root had already. No wave followed, and a quiet group never delivered or acknowledged it. | 813e283 and 474add7 each cured one symptom; e856227 replaced them by keeping waves going until all is stable. |
+| d6db4b7 | 32789 | A root one second away laid the tree out anew every two seconds, just before each wave came back. The two seconds were my own guess, from d6db4b7. | 474add7 |
+| 474add7 | 341762 | A second `force`, for a server that had died since the first, replaced the first instead of adding to it. | f597b35 |
+
+**Not fixed:** a member on a slow but working link (a round trip of 300 ms or more) is never evicted, and slows every
+send. Views are installed in time, but if several joins follow each other, a send can take over five seconds to become
+stable, which the simulator counts as a failure (seed 6923 with `--members 11` at 474add7; 1 in 12,000 such runs).
+Evicting by round trip would cure it, but a loaded link looks the same, and overload must evict nobody.
 
 No seed has broken view agreement, same messages or stability.
 
@@ -36,8 +47,15 @@ Each of these made a correct protocol fail, or let a wrong one pass.
 - **A roster edit can need `force`.** If the servers taken off a roster were a majority of the last view that a
   survivor knows, it rightly takes them for a primary that is cut off. The simulated operator now reads the status and
   forces the group on, in that case only. This was most of the first 403 recovery failures in 60,000.
+- **It could end a run in the middle of a flush**, when every application was still content (seed 58519). It now waits
+  for the protocols too.
 - **Splitting reads at random wore streams down to crumbs**, until a heavily loaded link looked dead. A read now takes
   all that has arrived. And a vanishing host silenced connections that it had not yet accepted.
+
+Two stories were rewritten. One about a learner whose donor is evicted never reached its premise, and was deleted in
+75c687a; `a_learner_admitted_as_its_donor_leaves_has_nothing_outside_the_cut` replaces it. And once proposals carried
+chunks (7a66b77), `a_cut_that_only_the_dead_held_is_never_decided` needed messages too large to ride along. Each fails
+when its mistake is put in.
 
 ## Random faults were not enough
 
@@ -54,7 +72,7 @@ blow, and several bouts for each seed. A seed went from 2.3 to 4.6 ms.
 | keeping a member that did not report | 4 | 46 |
 | a learner keeping a message outside the cut | 0 | 1 |
 
-Some mistakes still need a script. On ordered connections, a ballot's first message nearly always arrives ahead of the
+Some mistakes are seldom caught without a script. On ordered connections, a ballot's first message nearly always arrives ahead of the
 acknowledgement or stale proposal that would do the harm. [docs/testing.md](../docs/testing.md) has the whole table.
 
 Marks were chosen over test hooks because they cost the protocol nothing and cannot fall out of date: any new log
