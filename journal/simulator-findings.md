@@ -32,6 +32,10 @@ send. Views are installed in time, but if several joins follow each other, a sen
 stable, which the simulator counts as a failure (seed 6923 with `--members 11` at 474add7; 1 in 12,000 such runs).
 Evicting by round trip would cure it, but a loaded link looks the same, and overload must evict nobody.
 
+**Not explained:** in 19 of a million runs a correct server closed a correct peer's connection over a malformed frame.
+In the one that I looked at (seed 104861 at f597b35, a tree), a chunk was "out of order or beyond the window". The
+connection was made again, and no check failed.
+
 No seed has broken view agreement, same messages or stability.
 
 ## In the simulator
