@@ -1,7 +1,7 @@
 # Every full run of the on-sale and of Porcupine, including those that went badly
 
-Each run has 100 faults at 8,000 operations a second. All were confined to 16 cores that builds, fuzzers and simulations
-were also using, at load averages between 30 and 300, so their times mean little. `docs/cache.md` takes its times from
+Each run has 100 faults at 8,000 operations a second. All but the last were confined to 16 cores that builds, fuzzers and
+simulations were also using, at load averages between 30 and 300, so their times mean little. `docs/cache.md` takes its times from
 shorter runs on the whole machine.
 
 | commit | seed | test | result |
@@ -13,7 +13,8 @@ shorter runs on the whole machine.
 | 74a342c | 1 | history | **No verdict.** Given 0.3 s a key, 18,945 were linearizable, none was not, and 1,055 were undecided |
 | aa94214 | 1 | sale | **Failed.** No seat sold twice and no sale lost, but 497,345 of 1,844,723 buyers gave up after 60 s |
 | aa94214 | 1 | history | 2,022,716 answered, all keys linearizable. One needed more than the checker's minute, and was checked alone |
-| aa94214 | 1 | sale | 1,883,524 claims, clean. The same programs as the run that failed |
+| aa94214 | 1 | sale | 1,883,524 claims, clean. The same programs as the run that failed, so no remedy for it |
+| a589e28 | 1 | sale | 1,719,815 claims, clean, on 16 otherwise idle cores. The cache is unchanged, so no remedy either |
 
 **The probes** shared threads with up to 100,000 buyers. The servers' logs showed whole groups while the harness still
 waited for them. Probes and faults now have a thread of their own (57e9da4).
@@ -24,14 +25,48 @@ and both sabotaged caches are still caught. Reading the code for a cause of that
 request woke 40 times a second, so a backlog slowed its own recovery. That was fixed in the same commit; it was not
 shown to be the cause.
 
-**The failure is not fixed.** Views kept forming and probes were answered throughout, while 4.6 million attempts timed
-out. It has the look of a retry storm: buyers ask again every second with no back-off, the abandoned requests stay
-queued on their connections, and once a queue is a second long nothing in it is of use. The load average was about 250,
-and we did not establish whether the servers or the harness ran out of CPU first. Two things in the cache would make it
-worse: it sheds no load, and a connection's commands for one hot key take a round trip each, to keep their order.
-Sending such a run of commands to the owner together is the thing to try.
-
-**Errors at servers that were not being harmed** were about 13,000 in each clean run with seed 1, and none in the 18-fault
-run on the whole machine. Most of the logs' warnings at such servers come just after a cut of 250-550 ms has healed. Our
+**Errors at servers that were not being harmed** were about 13,000 in each clean run with seed 1 on busy cores, and
+none in the run on idle cores or in the 18-fault run on the whole machine. Most of the logs' warnings at such servers come just after a cut of 250-550 ms has healed. Our
 reading is that TCP's back-off keeps a link silent for longer than the cut, so the last victim is evicted late, into the
 next fault, and a group of three is briefly without a majority.
+
+## The failure under CPU starvation is reproduced, and not fixed
+
+In the run that failed, views kept forming and probes were answered, while 4.6 million attempts timed out. To get the same,
+give `sale --faults 20 --operations 400000` (seed 1) a `--program` that wraps the cache in `taskset`, so that all six servers
+share one core with some `while :; do :; done` loops. Two separate things collapse. We cannot tell which did in that run.
+
+**The harness** dialled a server while holding the connection's lock, inside the buyer's one-second timeout. Once the queue
+for the lock was a second long, each buyer to reach its head timed out in mid-dial. One run opened 31,690 connections in 57 s
+while the servers had nothing to read; in another the harness had 54% of the core and the servers 11%. A dial now outlives its
+buyer (a589e28), and starved runs opened at most about 11,000 in all. No limit, timing, workload or check changed, and the
+starved runs still fail.
+
+**The cache** collapses too. Up to 100,000 buyers each ask again every second, twelve times the sale's own rate, and their
+abandoned requests stay queued: we saw 62 MB unread in the servers' sockets. All the work then goes to buyers who have left.
+
+We built two kinds of shedding. Neither worked, so neither was committed.
+
+1. *Queue inside the server*, where a command's age is known. Once a connection has been behind for 10 s (so that a view change
+   fails nothing), answer `BUSY` to commands that have waited 400 ms. It passed its unit tests, but for every command it shed,
+   hundreds timed out. Our reading is that tokio's budget lets a busy server read only about as much in a turn as it serves, so
+   the backlog stayed in the socket, where it has no age.
+2. *The same, with connections exempt from that budget.* This was worse: groups stopped recovering, presumably because reading
+   and refusing took the time that the protocol needed.
+
+Buyers never answered, of 400,000, with the corrected harness, one run each:
+
+| the servers' core is shared with | no shedding | 1 | 2 |
+| --- | --- | --- | --- |
+| the harness and 2 loops | 201,763 | 232,750 | 113,338 |
+| 4 loops | 241,175 | 298,159 | 917,970 of 1,126,167 |
+| 6 loops | 326,065 | not run | a server had not recovered after 60 s |
+| 1 loop, the servers at `nice 10` | 378,674 | 356,508 | a server had not recovered after 60 s |
+
+Before the harness was corrected, eight of nine such runs failed; the one that passed had no shedding and 4 loops. Both kinds of shedding
+were built on a slightly later library than the cache without. With no loops, a 12-fault sale passed with servers and harness
+all on one core.
+
+Not tried: sending a connection's run of commands for one hot key to the owner together, instead of paying a round trip for
+each; and closing a connection that stays behind, which discards its backlog without reading it, but leaves its client in
+doubt about every write on it.
