@@ -27,13 +27,19 @@ const BUFFER_BYTES: usize = 64 << 10;
 
 struct Call(Name, Question, oneshot::Sender<Answer>);
 
+struct Link {
+    /// A process of the peer that was running before this link was dialled, if one was known.
+    process: Option<u64>,
+    calls: mpsc::Sender<Call>,
+}
+
 trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
 
 pub struct Peers {
     server: Server,
     layout: u64,
-    links: Mutex<HashMap<Name, mpsc::Sender<Call>>>,
+    links: Mutex<HashMap<Name, Link>>,
 }
 
 impl Peers {
@@ -41,21 +47,35 @@ impl Peers {
         Peers { server, layout, links: Mutex::default() }
     }
 
-    pub async fn ask(&self, peer: &Name, group: &Name, question: Question) -> Answer {
+    /// `process` is the one that the question is meant for, if that matters.
+    ///
+    /// A connection to a machine that lost power looks open until it is written to. A write that was
+    /// lost there after the restart could not be settled, since its view would not end. So a write
+    /// goes only over a link that was dialled for its owner's process.
+    pub async fn ask(
+        &self,
+        peer: &Name,
+        process: Option<u64>,
+        group: &Name,
+        question: Question,
+    ) -> Answer {
         let (asker, answer) = oneshot::channel();
-        match self.link(peer).send(Call(group.clone(), question, asker)).await {
+        match self.link(peer, process).send(Call(group.clone(), question, asker)).await {
             Ok(()) => answer.await.unwrap_or(Answer::Lost),
             Err(_) => Answer::Retry,
         }
     }
 
-    fn link(&self, peer: &Name) -> mpsc::Sender<Call> {
+    fn link(&self, peer: &Name, process: Option<u64>) -> mpsc::Sender<Call> {
         let mut links = self.links.lock().expect("nothing panics while holding this lock");
-        if let Some(link) = links.get(peer).filter(|link| !link.is_closed()) {
-            return link.clone();
+        let fits = |link: &&Link| {
+            !link.calls.is_closed() && (process.is_none() || process == link.process)
+        };
+        if let Some(link) = links.get(peer).filter(fits) {
+            return link.calls.clone();
         }
         let (link, mut calls) = mpsc::channel(QUEUED_QUESTIONS);
-        links.insert(peer.clone(), link.clone());
+        links.insert(peer.clone(), Link { process, calls: link.clone() });
         let (fleet, peer, layout) = (self.server.fleet(), peer.clone(), self.layout);
         tokio::spawn(async move {
             let served = async {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
-use viewsync::{Event, Fleet, Name, Server, View, ViewId};
+use viewsync::{Event, Fleet, Member, Name, Server, View, ViewId};
 
 use crate::layout::{GroupSettings, owner_of};
 use crate::ledger::{Fate, RequestId};
@@ -122,7 +122,7 @@ impl Shard {
             roster.rotate_left(first);
             let mut minority = false;
             for server in &roster {
-                match timeout(MOVE_ON_AFTER, self.ask(server, Question::Route)).await {
+                match timeout(MOVE_ON_AFTER, self.ask(server, None, Question::Route)).await {
                     Ok(Answer::Route(Route::Primary(view))) => return view,
                     Ok(Answer::Route(Route::Minority)) => minority = true,
                     _ => {}
@@ -155,11 +155,12 @@ impl Shard {
         loop {
             let view = self.view().await?;
             let owner = owner_of(&request.key, view.members.len());
+            let Member { server, process, .. } = &view.members[owner];
             let question = Question::Execute(view.id, request.clone());
             *in_doubt = !request.op.is_read();
             let answer = tokio::select! {
                 biased;
-                answer = self.ask(&view.members[owner].server, question) => answer,
+                answer = self.ask(server, Some(*process), question) => answer,
                 () = self.end_of(view.id) => Answer::Lost,
             };
             if let Answer::Reply(reply) = answer {
@@ -187,7 +188,8 @@ impl Shard {
         let witnesses: Vec<&Name> = std::iter::once(self.server.name()).chain(others).collect();
         while !matches!(self.route(), Route::Minority) {
             for witness in &witnesses {
-                let asked = timeout(MOVE_ON_AFTER, self.ask(witness, Question::Fate(view.id, id)));
+                let asked =
+                    timeout(MOVE_ON_AFTER, self.ask(witness, None, Question::Fate(view.id, id)));
                 if let Ok(Answer::Fate(fate @ (Fate::Applied(_) | Fate::NotApplied))) = asked.await
                 {
                     return Some(fate);
@@ -215,11 +217,11 @@ impl Shard {
         self.replica().as_mut().map_or_else(|| at_once(Answer::Retry), |own| own.answer(question))
     }
 
-    async fn ask(&self, server: &Name, question: Question) -> Answer {
+    async fn ask(&self, server: &Name, process: Option<u64>, question: Question) -> Answer {
         if server == self.server.name() {
             self.answer(question).await
         } else {
-            self.peers.ask(server, &self.name, question).await
+            self.peers.ask(server, process, &self.name, question).await
         }
     }
 
