@@ -33,3 +33,12 @@ while owners are killed, paused and stopped, and requires every reply to be exac
 - The C library's allocator was a fifth of a busy server's profile (1520110), so mimalloc was tried, in five
   alternating runs of `redis-benchmark -P 16` on a loaded machine. Median CPU fell from 4.3 s to 3.5 s, but the ranges
   overlapped (3.6-5.5 and 3.4-4.4) and the median `SET` rate barely moved (47,000 and 49,000). Not kept.
+
+## A link belongs to a process
+
+The outside check failed once, on two cores (seed 3849459445): three writes at healthy servers got `INDOUBT` after 10 s, just
+after their owner had lost power and rejoined. The forwarding connection still led to its old process, and looked open until
+written to. A lost write is settled when its view ends, and this view had no reason to. We had taken "only the connection to a live
+owner breaks" to be rare and outside our hands; a quick restart brings it about. A write now goes only over a link that was dialled
+for its owner's process (`14df2fc`). A connection that is reset while both ends stay up can still do this. Curing that needs the owner
+to recognise a repeated request, which is not built.
