@@ -42,3 +42,6 @@ written to. A lost write is settled when its view ends, and this view had no rea
 owner breaks" to be rare and outside our hands; a quick restart brings it about. A write now goes only over a link that was dialled
 for its owner's process (`14df2fc`). A connection that is reset while both ends stay up can still do this. Curing that needs the owner
 to recognise a repeated request, which is not built.
+
+That cause is read from the record and the code, not reproduced: the old build passed 17 more power losses, so the new one's clean runs
+do not prove the cure, and there is no regression test aimed at it.
