@@ -2,37 +2,52 @@
 
 use std::fmt::Write;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Context;
-use bytes::Bytes;
 use futures_util::future::try_join_all;
+use tokio::sync::{mpsc, oneshot};
 use viewsync::Server;
 
 use crate::layout::Layout;
-use crate::ledger::RequestId;
-use crate::op::{Op, Reply, error};
+use crate::op::{Reply, error};
 use crate::peers::Peers;
+use crate::queue::{self, Job};
 use crate::shard::Shard;
+use crate::unread::{Account, Unread};
 use crate::wire::{Request, Route};
+
+/// Which of a group's two queues a request takes. Order is kept only within one.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Traffic {
+    /// These need only a majority, and so should not wait behind writes, which need every member.
+    Reads,
+    Mixed,
+}
 
 pub struct Cache {
     pub server: Server,
     pub layout: Layout,
     /// In the order of the layout's groups.
     shards: Vec<Arc<Shard>>,
-    origin: u64,
-    requests: AtomicU64,
+    /// For each shard, and each kind of [`Traffic`]. What clients may have in flight bounds them.
+    queues: Vec<[mpsc::UnboundedSender<Job>; 2]>,
+    pub unread: Arc<Unread>,
 }
 
 impl Cache {
     pub fn new(server: Server) -> anyhow::Result<Cache> {
         let layout = Layout::of(&server.fleet())?;
         let peers = Arc::new(Peers::new(server.clone(), layout.fingerprint));
-        let shards = (layout.groups.iter())
+        let shards: Vec<_> = (layout.groups.iter())
             .map(|(name, _)| Arc::new(Shard::new(name.clone(), server.clone(), peers.clone())))
             .collect();
-        Ok(Cache { server, layout, shards, origin: fastrand::u64(..), requests: AtomicU64::new(0) })
+        let start_queue = |shard: &Arc<Shard>| {
+            let (shard, (jobs, inbox)) = (shard.clone(), mpsc::unbounded_channel());
+            tokio::spawn(async move { queue::run(&shard, inbox).await });
+            jobs
+        };
+        let queues = shards.iter().map(|shard| [shard; 2].map(start_queue)).collect();
+        Ok(Cache { server, layout, shards, queues, unread: Arc::default() })
     }
 
     /// Returns only if this server cannot go on.
@@ -51,13 +66,20 @@ impl Cache {
         self.shards.iter().find(|shard| shard.name.as_bytes() == group)
     }
 
-    pub async fn execute(&self, key: Bytes, op: Op) -> Reply {
-        let Some(group) = self.layout.group_of(&key) else {
-            return error("ERR no group has a prefix that this key starts with");
-        };
-        let number = self.requests.fetch_add(1, Ordering::Relaxed);
-        let id = RequestId { origin: self.origin, number };
-        self.shards[group].execute(Request { id, key, op }).await
+    pub fn submit(
+        &self,
+        request: Request,
+        traffic: Traffic,
+        account: Arc<Account>,
+    ) -> oneshot::Receiver<Reply> {
+        let (client, reply) = oneshot::channel();
+        match self.layout.group_of(&request.key) {
+            Some(group) => {
+                drop(self.queues[group][traffic as usize].send(Job::new(request, account, client)))
+            }
+            None => drop(client.send(error("ERR no group has a prefix that this key starts with"))),
+        }
+        reply
     }
 
     /// The text of `INFO`.

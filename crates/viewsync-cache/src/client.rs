@@ -1,37 +1,39 @@
 //! One connection to the client port, from a client or from another cache server.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 use viewsync_resp::{Command, CommandSpec, Reply, Session, Value};
 
-use crate::cache::Cache;
+use crate::cache::{Cache, Traffic};
 use crate::command::{self, COMMANDS};
 use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::state::encode;
-use crate::wire::{Answer, PATIENCE, Question};
+use crate::unread::Account;
+use crate::wire::{Answer, PATIENCE, Question, Request};
 
 /// Each may come back with a value, so this bounds what a client that never reads can cost.
 const KEYS_IN_FLIGHT: usize = 128;
 const MAX_MGET_BYTES: usize = KEYS_IN_FLIGHT * MAX_VALUE_BYTES;
 
-type Tagged = (u64, Answer);
-
 pub struct Client {
     cache: Arc<Cache>,
     in_flight: Arc<Semaphore>,
-    /// For each key, closes when the latest command that names it is done.
-    latest: HashMap<Bytes, oneshot::Receiver<()>>,
-    answered: mpsc::UnboundedSender<Tagged>,
-    answers: Arc<Mutex<mpsc::UnboundedReceiver<Tagged>>>,
+    /// The queues that the requests in flight are in.
+    traffic: Traffic,
+    account: Arc<Account>,
+    answered: mpsc::UnboundedSender<Bytes>,
+    answers: Arc<Mutex<mpsc::UnboundedReceiver<Bytes>>>,
 }
 
 impl Session for Client {
     const COMMANDS: &[CommandSpec] = COMMANDS;
+
+    fn dismissal(&self) -> impl Future<Output = ()> + Send + use<> {
+        self.account.clone().closed()
+    }
 
     async fn call(&mut self, Command { name, args }: Command) -> Reply {
         match (name, &args[..]) {
@@ -40,7 +42,7 @@ impl Session for Client {
             ("config", [verb, names @ ..]) => config(verb, names).into(),
             ("resume", [group, token @ ..]) => self.resume(group, token.first()).await.into(),
             _ => match command::parse(name, &args) {
-                Ok((keys, op)) => self.start(name, keys.to_vec(), op).await,
+                Ok((keys, op)) => self.start(name, keys, op).await,
                 Err(text) => Value::error(text).into(),
             },
         }
@@ -52,35 +54,28 @@ impl Client {
         let (answered, answers) = mpsc::unbounded_channel();
         let in_flight = Arc::new(Semaphore::new(KEYS_IN_FLIGHT));
         let answers = Arc::new(Mutex::new(answers));
-        Client { cache, in_flight, latest: HashMap::new(), answered, answers }
+        let account = cache.unread.open();
+        Client { cache, in_flight, traffic: Traffic::Reads, account, answered, answers }
     }
 
-    /// Pipelined commands run side by side, except that those for one key keep their order.
-    async fn start(&mut self, name: &'static str, keys: Vec<Bytes>, op: Op) -> Reply {
+    /// Pipelined commands run side by side. Those for one key keep their order, as they share a queue.
+    async fn start(&mut self, name: &'static str, keys: &[Bytes], op: Op) -> Reply {
+        if !op.is_read() && self.traffic == Traffic::Reads {
+            drop(self.in_flight.acquire_many(KEYS_IN_FLIGHT as u32).await);
+            self.traffic = Traffic::Mixed;
+        } else if op.is_read() && self.in_flight.available_permits() == KEYS_IN_FLIGHT {
+            self.traffic = Traffic::Reads;
+        }
         let places = keys.len().min(KEYS_IN_FLIGHT) as u32;
         let places = self.in_flight.clone().acquire_many_owned(places).await;
-        if self.latest.len() > 2 * KEYS_IN_FLIGHT {
-            self.latest
-                .retain(|_, done| done.try_recv() == Err(oneshot::error::TryRecvError::Empty));
-        }
-        let earlier: Vec<_> = keys.iter().filter_map(|key| self.latest.remove(key)).collect();
-        let mut running = Vec::new();
-        for key in &keys {
-            let (run, done) = oneshot::channel::<()>();
-            running.push(run);
-            self.latest.insert(key.clone(), done);
-        }
-        let cache = self.cache.clone();
-        let task = tokio::spawn(async move {
-            let _running = running;
-            for done in earlier {
-                let _ = done.await;
-            }
-            execute(&cache, name, keys, op).await
-        });
+        let submit = |key: &Bytes| {
+            let request = Request { key: key.clone(), op: op.clone() };
+            self.cache.submit(request, self.traffic, self.account.clone())
+        };
+        let replies = keys.iter().map(submit).collect();
         Reply::later(async move {
             let _places = places;
-            task.await.unwrap_or(Value::error("INDOUBT the server is shutting down"))
+            gather(name, replies).await
         })
     }
 
@@ -93,14 +88,16 @@ impl Client {
             return Value::error("ERR not from a server with the same groups and prefixes").into();
         };
         let (pending, answered) = (shard.answer(question), self.answered.clone());
+        let account = self.account.clone();
         tokio::spawn(async move {
-            let _ = answered.send((tag, timeout(PATIENCE, pending).await.unwrap_or(Answer::Lost)));
+            let answer = timeout(PATIENCE, pending).await.unwrap_or(Answer::Lost);
+            account.hold(encode(&(tag, answer)).into()).map(|body| answered.send(body));
         });
         // Every question gets one reply, which carries whichever answer is ready first.
         let answers = self.answers.clone();
-        Reply::later(async move {
-            answers.lock().await.recv().await.map_or(Value::Null, |next| Value::bulk(encode(&next)))
-        })
+        Reply::later(
+            async move { answers.lock().await.recv().await.map_or(Value::Null, Value::Bulk) },
+        )
     }
 
     async fn resume(&mut self, group: &[u8], offered: Option<&Bytes>) -> Value {
@@ -116,21 +113,20 @@ impl Client {
     }
 }
 
-async fn execute(cache: &Cache, name: &str, mut keys: Vec<Bytes>, op: Op) -> Value {
-    if keys.len() == 1 && name != "mget" {
-        return match (name, cache.execute(keys.remove(0), op).await) {
-            ("setnx", op::Reply::Ok) => Value::Integer(1),
-            ("setnx", op::Reply::Nil) => Value::Integer(0),
-            (_, reply) => value_of(reply),
-        };
-    }
-    let mut replies =
-        stream::iter(keys).map(|key| cache.execute(key, op.clone())).buffered(KEYS_IN_FLIGHT);
+/// Makes a command's reply of those for its keys.
+async fn gather(name: &str, replies: Vec<oneshot::Receiver<op::Reply>>) -> Value {
+    let is_single = replies.len() == 1 && name != "mget";
     let (mut values, mut bytes, mut count) = (Vec::new(), 0, 0);
-    while let Some(reply) = replies.next().await {
+    for reply in replies {
+        let Ok(reply) = reply.await else {
+            return Value::error("INDOUBT the connection is closing");
+        };
         match &reply {
+            op::Reply::Ok if name == "setnx" => return Value::Integer(1),
+            op::Reply::Nil if name == "setnx" => return Value::Integer(0),
+            _ if is_single => return value_of(reply),
             // Any other error would promise that none of the keys was deleted.
-            op::Reply::Error(text) if !op.is_read() => {
+            op::Reply::Error(text) if name == "del" => {
                 return Value::error(format!("INDOUBT some keys may have been deleted: {text}"));
             }
             op::Reply::Error(_) => return value_of(reply),

@@ -1,34 +1,37 @@
-//! The replies to recent writes, so that a write outlives the owner that it was handed to.
+//! What became of recent batches, so that a write outlives its connection, and its owner.
 //!
-//! A write is tied to one view. Every member that moves on from that view has delivered the same
-//! updates in it, so any of them can say for certain whether the write happened.
+//! A batch is tied to one view. While that lasts, its owner knows whether it has seen the batch, and
+//! can refuse it if it turns up later. Every member that moves on from the view has delivered the
+//! same updates in it, so afterwards any of them can say for certain whether the batch happened.
+//!
+//! A server has one batch under way to each owner, so only the latest needs to be remembered.
 
 use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
-use viewsync::ViewId;
+use viewsync::{Outcome, Receipt, ViewId};
 
-use crate::op::Reply;
+use crate::op::{Replies, Reply};
 
-const GENERATION_BYTES: usize = 1 << 20;
-const RECORD_OVERHEAD_BYTES: usize = 64;
-const MAX_ORIGINS: usize = 1 << 16;
+const MAX_REPLY_BYTES: usize = 8 << 20;
+const MAX_RECORDS: usize = 1 << 16;
 
-/// Names one client request, however often it is handed to an owner.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RequestId {
-    /// Random for each process.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct BatchId {
+    /// Random for each queue of each process.
     pub origin: u64,
+    /// The rank of the member that it was sent to.
+    pub owner: usize,
+    /// Higher for each batch from an origin.
     pub number: u64,
 }
 
-/// What became of a write in a view that has ended.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Fate {
-    Applied(Reply),
-    /// It never will be either, so it can be tried again.
+    Applied(Replies),
+    /// It never will be either, so its requests can be made again.
     NotApplied,
-    /// Another member may know.
+    /// Another member may know, or this one later.
     Unknown,
 }
 
@@ -37,44 +40,69 @@ pub enum Fate {
 pub struct Ledger {
     /// The first view that this member saw from its start, and the current one.
     views: Option<(ViewId, ViewId)>,
-    young: HashMap<RequestId, Reply>,
-    young_bytes: usize,
-    old: HashMap<RequestId, Reply>,
-    /// The highest number dropped from each origin. Up to there, having no record proves nothing.
-    forgotten: HashMap<u64, u64>,
+    /// By origin and owner: the latest batch delivered, and its replies unless they were dropped.
+    applied: HashMap<(u64, usize), (u64, Option<Replies>)>,
+    reply_bytes: usize,
+    /// By origin, as an owner in this view: the highest number seen, and the latest update sent.
+    seen: HashMap<u64, (u64, Option<Receipt>)>,
+}
+
+fn size(replies: &Option<Replies>) -> usize {
+    let each = |reply: &Option<Reply>| size_of_val(reply) + reply.as_ref().map_or(0, Reply::size);
+    replies.iter().flatten().map(each).sum()
 }
 
 impl Ledger {
     pub fn enter(&mut self, view: ViewId) {
-        if self.forgotten.len() > MAX_ORIGINS {
+        if self.applied.len() > MAX_RECORDS {
             *self = Ledger::default();
         }
+        self.seen.clear();
         self.views = Some((self.views.map_or(view, |(first, _)| first), view));
     }
 
-    pub fn record(&mut self, id: RequestId, reply: Reply) {
-        let value_bytes = if let Reply::Value(value) = &reply { value.len() } else { 0 };
-        self.young_bytes += RECORD_OVERHEAD_BYTES + value_bytes;
-        if self.young_bytes > GENERATION_BYTES {
-            for (dropped, _) in self.old.drain() {
-                let highest = self.forgotten.entry(dropped.origin).or_default();
-                *highest = dropped.number.max(*highest);
-            }
-            std::mem::swap(&mut self.old, &mut self.young);
-            self.young_bytes = 0;
-        }
-        self.young.insert(id, reply);
+    /// Whether an owner may act on this batch: not if its sender has since given up on it.
+    pub fn admit(&mut self, id: BatchId) -> bool {
+        let (highest, _) = self.seen.entry(id.origin).or_default();
+        std::mem::replace(highest, id.number.max(*highest)) < id.number
     }
 
-    pub fn fate(&self, view: ViewId, id: RequestId) -> Fate {
-        if !self.views.is_some_and(|(first, current)| (first..current).contains(&view)) {
-            return Fate::Unknown;
+    pub fn note_sent(&mut self, id: BatchId, receipt: Receipt) {
+        self.seen.entry(id.origin).or_default().1 = Some(receipt);
+    }
+
+    pub fn record(&mut self, id: BatchId, replies: Replies) {
+        let replies = Some(replies);
+        self.reply_bytes += size(&replies);
+        let old = self.applied.insert((id.origin, id.owner), (id.number, replies));
+        self.reply_bytes -= old.map_or(0, |(_, replies)| size(&replies));
+        while self.reply_bytes > MAX_REPLY_BYTES
+            && let Some((_, largest)) = self.applied.values_mut().max_by_key(|(_, it)| size(it))
+        {
+            self.reply_bytes -= size(&largest.take());
         }
-        let forgotten = self.forgotten.get(&id.origin).is_some_and(|&up_to| id.number <= up_to);
-        match self.young.get(&id).or_else(|| self.old.get(&id)) {
-            Some(reply) => Fate::Applied(reply.clone()),
-            None if forgotten => Fate::Unknown,
-            None => Fate::NotApplied,
+    }
+
+    /// For a batch that was sent to this member in the current view.
+    pub fn fate_at_owner(&mut self, id: BatchId) -> Fate {
+        // It may still be on its way, in a connection that only its sender knows to be broken.
+        self.admit(id);
+        match self.seen[&id.origin].1.as_ref().map(Receipt::peek) {
+            None | Some(Some(Outcome::Stable | Outcome::Refused(_))) => self.look_up(id),
+            Some(None | Some(Outcome::InDoubt)) => Fate::Unknown,
+        }
+    }
+
+    pub fn fate_after(&self, view: ViewId, id: BatchId) -> Fate {
+        let saw_it_all = self.views.is_some_and(|(first, now)| (first..now).contains(&view));
+        if saw_it_all { self.look_up(id) } else { Fate::Unknown }
+    }
+
+    fn look_up(&self, id: BatchId) -> Fate {
+        match self.applied.get(&(id.origin, id.owner)) {
+            Some((number, Some(replies))) if *number == id.number => Fate::Applied(replies.clone()),
+            Some((number, _)) if *number >= id.number => Fate::Unknown,
+            _ => Fate::NotApplied,
         }
     }
 }
@@ -87,30 +115,47 @@ mod tests {
         ViewId { number, ..ViewId::default() }
     }
 
-    fn id(number: u64) -> RequestId {
-        RequestId { origin: 7, number }
+    fn id(origin: u64, number: u64) -> BatchId {
+        BatchId { origin, owner: 0, number }
+    }
+
+    fn ok() -> Replies {
+        vec![Some(Reply::Ok)]
     }
 
     #[test]
     fn only_a_view_seen_from_start_to_end_is_spoken_for() {
         let mut ledger = Ledger::default();
         ledger.enter(view(2));
-        ledger.record(id(1), Reply::Ok);
-        assert_eq!(ledger.fate(view(2), id(1)), Fate::Unknown);
+        ledger.record(id(7, 1), ok());
+        assert_eq!(ledger.fate_after(view(2), id(7, 1)), Fate::Unknown);
         ledger.enter(view(3));
-        assert_eq!(ledger.fate(view(2), id(1)), Fate::Applied(Reply::Ok));
-        assert_eq!(ledger.fate(view(2), id(2)), Fate::NotApplied);
-        assert_eq!(ledger.fate(view(1), id(2)), Fate::Unknown);
+        assert_eq!(ledger.fate_after(view(2), id(7, 1)), Fate::Applied(ok()));
+        assert_eq!(ledger.fate_after(view(2), id(7, 2)), Fate::NotApplied);
+        assert_eq!(ledger.fate_after(view(1), id(7, 2)), Fate::Unknown);
     }
 
     #[test]
     fn a_forgotten_write_is_never_called_not_applied() {
         let mut ledger = Ledger::default();
         ledger.enter(view(1));
-        (0..100_000).for_each(|number| ledger.record(id(number), Reply::Ok));
+        let large = vec![Some(Reply::Value(vec![0; 100_000].into()))];
+        (1..=100_000).for_each(|number| ledger.record(id(0, number), ok()));
+        (1..=200).for_each(|origin| ledger.record(id(origin, 1), large.clone()));
         ledger.enter(view(2));
-        assert_eq!(ledger.fate(view(1), id(0)), Fate::Unknown);
-        assert!((0..100_000).all(|number| ledger.fate(view(1), id(number)) != Fate::NotApplied));
-        assert_eq!(ledger.fate(view(1), id(100_000)), Fate::NotApplied);
+        let fate = |origin, number| ledger.fate_after(view(1), id(origin, number));
+        assert!((1..100_000).all(|number| fate(0, number) == Fate::Unknown));
+        assert_eq!((fate(0, 100_000), fate(0, 100_001)), (Fate::Applied(ok()), Fate::NotApplied));
+        assert!((1..=200).any(|origin| fate(origin, 1) == Fate::Unknown));
+        assert!((1..=200).all(|origin| fate(origin, 1) != Fate::NotApplied));
+    }
+
+    #[test]
+    fn an_owner_that_has_called_a_batch_not_applied_refuses_it() {
+        let mut ledger = Ledger::default();
+        ledger.enter(view(1));
+        assert_eq!(ledger.fate_at_owner(id(7, 1)), Fate::NotApplied);
+        assert!(!ledger.admit(id(7, 1)));
+        assert!(ledger.admit(id(7, 2)));
     }
 }

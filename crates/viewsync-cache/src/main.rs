@@ -2,7 +2,8 @@
 //! viewsync's public API alone. `docs/cache.md` is its manual.
 //!
 //! To see how the library is used, read [`replica`]: it is the whole recipe. [`state`] has the
-//! messages and snapshots, and [`shard`] sees a request through view changes. The rest is Redis.
+//! messages and snapshots, [`queue`] gathers requests into batches, and [`shard`] sees a batch
+//! through view changes. The rest is Redis.
 
 mod cache;
 mod client;
@@ -11,11 +12,13 @@ mod layout;
 mod ledger;
 mod op;
 mod peers;
+mod queue;
 mod replica;
 mod shard;
 mod state;
 mod store;
 mod tentative;
+mod unread;
 mod wire;
 
 use std::sync::Arc;

@@ -5,11 +5,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-const MAX_KEY_BYTES: usize = 8 << 10;
+pub const MAX_KEY_BYTES: usize = 8 << 10;
 pub const MAX_VALUE_BYTES: usize = 120 << 10;
-
-// One update carries a key, its new value and, for `SET ... GET`, the old one.
-const _: () = assert!(MAX_KEY_BYTES + 2 * MAX_VALUE_BYTES + 1024 <= viewsync::MAX_MESSAGE_BYTES);
 
 pub const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
 
@@ -39,6 +36,21 @@ pub enum Reply {
     Integer(i64),
     Value(Bytes),
     Error(String),
+}
+
+/// For each request of a batch, its reply; or none, if it had no effect and should be made again.
+/// Those beyond the end have none.
+pub type Replies = Vec<Option<Reply>>;
+
+impl Reply {
+    /// The bytes of its value or text.
+    pub fn size(&self) -> usize {
+        match self {
+            Reply::Value(value) => value.len(),
+            Reply::Error(text) => text.len(),
+            Reply::Ok | Reply::Nil | Reply::Integer(_) => 0,
+        }
+    }
 }
 
 impl Op {

@@ -2,6 +2,9 @@
 //!
 //! A question is a `PEER` command with a tag. Answers come back as they are ready, each with its
 //! tag, so that one stalled group holds up no other.
+//!
+//! After a cut, TCP can take far longer to recover than a new connection takes to make. So a link
+//! bears no more silence than a group would, and whoever was asking finds out what became of it.
 
 use std::collections::HashMap;
 use std::sync::Mutex;
@@ -12,26 +15,20 @@ use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use viewsync::tls::{self, tokio_rustls::TlsConnector};
 use viewsync::{Fleet, MAX_MESSAGE_BYTES, Name, Server};
 use viewsync_resp::{Value, encode_command};
 
 use crate::state::encode;
-use crate::wire::{Answer, PATIENCE, Question};
+use crate::wire::{Answer, Question};
 
-/// After a cut, TCP can take far longer to recover than a new connection takes to make.
-const REDIAL_AFTER: Duration = Duration::from_secs(1);
+const SILENT_BEATS: u32 = 5;
+const PROBE_TAG: u64 = 0;
 const QUEUED_QUESTIONS: usize = 1024;
 const BUFFER_BYTES: usize = 64 << 10;
 
 struct Call(Name, Question, oneshot::Sender<Answer>);
-
-struct Link {
-    /// A process of the peer that was running before this link was dialled, if one was known.
-    process: Option<u64>,
-    calls: mpsc::Sender<Call>,
-}
 
 trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
@@ -39,7 +36,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
 pub struct Peers {
     server: Server,
     layout: u64,
-    links: Mutex<HashMap<Name, Link>>,
+    links: Mutex<HashMap<Name, mpsc::Sender<Call>>>,
 }
 
 impl Peers {
@@ -47,40 +44,27 @@ impl Peers {
         Peers { server, layout, links: Mutex::default() }
     }
 
-    /// `process` is the one that the question is meant for, if that matters.
-    ///
-    /// A connection to a machine that lost power looks open until it is written to. A write that was
-    /// lost there after the restart could not be settled, since its view would not end. So a write
-    /// goes only over a link that was dialled for its owner's process.
-    pub async fn ask(
-        &self,
-        peer: &Name,
-        process: Option<u64>,
-        group: &Name,
-        question: Question,
-    ) -> Answer {
+    pub async fn ask(&self, peer: &Name, group: &Name, question: Question) -> Answer {
         let (asker, answer) = oneshot::channel();
-        match self.link(peer, process).send(Call(group.clone(), question, asker)).await {
+        match self.link(peer).send(Call(group.clone(), question, asker)).await {
             Ok(()) => answer.await.unwrap_or(Answer::Lost),
             Err(_) => Answer::Retry,
         }
     }
 
-    fn link(&self, peer: &Name, process: Option<u64>) -> mpsc::Sender<Call> {
+    fn link(&self, peer: &Name) -> mpsc::Sender<Call> {
         let mut links = self.links.lock().expect("nothing panics while holding this lock");
-        let fits = |link: &&Link| {
-            !link.calls.is_closed() && (process.is_none() || process == link.process)
-        };
-        if let Some(link) = links.get(peer).filter(fits) {
-            return link.calls.clone();
+        if let Some(link) = links.get(peer).filter(|link| !link.is_closed()) {
+            return link.clone();
         }
         let (link, mut calls) = mpsc::channel(QUEUED_QUESTIONS);
-        links.insert(peer.clone(), Link { process, calls: link.clone() });
+        links.insert(peer.clone(), link.clone());
         let (fleet, peer, layout) = (self.server.fleet(), peer.clone(), self.layout);
         tokio::spawn(async move {
             let served = async {
-                let socket = timeout(REDIAL_AFTER, connect(&fleet, &peer)).await??;
-                converse(socket, layout, &mut calls).await
+                let silence = Duration::from_millis(fleet.settings().evict_after_ms);
+                let socket = timeout(4 * silence, connect(&fleet, &peer, silence)).await??;
+                converse(socket, layout, silence, &mut calls).await
             };
             match served.await {
                 Err(error) if error.is::<Refused>() => tracing::warn!(%peer, "{error}"),
@@ -101,10 +85,10 @@ impl Peers {
 #[error("a peer refuses forwarded requests: {0}")]
 struct Refused(String);
 
-async fn connect(fleet: &Fleet, peer: &Name) -> anyhow::Result<Box<dyn Socket>> {
+async fn connect(fleet: &Fleet, peer: &Name, silence: Duration) -> anyhow::Result<Box<dyn Socket>> {
     let address = fleet.server(peer).and_then(|spec| spec.client.as_deref());
     let address = address.ok_or(Refused("it has no `client` address".into()))?;
-    let plain = TcpStream::connect(address).await?;
+    let plain = timeout(silence / 2, TcpStream::connect(address)).await??;
     plain.set_nodelay(true)?;
     let mut socket: Box<dyn Socket> = Box::new(plain);
     if let Some(dir) = fleet.tls_dir() {
@@ -128,46 +112,47 @@ async fn connect(fleet: &Fleet, peer: &Name) -> anyhow::Result<Box<dyn Socket>> 
 async fn converse(
     socket: Box<dyn Socket>,
     layout: u64,
+    silence: Duration,
     calls: &mut mpsc::Receiver<Call>,
 ) -> anyhow::Result<()> {
     let (mut input, mut output) = tokio::io::split(socket);
     let (mut inbox, mut outbox) = (BytesMut::new(), BytesMut::new());
-    let mut askers: HashMap<u64, oneshot::Sender<Answer>> = HashMap::new();
-    let (mut next_tag, mut flushed, mut open, mut heard) = (0, true, true, Instant::now());
-    let mut checks = interval(REDIAL_AFTER / 4);
-    while open || !askers.is_empty() {
+    let mut askers: HashMap<u64, (Name, oneshot::Sender<Answer>)> = HashMap::new();
+    let (mut tag, mut flushed, mut quiet_beats) = (PROBE_TAG, true, 0);
+    // Counted in beats that this process was awake for, so that its own pauses blame no peer.
+    let mut beats = interval(silence / SILENT_BEATS);
+    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let put = |tag: u64, group: &Name, question: Question, outbox: &mut BytesMut| {
+        encode_command(&[b"PEER", &encode(&(layout, tag, &**group, question))[..]], outbox);
+    };
+    loop {
         tokio::select! {
             // Questions before writing, so that all which are ready share one write.
             biased;
-            call = calls.recv(), if open && outbox.len() < BUFFER_BYTES => {
-                let Some(Call(group, question, asker)) = call else {
-                    open = false;
-                    continue;
-                };
-                let body = encode(&(layout, next_tag, &*group, question));
-                encode_command(&[b"PEER", &body[..]], &mut outbox);
-                if askers.is_empty() {
-                    heard = Instant::now();
-                }
-                askers.insert(next_tag, asker);
-                (next_tag, flushed) = (next_tag + 1, false);
+            call = calls.recv(), if outbox.len() < BUFFER_BYTES => {
+                let Some(Call(group, question, asker)) = call else { return Ok(()) };
+                (tag, flushed) = (tag + 1, false);
+                put(tag, &group, question, &mut outbox);
+                askers.insert(tag, (group, asker));
             }
             written = write(&mut output, &mut outbox), if !flushed => flushed = written.map(|()| true)?,
             value = read(&mut input, &mut inbox) => {
                 let Value::Bulk(body) = value? else { bail!("not an answer") };
                 let (tag, answer) = postcard::from_bytes(&body)?;
-                askers.remove(&tag).map(|asker| asker.send(answer));
-                heard = Instant::now();
+                askers.remove(&tag).map(|(_, asker)| asker.send(answer));
+                quiet_beats = 0;
             }
-            _ = checks.tick(), if !askers.is_empty() => {
-                ensure!(heard.elapsed() < PATIENCE, "no answer");
-                if heard.elapsed() > REDIAL_AFTER {
-                    calls.close();
+            _ = beats.tick(), if !askers.is_empty() => {
+                quiet_beats += 1;
+                ensure!(quiet_beats < 2 + SILENT_BEATS, "no answer");
+                // A peer whose group is merely stalled answers this at once.
+                if let Some((group, _)) = askers.values().next().filter(|_| quiet_beats == 2) {
+                    put(PROBE_TAG, group, Question::Route, &mut outbox);
+                    flushed = false;
                 }
             }
         }
     }
-    Ok(())
 }
 
 /// Cancel-safe.

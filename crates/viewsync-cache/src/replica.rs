@@ -3,7 +3,10 @@
 //! 1. The view names one owner for each key, and only the owner decides.
 //! 2. The owner broadcasts its decision *tied to that view*, and answers once it is *stable*.
 //! 3. An answer that changes nothing waits for a *barrier*, and for what it read to be stable.
+//!
+//! Requests come in batches, and each batch is one decision: one broadcast, or else one barrier.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,18 +15,29 @@ use futures_util::future::{BoxFuture, ready};
 use viewsync::{Event, Group, Outcome, Receipt, SendError, View, ViewId};
 
 use crate::layout::{GroupSettings, owner_of};
-use crate::ledger::{Ledger, RequestId};
-use crate::op::{Op, Reply, error, now_ms};
+use crate::ledger::{BatchId, Fate, Ledger};
+use crate::op::{Entry, Op, Replies, Reply, error, now_ms};
 use crate::state::{Message, State, encode};
 use crate::store::cost;
 use crate::tentative::Tentative;
-use crate::wire::{Answer, Question, Request, Route};
+use crate::wire::{Answer, BATCH_BYTES, Batch, OVERHEAD_BYTES, Question, Request, Route};
 
 /// Bounds the time that one sweep for expired keys takes.
 const SWEEP_KEYS: usize = 4096;
+const SWEEP_BATCH_KEYS: usize = 256;
 
 /// An answer that has been decided, and is waiting until it is safe to give.
 pub type Pending = BoxFuture<'static, Answer>;
+
+/// What an owner makes of a batch.
+#[derive(Default)]
+struct Draft {
+    replies: Replies,
+    /// What keys will hold, and at most how much the store will grow by for each.
+    changes: HashMap<Bytes, (Option<Entry>, usize)>,
+    /// The earlier decisions that it rests on, and that are not yet stable.
+    unstable: Vec<Receipt>,
+}
 
 pub struct Replica {
     group: Group,
@@ -64,8 +78,8 @@ impl Replica {
                 self.state.enter(view, self.settings.on_loss);
             }
             Event::Message { payload, .. } => {
-                if let Some((id, reply)) = self.state.apply(payload)? {
-                    self.ledger.record(id, reply);
+                if let Some((id, replies)) = self.state.apply(payload)? {
+                    self.ledger.record(id, replies);
                 }
             }
             Event::Minority => self.in_minority = true,
@@ -91,21 +105,21 @@ impl Replica {
 
     pub fn answer(&mut self, question: Question) -> Pending {
         match question {
-            Question::Execute(view, Request { id, key, op }) if self.owns(view, &key) => {
-                match op.check_size(&key) {
-                    Ok(()) => self.decide(view, key, &op, Some(id)),
-                    Err(text) => refuse(text.into()),
-                }
+            Question::Execute(view, batch)
+                if batch.requests.iter().all(|request| self.owns(view, &request.key))
+                    && batch.id.is_none_or(|id| self.ledger.admit(id)) =>
+            {
+                self.decide(view, batch)
             }
             Question::Execute(..) => at_once(Answer::Retry),
-            Question::Fate(view, id) => at_once(Answer::Fate(self.ledger.fate(view, id))),
+            Question::Fate(view, id) => at_once(Answer::Fate(self.fate(view, id))),
             Question::Route => at_once(Answer::Route(self.route())),
         }
     }
 
     /// Lets a halted group serve again. Tied to a view, so that it cannot excuse a later loss.
     pub fn resume(&self, view: ViewId) -> Pending {
-        once_stable(self.group.try_send_in(view, &encode(&Message::Resume)), Reply::Ok)
+        once_stable(self.group.try_send_in(view, &encode(&Message::Resume)), Replies::new())
     }
 
     /// Removes this member's expired keys, so that those which nobody reads do not stay for ever.
@@ -113,9 +127,18 @@ impl Replica {
         self.tentative.settle();
         let Some(view) = self.route().view_id() else { return };
         let expired = self.state.store.expired(now_ms()).take(SWEEP_KEYS);
-        let own: Vec<Bytes> = expired.filter(|key| self.owns(view, key)).cloned().collect();
-        for key in own {
-            drop(self.decide(view, key, &Op::Exists, None));
+        let own = expired.filter(|key| self.owns(view, key));
+        let own: Vec<_> = own.map(|key| Request { key: key.clone(), op: Op::Exists }).collect();
+        for requests in own.chunks(SWEEP_BATCH_KEYS) {
+            drop(self.decide(view, Batch { id: None, requests: requests.into() }));
+        }
+    }
+
+    fn fate(&mut self, view: ViewId, id: BatchId) -> Fate {
+        if self.view.as_ref().is_some_and(|(own, me)| own.id == view && *me == id.owner) {
+            self.ledger.fate_at_owner(id)
+        } else {
+            self.ledger.fate_after(view, id)
         }
     }
 
@@ -124,58 +147,99 @@ impl Replica {
             .is_some_and(|(view, me)| view.id == id && owner_of(key, view.members.len()) == *me)
     }
 
-    fn decide(&mut self, view: ViewId, key: Bytes, op: &Op, id: Option<RequestId>) -> Pending {
-        if self.state.halted {
-            let group = self.group.name();
-            return refuse(format!("HALTED group {group} may have lost data: see RESUME"));
-        }
+    fn decide(&mut self, view: ViewId, Batch { id, requests }: Batch) -> Pending {
         self.tentative.settle();
-        let (held, unstable) = match self.tentative.get(&key) {
-            Some(decision) => (decision.entry.as_ref(), Some(decision.receipt.clone())),
-            None => (self.state.store.get(&key), None),
-        };
-        if let Some(Outcome::Refused(_)) = unstable.as_ref().and_then(Receipt::peek) {
+        let Draft { replies, changes, unstable } = self.draft(&requests);
+        if unstable.iter().any(|receipt| matches!(receipt.peek(), Some(Outcome::Refused(_)))) {
             return at_once(Answer::Retry); // Nothing may be built on a decision that was refused.
         }
-
-        let (reply, entry) = op.decide(held, now_ms());
-        if entry.as_ref() == held {
-            return self.once_confirmed(view, unstable, reply);
+        if changes.is_empty() {
+            return self.once_confirmed(view, unstable, replies);
         }
 
-        let growth = cost(&key, entry.as_ref()).saturating_sub(cost(&key, held));
-        let needed = self.state.store.bytes() + self.tentative.growth_bytes() + growth;
-        if growth > 0 && needed > self.settings.max_memory_mib.saturating_mul(1 << 20) {
-            return refuse(format!("OOM group {} has reached max_memory_mib", self.group.name()));
-        }
-        let answers = id.map(|id| (id, reply.clone()));
-        let update = Message::Update { key: key.clone(), entry: entry.clone(), answers };
+        // Should the answer be lost, requests for keys that did not change can be made again.
+        let lasting = requests.iter().zip(&replies).map(|(request, reply)| {
+            reply.as_ref().filter(|_| changes.contains_key(&request.key)).cloned()
+        });
+        let update = Message::Update {
+            changes: changes.iter().map(|(key, (entry, _))| (key.clone(), entry.clone())).collect(),
+            answers: id.map(|id| (id, lasting.collect())),
+        };
         // Without the tie this could be delivered in a view in which the key has another owner.
         let sent = self.group.try_send_in(view, &encode(&update));
         if let Ok(receipt) = &sent {
-            self.tentative.push(key, entry, receipt.clone(), growth);
+            id.inspect(|&id| self.ledger.note_sent(id, receipt.clone()));
+            for (key, (entry, growth)) in changes {
+                self.tentative.push(key, entry, receipt.clone(), growth);
+            }
         }
-        once_stable(sent, reply)
+        // A tied send that becomes stable proves all that a barrier would, so it covers the reads too.
+        once_stable(sent, replies)
     }
 
-    fn once_confirmed(&self, view: ViewId, unstable: Option<Receipt>, reply: Reply) -> Pending {
+    /// Works through as many of the requests as one message has room for.
+    fn draft(&self, requests: &[Request]) -> Draft {
+        let (mut draft, mut bytes, now_ms) = (Draft::default(), 0, now_ms());
+        let used = self.state.store.bytes() + self.tentative.growth_bytes();
+        let mut room = self.settings.max_memory_mib.saturating_mul(1 << 20).saturating_sub(used);
+        for Request { key, op } in requests {
+            let (held, grown) = match (draft.changes.get(key), self.tentative.get(key)) {
+                (Some((entry, grown)), _) => (entry.as_ref(), *grown),
+                (None, Some(decision)) => {
+                    draft.unstable.push(decision.receipt.clone());
+                    (decision.entry.as_ref(), 0)
+                }
+                (None, None) => (self.state.store.get(key), 0),
+            };
+            let (reply, entry) = op.decide(held, now_ms);
+            let growth = cost(key, entry.as_ref()).saturating_sub(cost(key, held));
+            let (reply, change) = match self.refusal(key, op, growth > room) {
+                Some(refusal) => (refusal, None),
+                None => (reply, (entry.as_ref() != held).then_some(entry)),
+            };
+            let value = change.iter().flatten().map(|entry| entry.value.len()).sum::<usize>();
+            bytes += OVERHEAD_BYTES + key.len() + value + reply.size();
+            if bytes > BATCH_BYTES {
+                break;
+            }
+            draft.replies.push(Some(reply));
+            if let Some(entry) = change {
+                room -= growth;
+                draft.changes.insert(key.clone(), (entry, grown + growth));
+            }
+        }
+        draft
+    }
+
+    fn refusal(&self, key: &[u8], op: &Op, is_full: bool) -> Option<Reply> {
+        let group = self.group.name();
+        if self.state.halted {
+            Some(error(format!("HALTED group {group} may have lost data: see RESUME")))
+        } else if is_full {
+            Some(error(format!("OOM group {group} has reached max_memory_mib")))
+        } else {
+            op.check_size(key).err().map(error)
+        }
+    }
+
+    fn once_confirmed(&self, view: ViewId, unstable: Vec<Receipt>, replies: Replies) -> Pending {
         // Without the barrier, an owner that was paused or cut off would answer from the past.
         let barrier = self.group.barrier(view);
         Box::pin(async move {
-            if let Some(receipt) = unstable
-                && receipt.await != Outcome::Stable
-            {
-                return Answer::Retry;
+            for receipt in unstable {
+                if receipt.await != Outcome::Stable {
+                    return Answer::Retry;
+                }
             }
-            if barrier.await.is_ok() { Answer::Reply(reply) } else { Answer::Retry }
+            if barrier.await.is_ok() { Answer::Replies(replies) } else { Answer::Retry }
         })
     }
 }
 
-fn once_stable(sent: Result<Receipt, SendError>, reply: Reply) -> Pending {
+fn once_stable(sent: Result<Receipt, SendError>, replies: Replies) -> Pending {
     let Ok(receipt) = sent else { return at_once(Answer::Retry) };
     Box::pin(receipt.map(|outcome| match outcome {
-        Outcome::Stable => Answer::Reply(reply),
+        Outcome::Stable => Answer::Replies(replies),
         Outcome::Refused(_) => Answer::Retry,
         Outcome::InDoubt => Answer::Lost,
     }))
@@ -183,8 +247,4 @@ fn once_stable(sent: Result<Receipt, SendError>, reply: Reply) -> Pending {
 
 pub fn at_once(answer: Answer) -> Pending {
     Box::pin(ready(answer))
-}
-
-fn refuse(text: String) -> Pending {
-    at_once(Answer::Reply(error(text)))
 }

@@ -1,26 +1,26 @@
-//! One group as this server sees it, member or not: finds a key's owner, and sees a request
-//! through any view changes on its way.
+//! One group as this server sees it, member or not: knows the view, and sees a batch through
+//! broken connections and view changes on its way to an owner.
 
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
-use viewsync::{Event, Fleet, Member, Name, Server, View, ViewId};
+use viewsync::{Event, Fleet, Name, Server, View, ViewId};
 
-use crate::layout::{GroupSettings, owner_of};
-use crate::ledger::{Fate, RequestId};
-use crate::op::{Reply, error};
+use crate::layout::GroupSettings;
+use crate::ledger::{BatchId, Fate};
+use crate::op::{Replies, Reply, error};
 use crate::peers::Peers;
 use crate::replica::{Pending, Replica, at_once};
-use crate::wire::{Answer, PATIENCE, Question, Request, Route};
+use crate::wire::{Answer, Batch, PATIENCE, Question, Route};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// The longest pause before asking again.
-const POLL_EVERY: Duration = Duration::from_millis(25);
-/// How long to wait for one server, when any of several would do.
-const MOVE_ON_AFTER: Duration = Duration::from_millis(200);
+pub const POLL_EVERY: Duration = Duration::from_millis(25);
 /// A server in a minority may just have been quicker to answer than those in the majority.
 const BELIEVE_MINORITY_AFTER: Duration = Duration::from_secs(1);
 
@@ -100,7 +100,7 @@ impl Shard {
     /// Asks the roster for the view, from when a request is slow or turned back until all are done.
     async fn watch_from_outside(&self) {
         for turn in 0.. {
-            // Requests in flight each hold a receiver, and may be waiting for a view to end.
+            // Batches in flight each hold a receiver, and may be waiting for a view to end.
             if self.route.receiver_count() == 0 {
                 self.doubt.notified().await;
             }
@@ -116,22 +116,43 @@ impl Shard {
     /// Each turn starts with another server, so that one which lags cannot hide a new view.
     async fn find_view(&self, turn: usize) -> Arc<View> {
         let began = Instant::now();
-        loop {
-            let mut roster = self.roster(&self.server.fleet());
-            let first = turn % roster.len().max(1);
-            roster.rotate_left(first);
-            let mut minority = false;
-            for server in &roster {
-                match timeout(MOVE_ON_AFTER, self.ask(server, None, Question::Route)).await {
-                    Ok(Answer::Route(Route::Primary(view))) => return view,
-                    Ok(Answer::Route(Route::Minority)) => minority = true,
-                    _ => {}
-                }
-            }
-            if minority && began.elapsed() > BELIEVE_MINORITY_AFTER {
+        let mut roster = self.roster(&self.server.fleet());
+        let first = turn % roster.len().max(1);
+        roster.rotate_left(first);
+        let accept = |answer| match answer {
+            Answer::Route(Route::Primary(view)) => Some(view),
+            Answer::Route(Route::Minority) if began.elapsed() > BELIEVE_MINORITY_AFTER => {
                 self.route.send_replace(Route::Minority);
+                None
             }
-            sleep(POLL_EVERY).await;
+            _ => None,
+        };
+        self.canvass(&roster, || Question::Route, accept).await
+    }
+
+    /// Asks ever more of these servers, over and over, until one has an acceptable answer.
+    async fn canvass<T>(
+        &self,
+        servers: &[Name],
+        question: impl Fn() -> Question,
+        accept: impl Fn(Answer) -> Option<T>,
+    ) -> T {
+        let (question, accept) = (&question, &accept);
+        let mut polls = FuturesUnordered::new();
+        for (turn, server) in (0..).zip(servers) {
+            polls.push(async move {
+                sleep(turn * POLL_EVERY).await;
+                loop {
+                    match accept(self.ask(server, question()).await) {
+                        Some(accepted) => return accepted,
+                        None => sleep(POLL_EVERY).await,
+                    }
+                }
+            });
+        }
+        match polls.next().await {
+            Some(accepted) => accepted,
+            None => std::future::pending().await,
         }
     }
 
@@ -139,65 +160,45 @@ impl Shard {
         fleet.group(&self.name).map(|group| group.roster.clone()).unwrap_or_default()
     }
 
-    /// Carries out a client's request exactly once, or says that it was not, or that nobody knows.
-    pub async fn execute(&self, request: Request) -> Reply {
-        let mut in_doubt = false;
-        match timeout(PATIENCE, self.attempt(&request, &mut in_doubt)).await {
-            Ok(Some(reply)) => reply,
-            _ if in_doubt => error("INDOUBT the write may or may not have happened"),
-            _ => self.unavailable(),
-        }
-    }
-
-    /// `None` if this server has lost the majority.
-    async fn attempt(&self, request: &Request, in_doubt: &mut bool) -> Option<Reply> {
-        let mut pause = Duration::from_millis(1);
-        loop {
-            let view = self.view().await?;
-            let owner = owner_of(&request.key, view.members.len());
-            let Member { server, process, .. } = &view.members[owner];
-            let question = Question::Execute(view.id, request.clone());
-            *in_doubt = !request.op.is_read();
+    /// Hands a batch to its owner, once. `None` if there is no telling what became of it.
+    pub async fn carry(&self, view: &View, owner: usize, batch: Batch) -> Option<Replies> {
+        let (id, question) = (batch.id, Question::Execute(view.id, batch));
+        let carried = async {
             let answer = tokio::select! {
                 biased;
-                answer = self.ask(server, Some(*process), question) => answer,
+                answer = self.ask(&view.members[owner].server, question) => answer,
                 () = self.end_of(view.id) => Answer::Lost,
             };
-            if let Answer::Reply(reply) = answer {
-                return Some(reply);
+            if let Answer::Replies(replies) = answer {
+                return Some(replies);
             }
             self.doubt.notify_one();
-            if *in_doubt
-                && !matches!(answer, Answer::Retry)
-                && let Fate::Applied(reply) = self.fate(&view, owner, request.id).await?
-            {
-                return Some(reply);
+            match id {
+                Some(id) if !matches!(answer, Answer::Retry) => self.fate(view, id).await,
+                _ => Some(Replies::new()),
             }
-            *in_doubt = false;
-            let _ = timeout(pause, self.end_of(view.id)).await;
-            pause = POLL_EVERY.min(pause * 2);
-        }
+        };
+        timeout(PATIENCE, carried).await.ok()?
     }
 
-    /// Finds out what became of a write that its owner did not answer.
-    async fn fate(&self, view: &View, owner: usize, id: RequestId) -> Option<Fate> {
-        self.end_of(view.id).await;
-        // Nearest first, and last the owner, which is the likeliest to be gone.
-        let members = view.members.iter().map(|member| &member.server);
-        let others = members.cycle().skip(owner + 1).take(view.members.len());
-        let witnesses: Vec<&Name> = std::iter::once(self.server.name()).chain(others).collect();
-        while !matches!(self.route(), Route::Minority) {
-            for witness in &witnesses {
-                let asked =
-                    timeout(MOVE_ON_AFTER, self.ask(witness, None, Question::Fate(view.id, id)));
-                if let Ok(Answer::Fate(fate @ (Fate::Applied(_) | Fate::NotApplied))) = asked.await
-                {
-                    return Some(fate);
-                }
-            }
-            sleep(POLL_EVERY).await;
+    /// Finds out what became of writes that their owner did not answer. While the view lasts only
+    /// the owner can say, and afterwards any member can. `None` if this server loses the majority.
+    async fn fate(&self, view: &View, id: BatchId) -> Option<Replies> {
+        // After a crash the view ends at once, and then a member need ask nobody but itself.
+        let _ = timeout(POLL_EVERY, self.end_of(view.id)).await;
+        let mut witnesses: Vec<Name> = view.members.iter().map(|it| it.server.clone()).collect();
+        witnesses.rotate_left(id.owner);
+        witnesses.sort_by_key(|witness| witness != self.server.name());
+        let accept = |answer| match answer {
+            Answer::Fate(Fate::Applied(replies)) => Some(replies),
+            Answer::Fate(Fate::NotApplied) => Some(Replies::new()),
+            _ => None,
+        };
+        let mut routes = self.route.subscribe();
+        tokio::select! {
+            replies = self.canvass(&witnesses, || Question::Fate(view.id, id), accept) => Some(replies),
+            _ = routes.wait_for(|route| matches!(route, Route::Minority)) => None,
         }
-        None
     }
 
     pub async fn resume(&self) -> Reply {
@@ -208,7 +209,7 @@ impl Shard {
             return error(format!("ERR send this to a member, such as {}", view.members[0].server));
         };
         match resumed.await {
-            Answer::Reply(reply) => reply,
+            Answer::Replies(_) => Reply::Ok,
             _ => error("TRYAGAIN the view changed, so the group may still be halted"),
         }
     }
@@ -217,16 +218,16 @@ impl Shard {
         self.replica().as_mut().map_or_else(|| at_once(Answer::Retry), |own| own.answer(question))
     }
 
-    async fn ask(&self, server: &Name, process: Option<u64>, question: Question) -> Answer {
+    async fn ask(&self, server: &Name, question: Question) -> Answer {
         if server == self.server.name() {
             self.answer(question).await
         } else {
-            self.peers.ask(server, process, &self.name, question).await
+            self.peers.ask(server, &self.name, question).await
         }
     }
 
     /// Waits for there to be a view. `None` in a minority.
-    async fn view(&self) -> Option<Arc<View>> {
+    pub async fn view(&self) -> Option<Arc<View>> {
         let mut route = self.route();
         if let Route::Loading = route {
             self.doubt.notify_one();
@@ -239,14 +240,13 @@ impl Shard {
     async fn end_of(&self, view: ViewId) {
         let mut routes = self.route.subscribe();
         let mut ended = pin!(routes.wait_for(|now| now.view_id() != Some(view)));
-        // Only once: a backlog of requests that kept waking would slow down its own recovery.
         if timeout(POLL_EVERY, &mut ended).await.is_err() {
             self.doubt.notify_one();
             let _ = ended.await;
         }
     }
 
-    fn unavailable(&self) -> Reply {
+    pub fn unavailable(&self) -> Reply {
         let group = &self.name;
         error(match self.route() {
             Route::Loading => format!("LOADING this server has not caught up with group {group}"),

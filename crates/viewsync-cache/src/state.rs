@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use viewsync::{Epoch, Origin, SnapshotWriter, View};
 
 use crate::layout::OnLoss;
-use crate::ledger::RequestId;
-use crate::op::{Entry, Reply};
+use crate::ledger::BatchId;
+use crate::op::{Entry, Replies};
 use crate::store::{Store, cost};
 
 const SNAPSHOT_PART_BYTES: usize = 64 << 10;
@@ -17,7 +17,7 @@ const SNAPSHOT_PART_BYTES: usize = 64 << 10;
 /// no clock and no judgement.
 #[derive(Serialize, Deserialize)]
 pub enum Message {
-    Update { key: Bytes, entry: Option<Entry>, answers: Option<(RequestId, Reply)> },
+    Update { changes: Vec<(Bytes, Option<Entry>)>, answers: Option<(BatchId, Replies)> },
     Resume,
 }
 
@@ -48,11 +48,11 @@ impl State {
         self.halted |= formed_anew && view.origin == Origin::MayHaveLost && on_loss == OnLoss::Halt;
     }
 
-    /// Returns the request that the message answers, if any.
-    pub fn apply(&mut self, payload: &[u8]) -> anyhow::Result<Option<(RequestId, Reply)>> {
+    /// Returns the batch that the message answers, if any.
+    pub fn apply(&mut self, payload: &[u8]) -> anyhow::Result<Option<(BatchId, Replies)>> {
         match postcard::from_bytes(payload)? {
-            Message::Update { key, entry, answers } => {
-                self.store.put(key, entry);
+            Message::Update { changes, answers } => {
+                changes.into_iter().for_each(|(key, entry)| self.store.put(key, entry));
                 Ok(answers)
             }
             Message::Resume => {

@@ -1,7 +1,7 @@
 //! An owner's decisions that are not yet stable.
 //!
-//! Later decisions build on them, so a hot key does not wait a round trip for each write. They are
-//! kept apart from the store because they may yet be refused.
+//! Later decisions build on them, so batches from different servers do not wait for each other. They
+//! are kept apart from the store because they may yet be refused.
 
 use std::collections::{HashMap, VecDeque};
 

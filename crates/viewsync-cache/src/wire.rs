@@ -5,33 +5,56 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use viewsync::{View, ViewId};
+use viewsync::{MAX_MESSAGE_BYTES, View, ViewId};
 
-use crate::ledger::{Fate, RequestId};
-use crate::op::{Op, Reply};
+use crate::ledger::{BatchId, Fate};
+use crate::op::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Op, Replies};
 
 /// How long a request is held before it gets an error: twice what a view change may take.
 pub const PATIENCE: Duration = Duration::from_secs(10);
 
+/// The most that a batch's requests come to, and likewise its changes and replies together.
+pub const BATCH_BYTES: usize = MAX_MESSAGE_BYTES - 1024;
+/// Covers the encoding of a request, or of its change and its reply.
+pub const OVERHEAD_BYTES: usize = 128;
+
+// One request always fits: a key, its new value and, for `SET ... GET`, the old one.
+const _: () = assert!(MAX_KEY_BYTES + 2 * MAX_VALUE_BYTES + OVERHEAD_BYTES <= BATCH_BYTES);
+
 /// A client's command for one key.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Request {
-    pub id: RequestId,
     pub key: Bytes,
     pub op: Op,
 }
 
+impl Request {
+    pub fn size(&self) -> usize {
+        let value = if let Op::Set { value, .. } = &self.op { value.len() } else { 0 };
+        OVERHEAD_BYTES + self.key.len() + value
+    }
+}
+
+/// Requests for one owner, to be carried out in order.
+#[derive(Serialize, Deserialize)]
+pub struct Batch {
+    /// `None` if they are all reads, which can be repeated freely.
+    pub id: Option<BatchId>,
+    pub requests: Vec<Request>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Question {
-    /// Carry this out as the key's owner, in this view or not at all.
-    Execute(ViewId, Request),
-    Fate(ViewId, RequestId),
+    /// Carry this out as its keys' owner, in this view or not at all.
+    Execute(ViewId, Batch),
+    /// Say what became of this batch, and if nothing has, see that nothing does.
+    Fate(ViewId, BatchId),
     Route,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
-    Reply(Reply),
+    Replies(Replies),
     Fate(Fate),
     Route(Route),
     /// Nothing was done, and nothing will be.

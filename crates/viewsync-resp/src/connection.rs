@@ -51,6 +51,7 @@ pub(crate) async fn run<S: Session>(
             () = probation.failed() => {}
         }
     };
+    let unwanted = session.dismissal();
     let served = async {
         let (input, output) = tokio::io::split(negotiate(socket, &admission).await?);
         let mut intake = Intake::new(input, admission.clone());
@@ -73,6 +74,7 @@ pub(crate) async fn run<S: Session>(
     tokio::select! {
         biased;
         () = dismissed => tracing::debug!(id, "client did not authenticate"),
+        () = unwanted => tracing::debug!(id, "the session dismissed its client"),
         ended = served => if let Err(error) = ended {
             tracing::debug!(id, %error, "client connection failed");
         }

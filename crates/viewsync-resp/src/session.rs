@@ -17,6 +17,12 @@ pub trait Session: Send + 'static {
     /// answered. Say no if [`Session::call`] always hands them to something with its own bound.
     const KEEPS_ARGUMENTS: bool = true;
 
+    /// Called once, at the start. If the future completes, the connection is closed at once, and
+    /// its replies are dropped.
+    fn dismissal(&self) -> impl Future<Output = ()> + Send + use<Self> {
+        std::future::pending()
+    }
+
     /// Starts a command of an authenticated client.
     ///
     /// Commands start in order, and the next does not start until this returns (earlier replies
