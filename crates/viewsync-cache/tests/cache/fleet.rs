@@ -7,12 +7,16 @@ use std::time::{Duration, Instant};
 use redis::{Connection, RedisResult, Value};
 use tempfile::TempDir;
 
+use crate::relay::Relay;
+
 const GENEROUS: Duration = Duration::from_secs(60);
 pub const CLIENT_TOKEN: &str = "client-secret";
 
 /// Servers `s0`, `s1` and so on.
 pub struct Fleet {
     pub dir: TempDir,
+    /// One in front of each server, or none.
+    pub relays: Vec<Relay>,
     first_port: u16,
     processes: Vec<Option<Child>>,
 }
@@ -22,9 +26,20 @@ pub struct Client(pub Connection);
 impl Fleet {
     /// `toml` is all of the fleet file but the servers.
     pub fn start(servers: u16, toml: &str) -> Fleet {
-        let first_port = viewsync_ops::free_ports(2 * servers).unwrap();
+        Fleet::start_with(servers, 0, toml)
+    }
+
+    /// Servers forward to each other through [`Fleet::relays`]. Clients do not.
+    pub fn start_relayed(servers: u16, toml: &str) -> Fleet {
+        Fleet::start_with(servers, servers, toml)
+    }
+
+    fn start_with(servers: u16, relays: u16, toml: &str) -> Fleet {
+        let first_port = viewsync_ops::free_ports(3 * servers).unwrap();
+        let ports = (0..relays).map(|server| first_port + 3 * server);
+        let relays = ports.map(|port| Relay::start(port + 2, port)).collect();
         let processes = (0..servers).map(|_| None).collect();
-        let mut fleet = Fleet { dir: TempDir::new().unwrap(), first_port, processes };
+        let mut fleet = Fleet { dir: TempDir::new().unwrap(), relays, first_port, processes };
         std::fs::write(fleet.dir.path().join("client.token"), CLIENT_TOKEN).unwrap();
         std::fs::write(fleet.dir.path().join("operator.token"), "operator-secret").unwrap();
         fleet.configure(toml);
@@ -36,8 +51,8 @@ impl Fleet {
         let mut text =
             format!("cluster = 'test'\nauth.client_token_file = 'client.token'\n{toml}\n");
         for server in 0..self.processes.len() {
-            let port = self.port(server);
-            let peer_port = port + 1;
+            let peer_port = self.port(server) + 1;
+            let port = self.port(server) + if self.relays.is_empty() { 0 } else { 2 };
             writeln!(text, "servers.s{server}.client = '127.0.0.1:{port}'").unwrap();
             writeln!(text, "servers.s{server}.address = '127.0.0.1:{peer_port}'").unwrap();
         }
@@ -50,13 +65,16 @@ impl Fleet {
     }
 
     fn port(&self, server: usize) -> u16 {
-        self.first_port + 2 * server as u16
+        self.first_port + 3 * server as u16
     }
 
     pub fn restart(&mut self, server: usize) {
         self.kill(server);
         let mut command = Command::new(env!("CARGO_BIN_EXE_viewsync-cache"));
         command.args(["serve", "--name", &format!("s{server}")]).current_dir(&self.dir);
+        if !self.relays.is_empty() {
+            command.args(["--client-listen", &format!("127.0.0.1:{}", self.port(server))]);
+        }
         let log = self.dir.path().join(format!("s{server}.log"));
         let log = std::fs::File::options().create(true).append(true).open(log).unwrap();
         self.processes[server] = Some(command.stderr(log).spawn().unwrap());
@@ -78,6 +96,13 @@ impl Fleet {
         let process = self.processes[server].as_mut().unwrap();
         eventually("the server to end", || process.try_wait().unwrap().is_some());
         process.wait().unwrap()
+    }
+
+    pub fn peak_memory_mib(&self, server: usize) -> u64 {
+        let id = self.processes[server].as_ref().unwrap().id();
+        let status = std::fs::read_to_string(format!("/proc/{id}/status")).unwrap();
+        let kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);
+        kib.unwrap().parse::<u64>().unwrap() >> 10
     }
 
     pub fn log(&self, server: usize) -> String {

@@ -4,3 +4,6 @@
 mod commands;
 mod failures;
 mod fleet;
+mod links;
+mod overload;
+mod relay;

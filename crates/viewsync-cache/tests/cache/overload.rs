@@ -1,0 +1,50 @@
+//! What clients can cost a server, and each other.
+
+use std::time::{Duration, Instant};
+
+use crate::fleet::{Fleet, eventually};
+
+#[test]
+fn clients_that_never_read_are_bounded_together_and_harm_no_other() {
+    let fleet = Fleet::start(2, "groups.g.roster = ['s0']");
+    let (mut reader, value) = (fleet.client(1), "v".repeat(120 << 10));
+    reader.transcript(&format!("SET big {value} => OK"));
+    // Each is within its own limit, and together they ask for 900 MiB.
+    let gets = redis::cmd("GET").arg("big").get_packed_command().repeat(128);
+    let mut hoarders: Vec<_> = (0..60).map(|_| fleet.client(1)).collect();
+    hoarders.iter_mut().for_each(|hoarder| hoarder.0.send_packed_command(&gets).unwrap());
+    for _ in 0..50 {
+        assert!(reader.pipeline(["GET big"; 16]).iter().all(|got| *got == value));
+    }
+    let peak_mib = fleet.peak_memory_mib(1);
+    assert!(peak_mib < 350, "{peak_mib} MiB");
+    eventually("a hoarder to be closed", || fleet.log(1).contains("too many replies are unread"));
+}
+
+#[test]
+fn writes_that_wait_for_a_paused_member_do_not_hold_up_other_clients_reads() {
+    let fleet =
+        Fleet::start(3, "groups.g.roster = ['s0', 's1', 's2']\nsettings.evict_after_ms = 8000");
+    fleet.until(0..3, "members=3");
+    let mut clients: Vec<_> = (0..40).map(|_| fleet.client(0)).collect();
+    let (writer, readers) = clients.split_first_mut().unwrap();
+    fleet.signal(2, "STOP");
+    for key in 0..30 {
+        let set = redis::cmd("SET").arg(format!("written:{key}")).arg(1).get_packed_command();
+        writer.0.send_packed_command(&set).unwrap();
+    }
+    std::thread::sleep(Duration::from_millis(200));
+    // Some keys are the paused member's, so not every read can be answered.
+    let began = Instant::now();
+    let quick = std::thread::scope(|scope| {
+        let reads = readers.iter_mut().enumerate().map(|(key, reader)| {
+            scope.spawn(move || (reader.say(&format!("GET {key}")), began.elapsed()))
+        });
+        let reads: Vec<_> = reads.collect();
+        std::thread::sleep(Duration::from_secs(2));
+        fleet.signal(2, "CONT");
+        let reads = reads.into_iter().map(|read| read.join().unwrap());
+        reads.filter(|(reply, took)| reply == "nil" && *took < Duration::from_secs(2)).count()
+    });
+    assert!(quick > 15, "{quick} of 39");
+}
