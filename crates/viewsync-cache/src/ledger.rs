@@ -33,6 +33,8 @@ pub enum Fate {
     NotApplied,
     /// Another member may know, or this one later.
     Unknown,
+    /// Its record has been dropped, as it will have been elsewhere.
+    Forgotten,
 }
 
 /// Covers one stay in the group.
@@ -101,7 +103,7 @@ impl Ledger {
     fn look_up(&self, id: BatchId) -> Fate {
         match self.applied.get(&(id.origin, id.owner)) {
             Some((number, Some(replies))) if *number == id.number => Fate::Applied(replies.clone()),
-            Some((number, _)) if *number >= id.number => Fate::Unknown,
+            Some((number, _)) if *number >= id.number => Fate::Forgotten,
             _ => Fate::NotApplied,
         }
     }
@@ -144,9 +146,9 @@ mod tests {
         (1..=200).for_each(|origin| ledger.record(id(origin, 1), large.clone()));
         ledger.enter(view(2));
         let fate = |origin, number| ledger.fate_after(view(1), id(origin, number));
-        assert!((1..100_000).all(|number| fate(0, number) == Fate::Unknown));
+        assert!((1..100_000).all(|number| fate(0, number) == Fate::Forgotten));
         assert_eq!((fate(0, 100_000), fate(0, 100_001)), (Fate::Applied(ok()), Fate::NotApplied));
-        assert!((1..=200).any(|origin| fate(origin, 1) == Fate::Unknown));
+        assert!((1..=200).any(|origin| fate(origin, 1) == Fate::Forgotten));
         assert!((1..=200).all(|origin| fate(origin, 1) != Fate::NotApplied));
     }
 

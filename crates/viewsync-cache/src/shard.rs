@@ -182,7 +182,7 @@ impl Shard {
     }
 
     /// Finds out what became of writes that their owner did not answer. While the view lasts only
-    /// the owner can say, and afterwards any member can. `None` if this server loses the majority.
+    /// the owner can say, and afterwards any member can. `None` if none of them is left to ask.
     async fn fate(&self, view: &View, id: BatchId) -> Option<Replies> {
         // After a crash the view ends at once, and then a member need ask nobody but itself.
         let _ = timeout(POLL_EVERY, self.end_of(view.id)).await;
@@ -190,14 +190,24 @@ impl Shard {
         witnesses.rotate_left(id.owner);
         witnesses.sort_by_key(|witness| witness != self.server.name());
         let accept = |answer| match answer {
-            Answer::Fate(Fate::Applied(replies)) => Some(replies),
-            Answer::Fate(Fate::NotApplied) => Some(Replies::new()),
+            Answer::Fate(Fate::Applied(replies)) => Some(Some(replies)),
+            Answer::Fate(Fate::NotApplied) => Some(Some(Replies::new())),
+            Answer::Fate(Fate::Forgotten) => Some(None),
             _ => None,
+        };
+        // Later writes are waiting behind these, so this must not wait for an answer that cannot come.
+        let is_hopeless = |route: &Route| match route {
+            Route::Loading => false,
+            Route::Minority => true,
+            Route::Primary(now) => {
+                now.id.epoch != view.id.epoch
+                    || !now.members.iter().any(|member| view.members.contains(member))
+            }
         };
         let mut routes = self.route.subscribe();
         tokio::select! {
-            replies = self.canvass(&witnesses, || Question::Fate(view.id, id), accept) => Some(replies),
-            _ = routes.wait_for(|route| matches!(route, Route::Minority)) => None,
+            replies = self.canvass(&witnesses, || Question::Fate(view.id, id), accept) => replies,
+            _ = routes.wait_for(is_hopeless) => None,
         }
     }
 

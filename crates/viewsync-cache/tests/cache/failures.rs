@@ -1,6 +1,7 @@
 //! What clients see when servers crash, pause, leave and come back.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use crate::fleet::{Fleet, eventually};
 
@@ -87,6 +88,37 @@ fn a_minority_answers_with_errors() {
 }
 
 #[test]
+fn an_owner_that_is_briefly_in_a_minority_fails_no_write_that_was_forwarded_to_it() {
+    let fleet = Fleet::start(4, &format!("{THREE}\nsettings.evict_after_ms = 2000"));
+    fleet.until(0..3, ALL_THREE);
+    let mut outsider = fleet.client(3);
+    let mut count = move || outsider.pipeline((0..30).map(|key| format!("INCR {key}")));
+    assert_eq!(count(), [":1"; 30]);
+    [1, 2].into_iter().for_each(|server| fleet.signal(server, "STOP"));
+    let counted = std::thread::spawn(count);
+    // Its updates are now in doubt. But the view goes on, so its end will not settle them.
+    fleet.until([0], "state=minority");
+    [1, 2].into_iter().for_each(|server| fleet.signal(server, "CONT"));
+    assert_eq!(counted.join().unwrap(), [":2"; 30]);
+}
+
+#[test]
+fn a_write_whose_witnesses_are_all_gone_does_not_hold_up_the_next() {
+    let mut fleet = Fleet::start(2, "groups.g = { roster = ['s0'], app.on_loss = 'carry_on' }");
+    let mut outsider = fleet.client(1);
+    outsider.transcript("SET seat ann => OK");
+    fleet.signal(0, "STOP");
+    let lost = std::thread::spawn(move || outsider.say("SET seat bob"));
+    std::thread::sleep(Duration::from_millis(200));
+    fleet.restart(0);
+    fleet.until([0], "state=serving");
+    let began = Instant::now();
+    fleet.client(1).transcript("SET seat cy NX => OK");
+    assert!(began.elapsed() < Duration::from_secs(5), "{:?}", began.elapsed());
+    assert!(lost.join().unwrap().starts_with("INDOUBT"));
+}
+
+#[test]
 fn a_group_that_may_have_lost_data_waits_for_an_operator() {
     let mut fleet = Fleet::start(
         3,
@@ -97,7 +129,7 @@ fn a_group_that_may_have_lost_data_waits_for_an_operator() {
     );
     fleet.client(0).transcript("SET seat ann NX => OK \n SET session:1 ann => OK");
     // A server notes the epoch on its disk in the background.
-    std::thread::sleep(std::time::Duration::from_secs(1));
+    std::thread::sleep(Duration::from_secs(1));
     (0..3).for_each(|server| fleet.kill(server));
     (0..3).for_each(|server| fleet.restart(server));
     let halted = "SET seat bob NX => HALTED... \n GET seat => HALTED... \n GET session:1 => nil";
