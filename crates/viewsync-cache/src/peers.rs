@@ -23,7 +23,11 @@ use viewsync_resp::{Value, encode_command};
 use crate::state::encode;
 use crate::wire::{Answer, Question};
 
+const PROBE_AT_BEAT: u32 = 2;
+/// How long a probe may go unanswered: `evict_after_ms`.
 const SILENT_BEATS: u32 = 5;
+/// On a slow network, large questions and answers take longer than that. This is the pace allowed.
+const BYTES_PER_BEAT: usize = 16 << 10;
 const PROBE_TAG: u64 = 0;
 const QUEUED_QUESTIONS: usize = 1024;
 const BUFFER_BYTES: usize = 64 << 10;
@@ -117,13 +121,15 @@ async fn converse(
 ) -> anyhow::Result<()> {
     let (mut input, mut output) = tokio::io::split(socket);
     let (mut inbox, mut outbox) = (BytesMut::new(), BytesMut::new());
-    let mut askers: HashMap<u64, (Name, oneshot::Sender<Answer>)> = HashMap::new();
+    let mut askers: HashMap<u64, (Name, usize, oneshot::Sender<Answer>)> = HashMap::new();
     let (mut tag, mut flushed, mut quiet_beats) = (PROBE_TAG, true, 0);
     // Counted in beats that this process was awake for, so that its own pauses blame no peer.
     let mut beats = interval(silence / SILENT_BEATS);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let put = |tag: u64, group: &Name, question: Question, outbox: &mut BytesMut| {
-        encode_command(&[b"PEER", &encode(&(layout, tag, &**group, question))[..]], outbox);
+        let body = encode(&(layout, tag, &**group, question));
+        encode_command(&[b"PEER", &body[..]], outbox);
+        body.len()
     };
     loop {
         tokio::select! {
@@ -132,21 +138,23 @@ async fn converse(
             call = calls.recv(), if outbox.len() < BUFFER_BYTES => {
                 let Some(Call(group, question, asker)) = call else { return Ok(()) };
                 (tag, flushed) = (tag + 1, false);
-                put(tag, &group, question, &mut outbox);
-                askers.insert(tag, (group, asker));
+                let bytes = put(tag, &group, question, &mut outbox);
+                askers.insert(tag, (group, bytes, asker));
             }
             written = write(&mut output, &mut outbox), if !flushed => flushed = written.map(|()| true)?,
             value = read(&mut input, &mut inbox) => {
                 let Value::Bulk(body) = value? else { bail!("not an answer") };
                 let (tag, answer) = postcard::from_bytes(&body)?;
-                askers.remove(&tag).map(|(_, asker)| asker.send(answer));
+                askers.remove(&tag).map(|(.., asker)| asker.send(answer));
                 quiet_beats = 0;
             }
             _ = beats.tick(), if !askers.is_empty() => {
                 quiet_beats += 1;
-                ensure!(quiet_beats < 2 + SILENT_BEATS, "no answer");
+                let bytes = inbox.len() + askers.values().map(|(_, bytes, _)| bytes).sum::<usize>();
+                let allowed = PROBE_AT_BEAT + SILENT_BEATS + (bytes / BYTES_PER_BEAT) as u32;
+                ensure!(quiet_beats < allowed, "no answer");
                 // A peer whose group is merely stalled answers this at once.
-                if let Some((group, _)) = askers.values().next().filter(|_| quiet_beats == 2) {
+                if quiet_beats == PROBE_AT_BEAT && let Some((group, ..)) = askers.values().next() {
                     put(PROBE_TAG, group, Question::Route, &mut outbox);
                     flushed = false;
                 }
