@@ -3,6 +3,7 @@
 import argparse
 import json
 import secrets
+import shlex
 import shutil
 import subprocess
 import sys
@@ -11,12 +12,13 @@ from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from . import plans
+from . import plans, report
 from .judge import folder as judges
 from .judge.verdict import Verdict
 
 PRIVATE = ["unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child"]
 SECONDS = {"short": 0, "full": 30 * 60}
+FULL_FAULTS = 500
 AUDIT = Path("../shared/audit/audit")
 
 
@@ -34,6 +36,7 @@ def _arguments() -> argparse.Namespace:
     add("--only", nargs="+", metavar="FLEET", help="run only these fleets")
     add("--out", type=Path, help="where to keep the record; default: under target/check, if anything fails")
     add("--judge", action="store_true", help="run nothing, and judge the record in --out again")
+    add("--publish", action="store_true", help=f"put the figures in {report.PROMISES}, whatever they are")
     return parser.parse_args()
 
 
@@ -43,6 +46,8 @@ def _drive(fleets: list[plans.Plan], out: Path, arguments: argparse.Namespace) -
     for name in ("viewsync", "viewsync-cache"):
         shutil.copy(Path("target/release", name), programs)
     seconds = SECONDS[arguments.form] if arguments.seconds is None else arguments.seconds
+    git = ["git", "describe", "--always", "--dirty", "--exclude=*"]
+    commit = subprocess.getoutput(shlex.join(git))
     print(f"seed {arguments.seed}, recording in {out}", flush=True)
     began, drivers = time.monotonic(), []
     for plan in fleets:
@@ -51,7 +56,9 @@ def _drive(fleets: list[plans.Plan], out: Path, arguments: argparse.Namespace) -
     failed = [plan.name for plan, driver in zip(fleets, drivers) if driver.wait()]
     if failed:
         sys.exit(f"could not finish driving {', '.join(failed)}")
-    print(f"drove {len(fleets)} fleets for {time.monotonic() - began:.0f} s", flush=True)
+    took = round(time.monotonic() - began)
+    (out / "run.json").write_text(json.dumps({"commit": commit, "seed": arguments.seed, "seconds": took}))
+    print(f"drove {len(fleets)} fleets for {took} s", flush=True)
 
 
 def _judge(fleets: list[plans.Plan], out: Path) -> dict[str, dict[str, Verdict]]:
@@ -76,20 +83,20 @@ def _judge(fleets: list[plans.Plan], out: Path) -> dict[str, dict[str, Verdict]]
     return verdicts
 
 
-def _report(name: str, verdicts: dict[str, Verdict]) -> bool:
-    checked = sum(verdict.checked for verdict in verdicts.values())
-    broken = sum(verdict.broken for verdict in verdicts.values())
-    figures = defaultdict(list)
-    for verdict in verdicts.values():
-        for figure, value in verdict.figures.items():
-            figures[figure].append(value)
-    notes = [f"{key} {(max if key.startswith('most') else sum)(values):,}" for key, values in figures.items()]
-    result = f"BROKEN {broken:,}" if broken else "held" if checked else "no cases"
-    print(f"{name:<28}{result:<12}{checked:>12,}  {'; '.join(notes)}")
-    for where, verdict in verdicts.items():
-        for evidence in verdict.evidence:
-            print(f"    {where}: {evidence}")
-    return not broken
+def _shortfalls(verdicts: dict[str, dict[str, Verdict]], run: dict, whole: bool) -> list[str]:
+    """What makes a run too thin to count, even if nothing is broken."""
+    loaded = ("stable-means-saved", "no-seat-sold-twice")
+    idle = [where for name in loaded for where, each in verdicts.get(name, {}).items() if not each.checked]
+    found = [f"{where} did no work" for where in idle]
+    if whole:  # a shorter run may find no case for some judges
+        totals = {name: report.total(each) for name, each in verdicts.items()}
+        found += [
+            f"{n} had no case" for n, t in totals.items() if not t.checked and not n.startswith("audit")
+        ]
+        found += [f"no process of {w} lived long" for w, v in verdicts["no-creep"].items() if not v.checked]
+        if totals["probes"].figures["faults"] < FULL_FAULTS or run["seconds"] < SECONDS["full"]:
+            found.append("it had too few faults, or ended early")
+    return found
 
 
 def main() -> None:
@@ -98,15 +105,19 @@ def main() -> None:
     out = (arguments.out or Path(f"target/check/{arguments.form}-{arguments.seed}")).resolve()
     if not arguments.judge:
         _drive(fleets, out, arguments)
+    began = time.monotonic()
     verdicts = _judge(fleets, out)
     (out / "verdicts.json").write_text(json.dumps(verdicts, default=vars, indent=1))
-    held = [_report(name, each) for name, each in verdicts.items()]
-    # The others may find no case in a short run, but a run in which these found none had no load.
-    loaded = ("stable-means-saved", "no-seat-sold-twice")
-    if not all(verdict.checked for name in loaded for verdict in verdicts.get(name, {}).values()):
-        sys.exit(f"FAILED: some group did no work. The record is in {out}")
-    if not all(held):
-        sys.exit(f"FAILED. The record is in {out}")
+    print(report.as_text(verdicts))
+    print(f"judged in {time.monotonic() - began:.0f} s, {'with' if AUDIT.exists() else 'without'} the audit")
+    run = json.loads((out / "run.json").read_text())
+    whole = arguments.form == "full" and arguments.seconds is None and not arguments.only
+    failures = [f"{name} is broken" for name, each in verdicts.items() if report.total(each).broken]
+    failures += _shortfalls(verdicts, run, whole)
+    if arguments.publish:
+        report.publish(verdicts, run, failures)
+    if failures:
+        sys.exit(f"FAILED: {'; '.join(failures)}. The record is in {out}")
     if not arguments.out:
         shutil.rmtree(out)
     print("ok")

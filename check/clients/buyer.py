@@ -19,6 +19,7 @@ from .connection import Pipeline, code, connect, orders
 
 CONNECTIONS = 3
 MOST_IN_FLIGHT = 150
+HOLD_MS = 100
 KEEP_S = 60  # keys expire, so that a server's memory has no cause to grow
 
 
@@ -36,7 +37,7 @@ def request(rng: random.Random, group: str, name: str, seats_per_s: float) -> li
         (2, ["GET", f"{group}:count:{lately}"]),
         (1, ["SET", f"{group}:cell:{lately}", name, "EX", KEEP_S]),
         (2, ["GET", f"{group}:cell:{lately}"]),
-        (0.3, ["SET", hold, name, "NX", "PX", 100]),
+        (0.3, ["SET", hold, name, "NX", "PX", HOLD_MS]),
         (1, ["GET", hold]),
     )
     return rng.choices([command for _, command in choices], [share for share, _ in choices])[0]
@@ -48,18 +49,20 @@ class Buyers:
         self.record = Record(folder / "requests" / f"{server}.jsonl")
         self.random = random.Random(seed + server)
         self.names = (f"{server}.{n}" for n in itertools.count())
+        self.connections = itertools.count()
         self.buying, self.in_flight = True, 0
 
     async def run(self, rate: float, groups: list[str], protocol: int) -> None:
         while self.buying:
             pipeline = Pipeline(await connect(self.folder, self.host, protocol))
+            connection = f"{self.server}.{next(self.connections)}"
             while self.buying and not pipeline.broken:
                 if len(pipeline) < MOST_IN_FLIGHT:
                     command = request(self.random, self.random.choice(groups), next(self.names), rate / 8)
-                    await pipeline.call(command, self.on_reply(command))
+                    await pipeline.call(command, self.on_reply(command, connection))
                 await asyncio.sleep(self.random.expovariate(rate / CONNECTIONS))
 
-    def on_reply(self, command: list):
+    def on_reply(self, command: list, connection: str):
         began = now()
         self.in_flight += 1
 
@@ -70,7 +73,8 @@ class Buyers:
                 result = {"error": code(reply), "text": str(reply)}
             else:
                 result = {"reply": reply.decode() if isinstance(reply, bytes) else reply}
-            self.record.write("request", began=began, server=self.server, command=command, **result)
+            where = {"server": self.server, "connection": connection}
+            self.record.write("request", began=began, command=command, **where, **result)
             self.in_flight -= 1
 
         return on_reply

@@ -7,6 +7,7 @@ from .requests import Request, Requests
 from .verdict import Verdict
 
 DOCUMENTED = (None, "CLUSTERDOWN", "LOADING", "INDOUBT", "HALTED", "LOST")
+DEADLY = ("kill", "vanish", "stop")
 
 
 def _begun(requests: Requests, start: float, end: float) -> list[Request]:
@@ -31,20 +32,13 @@ def minority_errs(requests: Requests, verdict: Verdict):
 
 def view_changes_only_delay(requests: Requests, verdict: Verdict):
     """While a lone fault holds a minority of a group, the other servers fail none of its requests."""
-    bouts = [bout["t"] for bout in requests.timeline.lines["bout"]] + [NEVER]
-    for fault in requests.timeline.faults:
-        if not fault.get("alone"):
-            continue
-        hit, end = set(fault["servers"]), bouts[bisect_left(bouts, fault["t"])]
-        troubled = {
-            group
-            for t, server, group in requests.warnings
-            if fault["began"] <= t <= end and server not in hit
-        }
-        for group in requests.plan.groups:
-            if 2 * len(hit.intersection(group.roster)) >= len(group.roster):
-                continue
-            if group.name in troubled:  # a starved machine evicts others too, which is allowed
+    for group in requests.plan.groups:
+        for fault, end in requests.timeline.lone_faults(group):
+            hit = fault["servers"]
+            if any(
+                fault["began"] <= t <= end and server not in hit and troubled == group.name
+                for t, server, troubled in requests.warnings
+            ):  # a starved machine evicts others too, which is allowed
                 verdict.figures["left out for another eviction"] += 1
                 continue
             for request in _begun(requests, fault["began"] - SECOND // 5, end):
@@ -52,4 +46,27 @@ def view_changes_only_delay(requests: Requests, verdict: Verdict):
                     verdict.expect(not request.error, "%s, during %s", request, fault)
 
 
-JUDGES = [known_errors, minority_errs, view_changes_only_delay]
+def connections_last(requests: Requests, verdict: Verdict):
+    """A client loses its connection only to a fault that ended the server."""
+    for request in (request for request in requests.all if request.error == "LOST"):
+        # A request can be written to a connection whose end has not been noticed yet.
+        deaths = requests.timeline.hits(request.server, request.began - SECOND, request.end, DEADLY)
+        verdict.expect(deaths, "%s, from a server that nobody had ended", request)
+
+
+def halted_until_resumed(requests: Requests, verdict: Verdict):
+    """Once anyone has been told `HALTED`, nobody is answered until an operator has spoken."""
+    for group in requests.plan.groups:
+        mine = [request for request in requests.all if request.group == group.name]
+        resumes = [line for line in requests.timeline.lines["resume"] if line["group"] == group.name]
+        since = {}  # for each next RESUME, the first HALTED before it
+        for request in (request for request in mine if request.error == "HALTED"):
+            until = next((line["began"] for line in resumes if line["t"] > request.began), NEVER)
+            since[until] = min(since.get(until, NEVER), request.end)
+        for until, start in since.items():
+            for request in _begun(requests, start, until):
+                if request.group == group.name and request.end < until:
+                    verdict.expect(request.error, "halted since t=%s, and answered: %s", start, request)
+
+
+JUDGES = [known_errors, minority_errs, view_changes_only_delay, connections_last, halted_until_resumed]

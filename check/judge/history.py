@@ -116,6 +116,15 @@ class History:
                 found[sender].update(dict.fromkeys(stream.seqs, stay.view))
         return found
 
+    @cached_property
+    def last_delivered(self) -> dict[str, dict[int, int]]:
+        """For each sender and view number, the highest seq that anybody delivered there."""
+        found = defaultdict(dict)
+        for sender, views in self.delivered_in.items():
+            for seq, (_, number) in views.items():
+                found[sender][number] = max(seq, found[sender].get(number, 0))
+        return found
+
     def _read(self, process: Process, lines: Iterable[dict]) -> None:
         self.processes.append(process)
         stay = None

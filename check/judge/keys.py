@@ -7,9 +7,12 @@ from bisect import bisect_right
 from collections import defaultdict
 from itertools import pairwise
 
+from ..clients.buyer import HOLD_MS
 from ..record import NEVER
 from .requests import Request, Requests
 from .verdict import Verdict
+
+HOLD, ROUNDING = HOLD_MS * 1000, 2000  # microseconds
 
 
 def _seen(request: Request):
@@ -91,4 +94,36 @@ def expired_stays_gone(requests: Requests, verdict: Verdict):
             verdict.expect(not back, "%s: %s was gone by t=%s, and then %s", key, value, gone, back[:1])
 
 
-JUDGES = [no_seat_sold_twice, counted_exactly_once, reads_the_latest, expired_stays_gone]
+def expires_on_time(requests: Requests, verdict: Verdict):
+    """All servers share a clock here, so a hold lasts as long as was asked, give or take its rounding."""
+    for key, answered, unsure in requests.by_key("hold"):
+        writes = {request.value: request for request in answered + unsure if request.value}
+        for value in {_seen(request) for request in answered} - {None, ...}:
+            seen = [request for request in answered if _seen(request) == value]
+            there = min(request.end for request in seen)
+            late = [request for request in seen if request.began > there + HOLD + ROUNDING]
+            verdict.expect(not late, "%s: %s was there at t=%s, and still: %s", key, value, there, late[:1])
+            due = writes[value].began + HOLD - ROUNDING if value in writes else NEVER
+            early = [r for r in answered if _seen(r) not in (value, ...) and there < r.began and r.end < due]
+            verdict.expect(not early, "%s: %s was due at t=%s, and gone: %s", key, value, due, early[:1])
+
+
+def pipelines_in_order(requests: Requests, verdict: Verdict):
+    """One connection's commands on one counter take effect in the order in which they were written."""
+    for _, answered, _ in requests.by_key("count"):
+        latest = {}
+        for request in (request for request in answered if request.connection):
+            if (before := latest.get(request.connection)) and request.began < before.end:
+                least = int(before.reply or 0) + (request.command[0] == "INCR")
+                verdict.expect(int(request.reply or 0) >= least, "%s overtook %s", request, before)
+            latest[request.connection] = request
+
+
+JUDGES = [
+    no_seat_sold_twice,
+    counted_exactly_once,
+    reads_the_latest,
+    expired_stays_gone,
+    expires_on_time,
+    pipelines_in_order,
+]

@@ -1,9 +1,10 @@
 """What is delivered, where and in what order, and what its sender is told."""
 
+from bisect import bisect_left
 from collections import defaultdict
 
 from ..record import NEVER, SECOND
-from .history import History, Member, Send
+from .history import History, Member, Send, server_of
 from .verdict import Verdict
 
 LAG = SECOND  # how long an application that no fault holds may take to read an event
@@ -98,6 +99,8 @@ def every_send_answered(history: History, verdict: Verdict):
         stayed = member.stays[-1].survived or send.outcomes and member.stays[-1].t > send.outcomes[-1][1]
         gave_up = story in (("in_doubt",), ("in_doubt", "doubt_final")) and not member.stays[-1].survived
         gave_up &= story == ("in_doubt",) or not stayed
+        owed = story == ("in_doubt",) and send.outcomes[0][2] == "pending" and member.process.ended
+        gave_up &= not owed
         died = story in ((), ("lost",)) and member.process.last < history.timeline.end
         died &= story == ("lost",) or not member.process.ended
         verdict.expect(story in ANSWERS or gave_up or died, "%s#%s was told %s", member, seq, send.outcomes)
@@ -109,6 +112,7 @@ def refusals(history: History, verdict: Verdict):
     for member, seq, send, view in _sends(history):
         for _, t, reason in (outcome for outcome in send.outcomes if outcome[0] == "refused"):
             right = view is None and _had_cause(member, send, t, reason)
+            right = right and not _belied(history.last_delivered[member.name], member, seq, t, reason)
             verdict.expect(
                 right, "%s#%s, refused (%s) at t=%s, delivered in %s", member, seq, reason, t, view
             )
@@ -121,10 +125,49 @@ def _had_cause(member: Member, send: Send, t: int, reason: str) -> bool:
         return send.tied is not None and not (send.tied == last.view[1] and last.survived)
     if last.t < t and not last.survived:
         return True  # it was on its way out
+    return reason == "minority" and _lost_its_majority(member, send, t)
+
+
+def _lost_its_majority(member: Member, send: Send, t: int) -> bool:
     next_view = next((stay.t for stay in member.stays if stay.t > t + LAG), NEVER)
-    return reason == "minority" and any(
-        end >= send.t and start <= next_view for start, end in member.minorities
-    )
+    return any(end >= send.t and start <= next_view for start, end in member.minorities)
+
+
+def _belied(last_delivered: dict[int, int], member: Member, seq: int, t: int, reason: str) -> bool:
+    """Whether a later send was delivered where the reason for this refusal says that none can be."""
+    send = member.sends[seq - 1]
+    if reason == "view-ended":
+        return last_delivered.get(send.tied, 0) > seq
+    went_on = max(last_delivered.values(), default=0) > seq
+    return went_on and not (reason == "minority" and _lost_its_majority(member, send, t))
+
+
+def doubts(history: History, verdict: Verdict):
+    """A send is in doubt only if its sender lost the majority, or its place."""
+    for member, seq, send, _ in _sends(history):
+        if (t := send.when("in_doubt")) is not None:
+            last = member.stays[-1]
+            out = not last.survived and last.t < t + LAG and send.when("stable") is None
+            right = out or _lost_its_majority(member, send, t)
+            verdict.expect(right, "%s#%s was in doubt at t=%s, with a majority", member, seq, t)
+
+
+def flushes_only_delay(history: History, verdict: Verdict):
+    """While a lone fault holds a minority, the other members' sends all end stable, unless they were tied.
+
+    `refusals` and `doubts` take a member's word that it is in a minority. This does not.
+    """
+    for fault, end in history.timeline.lone_faults(history.group):
+        others = [m for m in history.members.values() if server_of(m.name) not in fault["servers"]]
+        if any(fault["began"] <= member.excluded < end for member in others):
+            verdict.figures["left out for another eviction"] += 1
+            continue
+        for member in others:
+            first, last = (bisect_left(member.sends, t, key=lambda s: s.t) for t in (fault["began"], end))
+            for seq, send in enumerate(member.sends[first:last], first + 1):
+                told = [(ev, why) for ev, t, why in send.outcomes if t < end]
+                right = all(ev == "stable" or why == "view-ended" for ev, why in told)
+                verdict.expect(right, "%s#%s was told %s, during %s", member, seq, send.outcomes, fault)
 
 
 def minority_refuses(history: History, verdict: Verdict):
@@ -150,6 +193,8 @@ JUDGES = [
     safe_delivery,
     every_send_answered,
     refusals,
+    doubts,
+    flushes_only_delay,
     minority_refuses,
     tied_sends,
 ]

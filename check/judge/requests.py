@@ -19,6 +19,7 @@ class Request(NamedTuple):
     command: list
     reply: str | int | None
     error: str | None
+    connection: str | None
 
     @property
     def value(self) -> str | None:
@@ -43,6 +44,7 @@ class Requests:
                 line["command"],
                 line.get("reply"),
                 line.get("error"),
+                line.get("connection"),
             )
             for line in lines
         ]

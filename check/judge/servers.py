@@ -37,6 +37,10 @@ def bounded(servers: Servers, verdict: Verdict):
         _most(verdict, "KiB resident", gauge["peak"] / 1024)
         _most(verdict, "descriptors", gauge["descriptors"])
         _most(verdict, "bytes on disk", gauge["disk"])
+    # Or a renamed metric, or a sampler that had died, would pass.
+    lately = [gauge for gauge in servers.gauges if gauge["t"] > servers.timeline.end - LONG_LIFE]
+    for group in allowed:
+        verdict.expect(any(gauge["groups"].get(group) for gauge in lately), "no late gauge for %s", group)
 
 
 def no_creep(servers: Servers, verdict: Verdict):

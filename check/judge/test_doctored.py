@@ -11,6 +11,7 @@ from .timeline import Timeline
 from .verdict import rule
 
 GROUP = Group("g", ("a", "b", "c"), safe=True)
+SOON = {"began": 10_010_000, "t": 10_020_000}  # well within a hold that was taken at 10 s
 PLAN = Plan("doctored", False, (GROUP,), 1)
 
 
@@ -33,6 +34,11 @@ def deliver(seconds: float, seq: int, sender: str = "a/1") -> dict:
     return line(seconds, "deliver", seq=seq, sum=seq, **{"from": sender})
 
 
+def barrier(seconds: float, me: str, number: int, passed: bool) -> dict:
+    began = (seconds - 1) * SECOND
+    return line(seconds, "barrier", me=me, began=began, epoch="one", view=number, passed=passed)
+
+
 def group_record() -> dict[str, list[dict]]:
     """`a` sends. `c` is cut off, and dropped. `b` is killed, and `a` forms the group anew."""
 
@@ -47,14 +53,15 @@ def group_record() -> dict[str, list[dict]]:
         return first + [view(11, me, 2, "ab", 2), deliver(13, 3)] * (me != "c/1")
 
     a = [send(2, 1, tied=1), send(2.1, 2), told(4, "stable", 1), told(4, "stable", 2), send(12, 3)]
-    a += [told(14, "stable", 3), line(5, "barrier", began=4 * SECOND, epoch="one", view=1, passed=True)]
-    a += [line(31, "minority"), line(32, "excluded"), line(40, "end")]
+    a += [told(14, "stable", 3), barrier(5, "a/1", 1, True)]
+    a += [send(30.5, 4), line(31, "minority"), told(31.1, "in_doubt", 4, detail="pending")]
+    a += [line(32, "excluded"), told(32.1, "doubt_final", 4), line(40, "end")]
     a += [view(33, "a/2", 1, "", 3, "two", "nothing-lost") | {"members": ["a/2"]}]
-    b = [line(29, "barrier", began=28 * SECOND, epoch="one", view=2, passed=True)]
+    b = [barrier(27, "b/1", 1, False), barrier(29, "b/1", 2, True)]
     c = [line(11, "minority"), send(12, 1), told(12.1, "refused", 1, "c/1", "minority")]
     c += [line(20, "excluded"), line(21, "reset"), line(22, "snapshot", whole=True), line(40, "end")]
     faults = [fault(10, 1, "cut", "c", alone=True), line(19, "undo", id=1, began=19 * SECOND, disks={})]
-    faults += [fault(30, 2, "kill", "b"), line(39, "end")]
+    faults += [line(25, "bout"), fault(30, 2, "kill", "b"), line(39, "end")]
     return {"a.1": member("a/1") + a, "b.1": member("b/1") + b, "c.1": member("c/1") + c, "faults": faults}
 
 
@@ -78,15 +85,25 @@ def cache_record() -> dict[str, list[dict]]:
         10: ("SET g:hold:1 h NX PX 100", "OK"),
         11: ("GET g:hold:1", None),
         12: ("GET g:hold:1", None),
+        13: ("INCR g:count:2", 1),
+        13.1: ("INCR g:count:2", 2),
+        14: ("GET g:seat:2", "HALTED"),
+        15: ("GET g:seat:2", "HALTED"),
+        18: ("GET g:seat:2", "LOST"),
         21: ("GET g:seat:2", None),
-        22: ("GET g:seat:2", None),
+        22: ("GET g:seat:2", "CLUSTERDOWN"),
     }
     requests = [
         line(t, "request", began=(t - 0.5) * SECOND, server="a", command=command.split(), reply=reply)
         for t, (command, reply) in story.items()
     ]
-    requests[-1] |= {"server": "c", "error": "CLUSTERDOWN"}
-    return {"requests": requests, "faults": [fault(20, 1, "cut", "c", alone=True), line(30, "end")]}
+    for request in requests:
+        request["connection"] = "a.0"
+        if request["reply"] in errors.DOCUMENTED[1:]:
+            request |= {"server": "c", "error": request.pop("reply")}
+    faults = [line(16, "resume", group="g", began=16 * SECOND), fault(17.6, 1, "kill", "c")]
+    faults += [fault(20, 2, "cut", "c", alone=True), line(30, "end")]
+    return {"requests": requests, "faults": faults}
 
 
 def judge_cache(record):
@@ -127,7 +144,30 @@ def add(file: str, extra: dict):
     return lambda record: record[file].append(extra)
 
 
+def both(*doctors):
+    return lambda record: [doctor(record) for doctor in doctors]
+
+
+def emptied(seconds: float):
+    disks = dict.fromkeys("abc", "empty")
+    return add("faults", line(seconds, "undo", id=0, began=seconds * SECOND, disks=disks))
+
+
 GROUP_CASES = [
+    ("one-story", both(*(change(file, 11, members=["b/1", "a/1"]) for file in ("a.1", "b.1")))),
+    ("barriers-pass", change("b.1", 27, view=2)),
+    ("barriers-pass", both(drop("a.1", 5), drop("b.1", 29))),
+    ("origins", both(emptied(9), change("a.1", 33, origin="first-start"))),
+    ("every-send-answered", drop("a.1", 32.1)),
+    ("doubts", both(drop("a.1", 31), add("a.1", line(3.5, "in_doubt", me="a/1", seq=2, detail="pending")))),
+    ("flushes-only-delay", add("a.1", line(13.5, "in_doubt", me="a/1", seq=3, detail="pending"))),
+    (
+        "refusals",
+        both(
+            change("a.1", 4, ev="refused", detail="view-ended"),
+            *(drop(file, 3) for file in ("a.1", "b.1", "c.1")),
+        ),
+    ),
     ("one-story", change("b.1", 11, members=["b/1", "c/1"])),
     ("one-story", change("b.1", 11, view=3)),
     ("one-primary", add("c.1", view(12.5, "c/1", 3, "c", 2))),
@@ -172,6 +212,11 @@ CACHE_CASES = [
     ("reads-the-latest", change("requests", 9, reply=None)),
     ("reads-the-latest", change("requests", 8, error="HALTED")),
     ("expired-stays-gone", change("requests", 12, reply="h")),
+    ("expires-on-time", change("requests", 11, reply="h")),
+    ("expires-on-time", both(change("requests", 10, began=9_999_000), change("requests", 11, **SOON))),
+    ("pipelines-in-order", both(change("requests", 13, reply=2), change("requests", 13.1, reply=1))),
+    ("connections-last", drop("faults", 17.6)),
+    ("halted-until-resumed", change("requests", 15, error=None)),
     ("known-errors", change("requests", 3, error="ERR")),
     ("minority-errs", change("requests", 22, error=None)),
     ("view-changes-only-delay", change("requests", 21, error="INDOUBT")),
@@ -179,6 +224,7 @@ CACHE_CASES = [
 SERVER_CASES = [
     ("bounded", change("gauges", 200, groups={"g": 9 << 20})),
     ("bounded", change("gauges", 200, peak=200 << 20)),
+    ("bounded", both(change("gauges", 300, groups={}), change("gauges", 400, groups={}))),
     ("no-creep", change("gauges", 400, rss=14 << 20)),
     ("no-creep", change("gauges", 400, descriptors=25)),
     ("no-creep", change("gauges", 400, disk=10_000)),

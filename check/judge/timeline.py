@@ -1,8 +1,10 @@
 """What the driver did, from `faults.jsonl`."""
 
+from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
+from ..plans import Group
 from ..record import NEVER
 
 
@@ -15,6 +17,13 @@ class Timeline:
         # A fault was certainly in force from its `t` to its `until`.
         self.faults = [fault | {"until": undone.get(fault["id"], NEVER)} for fault in self.lines["fault"]]
         self.end = self.lines["end"][0]["t"]
+
+    def lone_faults(self, group: Group) -> Iterator[tuple[dict, float]]:
+        """Each fault that was its bout's only one and left the group a majority, and when that bout ended."""
+        bouts = [bout["t"] for bout in self.lines["bout"]] + [NEVER]
+        for fault in self.faults:
+            if fault.get("alone") and 2 * len(set(fault["servers"]) & set(group.roster)) < len(group.roster):
+                yield fault, bouts[bisect_left(bouts, fault["t"])]
 
     def hits(self, server: str, start: float, end: float, kinds: tuple[str, ...]) -> list[dict]:
         return [

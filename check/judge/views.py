@@ -1,6 +1,6 @@
 """Views, epochs, barriers, state transfer and the five-second deadlines."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import pairwise
 
 from ..record import NEVER, SECOND
@@ -18,6 +18,8 @@ def one_story(history: History, verdict: Verdict):
         verdict.expect(stay.member.name in stay.members, "%s is not listed", stay)
         if stay.next:
             verdict.expect(stay.next.view[1] == stay.view[1] + 1, "%s went on to %s", stay, stay.next)
+            kept = [name for name in stay.members if name in stay.next.members]
+            verdict.expect(stay.next.members[: len(kept)] == kept, "%s is not oldest first", stay.next)
     verdict.figures["views"] = len(history.views)
 
 
@@ -90,6 +92,20 @@ def barriers(history: History, verdict: Verdict):
         verdict.figures["begun after their view had ended"] += barrier["began"] > end
 
 
+def barriers_pass(history: History, verdict: Verdict):
+    """Outside a minority, a barrier is refused only for good: no later one on that view passes."""
+    passed = defaultdict(int)
+    for barrier in (barrier for barrier in history.barriers if barrier["passed"]):
+        key = barrier["me"], barrier["epoch"], barrier["view"]
+        passed[key] = max(passed[key], barrier["began"])
+    verdict.expect(passed, "no barrier ever passed")
+    for barrier in (barrier for barrier in history.barriers if not barrier["passed"] and barrier["me"]):
+        later = passed[barrier["me"], barrier["epoch"], barrier["view"]]
+        spells = history.members[barrier["me"]].minorities
+        cut_off = any(start <= later + SECOND and barrier["began"] <= end for start, end in spells)
+        verdict.expect(later < barrier["t"] or cut_off, "%s, and one begun at t=%s passed", barrier, later)
+
+
 def state_transfer(history: History, verdict: Verdict):
     for first, *others in history.views.values():
         for stay in others:
@@ -141,7 +157,14 @@ def origins(history: History, verdict: Verdict):
             restarts = [
                 undo for undo in history.timeline.lines["undo"] if old[0].t < undo["began"] < founder.t
             ]
-            wiped = {server for undo in restarts for server, disk in undo["disks"].items() if disk == "empty"}
+            # A disk that was emptied remembers again as soon as its server installs a view.
+            installed = {server_of(stay.member.name): stay.t for stay in old}
+            wiped = {
+                server
+                for undo in restarts
+                for server, disk in undo["disks"].items()
+                if disk == "empty" and undo["t"] > installed.get(server, 0)
+            }
             verdict.expect(wiped >= set(history.group.roster), "%s says first-start", founder)
         elif not old:
             verdict.expect(founder.origin == "first-start", "%s says %s", founder, founder.origin)
@@ -162,4 +185,14 @@ def protocol(history: History, verdict: Verdict):
             verdict.expect(process.left, "%s never read `left` after %s", process.name, death)
 
 
-JUDGES = [one_story, one_primary, recovery, barriers, state_transfer, new_epochs, origins, protocol]
+JUDGES = [
+    one_story,
+    one_primary,
+    recovery,
+    barriers,
+    barriers_pass,
+    state_transfer,
+    new_epochs,
+    origins,
+    protocol,
+]
