@@ -48,10 +48,17 @@ def view_changes_only_delay(requests: Requests, verdict: Verdict):
 
 def connections_last(requests: Requests, verdict: Verdict):
     """A client loses its connection only to a fault that ended the server."""
+    restarted = {undo["id"]: undo["t"] for undo in requests.timeline.lines["undo"]}
+    deaths = [fault for fault in requests.timeline.faults if fault["do"] in DEADLY]
     for request in (request for request in requests.all if request.error == "LOST"):
-        # A request can be written to a connection whose end has not been noticed yet.
-        deaths = requests.timeline.hits(request.server, request.began - SECOND, request.end, DEADLY)
-        verdict.expect(deaths, "%s, from a server that nobody had ended", request)
+        # A restart waits for a graceful stop to end, and a client may notice a closed connection late.
+        ended = any(
+            request.server in fault["servers"]
+            and fault["began"] <= request.end
+            and request.began <= max(fault["until"] + SECOND, restarted.get(fault["id"], NEVER))
+            for fault in deaths
+        )
+        verdict.expect(ended, "%s, from a server that nobody had ended", request)
 
 
 def halted_until_resumed(requests: Requests, verdict: Verdict):

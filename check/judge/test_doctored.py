@@ -216,6 +216,10 @@ CACHE_CASES = [
     ("expires-on-time", both(change("requests", 10, began=9_999_000), change("requests", 11, **SOON))),
     ("pipelines-in-order", both(change("requests", 13, reply=2), change("requests", 13.1, reply=1))),
     ("connections-last", drop("faults", 17.6)),
+    (
+        "connections-last",
+        both(change("faults", 17.6, began=SECOND), add("faults", line(3, "undo", id=1, began=2 * SECOND))),
+    ),
     ("halted-until-resumed", change("requests", 15, error=None)),
     ("known-errors", change("requests", 3, error="ERR")),
     ("minority-errs", change("requests", 22, error=None)),
