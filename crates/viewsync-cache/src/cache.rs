@@ -11,18 +11,11 @@ use viewsync::Server;
 use crate::layout::Layout;
 use crate::op::{Reply, error};
 use crate::peers::Peers;
+use crate::pipeline::Traffic;
 use crate::queue::{self, Job};
 use crate::shard::Shard;
 use crate::unread::{Account, Unread};
 use crate::wire::{Request, Route};
-
-/// Which of a group's two queues a request takes. Order is kept only within one.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Traffic {
-    /// These need only a majority, and so should not wait behind writes, which need every member.
-    Reads,
-    Mixed,
-}
 
 pub struct Cache {
     pub server: Server,

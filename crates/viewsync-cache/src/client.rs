@@ -3,26 +3,23 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::timeout;
 use viewsync_resp::{Command, CommandSpec, Reply, Session, Value};
 
-use crate::cache::{Cache, Traffic};
+use crate::cache::Cache;
 use crate::command::{self, COMMANDS};
 use crate::op::{self, MAX_VALUE_BYTES, Op};
+use crate::pipeline::{KEYS_IN_FLIGHT, Pipeline};
 use crate::state::encode;
 use crate::unread::Account;
 use crate::wire::{Answer, PATIENCE, Question, Request};
 
-/// Each may come back with a value, so this bounds what a client that never reads can cost.
-const KEYS_IN_FLIGHT: usize = 128;
 const MAX_MGET_BYTES: usize = KEYS_IN_FLIGHT * MAX_VALUE_BYTES;
 
 pub struct Client {
     cache: Arc<Cache>,
-    in_flight: Arc<Semaphore>,
-    /// The queues that the requests in flight are in.
-    traffic: Traffic,
+    pipeline: Pipeline,
     account: Arc<Account>,
     answered: mpsc::UnboundedSender<Bytes>,
     answers: Arc<Mutex<mpsc::UnboundedReceiver<Bytes>>>,
@@ -52,25 +49,17 @@ impl Session for Client {
 impl Client {
     pub fn new(cache: Arc<Cache>) -> Client {
         let (answered, answers) = mpsc::unbounded_channel();
-        let in_flight = Arc::new(Semaphore::new(KEYS_IN_FLIGHT));
         let answers = Arc::new(Mutex::new(answers));
         let account = cache.unread.open();
-        Client { cache, in_flight, traffic: Traffic::Reads, account, answered, answers }
+        Client { cache, pipeline: Pipeline::new(), account, answered, answers }
     }
 
-    /// Pipelined commands run side by side. Those for one key keep their order, as they share a queue.
+    /// Pipelined commands run side by side, except that those for one key keep their order.
     async fn start(&mut self, name: &'static str, keys: &[Bytes], op: Op) -> Reply {
-        if !op.is_read() && self.traffic == Traffic::Reads {
-            drop(self.in_flight.acquire_many(KEYS_IN_FLIGHT as u32).await);
-            self.traffic = Traffic::Mixed;
-        } else if op.is_read() && self.in_flight.available_permits() == KEYS_IN_FLIGHT {
-            self.traffic = Traffic::Reads;
-        }
-        let places = keys.len().min(KEYS_IN_FLIGHT) as u32;
-        let places = self.in_flight.clone().acquire_many_owned(places).await;
+        let (traffic, places) = self.pipeline.admit(keys, op.is_read()).await;
         let submit = |key: &Bytes| {
             let request = Request { key: key.clone(), op: op.clone() };
-            self.cache.submit(request, self.traffic, self.account.clone())
+            self.cache.submit(request, traffic, self.account.clone())
         };
         let replies = keys.iter().map(submit).collect();
         Reply::later(async move {

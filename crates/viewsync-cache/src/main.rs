@@ -12,6 +12,7 @@ mod layout;
 mod ledger;
 mod op;
 mod peers;
+mod pipeline;
 mod queue;
 mod replica;
 mod shard;

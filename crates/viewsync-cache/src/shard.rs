@@ -141,7 +141,9 @@ impl Shard {
         let mut polls = FuturesUnordered::new();
         for (turn, server) in (0..).zip(servers) {
             polls.push(async move {
-                sleep(turn * POLL_EVERY).await;
+                if turn > 0 {
+                    sleep(turn * POLL_EVERY).await;
+                }
                 loop {
                     match accept(self.ask(server, question()).await) {
                         Some(accepted) => return accepted,

@@ -92,6 +92,32 @@ fn a_pipeline_keeps_the_order_of_each_key() {
 }
 
 #[test]
+fn a_pipeline_keeps_a_keys_reads_and_writes_in_order() {
+    let fleet = Fleet::start(4, THREE_OF_FOUR);
+    let (mut client, mut random) = (fleet.client(3), fastrand::Rng::with_seed(1));
+    let mut counts = [0; 40];
+    let show = |count| if count == 0 { "nil".into() } else { format!("{count}") };
+    for _ in 0..300 {
+        let step = |_| {
+            let (key, other) = (random.usize(..counts.len()), random.usize(..counts.len()));
+            match random.u8(..3) {
+                0 => (format!("GET {key}"), show(counts[key])),
+                1 => {
+                    let both = format!("{},{}", show(counts[key]), show(counts[other]));
+                    (format!("MGET {key} {other}"), both)
+                }
+                _ => {
+                    counts[key] += 1;
+                    (format!("INCR {key}"), format!(":{}", counts[key]))
+                }
+            }
+        };
+        let (commands, expected): (Vec<_>, Vec<_>) = (0..150).map(step).unzip();
+        assert_eq!(client.pipeline(commands), expected);
+    }
+}
+
+#[test]
 fn expired_keys_leave_every_member_without_being_read() {
     let fleet = Fleet::start(4, THREE_OF_FOUR);
     let mut client = fleet.client(0);

@@ -1,0 +1,62 @@
+//! One connection's keys in flight: bounds them, and keeps each key's commands in order.
+//!
+//! Order is kept only within a queue, so a read follows a write of its key into that one, and a write
+//! waits for a read of its key in the other.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::layout::hash;
+
+pub const KEYS_IN_FLIGHT: usize = 128;
+
+/// Which of a group's two queues a request takes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Traffic {
+    /// These need only a majority, and so should not wait behind writes, which need every member.
+    Reads,
+    Mixed,
+}
+
+pub struct Pipeline {
+    places: Arc<Semaphore>,
+    /// The hashes of the latest keys, oldest first, which is also the order that they finish in.
+    in_flight: VecDeque<(usize, Traffic)>,
+    /// A write has had to wait for a read. So that the next need not, reads go with the writes until
+    /// the connection is idle.
+    all_mixed: bool,
+}
+
+impl Pipeline {
+    pub fn new() -> Pipeline {
+        let places = Arc::new(Semaphore::new(KEYS_IN_FLIGHT));
+        Pipeline { places, in_flight: VecDeque::new(), all_mixed: false }
+    }
+
+    /// Waits until a command may start. It is in flight until the permit is dropped.
+    pub async fn admit(
+        &mut self,
+        keys: &[Bytes],
+        is_read: bool,
+    ) -> (Traffic, OwnedSemaphorePermit) {
+        self.all_mixed &= self.places.available_permits() < KEYS_IN_FLIGHT;
+        let own = keys.len().min(KEYS_IN_FLIGHT);
+        let permit = self.places.clone().acquire_many_owned(own as u32).await;
+        let earlier = KEYS_IN_FLIGHT - own - self.places.available_permits();
+        self.in_flight.drain(..self.in_flight.len().saturating_sub(earlier));
+
+        let hashes = || keys.iter().map(|key| hash(key, b"order"));
+        let follows = |traffic| hashes().any(|key| self.in_flight.contains(&(key, traffic)));
+        let is_mixed = !is_read || self.all_mixed || follows(Traffic::Mixed);
+        if is_mixed && follows(Traffic::Reads) {
+            drop(self.places.acquire_many((KEYS_IN_FLIGHT - own) as u32).await);
+            self.all_mixed = true;
+        }
+        let traffic = if is_mixed { Traffic::Mixed } else { Traffic::Reads };
+        self.in_flight.extend(hashes().take(own).map(|key| (key, traffic)));
+        (traffic, permit.expect("the semaphore is never closed"))
+    }
+}
