@@ -3,6 +3,7 @@
 //! 1. The view names one owner for each key, and only the owner decides.
 //! 2. The owner broadcasts its decision *tied to that view*, and answers once it is *stable*.
 //! 3. An answer that changes nothing waits for a *barrier*, and for what it read to be stable.
+//!    That includes what it inherited from earlier views, which a slow member may not have applied.
 //!
 //! Requests come in batches, and each batch is one decision: one broadcast, or else one barrier.
 
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, ready};
-use viewsync::{Event, Group, Outcome, Receipt, SendError, View, ViewId};
+use viewsync::{Event, Group, Outcome, Receipt, View, ViewId};
 
 use crate::layout::{GroupSettings, owner_of};
 use crate::ledger::{BatchId, Fate, Ledger};
@@ -47,6 +48,8 @@ pub struct Replica {
     /// The latest view, and this member's rank in it. `None` until it has caught up.
     view: Option<(Arc<View>, usize)>,
     in_minority: bool,
+    /// For this view's [`Message::Marker`].
+    marker: Option<Receipt>,
     tentative: Tentative,
     ledger: Ledger,
 }
@@ -61,6 +64,7 @@ impl Replica {
             state,
             view: None,
             in_minority: false,
+            marker: None,
             tentative,
             ledger,
         }
@@ -76,6 +80,8 @@ impl Replica {
                 self.in_minority = false;
                 self.ledger.enter(view.id);
                 self.state.enter(view, self.settings.on_loss);
+                self.marker = None;
+                self.marker(view.id);
             }
             Event::Message { payload, .. } => {
                 if let Some((id, replies)) = self.state.apply(payload)? {
@@ -112,14 +118,17 @@ impl Replica {
                 self.decide(view, batch)
             }
             Question::Execute(..) => at_once(Answer::Retry),
-            Question::Fate(view, id) => at_once(Answer::Fate(self.fate(view, id))),
+            Question::Fate(view, id) => self.fate(view, id),
             Question::Route => at_once(Answer::Route(self.route())),
         }
     }
 
     /// Lets a halted group serve again. Tied to a view, so that it cannot excuse a later loss.
     pub fn resume(&self, view: ViewId) -> Pending {
-        once_stable(self.group.try_send_in(view, &encode(&Message::Resume)), Replies::new())
+        once_stable(
+            self.group.try_send_in(view, &encode(&Message::Resume)).ok(),
+            Answer::Replies(Replies::new()),
+        )
     }
 
     /// Removes this member's expired keys, so that those which nobody reads do not stay for ever.
@@ -134,12 +143,26 @@ impl Replica {
         }
     }
 
-    fn fate(&mut self, view: ViewId, id: BatchId) -> Fate {
-        if self.view.as_ref().is_some_and(|(own, me)| own.id == view && *me == id.owner) {
-            self.ledger.fate_at_owner(id)
-        } else {
-            self.ledger.fate_after(view, id)
+    fn fate(&mut self, view: ViewId, id: BatchId) -> Pending {
+        let Some((now, me)) = self.view.as_ref().map(|(now, me)| (now.id, *me)) else {
+            return at_once(Answer::Retry);
+        };
+        if (now, me) == (view, id.owner) {
+            return at_once(Answer::Fate(self.ledger.fate_at_owner(id)));
         }
+        match self.ledger.fate_after(view, id) {
+            applied @ Fate::Applied(_) => once_stable(self.marker(now), Answer::Fate(applied)),
+            other => at_once(Answer::Fate(other)),
+        }
+    }
+
+    /// The first member to install a view may be the only one to have applied the last view's final
+    /// updates, and a barrier does not show otherwise. A message that is stable in the new view does.
+    fn marker(&mut self, view: ViewId) -> Option<Receipt> {
+        if self.marker.as_ref().is_none_or(is_refused) {
+            self.marker = self.group.try_send_in(view, &encode(&Message::Marker)).ok();
+        }
+        self.marker.clone()
     }
 
     fn owns(&self, id: ViewId, key: &[u8]) -> bool {
@@ -149,11 +172,13 @@ impl Replica {
 
     fn decide(&mut self, view: ViewId, Batch { id, requests }: Batch) -> Pending {
         self.tentative.settle();
-        let Draft { replies, changes, unstable } = self.draft(&requests);
-        if unstable.iter().any(|receipt| matches!(receipt.peek(), Some(Outcome::Refused(_)))) {
+        let Draft { replies, changes, mut unstable } = self.draft(&requests);
+        if unstable.iter().any(is_refused) {
             return at_once(Answer::Retry); // Nothing may be built on a decision that was refused.
         }
         if changes.is_empty() {
+            let Some(marker) = self.marker(view) else { return at_once(Answer::Retry) };
+            unstable.push(marker);
             return self.once_confirmed(view, unstable, replies);
         }
 
@@ -174,7 +199,7 @@ impl Replica {
             }
         }
         // A tied send that becomes stable proves all that a barrier would, so it covers the reads too.
-        once_stable(sent, replies)
+        once_stable(sent.ok(), Answer::Replies(replies))
     }
 
     /// Works through as many of the requests as one message has room for.
@@ -236,10 +261,14 @@ impl Replica {
     }
 }
 
-fn once_stable(sent: Result<Receipt, SendError>, replies: Replies) -> Pending {
-    let Ok(receipt) = sent else { return at_once(Answer::Retry) };
+fn is_refused(receipt: &Receipt) -> bool {
+    matches!(receipt.peek(), Some(Outcome::Refused(_)))
+}
+
+fn once_stable(sent: Option<Receipt>, answer: Answer) -> Pending {
+    let Some(receipt) = sent else { return at_once(Answer::Retry) };
     Box::pin(receipt.map(|outcome| match outcome {
-        Outcome::Stable => Answer::Replies(replies),
+        Outcome::Stable => answer,
         Outcome::Refused(_) => Answer::Retry,
         Outcome::InDoubt => Answer::Lost,
     }))
@@ -248,3 +277,6 @@ fn once_stable(sent: Result<Receipt, SendError>, replies: Replies) -> Pending {
 pub fn at_once(answer: Answer) -> Pending {
     Box::pin(ready(answer))
 }
+
+#[cfg(test)]
+mod tests;

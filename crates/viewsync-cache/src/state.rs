@@ -17,8 +17,13 @@ const SNAPSHOT_PART_BYTES: usize = 64 << 10;
 /// no clock and no judgement.
 #[derive(Serialize, Deserialize)]
 pub enum Message {
-    Update { changes: Vec<(Bytes, Option<Entry>)>, answers: Option<(BatchId, Replies)> },
+    Update {
+        changes: Vec<(Bytes, Option<Entry>)>,
+        answers: Option<(BatchId, Replies)>,
+    },
     Resume,
+    /// Changes nothing. Once it is stable, so is everything from earlier views.
+    Marker,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,6 +64,7 @@ impl State {
                 self.halted = false;
                 Ok(None)
             }
+            Message::Marker => Ok(None),
         }
     }
 
