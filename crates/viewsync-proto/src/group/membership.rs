@@ -39,7 +39,7 @@ impl Membership {
             acceptor: Acceptor::default(),
             detector: Detector::new(cx.now, view.clone(), me),
             leaving: false,
-            spread: Spread::new(view.clone(), me),
+            spread: Spread::new(cx.now, view.clone(), me),
             coordinator: Coordinator::default(),
             wants_change: false,
             review_at: cx.now,

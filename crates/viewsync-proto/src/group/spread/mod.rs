@@ -40,10 +40,10 @@ enum Plan {
 }
 
 impl Plan {
-    fn new(layout: Layout, size: usize, me: Rank) -> Plan {
+    fn new(now: Time, layout: Layout, size: usize, me: Rank) -> Plan {
         match size {
             ..=DIRECT_UP_TO => Plan::Direct(Direct::new(size, me)),
-            _ => Plan::Tree(Tree::new(layout, size, me)),
+            _ => Plan::Tree(Tree::new(now, layout, size, me)),
         }
     }
 
@@ -67,8 +67,8 @@ pub(crate) struct Spread {
 }
 
 impl Spread {
-    pub fn new(view: Arc<View>, me: Rank) -> Spread {
-        let plan = Plan::new(FIRST_LAYOUT, view.members.len(), me);
+    pub fn new(now: Time, view: Arc<View>, me: Rank) -> Spread {
+        let plan = Plan::new(now, FIRST_LAYOUT, view.members.len(), me);
         Spread {
             unresumed: plan.neighbours(),
             view,
@@ -81,8 +81,8 @@ impl Spread {
     }
 
     /// The news spreads along the new edges, as each member asks its new neighbours where to resume.
-    fn lay_out(&mut self, layout: Layout) {
-        self.plan = Plan::new(layout, self.view.members.len(), self.me);
+    fn lay_out(&mut self, now: Time, layout: Layout) {
+        self.plan = Plan::new(now, layout, self.view.members.len(), self.me);
         (self.layout, self.unresumed, self.resume_at) =
             (layout, self.plan.neighbours(), Time::default());
     }
@@ -133,7 +133,7 @@ impl Spread {
         if layout.number > self.layout.number
             && matches!(&self.plan, Plan::Tree(tree) if tree.waves().is_none())
         {
-            self.lay_out(layout);
+            self.lay_out(cx.now, layout);
         }
         if layout == self.layout && self.unresumed.contains(from) {
             self.unresumed.remove(from);
@@ -189,7 +189,7 @@ impl Spread {
                         tree.is_my_turn(cx, streams, offer)
                     }
                     Some(layout) => {
-                        self.lay_out(layout);
+                        self.lay_out(cx.now, layout);
                         self.is_my_turn(cx, streams, offer)
                     }
                 }

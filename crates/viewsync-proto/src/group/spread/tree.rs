@@ -83,23 +83,26 @@ pub(super) struct Tree {
 }
 
 impl Tree {
-    pub fn new(layout: Layout, size: usize, me: Rank) -> Tree {
+    pub fn new(now: Time, layout: Layout, size: usize, me: Rank) -> Tree {
+        // A view's first wave goes without saying: everyone has a gate to open and the sends that
+        // waited out the flush, and answers with both at once.
+        let wave = if layout.number == 0 { Wave { number: 1, hold: true } } else { Wave::default() };
         let shape = Shape::new(layout, size);
         let nothing = vec![Progress::default(); size];
         let child = |rank| {
             let subtree = shape.subtree(rank);
             let edge = Edge::new(rank, layout.number, Ranks::all(size) - subtree);
-            Child { edge, subtree, acks: nothing.clone(), asked: Wave::default(), answered: 0 }
+            Child { edge, subtree, acks: nothing.clone(), asked: wave, answered: 0 }
         };
         Tree {
             parent: shape
                 .parent_of(me)
                 .map(|rank| Edge::new(rank, layout.number, shape.subtree(me))),
             children: shape.children_of(me).map(child).collect(),
-            wave: Wave::default(),
+            wave,
             answered: 0,
             asked_at: None,
-            spoke_at: Time::default(),
+            spoke_at: now,
             unasked_turns: 0,
             // Whatever was under way in the last layout has to be done again.
             wave_due: layout.number > 0,
