@@ -23,9 +23,10 @@
 
 mtype = {
     gate_runs_barrier, barrier_after_draining, chunk_one_after_gate, chunk_one_from_everyone,
-    donor_must_report, origin_needs_caught_up, progress_is_the_applications
+    donor_must_report, origin_needs_caught_up, origin_needs_last_gate, progress_is_the_applications
 };
-bit same_messages, stable_means_saved, stable_in_last_view, founder_keeps_stable, nothing_lost_is_true;
+bit same_messages, stable_means_saved, stable_in_last_view, founder_keeps_stable, nothing_lost_is_true,
+    nothing_seen_is_lost;
 
 #define SENDER 0
 
@@ -151,7 +152,11 @@ inline check_invariants() {
                                     SUBSET(stable | HISTORY(seen), state[i]));
         /* Witnesses prove that view[i] is the newest. */
         CHECK(nothing_lost_is_true, view[i] != newest || place[i] == outside && RULE(origin_needs_caught_up) ||
-                                    SUBSET(stable, state[i]))
+                                    SUBSET(stable, state[i]));
+        /* An application may answer from the state that it entered a view with, stable or not. */
+        CHECK(nothing_seen_is_lost, view[i] != newest || place[i] == outside ||
+                                    !DRAINED(i, newest) && RULE(origin_needs_last_gate) ||
+                                    SUBSET(HISTORY(seen), state[i]))
     }
     tidy()
 }

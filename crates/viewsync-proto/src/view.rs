@@ -52,9 +52,11 @@ impl ViewId {
 pub enum Origin {
     /// No server remembered an earlier epoch, in memory or on disk.
     FirstStart,
-    /// The founder provably belonged to the old epoch's last view, so it had every stable message.
+    /// The founder provably belonged to the old epoch's last view, and had every stable message and
+    /// every message of the views before that.
     NothingLost,
-    /// Messages that were reported stable in an earlier epoch may be missing.
+    /// Messages that were reported stable in an earlier epoch, or delivered before its last view, may
+    /// be missing.
     MayHaveLost,
 }
 

@@ -119,7 +119,8 @@ impl Group {
         };
         let witness = match (&self.role, me) {
             (Role::Member(member), Some(me)) => member.acceptor.accepted().is_none().then(|| {
-                Witness { member: me.clone(), complete: self.app.inbox.is_in_stay(), backed: None }
+                let complete = self.app.inbox.has_reached(member.view.id);
+                Witness { member: me.clone(), complete, backed: None }
             }),
             _ => self.founding.witness.clone(),
         };

@@ -319,7 +319,8 @@ pub(crate) struct Place {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Witness {
     pub member: Member,
-    /// Whether its application had caught up with this stay, and so has every stable message.
+    /// Whether its application had come as far as this view. It then has every stable message, and
+    /// the state that any other application entered the view with, and may have answered from.
     pub complete: bool,
     /// The only founder that it has confirmed, if any.
     pub backed: Option<Member>,

@@ -43,6 +43,11 @@ impl Oracle {
             if pair[1].origin != Origin::NothingLost {
                 break;
             }
+            // An application may have answered from the state that it entered a view with.
+            let last = pair[0].last;
+            if let Some(message) = state.lacks(&self.views[&last].state) {
+                broken!("origin", "{id} claims no loss without {message:?}, from before {last}");
+            }
             for (old, record) in self.views.range(pair[0].first..=pair[0].last) {
                 if let Some(message) = state.lacks(&record.stable) {
                     broken!("origin", "{id} claims no loss without {message:?}, stable in {old}");

@@ -43,6 +43,27 @@ fn half_of_a_view_of_two_needs_no_operator_and_loses_nothing() {
 }
 
 #[test]
+fn a_founder_whose_application_lacks_what_another_entered_the_last_view_with_admits_a_loss() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.set_pace(b, 0, SECOND);
+    let mut sales = Vec::new();
+    for _ in 0..10 {
+        sales.push(stage.send(c));
+        stage.wait(SECOND / 100);
+    }
+    stage.crash(c);
+    stage.until(|stage| stage.number_at(a) == Some(2));
+    // None was reported stable, yet the first would now tell a buyer that these seats are theirs.
+    assert!(sales.iter().all(|&sale| stage.has(a, sale)));
+
+    let old = stage.view();
+    stage.restart(a, Disk::Empty);
+    stage.until(|stage| stage.view().id.epoch != old.id.epoch);
+    assert!(!stage.has(b, sales[9]));
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+#[test]
 fn a_lone_survivor_goes_on_only_at_an_operators_word() {
     let (mut stage, [a, b, c]) = Stage::of();
     let sale = stage.send_until_stable(a);

@@ -81,7 +81,8 @@ pub(crate) fn judge(
         return wait(Why::RosterDiffers, &mut differing.map(|(server, _)| *server));
     }
     let most_advanced = participants.iter().max_by_key(|(server, standing)| {
-        (standing.state, witness_of(newest, standing).is_some(), Reverse(**server))
+        let complete = witness_of(newest, standing).map(|witness| witness.complete);
+        (standing.state, complete, Reverse(**server))
     });
     let Some((&founder, best)) = most_advanced else { return wait_for_missing() };
 

@@ -285,6 +285,14 @@ impl Inbox {
         self.in_stay
     }
 
+    /// Whether the application has taken every message of this stay from before `view`.
+    pub fn has_reached(&self, view: ViewId) -> bool {
+        let is_message = |entry: &&Entry| matches!(entry.event, Some(Event::Messages(_)));
+        let ahead = self.waiting.iter().take_while(|entry| !is_message(entry));
+        let mut marks = self.state.into_iter().chain(ahead.filter_map(|entry| entry.mark));
+        self.in_stay && marks.any(|mark| mark.view == view)
+    }
+
     /// Until the application has heard that a minority is over, it may still be building on sends
     /// that were refused, so it must not get new ones through.
     pub fn is_in_minority(&self) -> bool {

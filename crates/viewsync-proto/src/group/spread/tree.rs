@@ -86,7 +86,8 @@ impl Tree {
     pub fn new(now: Time, layout: Layout, size: usize, me: Rank) -> Tree {
         // A view's first wave goes without saying: everyone has a gate to open and the sends that
         // waited out the flush, and answers with both at once.
-        let wave = if layout.number == 0 { Wave { number: 1, hold: true } } else { Wave::default() };
+        let wave =
+            if layout.number == 0 { Wave { number: 1, hold: true } } else { Wave::default() };
         let shape = Shape::new(layout, size);
         let nothing = vec![Progress::default(); size];
         let child = |rank| {
