@@ -249,23 +249,6 @@ class Doctored(unittest.TestCase):
     def test_group(self):
         self._try(group_record, judge_group, GROUP_CASES)
 
-    def test_a_slow_founder_may_lack_only_what_was_never_stable(self):
-        def broken(*doctors):
-            """`b` goes on to view 3 with `a`'s third message. `a`'s client gets neither, and founds."""
-            record = group_record()
-            slow = (drop("a.1", 13), drop("a.1", 14), change("a.1", 33, tally={"a": [2, 0]}))
-            both(*slow, add("b.1", view(29.5, "b/1", 3, "ab", 3)), *doctors)(record)
-            return judge_group(record)["origins"].broken
-
-        self.assertFalse(broken())
-        self.assertTrue(broken(add("a.1", line(14, "stable", me="a/1", seq=3, detail=""))))
-        self.assertTrue(broken(add("a.1", view(29.5, "a/1", 3, "ab", 3))))
-        self.assertTrue(broken(change("a.1", 33, tally={"a": [1, 0]})))
-        later = [line(29.6, "send", seq=1, sum=1, tied=None), deliver(29.7, 1, "b/1")]
-        later.append(line(29.8, "stable", me="b/1", seq=1, detail=""))
-        only_that = change("a.1", 33, tally={"a": [2, 0], "b": [1, 0]})
-        self.assertTrue(broken(only_that, *(add("b.1", each) for each in later)))
-
     def test_cache(self):
         self._try(cache_record, judge_cache, CACHE_CASES)
 

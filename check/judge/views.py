@@ -134,22 +134,14 @@ def new_epochs(history: History, verdict: Verdict):
         verdict.figures["new epochs"] += 1
 
 
-def _must_survive(history: History, epoch: list[Stay], founder: Stay) -> Counter:
-    """Every stable message with all that came before it, and whatever view the founder's client had reached.
-
-    That somebody else installed a view makes nothing stable: a slow founder may not have got there.
-    """
-    views = sorted({stay.view for stay in epoch}, reverse=True)
-    for view in views:
-        stays, counts = history.views[view], Counter()
-        for name in stays[0].members:
-            sends = history.members[name].sends if name in history.members else []
-            here = [seq for seq, where in history.delivered_in[name].items() if where == view]
-            last = max((seq for seq in here if sends[seq - 1].when("stable") is not None), default=0)
-            counts[server_of(name)] += sum(seq <= last for seq in here)
-        reached = any(stay.member.process is founder.member.process for stay in stays)
-        if counts.total() or reached or view == views[-1]:
-            return _counts(stays[0]) + counts
+def _stable_by_the_end(history: History, epoch: list[Stay]) -> Counter:
+    view = last_view(epoch)
+    counts = _counts(history.views[view][0])
+    for name in history.views[view][0].members:
+        sends = history.members[name].sends if name in history.members else []
+        here = [seq for seq, where in history.delivered_in[name].items() if where == view]
+        counts[server_of(name)] += sum(sends[seq - 1].when("stable") is not None for seq in here)
+    return counts
 
 
 def origins(history: History, verdict: Verdict):
@@ -159,7 +151,7 @@ def origins(history: History, verdict: Verdict):
         verdict.expect({stay.origin for stay in epoch} == {founder.origin}, "origins differ: %s", founder)
         verdict.figures[founder.origin] += 1
         if old and founder.origin == "nothing-lost":
-            lost = _must_survive(history, old, founder) - _counts(founder)
+            lost = _stable_by_the_end(history, old) - _counts(founder)
             verdict.expect(not lost, "%s says that nothing is lost, and lacks %s", founder, lost)
         elif old and founder.origin == "first-start":
             restarts = [
