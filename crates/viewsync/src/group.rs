@@ -103,7 +103,8 @@ impl Group {
     /// was read is stable. Barriers that begin close together share their round trip.
     ///
     /// Neither a new view nor a barrier in it makes earlier views' messages stable: a slow member may
-    /// not have applied them yet. A message that is stable in the new view shows that all have.
+    /// not have applied them yet. A message that is stable in the new view shows that all have. Until
+    /// then they can be lost with a majority, though the next epoch will say that they may have been.
     pub fn barrier(&self, view: ViewId) -> Barrier {
         let state = self.0.server.lock().ok_or(Refusal::NotMember);
         let begun = state.and_then(|mut state| state.barrier(self.0.id, view));
