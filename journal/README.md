@@ -8,7 +8,7 @@ One file for each key decision: the problem, the options with their numbers and 
   [batching](batching.md), [flush latency](flush-latency.md), [the library's hot path](library-hot-path.md),
   [small machines](small-machines.md)
 - **Trade-offs:** [evicting early](evicting-early.md), [heartbeats](heartbeats.md), [safe delivery](safe-delivery.md),
-  [rejoining](rejoining.md)
+  [rejoining](rejoining.md), [patience](patience.md)
 - **Clients:** [the sidecar](sidecar.md), [forwarding in the cache](cache-forwarding.md),
   [checks that can fail](cache-checks-that-can-fail.md), [every on-sale run](cache-on-sale-runs.md)
 - **Operating and testing:** [TLS](tls.md), [fuzzing](fuzzing.md), [fleet status](fleet-status.md),

@@ -27,10 +27,9 @@ Seeds replay only at the commit named. "Before X" is X's parent. Rates are of th
 | d6db4b7 | 32789 | A root one second away laid the tree out anew every two seconds, just before each wave came back. The two seconds were my own guess, from d6db4b7. | 474add7 |
 | 474add7 | 341762 | A second `force`, for a server that had died since the first, replaced the first instead of adding to it. | f597b35 |
 
-**Not fixed:** a member on a slow but working link (a round trip of 300 ms or more) is never evicted, and slows every
+**Fixed later** ([how](patience.md#a-member-that-is-merely-far-away)): a member on a slow but working link (a round trip of 300 ms or more) was never evicted, and slowed every
 send. Views are installed in time, but if several joins follow each other, a send can take over five seconds to become
 stable, which the simulator counts as a failure (seed 6923 with `--members 11` at 474add7; 1 in 12,000 such runs).
-Evicting by round trip would cure it, but a loaded link looks the same, and overload must evict nobody.
 
 **Not explained:** in 19 of a million runs a correct server closed a correct peer's connection over a malformed frame.
 In the one that I looked at (seed 104861 at f597b35, a tree), a chunk was "out of order or beyond the window". The

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tracing::{debug, warn};
 
 use super::connection::{Connection, Stage};
+use super::peer::Peer;
 use super::{Links, Notice};
 use crate::action::{Action, Closed, ConnectionId};
 use crate::name::Name;
@@ -17,7 +18,7 @@ use crate::time::Time;
 use crate::wire::Hello;
 
 /// Short enough that a healed cut is noticed well inside the five seconds of promise 5.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// For TLS and the hello. A peer whose host answers and whose process does not may be starved, and
 /// a fixed limit would have it spend all that it has on handshakes that come too late. So a dialler
 /// waits twice as long each time, and whoever is dialled always waits the longest.
@@ -26,8 +27,8 @@ const HELLO_TIMEOUTS: [Duration; 3] =
 const LINGER: Duration = Duration::from_millis(200);
 
 impl Links {
-    pub(super) fn dial(&mut self, now: Time, server: &Name) {
-        let id = self.add_connection(now, Stage::Dialling, Some(server.clone()));
+    pub(super) fn dial(&mut self, now: Time, server: &Name, timeout: Duration) {
+        let id = self.add_connection(now + timeout, Stage::Dialling, Some(server.clone()));
         let (Some(peer), Some(connection)) =
             (self.peers.get_mut(server), self.connections.get_mut(&id))
         else {
@@ -39,14 +40,27 @@ impl Links {
         self.actions.push_back(Action::Dial { connection: id, server: server.clone() });
     }
 
-    pub fn handle_accepted(&mut self, now: Time, identity: Option<Name>) -> ConnectionId {
-        self.add_connection(now, Stage::AwaitingHello, identity)
+    /// A lost peer is back, so a cut may have healed. Dials that it swallowed begin again now, and
+    /// not when TCP or a back-off gets round to it, so that the rest come back together.
+    pub(super) fn hurry_dials(&mut self, now: Time) {
+        let long_ago = now + CONNECT_TIMEOUT - self.settings.beat();
+        for connection in self.connections.values_mut() {
+            if connection.stage == Stage::Dialling && connection.deadline <= long_ago {
+                connection.deadline = now;
+                let peer = connection.peer.as_ref().and_then(|server| self.peers.get_mut(server));
+                peer.into_iter().for_each(Peer::forgive);
+            }
+        }
+        self.peers.values_mut().for_each(|peer| peer.redial_at = now);
+        self.deadline = now;
     }
 
-    fn add_connection(&mut self, now: Time, stage: Stage, peer: Option<Name>) -> ConnectionId {
+    pub fn handle_accepted(&mut self, now: Time, identity: Option<Name>) -> ConnectionId {
+        self.add_connection(now + LONGEST_HANDSHAKE, Stage::AwaitingHello, identity)
+    }
+
+    fn add_connection(&mut self, deadline: Time, stage: Stage, peer: Option<Name>) -> ConnectionId {
         self.last_id += 1;
-        let deadline =
-            now + if stage == Stage::Dialling { CONNECT_TIMEOUT } else { LONGEST_HANDSHAKE };
         self.deadline = self.deadline.min(deadline);
         let connection = Connection {
             stage,
@@ -157,13 +171,14 @@ impl Links {
         }
         let replaced = peer.current.replace(id);
         peer.meet(hello.process);
-        peer.hear(now);
+        (peer.stopwatch, peer.congestion, peer.told) = Default::default();
         peer.opened_at = now;
         peer.problem = None;
         peer.late_hellos = 0;
         if let Some(replaced) = replaced {
             self.close(now, replaced);
         }
+        self.hear(now, &hello.server);
         self.notices.push_back(Notice::Connected(hello.server));
     }
 

@@ -4,9 +4,12 @@
 //! none. Groups are told when a new one opens, and repeat whatever is still needed. So a dead peer
 //! costs no memory, and there is no second layer of acknowledgements.
 
+mod congestion;
 mod connection;
 mod handshake;
+mod heartbeat;
 mod peer;
+mod stopwatch;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -16,19 +19,19 @@ use tracing::debug;
 
 pub(crate) use self::connection::Lane;
 use self::connection::{Connection, Output, Stage};
+use self::handshake::CONNECT_TIMEOUT;
 use self::peer::Peer;
+pub(crate) use self::stopwatch::Stopwatch;
 use crate::action::{Action, ConnectionId};
 use crate::name::Name;
-use crate::settings::Config;
+use crate::settings::{Config, Settings};
 use crate::status::PeerStatus;
 use crate::time::Time;
 use crate::view::Member;
 use crate::wire::{
-    self, Frame, GroupKey, Head, Hello, MAX_HELLO_BYTES, Malformed, Message, Pieces,
+    self, Congestion, Frame, GroupKey, Head, Hello, MAX_HELLO_BYTES, Malformed, Message, Pieces,
 };
 
-/// Peers that no group watches are pinged this often, so that a flush finds the path to them warm.
-const KEEPALIVE: Duration = Duration::from_secs(8);
 /// After a cut, TCP waits ever longer to retransmit. A new connection notices the healing sooner.
 const REDIAL_UNANSWERED: Duration = Duration::from_secs(1);
 
@@ -55,7 +58,8 @@ impl Source {
 
 pub(crate) struct Links {
     me: Hello,
-    beat: Duration,
+    settings: Settings,
+    congestion: Congestion,
     rng: fastrand::Rng,
     peers: BTreeMap<Name, Peer>,
     connections: BTreeMap<ConnectionId, Connection>,
@@ -70,7 +74,8 @@ impl Links {
         let (cluster, server) = (config.cluster.clone(), config.server.clone());
         Links {
             me: Hello { cluster, server, process, generation: 0 },
-            beat: config.settings.beat(),
+            settings: config.settings,
+            congestion: Congestion::default(),
             rng,
             peers: BTreeMap::new(),
             connections: BTreeMap::new(),
@@ -107,14 +112,14 @@ impl Links {
             self.close(now, id);
         }
         // On a whole beat, so that this shares its wake-up with the groups' own.
-        let mut next = now.next_multiple_of(5 * self.beat);
+        let mut next = now.next_multiple_of(5 * self.settings.beat());
         for server in self.peers.keys().cloned().collect::<Vec<_>>() {
-            self.ping_if_quiet(now, &server, KEEPALIVE);
+            self.keep_in_touch(now, &server);
             let peer = &self.peers[&server];
             let stuck = peer.current.is_none() || peer.unanswered_for(now) >= REDIAL_UNANSWERED;
             if stuck && peer.dial.is_none() {
                 if peer.redial_at <= now {
-                    self.dial(now, &server);
+                    self.dial(now, &server, CONNECT_TIMEOUT);
                 } else {
                     next = next.min(peer.redial_at);
                 }
@@ -125,7 +130,10 @@ impl Links {
 
     /// This server has been stalled, so the silence that it has seen proves nothing.
     pub fn restart_clocks(&mut self) {
-        self.peers.values_mut().for_each(|peer| peer.pinged = None);
+        for peer in self.peers.values_mut() {
+            peer.pinged = None;
+            peer.stopwatch.cancel();
+        }
     }
 
     /// Passes each group message in `bytes` to `deliver`.
@@ -150,15 +158,13 @@ impl Links {
                     }
                     (Stage::Open, Some(server), Some(process)) => {
                         let source = Source { server: server.clone(), process };
-                        if let Some(peer) = self.peers.get_mut(server) {
-                            peer.hear(now);
-                        }
+                        self.hear(now, &source.server);
                         while let Some(body) = deframer.next(&mut bytes, None)? {
                             match wire::parse(body)? {
-                                (Head::Ping, _) => {
-                                    self.send(&source.server, Frame::new(&Head::Pong))
+                                (Head::Ping(theirs), _) => self.handle_ping(&source.server, theirs),
+                                (Head::Pong(theirs), _) => {
+                                    self.handle_pong(now, &source.server, theirs)
                                 }
-                                (Head::Pong, _) => {}
                                 (Head::Group(key, message), pieces) => {
                                     deliver(self, &source, key, message, pieces)?;
                                 }
@@ -223,21 +229,6 @@ impl Links {
     pub fn send_bulk(&mut self, server: &Name, lane: Lane, frame: Frame) {
         if let Some(id) = self.current(server) {
             self.write(id, |output| output.push_bulk(lane, frame));
-        }
-    }
-
-    /// Call once a beat. Returns how long the server has owed us a sign of life.
-    pub fn watch(&mut self, now: Time, server: &Name) -> Duration {
-        self.ping_if_quiet(now, server, self.beat);
-        self.peers.get(server).map_or(Duration::ZERO, |peer| peer.unanswered_for(now))
-    }
-
-    fn ping_if_quiet(&mut self, now: Time, server: &Name, quiet: Duration) {
-        let Some(peer) = self.peers.get_mut(server) else { return };
-        let (first, last) = peer.pinged.unwrap_or((now, Time::default()));
-        if now - peer.heard_at >= quiet && now - last >= quiet / 2 {
-            peer.pinged = Some((first, now));
-            self.send(server, Frame::new(&Head::Ping));
         }
     }
 

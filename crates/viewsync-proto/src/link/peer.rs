@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use super::stopwatch::Stopwatch;
 use crate::action::ConnectionId;
 use crate::time::Time;
+use crate::wire::Congestion;
 
 const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
 /// A crash closes a process's sockets one by one, so the first redial may still reach its listener.
@@ -25,6 +27,10 @@ pub(super) struct Peer {
     pub heard_at: Time,
     /// When the oldest unanswered ping, and the newest, were sent.
     pub pinged: Option<(Time, Time)>,
+    pub stopwatch: Stopwatch,
+    /// Its congestion as it last told us, and ours as we last told it.
+    pub congestion: Congestion,
+    pub told: Congestion,
     pub redial_at: Time,
     failures: u32,
     /// How many dials in a row have connected, and then timed out.
@@ -68,6 +74,11 @@ impl Peer {
             self.failures = 0;
         }
         self.back_off(now, rng);
+    }
+
+    /// Its next failure is followed by a dial at once.
+    pub fn forgive(&mut self) {
+        self.failures = 0;
     }
 
     pub fn back_off(&mut self, now: Time, rng: &mut fastrand::Rng) {

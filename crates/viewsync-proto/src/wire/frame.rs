@@ -28,11 +28,15 @@ pub(crate) fn digest<'a>(names: impl IntoIterator<Item = &'a str>) -> u64 {
     })
 }
 
+/// By how many microseconds a server's pings usually take longer than their paths need.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Congestion(pub u32);
+
 /// Generic so that a message can be sent by reference and received by value.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Head<M = Message> {
-    Ping,
-    Pong,
+    Ping(Congestion),
+    Pong(Congestion),
     Group(GroupKey, M),
 }
 
@@ -197,7 +201,7 @@ mod tests {
     fn stream_of(pieces: &[Bytes]) -> Vec<u8> {
         let mut stream = Vec::new();
         for _ in 0..2 {
-            let mut frame = Frame::new(&Head::Ping);
+            let mut frame = Frame::new(&Head::Ping(Congestion::default()));
             pieces.iter().for_each(|piece| frame.push(7, 9, piece));
             frame.finish(|bytes| stream.extend(bytes));
         }

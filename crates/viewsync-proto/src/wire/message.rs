@@ -126,7 +126,7 @@ pub(crate) struct Opinion {
     pub wants_change: bool,
 }
 
-/// How the author's own application is doing.
+/// How the author itself is doing: its application, and its round trip to a majority.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Pace {
     #[default]

@@ -5,7 +5,8 @@ mod hello;
 mod message;
 
 pub(crate) use frame::{
-    Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Piece, Pieces, digest, parse,
+    Congestion, Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Piece, Pieces,
+    digest, parse,
 };
 pub(crate) use hello::{Hello, MAX_HELLO_BYTES};
 pub(crate) use message::*;

@@ -17,9 +17,20 @@ impl Stage {
     }
 
     pub fn with<const N: usize>(delivery: Delivery) -> (Stage, [usize; N]) {
+        Stage::from(Layout::plain(N, delivery))
+    }
+
+    /// Its connections are slow to notice that a cut has healed, as TCP's are.
+    pub fn backing_off<const N: usize>() -> (Stage, [usize; N]) {
+        let mut layout = Layout::plain(N, Delivery::OnReceipt);
+        layout.wiring.backs_off = true;
+        Stage::from(layout)
+    }
+
+    fn from<const N: usize>(layout: Layout) -> (Stage, [usize; N]) {
         let traced = std::env::var_os("STORY_TRACE").is_some();
         let verbosity = if traced { Verbosity::Story } else { Verbosity::Quiet };
-        let mut stage = Stage(World::new(Layout::plain(N, delivery), 1, verbosity));
+        let mut stage = Stage(World::new(layout, 1, verbosity));
         (0..N).for_each(|server| stage.start(server, Disk::Empty));
         stage.until_view_of(&(0..N).collect::<Vec<_>>());
         stage.wait(SECOND);

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tracing::debug;
 
+use super::pace::Pacer;
 use super::verdict::Verdict;
 use crate::group::context::Context;
 use crate::ranks::{Rank, Ranks};
@@ -52,8 +53,7 @@ pub(crate) struct Detector {
     mine: Opinion,
     alert: Option<Alert>,
     unsettled_since: Option<Time>,
-    behind_since: Option<Time>,
-    strained_until: Time,
+    pacer: Pacer,
     bad_links_since: Option<Time>,
     /// Whether those have lasted long enough to cost a member its place.
     bad_links_count: bool,
@@ -64,6 +64,9 @@ pub(crate) struct Detector {
     waiting: Ranks,
     roll_call_at: Time,
     minority: bool,
+    /// A majority that has only just come back waits this long for the rest.
+    regrouping_until: Time,
+    regrouping: bool,
     verdict: Verdict,
 }
 
@@ -78,14 +81,15 @@ impl Detector {
             mine: Opinion::default(),
             alert: None,
             unsettled_since: None,
-            behind_since: None,
-            strained_until: now,
+            pacer: Pacer::default(),
             bad_links_since: None,
             bad_links_count: false,
             askers: Ranks::NONE,
             waiting: Ranks::NONE,
             roll_call_at: now,
             minority: false,
+            regrouping_until: now,
+            regrouping: false,
             verdict: Verdict::default(),
         }
     }
@@ -129,7 +133,8 @@ impl Detector {
     pub fn restart_clocks(&mut self, now: Time) {
         self.alert.iter_mut().for_each(|alert| alert.since = now);
         self.opinions.fill(None);
-        (self.unsettled_since, self.behind_since, self.bad_links_since) = (None, None, None);
+        (self.unsettled_since, self.bad_links_since) = (None, None);
+        self.pacer.restart_clock();
     }
 
     /// Forms this member's opinion afresh, tells whom it concerns, and reaches a verdict.
@@ -174,18 +179,9 @@ impl Detector {
     fn form_opinion(&mut self, cx: &mut Context, inside: &Introspection) -> Opinion {
         let has_crashed = |&rank: &Rank| cx.links.has_crashed(&self.view.members[rank]);
         let crashed = self.gone | self.others().iter().filter(has_crashed).collect();
-        // Raising the alert took about two beats, which count towards `evict_after`.
-        let listening = cx.evict_after().saturating_sub(2 * cx.beat());
-        let silent = self.unheard(cx.now, listening, cx.evict_after()) - crashed;
-        if inside.lag > cx.beat() / 4 {
-            self.strained_until = cx.now + FRESH_BEATS * cx.beat();
-        }
-        let pace = match held_for(&mut self.behind_since, inside.lag > cx.beat(), cx.now) {
-            None if cx.now < self.strained_until => Pace::Strained,
-            None => Pace::KeepingUp,
-            Some(time) if time + cx.beat() < cx.evict_after() => Pace::Behind,
-            Some(_) => Pace::Lagging,
-        };
+        let silent = self.silent(cx) - crashed;
+        let pace =
+            self.pacer.review(cx, &self.view, inside.neighbours, crashed | silent, inside.lag);
         let quiet = self.quiet(cx);
         let shaky = self.alert.as_ref().map_or(Ranks::NONE, |_| self.mine.shaky | quiet);
         Opinion {
@@ -199,6 +195,17 @@ impl Detector {
         }
     }
 
+    fn silent(&self, cx: &Context) -> Ranks {
+        // Raising the alert took about two beats, which count towards the patience.
+        let unheard_for = |patience: Duration| {
+            self.unheard(cx.now, patience.saturating_sub(2 * cx.beat()), patience)
+        };
+        let has_had_its_time = |&rank: &Rank| {
+            unheard_for(cx.links.patience(&self.view.members[rank].server)).contains(rank)
+        };
+        unheard_for(cx.evict_after()).iter().filter(has_had_its_time).collect()
+    }
+
     /// Those not heard for `quiet`, once the alert has given them `listening` to speak.
     fn unheard(&self, now: Time, listening: Duration, quiet: Duration) -> Ranks {
         if self.alert.as_ref().is_none_or(|alert| now - alert.since < listening) {
@@ -210,8 +217,12 @@ impl Detector {
     fn is_troubled(&mut self, cx: &mut Context, inside: &Introspection) -> bool {
         let beat = cx.beat();
         let mut unanswered = false;
-        for rank in inside.neighbours.iter() {
-            unanswered |= cx.links.watch(cx.now, &self.view.members[rank].server) >= beat * 3 / 4;
+        // Only a watched link is redialled when it is stuck, so the silent are watched too.
+        for rank in (inside.neighbours | self.mine.silent).iter() {
+            // An alert is itself a load, so a congested link is slower to raise one.
+            let server = &self.view.members[rank].server;
+            let stretch = cx.links.patience(server).div_duration_f64(cx.evict_after());
+            unanswered |= cx.links.watch(cx.now, server) >= beat.mul_f64(0.75 * stretch);
         }
         let Opinion { crashed, wedged, wants_change, .. } = self.mine;
         let unsettled = inside.unsettled || wedged || wants_change || !crashed.is_empty();
@@ -231,11 +242,15 @@ impl Detector {
         let lately = |&rank: &Rank| !self.minority || cx.now - self.heard_at[rank] < 2 * cx.beat();
         let in_reach = (self.others() - self.suspects()).iter().filter(hears_me).filter(lately);
         self.minority = in_reach.count() + 1 < self.view.majority();
+        if self.minority {
+            self.regrouping_until = cx.now + cx.evict_after();
+        }
     }
 
     fn judge_others(&mut self, cx: &mut Context, inside: &Introspection) {
         let opinions: Vec<_> = (0..self.opinions.len()).map(|rank| self.fresh(cx, rank)).collect();
         self.verdict = Verdict::reach(&opinions);
+        self.regrouping = !self.minority && !cx.is_due(self.regrouping_until);
         let held_up =
             inside.wedged || self.unsettled_since.is_some_and(|since| cx.now - since >= cx.beat());
         let beats =
@@ -271,7 +286,9 @@ impl Detector {
     pub fn verdict(&self) -> Verdict {
         let badly_linked =
             if self.bad_links_count { self.verdict.badly_linked } else { Ranks::NONE };
-        Verdict { badly_linked, ..self.verdict }
+        let spared = if self.regrouping { self.others() } else { Ranks::NONE };
+        let silent = self.verdict.silent - spared;
+        Verdict { silent, badly_linked: badly_linked - spared, ..self.verdict }
     }
 
     /// Those whom this member finds crashed or silent.

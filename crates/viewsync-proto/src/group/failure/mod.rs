@@ -1,6 +1,7 @@
 //! Failure detection. It decides only how soon things happen, never what is safe.
 
 mod detector;
+mod pace;
 mod verdict;
 
 pub(crate) use detector::{Detector, Introspection};

@@ -1,0 +1,75 @@
+//! Whether this member keeps up. It judges that itself, and says so in its opinion.
+//!
+//! A slow application holds up every send, and so does a long way to the others. Either costs the
+//! member its place only while a majority keeps up.
+
+use std::time::Duration;
+
+use crate::group::context::Context;
+use crate::link::Stopwatch;
+use crate::ranks::{Rank, Ranks};
+use crate::time::Time;
+use crate::view::View;
+use crate::wire::Pace;
+
+/// In beats: the longest round trip to a majority with which a member still keeps up.
+const REMOTE_BEATS: u32 = 3;
+/// In beats: how long a member that came close to falling behind says so.
+const STRAINED_BEATS: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Pacer {
+    behind_since: Option<Time>,
+    strained_until: Time,
+}
+
+impl Pacer {
+    pub fn restart_clock(&mut self) {
+        self.behind_since = None;
+    }
+
+    /// `lag` is how far behind the application is.
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        neighbours: Ranks,
+        suspects: Ranks,
+        lag: Duration,
+    ) -> Pace {
+        let (beat, remote) = (cx.beat(), REMOTE_BEATS * cx.beat());
+        let mut distance = Duration::ZERO;
+        // Everyone is pinged only when some neighbour gives cause.
+        if round_trips(cx, view, neighbours, Stopwatch::suspected).max() > Some(remote / 2) {
+            // One that has stopped answering is not far away, whatever its last pings took.
+            let answering = Ranks::all(view.members.len()) - suspects;
+            let mut all: Vec<_> = round_trips(cx, view, answering, Stopwatch::confirmed).collect();
+            all.resize(view.members.len(), Duration::ZERO);
+            distance = *all.select_nth_unstable(view.majority() - 1).1;
+        }
+        if lag > beat / 4 || distance > remote / 2 {
+            self.strained_until = cx.now + STRAINED_BEATS * beat;
+        }
+        let is_behind = lag > beat || distance > remote;
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(cx.now));
+        match self.behind_since {
+            None if cx.now < self.strained_until => Pace::Strained,
+            None => Pace::KeepingUp,
+            Some(since) if cx.now - since + beat < cx.evict_after() => Pace::Behind,
+            Some(_) => Pace::Lagging,
+        }
+    }
+}
+
+/// Zero for this member itself.
+fn round_trips(
+    cx: &mut Context,
+    view: &View,
+    ranks: Ranks,
+    read: fn(&Stopwatch, Time) -> Duration,
+) -> impl Iterator<Item = Duration> {
+    ranks.iter().map(move |rank: Rank| {
+        let stopwatch = cx.links.sound(cx.now, &view.members[rank].server);
+        stopwatch.map_or(Duration::ZERO, |stopwatch| read(stopwatch, cx.now))
+    })
+}

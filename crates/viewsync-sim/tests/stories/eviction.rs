@@ -1,0 +1,97 @@
+//! Who keeps its place, and who loses it.
+
+use viewsync_sim::{Load, MS, Path, SECOND};
+
+use crate::stage::Stage;
+
+/// Makes all that goes to or from one server late, by up to 60 ms, for five seconds.
+fn congest(stage: &mut Stage, server: usize) {
+    let everyone: Vec<_> = stage.servers().collect();
+    for delay in [10, 60, 20, 40].into_iter().cycle().take(50) {
+        stage.set_paths(&[server], &everyone, Path::Slow(delay * MS));
+        stage.wait(100 * MS);
+    }
+    stage.heal();
+}
+
+#[test]
+fn a_congested_member_may_be_silent_for_longer_but_not_for_ever() {
+    for (congested, silent_for, views) in
+        [(false, SECOND, 3), (true, SECOND, 1), (true, 2 * SECOND, 3)]
+    {
+        let (mut stage, [.., last]) = Stage::of::<5>();
+        if congested {
+            congest(&mut stage, last);
+        }
+        stage.pause(last, false);
+        stage.wait(silent_for);
+        stage.resume(last);
+        stage.wait(3 * SECOND);
+        assert_eq!(stage.views().len(), views, "{congested} {silent_for}");
+    }
+}
+
+#[test]
+fn patience_ends_with_the_congestion() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    congest(&mut stage, c);
+    stage.wait(10 * SECOND);
+    stage.pause(c, false);
+    stage.wait(700 * MS);
+    assert_eq!(stage.views(), [vec![a, b, c], vec![a, b]]);
+}
+
+#[test]
+fn a_member_behind_a_slow_link_goes_but_not_if_every_link_is_slow() {
+    let (mut stage, ranks @ [root, ..]) = Stage::of::<11>();
+    stage.set_load(Some(Load { gap: 20 * MS, burst: 1, bytes: 16 }));
+    stage.set_paths(&ranks, &ranks, Path::Slow(100 * MS));
+    stage.wait(3 * SECOND);
+    stage.set_paths(&ranks, &ranks, Path::Slow(200 * MS));
+    stage.wait(5 * SECOND);
+    stage.heal();
+    stage.wait(2 * SECOND);
+    assert_eq!(stage.views().len(), 1);
+
+    stage.set_paths(&[root], &ranks, Path::Slow(200 * MS));
+    stage.until_view_of(&ranks[1..]);
+}
+
+#[test]
+fn a_survivor_waits_only_for_the_dead_though_they_were_far_away() {
+    let (mut stage, [a, b]) = Stage::of();
+    stage.set_paths(&[a], &[b], Path::Slow(200 * MS));
+    stage.wait(3 * SECOND);
+    stage.crash(b);
+    stage.wait(3 * SECOND);
+    assert_eq!(stage.status(a, 0).unwrap().waiting_for.len(), 1);
+}
+
+#[test]
+fn a_short_cut_costs_nothing_though_the_old_connections_are_slow_to_notice_its_end() {
+    let (mut stage, [.., last]) = Stage::backing_off::<3>();
+    for _ in 0..200 {
+        stage.isolate(last);
+        stage.wait(350 * MS);
+        stage.heal();
+        stage.wait(3 * SECOND);
+    }
+    assert_eq!(stage.views().len(), 1);
+}
+
+#[test]
+fn an_even_split_that_heals_link_by_link_costs_nobody_its_place() {
+    let (mut stage, ranks) = Stage::backing_off::<16>();
+    let (west, east) = ranks.split_at(8);
+    for tenths in 20..40 {
+        stage.set_paths(west, east, Path::Cut);
+        stage.send(west[0]);
+        stage.wait(tenths * 100 * MS);
+        for server in east {
+            stage.set_paths(west, &[*server], Path::Open);
+            stage.wait(50 * MS);
+        }
+        stage.wait(3 * SECOND);
+    }
+    assert_eq!(stage.views().len(), 1);
+}
