@@ -174,3 +174,22 @@ fn a_member_that_accepted_a_cut_delivers_none_of_it_before_the_decision() {
     stage.until_view_of(&[b, c, d]);
     assert!(!stage.has(a, message) && !stage.has(b, message));
 }
+
+#[test]
+fn an_offer_of_part_of_the_cut_does_not_send_the_fetcher_to_the_wrong_holder() {
+    let (mut stage, [a, b, c, d, e]) = Stage::of();
+    stage.mute(e, &[c, d]);
+    stage.send(e);
+    stage.wait(20 * MS);
+    stage.mute(e, &[a]);
+    stage.send(e);
+    stage.wait(20 * MS);
+
+    // The coordinator has one chunk to offer, and is the last to get the other.
+    stage.set_path(b, a, Path::Slow(10 * MS));
+    stage.crash(e);
+    stage.until_it(a, "proposed");
+    let proposed_at = stage.now();
+    stage.until_view_of(&[a, b, c, d]);
+    assert!(stage.now() - proposed_at < 80 * MS);
+}

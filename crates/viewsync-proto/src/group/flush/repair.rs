@@ -26,6 +26,8 @@ pub(crate) struct Repair {
     /// When a chunk last came. `None` before the first request.
     progressed_at: Option<Time>,
     search_at: Time,
+    /// Until then, chunks from anyone but the hint are a coordinator's offer, and may be all it has.
+    has_searched: bool,
 }
 
 impl Repair {
@@ -37,6 +39,7 @@ impl Repair {
             asked: Vec::new(),
             progressed_at: None,
             search_at: Time::NEVER,
+            has_searched: false,
         }
     }
 
@@ -69,6 +72,7 @@ impl Repair {
         // whoever has it.
         if cx.every(cx.beat(), &mut self.search_at) {
             debug!("searching for another holder of a cut");
+            self.has_searched = true;
             let wants: Vec<_> = missing.map(|want| Want { last: want.first, ..want }).collect();
             let message = Message::InView(view.id, InView::Fetch(wants));
             for server in view.members.iter().map(|member| &member.server).chain(&self.joiners) {
@@ -96,7 +100,9 @@ impl Repair {
             if self.cut.get(sender).is_some_and(|&last| piece.number <= last)
                 && take(streams, piece)?
             {
-                self.sources[sender] = Ok(from.clone());
+                if self.has_searched {
+                    self.sources[sender] = Ok(from.clone());
+                }
                 self.note_progress(cx);
             }
         }
