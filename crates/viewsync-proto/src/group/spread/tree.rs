@@ -25,6 +25,8 @@ use crate::wire::{Data, Layout, Malformed, Progress, Wave};
 /// machines or the network are, the fewer waves they are asked to carry.
 const FARE_ROUNDS: u32 = 3;
 const HIGHEST_FARE: Duration = Duration::from_millis(6);
+/// A fare this high means busy machines or a long path, where a write matters more than a wait.
+const DEAR_FARE: Duration = Duration::from_millis(4);
 /// How often a member may speak unasked between two waves.
 const UNASKED_TURNS: u32 = 4;
 
@@ -54,10 +56,11 @@ impl Fare {
         self.paid_at = self.paid_at - self.price.mul_f64(messages as f64 / size as f64);
     }
 
-    /// Returns whether the wave is so full that the next one is sure to follow soon.
+    /// Returns whether members should keep their sends for the next wave: because this one is so full
+    /// that the next is sure to follow soon, or because each write is dear and it is likely to.
     fn spend(&mut self, now: Time, size: usize) -> bool {
         self.paid_at = self.paid_at.max(now - self.price) + self.price;
-        std::mem::take(&mut self.messages) >= size * 2 / 3
+        std::mem::take(&mut self.messages) >= if self.price < DEAR_FARE { size * 2 / 3 } else { 2 }
     }
 }
 
