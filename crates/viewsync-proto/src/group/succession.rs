@@ -35,7 +35,7 @@ impl Group {
                 if member.streams.agreed(member.me).delivered >= Streams::VIEW_CHUNK
                     && let Some(closed) = &mut self.closed
                 {
-                    cx.host.peers_changed |= closed.streams.take().is_some();
+                    closed.release(cx);
                 }
                 false
             }
@@ -98,7 +98,7 @@ impl Group {
             self.end_stay(cx);
         }
         // Even if dropped: it may be one of the few that hold the whole cut.
-        self.closed = Some(ClosedView { view, decision, streams: Some(streams) });
+        self.closed = Some(ClosedView::new(view, decision, streams));
     }
 
     pub(super) fn end_learning(&mut self, cx: &mut Context, lesson: Lesson) {
@@ -123,11 +123,7 @@ impl Group {
                     flush_began: cx.now,
                     hopeful_at: cx.now,
                 });
-                self.closed = Some(ClosedView {
-                    view: learner.view,
-                    decision: *decision,
-                    streams: Some(streams),
-                });
+                self.closed = Some(ClosedView::new(learner.view, *decision, streams));
             }
             Lesson::Abandoned => {
                 debug!("a learner abandoned its attempt");
@@ -141,7 +137,7 @@ impl Group {
     fn step_installing(&mut self, cx: &mut Context) -> bool {
         let (
             Role::Installing(installing),
-            Some(ClosedView { view, decision, streams: Some(streams) }),
+            Some(ClosedView { view, decision, streams: Some(streams), .. }),
         ) = (&mut self.role, &mut self.closed)
         else {
             return false;

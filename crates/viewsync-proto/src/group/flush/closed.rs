@@ -6,6 +6,7 @@ use super::repair::serve_fetch;
 use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::name::Name;
+use crate::time::Time;
 use crate::view::View;
 use crate::wire::{InView, Proposal};
 
@@ -15,9 +16,23 @@ pub(crate) struct ClosedView {
     pub decision: Proposal,
     /// Dropped once every member of the successor has installed it.
     pub streams: Option<Streams>,
+    release_at: Option<Time>,
 }
 
 impl ClosedView {
+    pub fn new(view: Arc<View>, decision: Proposal, streams: Streams) -> ClosedView {
+        ClosedView { view, decision, streams: Some(streams), release_at: None }
+    }
+
+    /// Call once nobody needs the chunks. Freeing them takes long enough to hold up a wave, and this
+    /// one carries the news that the flush's sends are stable. So each member waits for its own beat.
+    pub fn release(&mut self, cx: &mut Context) {
+        if self.streams.is_some() {
+            let at = *self.release_at.get_or_insert_with(|| cx.now.next_multiple_of(cx.beat()));
+            cx.host.peers_changed |= self.streams.take_if(|_| cx.is_due(at)).is_some();
+        }
+    }
+
     pub fn answer(&self, cx: &mut Context, from: &Name, body: &InView) {
         match (body, &self.streams) {
             (InView::Fetch(wants), Some(streams)) => {
