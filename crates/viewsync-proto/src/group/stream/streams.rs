@@ -13,7 +13,9 @@ use crate::wire::{Malformed, Progress};
 
 /// Enough for one sender to keep up Tidewell's whole peak over a round trip of 30 ms. More pushes
 /// chunks out of the processor's cache, and slows a group that is running flat out.
-const MAX_SHARE_BYTES: usize = 512 << 10;
+const USUAL_SHARE_BYTES: usize = 512 << 10;
+/// So that a budget above the default, as a long path needs, does give each sender more.
+const USUAL_SHARES: usize = 32;
 
 #[derive(Debug, Default)]
 struct Stream {
@@ -83,6 +85,7 @@ impl Streams {
         };
         let streams: Vec<_> = position.iter().zip(base).map(stream).collect();
         let window_bytes = view.window_bytes.min(limit_bytes) as usize;
+        let most_bytes = USUAL_SHARE_BYTES.max(window_bytes / USUAL_SHARES);
         Streams {
             progress: streams
                 .iter()
@@ -94,7 +97,7 @@ impl Streams {
             blocks: Blocks::new(window_bytes / 4),
             bytes: 0,
             window_bytes,
-            share_bytes: (window_bytes / streams.len()).clamp(1, MAX_SHARE_BYTES),
+            share_bytes: (window_bytes / streams.len()).clamp(1, most_bytes),
             history: VecDeque::new(),
             history_bytes: 0,
             keeps_history: false,
