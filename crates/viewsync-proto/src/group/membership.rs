@@ -25,7 +25,7 @@ pub(super) struct Membership {
     pub detector: Detector,
     /// It has nothing more to send, and asks to be left out of the next view.
     pub leaving: bool,
-    spread: Spread,
+    pub spread: Spread,
     coordinator: Coordinator,
     wants_change: bool,
     /// Failure detection is kept off the path of ordinary messages: it runs on news, and on a timer.

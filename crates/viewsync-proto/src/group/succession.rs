@@ -71,7 +71,7 @@ impl Group {
     /// This member has learnt how its view ends.
     pub(super) fn close_view(&mut self, cx: &mut Context, decision: Proposal) {
         let Role::Member(member) = std::mem::replace(&mut self.role, Role::Seeking) else { return };
-        let Membership { view, me, streams, acceptor, .. } = *member;
+        let Membership { view, me, streams, acceptor, spread, .. } = *member;
         self.know(cx, decision.next.clone());
         if let Some(me) = decision.next.rank_of(&view.members[me]) {
             let flush_began = acceptor.wedged_at().unwrap_or(cx.now);
@@ -81,6 +81,7 @@ impl Group {
                 as_joiner: false,
                 repair,
                 flush_began,
+                layout: Some(spread.layout()),
                 hopeful_at: cx.now,
             });
             self.app.end_view(cx);
@@ -121,6 +122,7 @@ impl Group {
                     as_joiner: true,
                     repair,
                     flush_began: cx.now,
+                    layout: None,
                     hopeful_at: cx.now,
                 });
                 self.closed = Some(ClosedView::new(learner.view, *decision, streams));
@@ -162,8 +164,11 @@ impl Group {
         }
         self.donor.record_decision(cx, decision);
         self.journal.record(cx, &decision.next, &decision.changes, cx.now - installing.flush_began);
-        let (next, me) = (decision.next.clone(), installing.me);
+        let (next, me, layout) = (decision.next.clone(), installing.me, installing.layout);
         self.install(cx, next, me);
+        if let (Role::Member(member), Some(layout)) = (&mut self.role, layout) {
+            member.spread.take_after(cx.now, layout);
+        }
         true
     }
 

@@ -41,7 +41,7 @@ mod tests {
 
     #[test]
     fn every_layout_reaches_everyone_and_gives_each_a_new_parent() {
-        for (size, fan_out) in (13..=64).flat_map(|size| [(size, 3), (size, 6)]) {
+        for (size, fan_out) in (13..=64).flat_map(|size| [(size, 3), (size, 4), (size, 6)]) {
             let shape = |number| Shape::new(Layout { number, fan_out }, size);
             for number in 1..70 {
                 let (old, new) = (shape(number - 1), shape(number));

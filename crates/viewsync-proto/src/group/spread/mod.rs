@@ -80,6 +80,18 @@ impl Spread {
         }
     }
 
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// The load outlives a view, so the width that suited it does too.
+    pub fn take_after(&mut self, now: Time, last: Layout) {
+        let is_root = matches!(&self.plan, Plan::Tree(tree) if tree.waves().is_some());
+        if is_root && last.fan_out != self.layout.fan_out {
+            self.lay_out(now, Layout { number: self.layout.number + 1, ..last });
+        }
+    }
+
     /// The news spreads along the new edges, as each member asks its new neighbours where to resume.
     fn lay_out(&mut self, now: Time, layout: Layout) {
         self.plan = Plan::new(now, layout, self.view.members.len(), self.me);

@@ -2,8 +2,8 @@
 //!
 //! - **Around a stalled edge.** One connection that is waiting out a retransmission holds up the whole
 //!   tree. So when waves stop coming back, the members are dealt new places.
-//! - **Wide or narrow.** When waves are light, hops are what takes the time, and a wide tree has few.
-//!   When they are heavy, copying them to each child is, and a narrow tree shares that out.
+//! - **Wide or narrow.** When traffic is light, hops are what takes the time, and a wide tree has few.
+//!   When it is heavy for the machines, copying it to each child is, and a narrow tree shares that out.
 
 use std::time::Duration;
 
@@ -14,10 +14,13 @@ use crate::time::Time;
 use crate::wire::Layout;
 
 const WIDE: u8 = 6;
+const MIDDLING: u8 = 4;
 const NARROW: u8 = 3;
-/// Mean bytes for each wave. They are far apart because the choice itself changes the figure.
-const NARROW_ABOVE_BYTES: usize = 128 << 10;
-const WIDE_BELOW_BYTES: usize = 48 << 10;
+/// In bytes a second: more than even a fast root can copy to six children.
+const FLOOD: f64 = 96e6;
+/// A slow root, which shows in a slow round, has trouble with far less.
+const HEAVY: f64 = 6e6;
+const SLOW_ROUND: Duration = Duration::from_millis(3);
 const WEIGHING_PERIOD: Duration = Duration::from_secs(1);
 /// Above a busy host's hiccups, and well below TCP's shortest retransmission timeout.
 const SHORTEST_STALL: Duration = Duration::from_millis(25);
@@ -44,8 +47,6 @@ pub(super) struct Planner {
     tries: u32,
     weighing_since: Option<Time>,
     bytes: usize,
-    waves: usize,
-    last_started: u64,
 }
 
 impl Planner {
@@ -64,7 +65,7 @@ impl Planner {
 
     /// Returns the layout to change to, if any.
     pub fn poll(&mut self, cx: &mut Context, layout: Layout, waves: Waves) -> Option<Layout> {
-        let fan_out = self.weigh(cx.now, layout.fan_out, waves);
+        let fan_out = self.weigh(cx.now, layout.fan_out);
         if self.has_stalled(cx, waves) {
             debug!(group = %cx.charter.name, "laid the tree out anew, since waves had stalled");
         } else if fan_out != layout.fan_out {
@@ -109,17 +110,41 @@ impl Planner {
         self.timed.map(|(_, since)| since + wait.max(usual))
     }
 
-    fn weigh(&mut self, now: Time, fan_out: u8, waves: Waves) -> u8 {
-        self.waves +=
-            usize::from(std::mem::replace(&mut self.last_started, waves.started) != waves.started);
-        if now - *self.weighing_since.get_or_insert(now) < WEIGHING_PERIOD {
+    fn weigh(&mut self, now: Time, fan_out: u8) -> u8 {
+        let period = now - *self.weighing_since.get_or_insert(now);
+        if period < WEIGHING_PERIOD {
             return fan_out;
         }
         self.weighing_since = Some(now);
-        match std::mem::take(&mut self.bytes).checked_div(std::mem::take(&mut self.waves)) {
-            Some(NARROW_ABOVE_BYTES..) => NARROW,
-            Some(..WIDE_BELOW_BYTES) => WIDE,
-            _ => fan_out,
-        }
+        let rate = std::mem::take(&mut self.bytes) as f64 / period.as_secs_f64();
+        width_for(rate, self.round_trip(), fan_out)
+    }
+}
+
+/// A width is kept until its reason has halved, so that the tree does not flap.
+fn width_for(rate: f64, round: Duration, present: u8) -> u8 {
+    let slack = |width| if present <= width { 2.0 } else { 1.0 };
+    if rate * slack(NARROW) >= FLOOD {
+        NARROW
+    } else if rate * slack(MIDDLING) >= HEAVY && round.mul_f64(slack(MIDDLING)) >= SLOW_ROUND {
+        MIDDLING
+    } else {
+        WIDE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tree_that_a_hiccup_has_narrowed_widens_again() {
+        let (peak, ms) = (16e6, Duration::from_millis);
+        assert_eq!(width_for(peak, ms(2), WIDE), WIDE);
+        assert_eq!(width_for(peak, ms(9), WIDE), MIDDLING);
+        assert_eq!(width_for(peak, ms(2), MIDDLING), MIDDLING);
+        assert_eq!(width_for(peak, ms(1), MIDDLING), WIDE);
+        assert_eq!(width_for(peak / 10.0, ms(9), MIDDLING), WIDE);
+        assert_eq!(width_for(peak * 10.0, ms(1), WIDE), NARROW);
     }
 }
