@@ -31,12 +31,3 @@ pub use settings::{
 pub use status::{Change, Counters, GroupStatus, PeerStatus, Phase, ViewChange, Wait, Why};
 pub use time::Time;
 pub use view::{Epoch, MAX_MEMBERS, Member, Origin, View, ViewId};
-
-#[macro_export]
-macro_rules! knob {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *V.get_or_init(|| std::env::var($n).ok().and_then(|v| v.parse().ok()).unwrap_or($d))
-    }};
-}
-pub static SPIN: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);

@@ -32,17 +32,6 @@ pub(crate) struct Driver {
 impl Driver {
     pub async fn run(self, listener: TcpListener) {
         let listening = tokio::spawn(self.network.clone().listen(listener));
-        let go = Arc::new(tokio::sync::Notify::new());
-        GO.set(go.clone()).ok();
-        tokio::spawn(async move {
-            loop {
-                go.notified().await;
-                while viewsync_proto::SPIN.load(std::sync::atomic::Ordering::Relaxed) {
-                    tokio::task::yield_now().await;
-                    std::thread::yield_now();
-                }
-            }
-        });
         self.drive().await;
         // The listener closes before the connections do, so that a peer's redial is refused.
         listening.abort();
@@ -61,9 +50,6 @@ impl Driver {
                 return Poll::Ready(());
             };
             drop(state);
-            if viewsync_proto::SPIN.load(std::sync::atomic::Ordering::Relaxed) {
-                GO.get().unwrap().notify_waiters();
-            }
             chores.drain(..).for_each(|chore| self.start(chore));
 
             let deadline = deadline.min(now + LONGEST_SLEEP);
@@ -125,4 +111,3 @@ impl Drop for Driver {
         self.stopped.settle(());
     }
 }
-static GO: std::sync::OnceLock<Arc<tokio::sync::Notify>> = std::sync::OnceLock::new();

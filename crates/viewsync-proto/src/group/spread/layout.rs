@@ -18,29 +18,6 @@ impl Shape {
         for place in 1..size {
             parents[order[place]] = Some(order[(place - 1) / usize::from(layout.fan_out.max(1))]);
         }
-        let shapes: [&[usize]; 10] = [
-            &[],
-            &[7, 8, 8, 8, 8],
-            &[9, 10, 10, 10],
-            &[12, 7, 7, 7, 6],
-            &[12, 7, 6, 5, 4, 3, 2],
-            &[17, 7, 6, 5, 4],
-            &[14, 8, 7, 6, 4],
-            &[9, 7, 6, 5, 4, 3, 3, 2],
-            &[20, 8, 6, 5],
-            &[39],
-        ];
-        let shape = shapes[crate::knob!("SHAPE", 0) as usize];
-        if size == 40 && !shape.is_empty() {
-            let mut place = 1;
-            for (p, &n) in shape.iter().enumerate() {
-                for _ in 0..n {
-                    parents[order[place]] = Some(order[p]);
-                    place += 1;
-                }
-            }
-            assert_eq!(place, 40);
-        }
         Shape(parents)
     }
 

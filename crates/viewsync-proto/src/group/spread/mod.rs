@@ -42,7 +42,7 @@ enum Plan {
 impl Plan {
     fn new(now: Time, layout: Layout, size: usize, me: Rank) -> Plan {
         match size {
-            _ if size <= crate::knob!("DIRECT", 9) as usize => Plan::Direct(Direct::new(size, me)),
+            ..=DIRECT_UP_TO => Plan::Direct(Direct::new(size, me)),
             _ => Plan::Tree(Tree::new(now, layout, size, me)),
         }
     }

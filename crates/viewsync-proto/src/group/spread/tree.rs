@@ -53,10 +53,7 @@ struct Fare {
 impl Fare {
     fn earn(&mut self, messages: usize, size: usize) {
         self.messages += messages;
-        self.paid_at = self.paid_at
-            - self
-                .price
-                .mul_f64(messages as f64 / size.max(crate::knob!("PAY", 0) as usize) as f64);
+        self.paid_at = self.paid_at - self.price.mul_f64(messages as f64 / size as f64);
     }
 
     /// Returns whether members should keep their sends for the next wave: because this one is so full
@@ -183,10 +180,7 @@ impl Tree {
     }
 
     pub fn set_round_trip(&mut self, round: Duration) {
-        self.fare.price = match crate::knob!("FARE", 0) {
-            0 => (FARE_ROUNDS * round).min(HIGHEST_FARE),
-            ms => Duration::from_millis(ms),
-        };
+        self.fare.price = (FARE_ROUNDS * round).min(HIGHEST_FARE);
     }
 
     /// Only the root knows.
@@ -241,9 +235,7 @@ impl Tree {
                 && (0..streams.len()).any(is_unstable)
                 && cx.is_due(self.spoke_at + cx.beat() / 4);
         let go = has_chunks
-            && (answered
-                || crate::knob!("TWO", 0) == 1 && self.children_answered() + 1 == self.wave.number
-                || cx.is_due(self.spoke_at + PATIENCE))
+            && (answered || cx.is_due(self.spoke_at + PATIENCE))
             && cx.is_due(self.fare.paid_at);
         if go {
             self.wave =
@@ -256,15 +248,6 @@ impl Tree {
     }
 
     pub fn transmit(&mut self, cx: &mut Context, view: &View, streams: &Streams, my_turn: bool) {
-        let spin = self.wave.hold
-            && !self.children.is_empty()
-            && match crate::knob!("SPIN", 0) {
-                0 => false,
-                1 => self.parent.is_none(),
-                2 => self.parent.is_none() || self.answered < self.wave.number && !my_turn,
-                _ => true,
-            };
-        crate::SPIN.store(spin, std::sync::atomic::Ordering::Relaxed);
         self.transmit_down(cx, view, streams);
         self.wave_due &= !(my_turn && self.parent.is_none());
         if !self.parent.as_ref().is_some_and(|parent| my_turn || parent.is_pressing()) {
