@@ -12,4 +12,4 @@ One file for each key decision: the problem, the options with their numbers and 
 - **Clients:** [the sidecar](sidecar.md), [forwarding in the cache](cache-forwarding.md),
   [checks that can fail](cache-checks-that-can-fail.md), [every on-sale run](cache-on-sale-runs.md)
 - **Operating and testing:** [TLS](tls.md), [fuzzing](fuzzing.md), [fleet status](fleet-status.md),
-  [reloading rosters](reloading-rosters.md), [the lab's records](lab-records.md)
+  [reloading rosters](reloading-rosters.md), [the lab's records](lab-records.md), [the outside check](outside-check.md)
