@@ -1,6 +1,6 @@
 //! Coming into a group, or back into it.
 
-use viewsync_sim::Disk;
+use viewsync_sim::{Disk, MS, Path};
 
 use crate::stage::Stage;
 
@@ -56,4 +56,20 @@ fn a_learner_admitted_as_its_donor_leaves_has_nothing_outside_the_cut() {
     stage.until_view_of(&survivors);
     assert_eq!(stage.view().id.number, before + 1);
     assert!(survivors.iter().all(|server| stage.has(*server, message)));
+}
+
+#[test]
+fn a_joiner_on_a_long_path_fetches_a_large_cut_before_it_is_taken_for_silent() {
+    let (mut stage, ranks) = Stage::of::<20>();
+    let (joiner, rest) = ranks.split_last().unwrap();
+    stage.set_paths(&ranks, &ranks, Path::Slow(20 * MS));
+    stage.restart(*joiner, Disk::Empty);
+    for _ in 0..400 {
+        for &sender in rest {
+            let _ = stage.send_bytes(sender, 12_000, false);
+        }
+        stage.wait(10 * MS);
+    }
+    let sizes: Vec<_> = stage.views().iter().map(Vec::len).collect();
+    assert_eq!(sizes, [20, 19, 20]);
 }

@@ -1,5 +1,7 @@
 //! Fetching the chunks of a cut from whoever holds them. Their sender may well be dead.
 
+use std::sync::Arc;
+
 use tracing::debug;
 
 use crate::chunk::{self, MAX_CHUNK_BYTES};
@@ -14,11 +16,17 @@ use crate::wire::{FRAME_TARGET_BYTES, InView, Malformed, Message, Piece, Pieces,
 
 /// A coordinator offers this much to everyone. More is better fetched from many holders at once.
 const OFFER_BYTES: usize = 48 << 10;
+/// More than any offer, and less than a full frame.
+const LONG_CUT_BYTES: usize = FRAME_TARGET_BYTES / 2;
 
 pub(crate) struct Repair {
     cut: Vec<u64>,
     /// For each sender, the server to ask: the proposal's hint until somebody else has helped.
     sources: Vec<Result<Name, Rank>>,
+    /// The proposed successor. Those who are kept for it hold their own chunks.
+    next: Arc<View>,
+    /// How much has come, until that shows the cut to be a long one.
+    fetched_bytes: Option<usize>,
     /// Servers outside the view that may hold its chunks: its successor's joiners.
     joiners: Vec<Name>,
     /// The servers that owe an answer.
@@ -35,6 +43,8 @@ impl Repair {
         Repair {
             cut: proposal.cut.clone(),
             sources: proposal.holders.iter().copied().map(Err).collect(),
+            next: proposal.next.clone(),
+            fetched_bytes: Some(0),
             joiners: proposal.joiners().cloned().collect(),
             asked: Vec::new(),
             progressed_at: None,
@@ -55,6 +65,9 @@ impl Repair {
         if self.progressed_at.is_none() {
             debug!("fetching chunks of a cut");
             self.note_progress(cx);
+        }
+        if self.fetched_bytes.take_if(|bytes| *bytes >= LONG_CUT_BYTES).is_some() {
+            self.turn_to_senders(view);
         }
         let held = streams.all_held();
         let missing = Want::between(&held, &self.cut);
@@ -82,6 +95,16 @@ impl Repair {
         false
     }
 
+    /// A holder gives one frame for each round trip. So a long cut is fetched from all its senders
+    /// at once, or on a long path the fetch would outlast everyone's patience.
+    fn turn_to_senders(&mut self, view: &View) {
+        for (sender, member) in view.members.iter().enumerate() {
+            if self.next.rank_of(member).is_some() && self.sources[sender].is_err() {
+                self.sources[sender] = Err(sender);
+            }
+        }
+    }
+
     fn note_progress(&mut self, cx: &Context) {
         self.progressed_at = Some(cx.now);
         self.search_at = cx.now + cx.beat();
@@ -103,6 +126,7 @@ impl Repair {
                 if self.has_searched {
                     self.sources[sender] = Ok(from.clone());
                 }
+                self.fetched_bytes = self.fetched_bytes.map(|bytes| bytes + piece.bytes.len());
                 self.note_progress(cx);
             }
         }
