@@ -19,6 +19,7 @@ mod dispatch;
 mod failure;
 mod flush;
 mod join;
+mod journal;
 mod membership;
 mod report;
 mod seeking;
@@ -28,14 +29,13 @@ mod succession;
 
 use std::sync::Arc;
 
-use self::anew::Survey;
+use self::anew::{Founding, Survey};
 use self::app::App;
 pub(crate) use self::context::{Charter, Context, Host};
 use self::flush::{ClosedView, Repair};
 use self::join::{Backlog, Donor, Learner};
+use self::journal::Journal;
 use self::membership::Membership;
-use self::report::Journal;
-use self::seeking::Founding;
 use crate::action::{Action, BarrierId, Refusal, SendError, Ticket};
 use crate::event::Event;
 use crate::name::Name;

@@ -1,61 +1,14 @@
-//! What a group tells operators: a line for each view, and its status on request.
+//! A group's status, as operators see it.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::anew::Finding;
 use super::context::Context;
 use super::{Group, Role};
-use crate::name::Name;
 use crate::ranks::Ranks;
-use crate::status::{Change, Counters, GroupStatus, Phase, ViewChange, Wait, Why};
+use crate::status::{Counters, GroupStatus, Phase, ViewChange, Wait, Why};
 use crate::time::Time;
-use crate::view::View;
 use crate::wire::Pace;
-
-const RECENT_VIEWS: usize = 32;
-
-#[derive(Default)]
-pub(super) struct Journal {
-    recent: VecDeque<(Time, ViewChange)>,
-    views: u64,
-    flushing: Duration,
-}
-
-impl Journal {
-    pub fn record(
-        &mut self,
-        cx: &Context,
-        view: &View,
-        changes: &[(Name, Change)],
-        flush: Duration,
-    ) {
-        let (size, flush_micros) = (view.members.len(), flush.as_micros() as u64);
-        let cause = || match changes {
-            [] if view.id.number == 1 => format!("founded: {:?}", view.origin),
-            [] => "everyone turned out to be well".to_owned(),
-            _ => changes
-                .iter()
-                .map(|(server, change)| format!("{server}: {change:?}"))
-                .collect::<Vec<_>>()
-                .join(", "),
-        };
-        tracing::info!(
-            target: "viewsync::view",
-            group = %cx.charter.name, epoch = %view.id.epoch, view = view.id.number, size, cause = cause(), flush_micros,
-            "installed a view"
-        );
-        if self.recent.len() == RECENT_VIEWS {
-            self.recent.pop_front();
-        }
-        self.recent.push_back((
-            cx.now,
-            ViewChange { id: view.id, size, changes: changes.to_vec(), flush_micros, age_ms: 0 },
-        ));
-        self.views += 1;
-        self.flushing += flush;
-    }
-}
 
 impl Group {
     pub fn status(&self, cx: &Context) -> GroupStatus {

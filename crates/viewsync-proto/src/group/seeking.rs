@@ -1,12 +1,11 @@
 //! What a server does with no primary: look for one to join, or help to found one.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tracing::{debug, warn};
 
-use super::anew::{Finding, Founder, Step, judge, live_members};
+use super::anew::{Finding, Founder, Founding, Order, Pledge, Stage, Step, judge, live_members};
 use super::context::Context;
 use super::join::Learner;
 use super::{Group, Role};
@@ -14,91 +13,13 @@ use crate::action::ForceError;
 use crate::event::Event;
 use crate::link::Source;
 use crate::name::Name;
-use crate::time::Time;
 use crate::view::{Epoch, MAX_MEMBERS, Member, View};
 use crate::wire::{Anew, InView, Malformed, Place, Standing, Witness};
 
 /// How long an operator's word holds.
 const FORCE_LASTS: Duration = Duration::from_secs(10);
-/// In beats: how long it holds at the other servers, to whom it is repeated every beat.
-const HEARSAY_BEATS: u32 = 10;
 /// In beats: a member that has been able to fetch nothing for this long no longer counts as alive.
 const HOPELESS_BEATS: u32 = 20;
-
-/// This server's answer to a founder's first round.
-struct Pledge {
-    ballot: Epoch,
-    founder: Name,
-    candidate: Member,
-    answered: Standing,
-    stage: Stage,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Stage {
-    Answered,
-    /// It has given up the old chain, and will confirm once its application has heard so.
-    GivenUp,
-    Confirmed,
-}
-
-#[derive(Default)]
-pub(super) struct Founding {
-    /// The highest ballot answered.
-    promised: Epoch,
-    pledge: Option<Pledge>,
-    founder: Option<Founder>,
-    /// What this server can still swear to about `Group::known`, having given it up.
-    witness: Option<Witness>,
-    /// Whom an operator has named as gone, here or elsewhere, and until when that holds.
-    /// Orders add up, since a second may be given for a server that has died since the first.
-    forced: BTreeMap<Name, Time>,
-    order: Option<Order>,
-}
-
-/// An operator's word to this very server. The founder may be another, which may not be listening yet.
-struct Order {
-    gone: Vec<Name>,
-    until: Time,
-    repeat_at: Time,
-}
-
-impl Founding {
-    /// Whether this server has confirmed that epoch, and so may be listed in its first view.
-    pub fn awaits(&self, epoch: Epoch) -> bool {
-        self.confirmed().is_some_and(|pledge| pledge.ballot == epoch)
-    }
-
-    pub fn has_given_up(&self) -> bool {
-        self.pledge.as_ref().is_some_and(|pledge| pledge.stage != Stage::Answered)
-    }
-
-    fn confirmed(&self) -> Option<&Pledge> {
-        self.pledge.as_ref().filter(|pledge| pledge.stage == Stage::Confirmed)
-    }
-
-    pub fn forget_witness(&mut self) {
-        self.witness = None;
-    }
-
-    fn gone(&self, now: Time) -> Vec<Name> {
-        let current = self.forced.iter().filter(|(_, until)| now < **until);
-        current.map(|(server, _)| server.clone()).collect()
-    }
-
-    fn hear_order(&mut self, cx: &Context, gone: Vec<Name>) {
-        self.forced.retain(|_, until| cx.now < *until);
-        if self.forced.len() <= 2 * MAX_MEMBERS {
-            let until = cx.now + HEARSAY_BEATS * cx.beat();
-            self.forced.extend(gone.into_iter().map(|server| (server, until)));
-        }
-    }
-
-    /// This server has joined a chain, or begun to.
-    fn close(&mut self) {
-        *self = Founding { promised: self.promised, ..Founding::default() };
-    }
-}
 
 impl Group {
     pub(super) fn has_primary(&self) -> bool {
