@@ -25,6 +25,10 @@ among 40 members at 80,000 msg/s, once [the wait for a beat](waiting-for-a-beat.
 Stalls at the four changes, on a quiet host: 18, 19, 19 and 14 ms before; 15, 16, 16 and 13 after, and 16, 11, 12 and 12
 in a later run. These are single runs.
 
+**A long cut.** Fetching from as few holders as possible is right for a few kilobytes. Between two sites it took one round trip for each
+256 KiB, and a joiner was dropped as silent before it had its cut, twice running. After the first frame, the rest now comes from all the
+senders at once. In the story for it (20 members, 40 ms apart) the joiner installs 190 ms after it is admitted, and before it never did.
+
 **Not done.**
 
 - *Suspecting a member from a late wave* would overlap the flush with the kernel's teardown. But healthy members are late

@@ -41,7 +41,10 @@ Hubs save two hops of eight and pay with twice the CPU. Fan-out 12 looked best h
 sends have half the hops and, at their rates, cost less. The two share everything but their clocks.
 
 **Width follows weight.** No fan-out wins everywhere: light waves want few hops, and heavy ones want the copying shared
-out. So the root picks 6 or 3 from the bytes in a wave (`3c3f814`).
+out. So the root chooses. At first it went by the bytes in a wave (`3c3f814`), which was a mistake: a narrow tree has
+slower and so fuller waves, and on 40 machines one hiccup narrowed it for good. And every view began wide, which swamped a
+slow root for a second (p99 344 ms, against 170 with that and a slow fetch mended). It now goes by bytes a second and the round trip,
+and a view keeps the last one's width (`c4739fa`).
 
 **What a relay's death or pause costs.** A death costs nothing extra, since stability needs every member anyway and the
 flush repairs the rest. A relay that is paused also stops *deliveries* below it, until the root deals a new layout
@@ -78,4 +81,4 @@ mostly show that this knob cannot fix the fleet: see below. A fixed batching int
 - **`fleet-peak`'s CPU was not solved.** It stays at 26 to 29 cores whatever the waves do, and the limit is about 20. Its
   135 small groups seldom have two messages to batch, so each message wakes every member, and among 600 processes each
   wake-up finds its caches cold. The profile is flat: half kernel, and no function of ours above 2%. Putting the
-  groups of 5 and 9 on trees too made no difference (27.8 cores).
+  groups of 5 and 9 on trees too made no difference (27.8 cores). [A second attempt](fleet-cpu.md) gained a little.
