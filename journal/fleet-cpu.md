@@ -18,8 +18,8 @@ Single runs of 8 s on 32 vCPUs, every answer checked. The knobs are in `c485584`
 | groups of three too | 10.2 | 17.4 | 19 | 380,000 | 24.9 |
 
 **Chosen: the third row.** It costs a group nothing until its waves take over 1.3 ms to come round, which means busy machines or a long
-path. The last rows come nearer the limit and still miss it by a fifth. For that, every group of five would take 10 ms where it now
-takes 0.3, however idle the machine. Over the whole scenario the gain was smaller than in these short runs:
+path. The last rows come nearer the limit and still miss it by a fifth. For that, a group of five with a few hundred messages a second
+would wait for two waves 6 ms apart, however idle the machine. It now takes 0.3 ms. Over the whole scenario the gain was smaller than in these short runs:
 [performance.md](../docs/performance.md) has the figure.
 
 **What failed.**

@@ -48,17 +48,16 @@ I also suspected the keepalive pings, the allocator and BBR of the episodes. Tur
 ## Kept: two small things in a view change
 
 Each step was timed from the logs. More than half of a stall came *after* the decision, in four slow waves. The first was swamped by
-over 200 writes from members speaking unasked, and the fourth, which brings the news of stability, by everyone freeing the old view.
+members speaking unasked, over 200 times, and the fourth, which brings the news of stability, by everyone freeing the old view.
 
 Slowest send at each change, as the median of five kills and five joins, on a quiet host:
 
 | | kill | join |
 | --- | --- | --- |
-| before (two runs) | 13.8, 15.1 | 9.8, 11.7 |
+| before (three runs) | 13.9, 13.8, 15.1 | 10.7, 9.8, 11.7 |
 | the first wave goes without saying (`a186112`; two runs) | 13.0, 13.2 | 10.3, 10.5 |
-| and the old view is freed at each member's next beat (`693a8c5`; one run) | 12.7 | 9.0 |
+| and the old view is freed a little later (one run, of a draft of `693a8c5`) | 12.7 | 9.0 |
 
-That is one to two milliseconds, and near the noise. Nine more runs fell in busy spells of the host, with medians of 2.5 to 4.4 ms
-even between faults, and say nothing.
+That is one to two milliseconds, and near the noise. Fifteen more runs fell in busy spells of the host, with medians of 2.5 to 4.4 ms, and say nothing.
 
 **Not built.** Passing the decision down the new tree should save 0.6 ms, but a relay that died just then would cost its subtree 100.
