@@ -65,6 +65,10 @@ impl Ledger {
 
     /// Whether an owner may act on this batch: not if its sender has since given up on it.
     pub fn admit(&mut self, id: BatchId) -> bool {
+        // To make room would let in a batch that was called not applied. No real fleet has this many.
+        if self.seen.len() >= MAX_RECORDS && !self.seen.contains_key(&id.origin) {
+            return false;
+        }
         let (highest, _) = self.seen.entry(id.origin).or_default();
         std::mem::replace(highest, id.number.max(*highest)) < id.number
     }
@@ -89,7 +93,7 @@ impl Ledger {
     pub fn fate_at_owner(&mut self, id: BatchId) -> Fate {
         // It may still be on its way, in a connection that only its sender knows to be broken.
         self.admit(id);
-        match self.seen[&id.origin].1.as_ref().map(Receipt::peek) {
+        match self.seen.get(&id.origin).and_then(|(_, sent)| sent.as_ref()).map(Receipt::peek) {
             None | Some(Some(Outcome::Stable | Outcome::Refused(_))) => self.look_up(id),
             Some(None | Some(Outcome::InDoubt)) => Fate::Unknown,
         }
@@ -153,11 +157,34 @@ mod tests {
     }
 
     #[test]
+    fn a_ledger_that_has_started_over_speaks_for_no_earlier_view() {
+        let mut ledger = Ledger::default();
+        ledger.enter(view(1));
+        (0..=MAX_RECORDS as u64).for_each(|origin| ledger.record(id(origin, 1), ok()));
+        ledger.enter(view(2));
+        assert_eq!(ledger.fate_after(view(1), id(0, 1)), Fate::Unknown);
+    }
+
+    #[test]
     fn an_owner_that_has_called_a_batch_not_applied_refuses_it() {
         let mut ledger = Ledger::default();
         ledger.enter(view(1));
         assert_eq!(ledger.fate_at_owner(id(7, 1)), Fate::NotApplied);
         assert!(!ledger.admit(id(7, 1)));
         assert!(ledger.admit(id(7, 2)));
+    }
+
+    /// Any client can send `PEER`, and make up an origin each time.
+    #[test]
+    fn made_up_origins_take_bounded_memory_and_displace_no_real_one() {
+        let mut ledger = Ledger::default();
+        ledger.enter(view(1));
+        assert!(ledger.admit(id(0, 1)));
+        for origin in 1..=2 * MAX_RECORDS as u64 {
+            assert_eq!(ledger.fate_at_owner(id(origin, 1)), Fate::NotApplied);
+            assert!(!ledger.admit(id(origin, 1)));
+        }
+        assert!(ledger.seen.len() <= MAX_RECORDS);
+        assert!(!ledger.admit(id(0, 1)) && ledger.admit(id(0, 2)));
     }
 }
