@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers and 
 - **Trade-offs:** [evicting early](evicting-early.md), [heartbeats](heartbeats.md), [safe delivery](safe-delivery.md),
   [rejoining](rejoining.md), [patience](patience.md)
 - **Clients:** [the sidecar](sidecar.md), [forwarding in the cache](cache-forwarding.md),
-  [checks that can fail](cache-checks-that-can-fail.md), [every on-sale run](cache-on-sale-runs.md)
+  [checks that can fail](cache-checks-that-can-fail.md), [every on-sale run](cache-on-sale-runs.md),
+  [misconfigured caches](cache-misconfigured.md)
 - **Operating and testing:** [TLS](tls.md), [fuzzing](fuzzing.md), [fleet status](fleet-status.md),
   [reloading rosters](reloading-rosters.md), [the lab's records](lab-records.md), [the outside check](outside-check.md)

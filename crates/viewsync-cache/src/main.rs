@@ -22,6 +22,7 @@ mod tentative;
 mod unread;
 mod wire;
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -62,7 +63,9 @@ async fn main() -> anyhow::Result<()> {
 
 async fn serve(mut args: ServeArgs, client_listen: Option<String>) -> anyhow::Result<()> {
     // Without one, a restart of every server would look like a first start, and lose sales quietly.
-    args.data_dir.get_or_insert(args.fleet.with_file_name("data").join(&args.name));
+    let dir = args.data_dir.get_or_insert(args.fleet.with_file_name("data").join(&args.name));
+    try_writing(dir)
+        .with_context(|| format!("cannot write to {}: give a --data-dir", dir.display()))?;
     let service = args.start().await?;
     let server = service.server().clone();
     let cache = Arc::new(Cache::new(server.clone())?);
@@ -80,6 +83,13 @@ async fn serve(mut args: ServeArgs, client_listen: Option<String>) -> anyhow::Re
         () = service.run() => Ok(()),
         ended = cache.run() => ended,
     }
+}
+
+/// The library would only warn. The file is empty, so that a full disk is no obstacle.
+fn try_writing(dir: &Path) -> std::io::Result<()> {
+    std::fs::create_dir_all(dir)?;
+    std::fs::write(dir.join("probe"), "")?;
+    std::fs::remove_file(dir.join("probe"))
 }
 
 fn security(server: &Server) -> anyhow::Result<Security> {

@@ -84,7 +84,7 @@ impl Replica {
                 self.marker(view.id);
             }
             Event::Message { payload, .. } => {
-                if let Some((id, replies)) = self.state.apply(payload)? {
+                if let Some((id, replies)) = self.state.apply(self.layout, payload)? {
                     self.ledger.record(id, replies);
                 }
             }
@@ -96,7 +96,7 @@ impl Replica {
             Event::Reset => self.state.reset(),
             Event::SnapshotPart(part) => self.state.restore(self.layout, part)?,
             Event::SnapshotEnd => {}
-            Event::Replay { payload, .. } => drop(self.state.apply(payload)?),
+            Event::Replay { payload, .. } => drop(self.state.apply(self.layout, payload)?),
         }
         Ok(())
     }
@@ -160,7 +160,8 @@ impl Replica {
     /// updates, and a barrier does not show otherwise. A message that is stable in the new view does.
     fn marker(&mut self, view: ViewId) -> Option<Receipt> {
         if self.marker.as_ref().is_none_or(is_refused) {
-            self.marker = self.group.try_send_in(view, &encode(&Message::Marker)).ok();
+            let marker = Message::Marker { layout: self.layout };
+            self.marker = self.group.try_send_in(view, &encode(&marker)).ok();
         }
         self.marker.clone()
     }
@@ -176,8 +177,8 @@ impl Replica {
         if unstable.iter().any(is_refused) {
             return at_once(Answer::Retry); // Nothing may be built on a decision that was refused.
         }
+        let Some(marker) = self.marker(view) else { return at_once(Answer::Retry) };
         if changes.is_empty() {
-            let Some(marker) = self.marker(view) else { return at_once(Answer::Retry) };
             unstable.push(marker);
             return self.once_confirmed(view, unstable, replies);
         }

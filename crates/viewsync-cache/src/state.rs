@@ -22,8 +22,11 @@ pub enum Message {
         answers: Option<(BatchId, Replies)>,
     },
     Resume,
-    /// Changes nothing. Once it is stable, so is everything from earlier views.
-    Marker,
+    /// Changes nothing. Once it is stable, so is everything from earlier views, and every member has
+    /// this layout: those that start a group together get no snapshot to compare.
+    Marker {
+        layout: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,7 +57,11 @@ impl State {
     }
 
     /// Returns the batch that the message answers, if any.
-    pub fn apply(&mut self, payload: &[u8]) -> anyhow::Result<Option<(BatchId, Replies)>> {
+    pub fn apply(
+        &mut self,
+        own_layout: u64,
+        payload: &[u8],
+    ) -> anyhow::Result<Option<(BatchId, Replies)>> {
         match postcard::from_bytes(payload)? {
             Message::Update { changes, answers } => {
                 changes.into_iter().for_each(|(key, entry)| self.store.put(key, entry));
@@ -64,7 +71,7 @@ impl State {
                 self.halted = false;
                 Ok(None)
             }
-            Message::Marker => Ok(None),
+            Message::Marker { layout } => check_layout(layout, own_layout).map(|()| None),
         }
     }
 
@@ -96,11 +103,7 @@ impl State {
     pub fn restore(&mut self, own_layout: u64, part: &[u8]) -> anyhow::Result<()> {
         match postcard::from_bytes(part)? {
             SnapshotPart::Header { layout, epoch, halted } => {
-                ensure!(
-                    layout == own_layout,
-                    "the group was started with other groups or prefixes than this server's \
-                     fleet file has, so keys would be looked for in the wrong place"
-                );
+                check_layout(layout, own_layout)?;
                 (self.epoch, self.halted) = (epoch, halted);
             }
             SnapshotPart::Entries(entries) => {
@@ -109,6 +112,15 @@ impl State {
         }
         Ok(())
     }
+}
+
+fn check_layout(theirs: u64, own: u64) -> anyhow::Result<()> {
+    ensure!(
+        theirs == own,
+        "a member was started with other groups or prefixes than this server's fleet file has, so \
+         keys would be looked for in the wrong place"
+    );
+    Ok(())
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -26,24 +26,28 @@ pub struct Client(pub Connection);
 impl Fleet {
     /// `toml` is all of the fleet file but the servers.
     pub fn start(servers: u16, toml: &str) -> Fleet {
-        Fleet::start_with(servers, 0, toml)
+        Fleet::stopped(servers, 0, toml).start_all()
     }
 
     /// Servers forward to each other through [`Fleet::relays`]. Clients do not.
     pub fn start_relayed(servers: u16, toml: &str) -> Fleet {
-        Fleet::start_with(servers, servers, toml)
+        Fleet::stopped(servers, servers, toml).start_all()
     }
 
-    fn start_with(servers: u16, relays: u16, toml: &str) -> Fleet {
+    fn start_all(mut self) -> Fleet {
+        (0..self.processes.len()).for_each(|server| self.restart(server));
+        self
+    }
+
+    pub fn stopped(servers: u16, relays: u16, toml: &str) -> Fleet {
         let first_port = viewsync_ops::free_ports(3 * servers).unwrap();
         let ports = (0..relays).map(|server| first_port + 3 * server);
         let relays = ports.map(|port| Relay::start(port + 2, port)).collect();
         let processes = (0..servers).map(|_| None).collect();
-        let mut fleet = Fleet { dir: TempDir::new().unwrap(), relays, first_port, processes };
+        let fleet = Fleet { dir: TempDir::new().unwrap(), relays, first_port, processes };
         std::fs::write(fleet.dir.path().join("client.token"), CLIENT_TOKEN).unwrap();
         std::fs::write(fleet.dir.path().join("operator.token"), "operator-secret").unwrap();
         fleet.configure(toml);
-        (0..servers.into()).for_each(|server| fleet.restart(server));
         fleet
     }
 

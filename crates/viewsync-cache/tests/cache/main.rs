@@ -5,5 +5,6 @@ mod commands;
 mod failures;
 mod fleet;
 mod links;
+mod misconfigured;
 mod overload;
 mod relay;
