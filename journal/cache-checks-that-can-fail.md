@@ -18,6 +18,11 @@ between them and the past. Histories also use 64 connections to each server. The
 | no barrier | 307,990 | 48 |
 | no view tie | 313,309 | 1,238 |
 
+**Batches hid both.** At e61fafa neither the check nor the patches had changed, yet the missing barrier went unnoticed: reads travelled
+with any write of their connection, and a stable write confirms them. They now do so only for the same key. Then the missing tie went unnoticed,
+probably because a needless 1 ms sleep let a late update arrive before its fate was asked. With both changed (9594922), 85 keys and 5 were not
+linearizable, and at f0c0517, 41 and 6. The margin for the tie is thin.
+
 **Other choices.**
 
 - Load starts on a schedule. With a fixed number of buyers, all of them soon wait on the paused server, and the load

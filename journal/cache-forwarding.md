@@ -18,8 +18,7 @@ that it lost), and giving an error fails a request because of a view change.
   and reply. When the view ends, every survivor has delivered the same updates, so any of them can say what happened.
   The record (`ledger.rs`) is local, is in no snapshot, and is bounded by bytes: what it has dropped it calls unknown.
 
-**What it leaves.** If only the connection to a live owner breaks, the view never ends, and writes that were on that
-connection get `INDOUBT` after 10 s.
+**What it left** is below. Since 7a81f10 the unit is [a batch](cache-batches.md), and the record keeps each sender's latest.
 
 **Evidence.** `losing_an_owner_neither_fails_nor_repeats_a_write` pipelines `INCR`s through a member and a non-member
 while owners are killed, paused and stopped, and requires every reply to be exactly the next number.
@@ -34,14 +33,30 @@ while owners are killed, paused and stopped, and requires every reply to be exac
   alternating runs of `redis-benchmark -P 16` on a loaded machine. Median CPU fell from 4.3 s to 3.5 s, but the ranges
   overlapped (3.6-5.5 and 3.4-4.4) and the median `SET` rate barely moved (47,000 and 49,000). Not kept.
 
-## A link belongs to a process
+## A lost write whose view goes on
 
-The outside check failed once, on two cores (seed 3849459445): three writes at healthy servers got `INDOUBT` after 10 s, just
-after their owner had lost power and rejoined. The forwarding connection still led to its old process, and looked open until
-written to. A lost write is settled when its view ends, and this view had no reason to. We had taken "only the connection to a live
-owner breaks" to be rare and outside our hands; a quick restart brings it about. A write now goes only over a link that was dialled
-for its owner's process (`14df2fc`). A connection that is reset while both ends stay up can still do this. Curing that needs the owner
-to recognise a repeated request, which is not built.
+At first a lost write was settled only when its view ended. We took the other case to be rare. It came about in three ways, each giving
+`INDOUBT` after 10 s at a healthy server.
 
-That cause is read from the record and the code, not reproduced: the old build passed 17 more power losses, so the new one's clean runs
-do not prove the cure, and there is no regression test aimed at it.
+- The connection is reset while both ends stay up.
+- The owner lost power and rejoined, and the old connection looked open until written to (outside check, seed 3849459445). `14df2fc` tied
+  each link to a process.
+- The owner was in a minority for 38 ms, just after a cut healed, and so called its own update in doubt (seed 1481183191).
+
+**Chosen: ask the owner.** It answers once its update is stable or refused. If it never saw the batch it says so, and raises a mark so
+that the batch is refused if it turns up later. Resending instead would have the owner keep every reply, reads too. This made `14df2fc`
+needless, and made it safe to drop a silent link after `evict_after_ms`. `links.rs` and `failures.rs` have a test for each way. The
+second fails before `14df2fc`, the others at a70bcde. Without the mark, a claim that had been refused takes its seat later.
+
+Later writes wait behind a lost batch, so it is given up at once if none of its witnesses is left. Before that it held them for 10 s.
+
+## A new view does not make the old one's writes stable
+
+The outside check of the sidecar showed a member passing a barrier in a new view while a slow one had not applied the last view's
+messages. The cache relied on the opposite, both to read a dead owner's write and to confirm it. Each member now sends a marker in each view,
+and those answers wait for it to be stable (f0c0517). `replica/tests.rs` fails if either wait is taken out.
+
+## Unread replies
+
+Reserving the largest value for each request would allow 2,000 reads in 256 MiB, and let a few idle clients stall the rest. Values are counted
+as they arrive instead, and the connection that holds most is closed. Sixty clients that never read took a server to 707 MiB, and now to under 350.

@@ -1,6 +1,6 @@
 # Every full run of the on-sale and of Porcupine, including those that went badly
 
-Each run has 100 faults at 8,000 operations a second. All but the last were confined to 16 cores that builds, fuzzers and
+Each run has 100 faults at 8,000 operations a second. Those before a589e28 were confined to 16 cores that builds, fuzzers and
 simulations were also using, at load averages between 30 and 300, so their times mean little. `docs/cache.md` takes its times from
 shorter runs on the whole machine.
 
@@ -15,6 +15,15 @@ shorter runs on the whole machine.
 | aa94214 | 1 | history | 2,022,716 answered, all keys linearizable. One needed more than the checker's minute, and was checked alone |
 | aa94214 | 1 | sale | 1,883,524 claims, clean. The same programs as the run that failed, so no remedy for it |
 | a589e28 | 1 | sale | 1,719,815 claims, clean, on 16 otherwise idle cores. The cache is unchanged, so no remedy either |
+| a70bcde | 1 | sale | 1,695,875 claims, clean. This and the rest had 3 or 4 cores of a busy machine |
+| a70bcde, no `TCP_RTO_MIN` | 1 | sale | 1,720,061 claims, clean, but **14,689 errors at unharmed servers** |
+| e61fafa | 1 | sale | 1,709,095 claims, clean, but **18,276** such errors |
+| e61fafa | 1 | history | 1,604,920 answered, all keys linearizable |
+| f0c0517 | 1 | sale | 1,701,702 claims, clean, but **17,335** such errors |
+| f0c0517 | 1 | history | 1,661,252 answered, all keys linearizable |
+| 14c7568 | 1 | sale | 1,642,212 claims, clean, no such error |
+| 14c7568 | 1 | history | 1,524,808 answered, all keys linearizable |
+| 14c7568, no `TCP_RTO_MIN` | 1 | sale | 1,717,133 claims, clean, no such error |
 
 **The probes** shared threads with up to 100,000 buyers. The servers' logs showed whole groups while the harness still
 waited for them. Probes and faults now have a thread of their own (57e9da4).
@@ -25,12 +34,14 @@ and both sabotaged caches are still caught. Reading the code for a cause of that
 request woke 40 times a second, so a backlog slowed its own recovery. That was fixed in the same commit; it was not
 shown to be the cause.
 
-**Errors at servers that were not being harmed** were about 13,000 in each clean run with seed 1 on busy cores, and
-none in the run on idle cores or in the 18-fault run on the whole machine. Most of the logs' warnings at such servers come just after a cut of 250-550 ms has healed. Our
-reading is that TCP's back-off keeps a link silent for longer than the cut, so the last victim is evicted late, into the
-next fault, and a group of three is briefly without a majority.
+**Errors at servers that were not being harmed** were about 13,000 in each early run on busy cores. The logs show why. A cut of 240-460 ms
+heals, but TCP does not retransmit before the member is evicted. The next fault then finds a view of two, and leaves a true minority. The cure is
+in the protocol, which now [redials sooner](patience.md) (d6ab5b4). In sales of 24 faults it happened in one run of four at a70bcde, all four at
+f0c0517 (we do not know why batches made it likelier), and none of four at 14c7568.
 
-## The failure under CPU starvation is reproduced, and not fixed
+## The failure under CPU starvation
+
+This is what was known before [batches](cache-batches.md), which made it rarer, and whose entry has the later starved runs.
 
 In the run that failed, views kept forming and probes were answered, while 4.6 million attempts timed out. To get the same,
 give `sale --faults 20 --operations 400000` (seed 1) a `--program` that wraps the cache in `taskset`, so that all six servers
@@ -66,7 +77,3 @@ Buyers never answered, of 400,000, with the corrected harness, one run each:
 Before the harness was corrected, eight of nine such runs failed; the one that passed had no shedding and 4 loops. Both kinds of shedding
 were built on a slightly later library than the cache without. With no loops, a 12-fault sale passed with servers and harness
 all on one core.
-
-Not tried: sending a connection's run of commands for one hot key to the owner together, instead of paying a round trip for
-each; and closing a connection that stays behind, which discards its backlog without reading it, but leaves its client in
-doubt about every write on it.
