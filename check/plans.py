@@ -2,8 +2,6 @@
 
 from dataclasses import dataclass, replace
 
-BUDGET_MIB = 8  # small, so that a flood reaches it
-
 
 @dataclass(frozen=True)
 class Group:
@@ -18,6 +16,7 @@ class Plan:
     cache: bool
     groups: tuple[Group, ...]
     rate: float  # sends a second by each member, or requests a second to each cache server
+    budget_mib: int = 8  # small, so that a flood reaches it
 
     @property
     def servers(self) -> list[str]:
@@ -43,6 +42,7 @@ _FULL = (
     Plan("larger", False, (_group("twenty-four", 1, 24),), 5),
     Plan("cache-small", True, _CACHE, 200),
     Plan("cache-large", True, (_group("eleven", 1, 11), _group("eleven-safe", 2, 11)), 80),
+    Plan("tight", False, _SMALL, 20, budget_mib=1),
 )
 _SHORT = (
     Plan("small", False, _SMALL, 20),

@@ -19,7 +19,7 @@ from .tally import Tally
 
 LARGEST = 262_144
 SIZES, SHARES = (8, 64, 600, 20_000, LARGEST), (100, 700, 195, 4.9, 0.1)
-FLOOD_MESSAGES = 48  # half as much again as a group's budget
+BALLAST_PARTS = 4
 TIED_SHARE = 0.3
 SENDING_TURN_S = 0.02
 
@@ -33,6 +33,7 @@ class Member:
         self.view_ids: list[str] = []  # this stay's last two
         self.next_send = 0.0
         self.flood, self.delay, self.sending, self.leaving = 0, 0.0, True, False
+        self.ballast = BALLAST_PARTS
         self.path = None
         self.giving = set()
 
@@ -76,6 +77,8 @@ class Member:
             since = time.monotonic()
             while time.monotonic() < since + self.delay:
                 await asyncio.sleep(0.01)
+                if self.flood and not self.path.side_by_side:
+                    await self.send_what_is_due()
 
     async def apply(self, kind: str, fields: list) -> None:
         match kind, fields:
@@ -103,7 +106,8 @@ class Member:
             case "snapshot-end", _:
                 self.write("snapshot", whole=self.tally.load(self.parts))
             case "snapshot-wanted", [snapshot]:
-                task = asyncio.create_task(self.give(snapshot, self.tally.parts()))
+                task = asyncio.create_task(self.give(snapshot, self.tally.parts(self.ballast)))
+                self.ballast = BALLAST_PARTS
                 self.giving.add(task)
                 task.add_done_callback(self.giving.discard)
             case _:
@@ -190,17 +194,23 @@ def split(view_id: str) -> tuple[str, int]:
 
 
 async def obey(members: list[Member]) -> None:
+    """An order is for all of them, unless it ends with `in GROUP`."""
     async for order in orders():
-        for member in members:
+        order, only = (order[:-2], order[-1]) if "in" in order else (order, None)
+        for member in (member for member in members if only in (None, member.group)):
             match order:
                 case ["delay", seconds]:
                     member.delay = float(seconds)
-                case ["flood"]:
-                    member.flood = FLOOD_MESSAGES
+                case ["flood", messages]:
+                    member.flood = int(messages)
+                case ["ballast", parts]:  # for its next snapshot
+                    member.ballast = int(parts)
                 case ["leave"]:
                     member.sending, member.leaving = False, True
                 case ["drain"]:
                     member.sending = False
+                case ["go"]:
+                    member.sending, member.flood = True, 0
                 case ["end"]:
                     member.record.write("end")
         if order == ["end"]:

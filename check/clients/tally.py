@@ -4,7 +4,7 @@ import json
 import random
 import zlib
 
-BALLAST_PARTS, PART_BYTES = 4, 64 * 1024
+PART_BYTES = 64 * 1024
 
 
 class Tally:
@@ -21,13 +21,13 @@ class Tally:
         entries = self.by_server.values()
         return [sum(count for count, _ in entries), sum(total for _, total in entries) % 2**32]
 
-    def parts(self) -> list[bytes]:
+    def parts(self, count: int) -> list[bytes]:
         """The state, and then ballast that follows from it, so that a wrong or missing part shows."""
-        head = json.dumps(self.by_server).encode()
+        head = json.dumps([self.by_server, count]).encode()
         ballast = random.Random(head)
-        return [head, *(ballast.randbytes(PART_BYTES) for _ in range(BALLAST_PARTS))]
+        return [head, *(ballast.randbytes(PART_BYTES) for _ in range(count))]
 
     def load(self, parts: list[bytes]) -> bool:
         """Takes a snapshot's state, and says whether the snapshot was whole."""
-        self.by_server = json.loads(parts[0])
-        return parts == self.parts()
+        self.by_server, count = json.loads(parts[0])
+        return parts == self.parts(count)

@@ -14,11 +14,10 @@ from ..record import Record, now
 from . import gauges, probes
 from .bouts import Bouts
 from .faults import Injector
-from .fleet import Fleet
+from .fleet import DRAIN_S, Fleet
 from .network import Network
 
 SETTLE_S = 60
-DRAIN_S = 30
 SPARE_AFTER = 0.15  # of the run; until then any server may be killed, and all at once
 
 
@@ -26,10 +25,10 @@ def _resume_halted(fleet: Fleet, record: Record) -> bool:
     """Plays the operator, and says whether every group was serving already."""
     serving = True
     for group in fleet.plan.groups:
-        with fleet.redis(group.roster[0]) as client:
-            state = client.info()[f"group_{group.name}"]["state"]
-            serving &= state == "serving"
-            if state == "halted":
+        state = fleet.cache_state(group.roster[0], group)
+        serving &= state == "serving"
+        if state == "halted":
+            with fleet.redis(group.roster[0]) as client:
                 time.sleep(0.3)  # so that the clients have a chance to be answered wrongly
                 began = now()
                 try:
@@ -87,7 +86,7 @@ def main(form: str, name: str, folder: str, programs: str, seed: str, seconds: s
         injector = Injector(fleet, network, record)
         _play(fleet, Bouts(fleet, injector, record, random.Random(seed + name)), record, float(seconds))
     time.sleep(1)
-    waiting = fleet.drain(DRAIN_S)
+    waiting = fleet.drain()
     record.write("probe", name="drains", ok=not waiting, detail=f"no answers at {waiting}")
     dead = {server: p.returncode for server, p in fleet.servers.items() if p.poll() is not None}
     record.write("probe", name="exits", ok=not dead, detail=f"died unbidden: {dead}")

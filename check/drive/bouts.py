@@ -2,14 +2,21 @@
 
 import random
 import time
+from contextlib import suppress
 
+import redis
+
+from ..clients.member import BALLAST_PARTS
 from ..plans import Group
 from ..record import Record
+from . import gauges
 from .faults import Fault, Injector
 from .fleet import Fleet
 
 DEADLY = ("kill", "vanish", "stop")
 PAST_THE_DEADLINE_S = 6
+# Each is half as much again as the larger budget.
+FLOOD_MESSAGES, HEAVY_SNAPSHOT_PARTS = 48, 192
 
 
 class Bouts:
@@ -24,15 +31,27 @@ class Bouts:
     def deck(self) -> list:
         bouts = [self.kill, self.stop, self.vanish, self.pause, self.isolate, self.one_way, self.partial]
         bouts += [self.split, self.crash_in_flush, self.lose_majority, self.force, self.storm]
-        bouts += [] if self.fleet.plan.cache else [self.slow_client, self.lose_client, self.flood]
+        if self.fleet.plan.cache:
+            bouts += [self.restart_while_halted]
+        else:
+            bouts += [self.slow_client, self.lose_client, self.flood, self.squeeze]
+            bouts += [self.stuck_group] * (len(self.fleet.plan.groups) > 1)
+            bouts += [self.slow_survivor] * len(self._trios())
         bouts += [] if self.spared else [self.blackout]
         return self.rng.sample(bouts, len(bouts))
 
     def play(self, bout) -> None:
-        self.group = self.rng.choice([g for g in self.fleet.plan.groups if len(g.roster) > 2])
+        groups = [g for g in self.fleet.plan.groups if len(g.roster) > 2]
+        self.group = self.rng.choice(self._trios() if bout == self.slow_survivor else groups)
         self._emptied.clear()
         self.record.write("bout", name=bout.__name__, group=self.group.name)
         bout()
+        self._undo_all()
+
+    def _trios(self) -> list[Group]:
+        return [group for group in self.fleet.plan.groups if len(group.roster) == 3]
+
+    def _undo_all(self) -> None:
         while self.injector.in_force:
             self.undo(self.rng.choice(self.injector.in_force))
             time.sleep(self.rng.random() * 0.1)
@@ -111,8 +130,88 @@ class Bouts:
         """More than the budget, from two clients, while a third reads slowly."""
         self.inject("slow", self.pick(1), delay=0.3)
         for server in self.pick(2):
-            self.fleet.tell(server, "flood")
+            self.fleet.tell(server, f"flood {FLOOD_MESSAGES}")
         time.sleep(1.5)
+
+    def _flood_group(self) -> None:
+        """Twice the usual flood, shared among many senders, since each has only its part of the window."""
+        senders = self.rng.sample(self.group.roster, min(len(self.group.roster), 8))
+        for server in senders:
+            self.fleet.tell(server, f"flood {2 * FLOOD_MESSAGES // len(senders)} in {self.group.name}")
+
+    def _watch_memory(self, seconds: float) -> None:
+        """Samples the gauges as fast as they come."""
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            server = self.rng.choice(self.group.roster)
+            self.record.write("gauge", server=server, groups=gauges.groups(self.fleet, server))
+            time.sleep(0.01)
+
+    def stuck_group(self) -> None:
+        """All of one group's clients stop reading and fill it. In their other groups they carry on."""
+        waiting = self.fleet.drain()  # or an earlier flood could be what holds up the others
+        self.record.write("probe", name="drains", ok=not waiting, detail=f"no answers at {waiting}")
+        self.inject("slow", list(self.group.roster), delay=60, only=self.group.name, stuck=True)
+        for server in self.fleet.plan.servers:
+            self.fleet.tell(server, "go")
+        time.sleep(0.3)
+        self._flood_group()
+        self._watch_memory(PAST_THE_DEADLINE_S)
+
+    def squeeze(self) -> None:
+        """All that takes memory, at once: a flood, slow readers, a view change, and a huge snapshot."""
+        only = self.group.name
+        for server in self.group.roster:
+            self.fleet.tell(server, f"ballast {HEAVY_SNAPSHOT_PARTS} in {only}")
+        slow = self.inject("slow", list(self.group.roster), delay=self.rng.choice((0.05, 0.3)), only=only)
+        self._flood_group()
+        self._watch_memory(0.5)
+        joiner = self.rng.choice(self.group.roster)
+        self.undo(self.inject("kill-client", [joiner]))
+        self.inject("slow", [joiner], delay=self.rng.choice((0.02, 0.3)), only=only)
+        self._watch_memory(1.5)
+        self.undo(slow)
+        self.fleet.tell(joiner, f"delay 0.05 in {only}")  # the rest catch up, and it has both to take
+        self._flood_group()
+        self._watch_memory(1.5)
+        for server in self.group.roster:
+            self.fleet.tell(server, f"ballast {BALLAST_PARTS} in {only}")
+
+    def slow_survivor(self) -> None:
+        """Three become two, and the quick one dies. The founder's client may not have reached that view."""
+        first, second = self.pick(2, "kill")
+        (slow,) = set(self.group.roster) - {first, second}
+        self.inject("slow", [slow], delay=self.rng.choice((0.05, 0.4, 1.5)))
+        time.sleep(self.rng.random() * 0.3)
+        gone = self.inject("kill", [first])
+        self.hold()
+        last = self.inject("kill", [second])
+        self.undo(last)
+        if self.rng.random() < 0.5:
+            self.undo(gone)
+        time.sleep(self.rng.random() * 1.5)
+
+    def restart_while_halted(self) -> None:
+        """Halts a group, and restarts its servers in every way before any operator has spoken."""
+        self._kill_majority()
+        for _ in range(4):
+            self._undo_all()
+            if not self._await_halt():
+                return
+            count = self.rng.randint(1, len(self.group.roster))
+            for server in self.pick(count, "kill"):  # at once, or with time for views between
+                self.inject(self.rng.choice(("kill", "kill", "stop")), [server])
+                time.sleep(self.rng.choice((0, 0.1)))
+
+    def _await_halt(self) -> bool:
+        deadline = time.monotonic() + 5
+        while time.monotonic() < deadline:
+            time.sleep(0.1)
+            with suppress(redis.RedisError):
+                if self.fleet.cache_state(self.rng.choice(self.group.roster), self.group) == "halted":
+                    time.sleep(self.rng.random() * 0.5)
+                    return True
+        return False
 
     def crash_in_flush(self) -> None:
         """A flush takes under a millisecond, so hold one open: pause a member that it will wait for."""

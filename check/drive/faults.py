@@ -45,7 +45,7 @@ class Injector:
                 case "pause":
                     fleet.servers[server].send_signal(signal.SIGSTOP)
                 case "slow":
-                    fleet.tell(server, f"delay {delay}")
+                    fleet.tell(server, f"delay {delay}" + (f" in {notes['only']}" if "only" in notes else ""))
                 case "leave":
                     fleet.tell(server, "leave")
                 case "kill-client":

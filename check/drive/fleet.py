@@ -16,11 +16,12 @@ from redis.backoff import NoBackoff
 from redis.retry import Retry
 
 from ..clients.connection import PORT, options
-from ..plans import BUDGET_MIB, Plan
+from ..plans import Group, Plan
 from ..record import Record
 from .network import address, inside
 
 PEER_PORT, HTTP_PORT = 7001, 9100
+DRAIN_S = 30
 TINY = "tiny"  # a cache group that is only there to be filled
 
 
@@ -29,7 +30,7 @@ def _fleet_file(plan: Plan) -> str:
         'cluster = "check"',
         'tls.dir = "certs"',
         'auth = { client_token_file = "client.token", operator_token_file = "operator.token" }',
-        f"settings.group_budget_mib = {BUDGET_MIB}",
+        f"settings.group_budget_mib = {plan.budget_mib}",
     ]
     for server in plan.servers:
         ports = {"address": PEER_PORT, "client": PORT, "http": HTTP_PORT}
@@ -109,9 +110,9 @@ class Fleet:
         except (KeyError, BrokenPipeError):
             pass  # a fault has ended it
 
-    def drain(self, seconds: float) -> list[str]:
-        """Stops the load, and names the servers whose clients still lack an answer after that long."""
-        deadline = time.monotonic() + seconds
+    def drain(self) -> list[str]:
+        """Stops the load, and names the servers whose clients still lack an answer after a long wait."""
+        deadline = time.monotonic() + DRAIN_S
         for server in self.clients:
             self.tell(server, "drain")
 
@@ -132,6 +133,10 @@ class Fleet:
             return None
         finally:
             link.close()
+
+    def cache_state(self, server: str, group: Group) -> str:
+        with self.redis(server) as client:
+            return client.info()[f"group_{group.name}"]["state"]
 
     def redis(self, server: str, **changes) -> redis.Redis:
         settings = options(self.folder, address(server)) | changes

@@ -22,6 +22,12 @@ def _usage(pid: int, data_dir: Path) -> dict:
     return {"rss": rss, "peak": peak, "descriptors": len(descriptors), "disk": disk}
 
 
+def groups(fleet: Fleet, server: str) -> dict[str, float]:
+    """The bytes that a server says it holds for each group; nothing, if it is slow to say."""
+    metrics = fleet.get(server, "/metrics", timeout=0.1) or ""
+    return {group: float(value) for group, value in MEMORY.findall(metrics)}
+
+
 def watch(fleet: Fleet, done: threading.Event) -> None:
     record = Record(fleet.folder / "gauges.jsonl")
     while not done.wait(EVERY_S):
@@ -30,6 +36,4 @@ def watch(fleet: Fleet, done: threading.Event) -> None:
                 usage = _usage(process.pid, fleet.data_dir(server))
             except (OSError, IndexError):
                 continue  # it is dead, or closed something just now
-            metrics = fleet.get(server, "/metrics", timeout=0.1) or ""
-            groups = {group: float(value) for group, value in MEMORY.findall(metrics)}
-            record.write("gauge", server=server, pid=process.pid, groups=groups, **usage)
+            record.write("gauge", server=server, pid=process.pid, groups=groups(fleet, server), **usage)

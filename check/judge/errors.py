@@ -71,6 +71,11 @@ def halted_until_resumed(requests: Requests, verdict: Verdict):
             until = next((line["began"] for line in resumes if line["t"] > request.began), NEVER)
             since[until] = min(since.get(until, NEVER), request.end)
         for until, start in since.items():
+            verdict.figures["restarts while halted"] += sum(
+                start < undo["began"] < until and server in group.roster
+                for undo in requests.timeline.lines["undo"]
+                for server in undo.get("disks", ())
+            )
             for request in _begun(requests, start, until):
                 if request.group == group.name and request.end < until:
                     verdict.expect(request.error, "halted since t=%s, and answered: %s", start, request)

@@ -8,6 +8,7 @@ from .history import History, Member, Send, server_of
 from .verdict import Verdict
 
 LAG = SECOND  # how long an application that no fault holds may take to read an event
+HELD_UP = 3 * SECOND  # half as long as a group is kept stuck
 ANSWERS = {("stable",), ("refused",), *(("in_doubt", then) for then in ("stable", "refused"))}
 
 
@@ -170,6 +171,28 @@ def flushes_only_delay(history: History, verdict: Verdict):
                 verdict.expect(right, "%s#%s was told %s, during %s", member, seq, send.outcomes, fault)
 
 
+def groups_apart(history: History, verdict: Verdict):
+    """While another group on the same servers is stuck and full, this one's sends are answered promptly."""
+    for fault in history.timeline.faults:
+        if not fault.get("stuck") or set(fault["servers"]).isdisjoint(history.group.roster):
+            continue
+        start, end, stable = fault["t"] + LAG, fault["until"], 0
+        for member in history.members.values():
+            first, last = (bisect_left(member.sends, t, key=lambda s: s.t) for t in (fault["t"], end))
+            for seq, send in enumerate(member.sends[first:last], first + 1):
+                stable += start < (send.when("stable") or NEVER) < end
+                if fault["only"] != history.group.name:
+                    wait = min([end, *(t for _, t, _ in send.outcomes)]) - send.t
+                    verdict.expect(wait < HELD_UP, "%s#%s waited %s us, during %s", member, seq, wait, fault)
+                    verdict.figures["most ms to an answer"] = max(
+                        verdict.figures["most ms to an answer"], int(wait // 1000)
+                    )
+        if fault["only"] == history.group.name:
+            verdict.figures["times that a group was stuck"] += not stable
+        else:
+            verdict.expect(stable, "nothing became stable during %s", fault)
+
+
 def minority_refuses(history: History, verdict: Verdict):
     for member in history.members.values():
         for start, end in member.minorities:
@@ -195,6 +218,7 @@ JUDGES = [
     refusals,
     doubts,
     flushes_only_delay,
+    groups_apart,
     minority_refuses,
     tied_sends,
 ]

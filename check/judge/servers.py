@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from statistics import median
 
-from ..plans import BUDGET_MIB, Plan
+from ..plans import Plan
 from ..record import SECOND
 from .timeline import Timeline
 from .verdict import Verdict
@@ -29,11 +29,14 @@ def _most(verdict: Verdict, name: str, value: float) -> None:
 
 
 def bounded(servers: Servers, verdict: Verdict):
-    allowed = {g.name: BUDGET_MIB * MIB + len(g.roster) * LARGEST_MESSAGE for g in servers.plan.groups}
-    for gauge in servers.gauges:
+    budget = servers.plan.budget_mib
+    spare = 3 * (budget < 4)  # largest messages, beyond one for each member
+    allowed = {g.name: budget * MIB + (len(g.roster) + spare) * LARGEST_MESSAGE for g in servers.plan.groups}
+    for gauge in servers.gauges + servers.timeline.lines["gauge"]:
         within = all(gauge["groups"].get(group, 0) <= limit for group, limit in allowed.items())
-        verdict.expect(within and gauge["peak"] <= MOST_RSS, "%s", gauge)
-        _most(verdict, "KiB in a group", max(gauge["groups"].values(), default=0) / 1024)
+        verdict.expect(within and gauge.get("peak", 0) <= MOST_RSS, "%s", gauge)
+        _most(verdict, f"KiB in a group of {budget} MiB", max(gauge["groups"].values(), default=0) / 1024)
+    for gauge in servers.gauges:
         _most(verdict, "KiB resident", gauge["peak"] / 1024)
         _most(verdict, "descriptors", gauge["descriptors"])
         _most(verdict, "bytes on disk", gauge["disk"])

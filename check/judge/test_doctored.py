@@ -61,6 +61,8 @@ def group_record() -> dict[str, list[dict]]:
     c = [line(11, "minority"), send(12, 1), told(12.1, "refused", 1, "c/1", "minority")]
     c += [line(20, "excluded"), line(21, "reset"), line(22, "snapshot", whole=True), line(40, "end")]
     faults = [fault(10, 1, "cut", "c", alone=True), line(19, "undo", id=1, began=19 * SECOND, disks={})]
+    faults += [fault(1.6, 3, "slow", "a", only="other", stuck=True)]
+    faults += [line(8, "undo", id=3, began=8 * SECOND, disks={})]
     faults += [line(25, "bout"), fault(30, 2, "kill", "b"), line(39, "end")]
     return {"a.1": member("a/1") + a, "b.1": member("b/1") + b, "c.1": member("c/1") + c, "faults": faults}
 
@@ -154,6 +156,8 @@ def emptied(seconds: float):
 
 
 GROUP_CASES = [
+    ("groups-apart", change("a.1", 4, t=9 * SECOND)),
+    ("groups-apart", both(*(change("a.1", 4, t=4_100_000, ev="lost") for _ in range(2)))),
     ("one-story", both(*(change(file, 11, members=["b/1", "a/1"]) for file in ("a.1", "b.1")))),
     ("barriers-pass", change("b.1", 27, view=2)),
     ("barriers-pass", both(drop("a.1", 5), drop("b.1", 29))),
@@ -226,6 +230,7 @@ CACHE_CASES = [
     ("view-changes-only-delay", change("requests", 21, error="INDOUBT")),
 ]
 SERVER_CASES = [
+    ("bounded", add("faults", line(2, "gauge", groups={"g": 9 << 20}))),
     ("bounded", change("gauges", 200, groups={"g": 9 << 20})),
     ("bounded", change("gauges", 200, peak=200 << 20)),
     ("bounded", both(change("gauges", 300, groups={}), change("gauges", 400, groups={}))),

@@ -150,6 +150,9 @@ def origins(history: History, verdict: Verdict):
         founder = epoch[0]
         verdict.expect({stay.origin for stay in epoch} == {founder.origin}, "origins differ: %s", founder)
         verdict.figures[founder.origin] += 1
+        if old and (before := [stay for stay in founder.member.process.stays if stay.t < founder.t]):
+            epoch_name, number = last_view(old)
+            verdict.figures["founders a view behind"] += before[-1].view == (epoch_name, number - 1)
         if old and founder.origin == "nothing-lost":
             lost = _stable_by_the_end(history, old) - _counts(founder)
             verdict.expect(not lost, "%s says that nothing is lost, and lacks %s", founder, lost)
