@@ -24,6 +24,8 @@ shorter runs on the whole machine.
 | 14c7568 | 1 | sale | 1,642,212 claims, clean, no such error |
 | 14c7568 | 1 | history | 1,524,808 answered, all keys linearizable |
 | 14c7568, no `TCP_RTO_MIN` | 1 | sale | 1,717,133 claims, clean, no such error |
+| 88e9076 | 1 | sale | 1,642,917 claims, clean, no such error |
+| 88e9076 | 1 | history | 1,583,636 answered, all keys linearizable |
 
 **The probes** shared threads with up to 100,000 buyers. The servers' logs showed whole groups while the harness still
 waited for them. Probes and faults now have a thread of their own (57e9da4).
