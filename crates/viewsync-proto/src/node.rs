@@ -239,6 +239,13 @@ impl Node {
         self.touch(group).into_iter().for_each(|group| group.leave(now));
     }
 
+    /// Like [`Node::leave`], for an application that will acknowledge nothing more. It does not wait
+    /// for sends in flight, which end in doubt or refused.
+    pub fn abandon(&mut self, now: Time, group: GroupId) {
+        self.touch(group).into_iter().for_each(|group| group.abandoned = true);
+        self.leave(now, group);
+    }
+
     /// Frees a group. Unless it has been left first, that is a crash as far as its members can tell.
     pub fn forget(&mut self, now: Time, group: GroupId) {
         if let Some(mut slot) = self.groups.remove(&group) {

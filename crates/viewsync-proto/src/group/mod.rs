@@ -81,6 +81,8 @@ pub(crate) struct Group {
     /// No new attempt to learn or to found begins before this.
     rest_until: Time,
     leaving_since: Option<Time>,
+    /// The application has gone, so this member's sends can never become stable while it stays.
+    pub abandoned: bool,
     journal: Journal,
 }
 
@@ -102,6 +104,7 @@ impl Group {
             founding: Founding::default(),
             rest_until: Time::default(),
             leaving_since: None,
+            abandoned: false,
             journal: Journal::default(),
         }
     }

@@ -213,7 +213,9 @@ impl Group {
     pub(super) fn step_leaving(&mut self, cx: &mut Context) -> bool {
         let Some(since) = self.leaving_since else { return false };
         let out_of_time = cx.is_due(since + LEAVE_BEATS * cx.beat());
-        let drained = self.app.outbox.is_empty() || cx.is_due(since + DRAIN_BEATS * cx.beat());
+        let drained = self.abandoned
+            || self.app.outbox.is_empty()
+            || cx.is_due(since + DRAIN_BEATS * cx.beat());
         match &mut self.role {
             Role::Left => return false,
             Role::Seeking => {

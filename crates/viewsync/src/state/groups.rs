@@ -152,6 +152,7 @@ impl State {
     pub fn abandon(&mut self, now: Time, id: GroupId) {
         if let Some(slot) = self.groups.get_mut(&id) {
             slot.abandoned = true;
+            self.node.abandon(now, id);
             self.leave(now, id);
             self.offer_events(id);
             self.wake_driver();

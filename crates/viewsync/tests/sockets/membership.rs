@@ -166,3 +166,18 @@ async fn after_a_majority_restarts_the_survivor_founds_a_new_epoch_with_its_stat
         story.assert_has("a", 100);
     }
 }
+
+#[tokio::test]
+async fn dropping_the_events_with_an_own_send_unread_leaves_without_an_eviction() {
+    let mut cluster = Cluster::of(&ALL);
+    let (a, _b) = (cluster.start("a").await, cluster.start("b").await);
+    let server = Server::start(cluster.fleet_of("c"), "c").await.unwrap();
+    let (group, mut events) = server.join(GROUP).unwrap();
+    while !matches!(soon(events.next()).await.unwrap(), Event::View { .. }) {}
+    a.view_of(&ALL).await;
+
+    group.try_send(b"never read by its sender").unwrap();
+    drop(events);
+    a.view_of(&["a", "b"]).await;
+    assert_eq!(last_change(&cluster, "a"), [("c".to_owned(), Change::Left)]);
+}
