@@ -12,6 +12,7 @@ from ..record import Record
 from . import gauges
 from .faults import Fault, Injector
 from .fleet import Fleet
+from .network import FORWARDING
 
 DEADLY = ("kill", "vanish", "stop")
 PAST_THE_DEADLINE_S = 6
@@ -32,7 +33,7 @@ class Bouts:
         bouts = [self.kill, self.stop, self.vanish, self.pause, self.isolate, self.one_way, self.partial]
         bouts += [self.split, self.crash_in_flush, self.lose_majority, self.force, self.storm]
         if self.fleet.plan.cache:
-            bouts += [self.restart_while_halted]
+            bouts += [self.restart_while_halted, self.break_forwarding]
         else:
             bouts += [self.slow_client, self.lose_client, self.flood, self.squeeze]
             bouts += [self.stuck_group] * (len(self.fleet.plan.groups) > 1)
@@ -102,6 +103,10 @@ class Bouts:
 
     def one_way(self) -> None:
         self._alone("cut", direction=self.rng.choice(("in", "out")))
+
+    def break_forwarding(self) -> None:
+        """The owner lives and the view goes on, but requests to it, or their replies, are lost."""
+        self._alone(self.rng.choice(list(FORWARDING)), direction=self.rng.choice(("both", "in", "out")))
 
     def isolate(self) -> None:
         self.inject("cut", self.pick(1), alone=True)

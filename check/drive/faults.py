@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from ..record import Record, now
 from .fleet import Fleet
-from .network import Network
+from .network import FORWARDING, Network
 
 EXIT_S = 30
 # What the history format calls the faults that it has no word for.
@@ -32,9 +32,9 @@ class Injector:
 
     def inject(self, kind: str, servers: list[str], *, far=None, direction="both", delay=0.0, **notes):
         fleet, fault, began = self._fleet, Fault(next(self._ids), kind, servers), now()
-        if kind in ("cut", "vanish"):
+        if kind in ("cut", "vanish", *FORWARDING):
             far = far or [server for server in fleet.plan.servers if server not in servers]
-            self._network.cut(fault.id, servers, far, direction)
+            self._network.cut(fault.id, servers, far, direction, FORWARDING.get(kind, "drop"))
             notes |= {"from": far, "direction": direction}
         for server in servers:
             match kind:

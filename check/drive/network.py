@@ -7,6 +7,15 @@ each other and never from their clients.
 import subprocess
 from pathlib import Path
 
+from ..clients.connection import PORT
+
+# Rules that spare the groups' own links, and hit only the requests that cache servers pass to each other.
+_FORWARDED = f"tcp sport . tcp dport {{ {PORT} . 32768-65535, 32768-65535 . {PORT} }}"
+FORWARDING = {
+    "silence-forwarding": f"{_FORWARDED} drop",
+    "reset-forwarding": f"{_FORWARDED} numgen random mod 20 == 0 reject with tcp reset",
+}
+
 
 def _batch(command: list[str], lines: list[str]) -> None:
     subprocess.run(command, input="\n".join(lines) + "\n", text=True, check=True)
@@ -43,10 +52,10 @@ class Network:
             _batch(["ip", "-b", "-"], here)
             _batch([*inside(server), "ip", "-b", "-"], there)
 
-    def cut(self, cut_id: int, near: list[str], far: list[str], direction: str) -> None:
+    def cut(self, cut_id: int, near: list[str], far: list[str], direction: str, rule: str) -> None:
         ours, theirs = (",".join(map(address, side)) for side in (near, far))
         ways = {"out": [(ours, theirs)], "in": [(theirs, ours)], "both": [(ours, theirs), (theirs, ours)]}
-        self._cuts[cut_id] = [f"ip saddr {{ {a} }} ip daddr {{ {b} }} drop" for a, b in ways[direction]]
+        self._cuts[cut_id] = [f"ip saddr {{ {a} }} ip daddr {{ {b} }} {rule}" for a, b in ways[direction]]
         self._apply()
 
     def heal(self, cut_id: int) -> None:
