@@ -287,8 +287,9 @@ impl App {
                 self.snapshots
                     .push_back((id, self.state.to_snapshot(self.snapshot_ballast).into()));
             }
-            (Event::Excluded, Stage::Member { .. }) => {
+            (Event::Excluded, Stage::Member { refusals, .. }) => {
                 tell!("is excluded");
+                refusals.told_excluded()?;
                 self.stage = Stage::Excluded;
             }
             (

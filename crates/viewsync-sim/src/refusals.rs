@@ -67,6 +67,16 @@ impl Refusals {
         Ok(())
     }
 
+    pub fn told_excluded(&self) -> Checked {
+        let paid = self.in_minority || self.unexplained_since.is_none();
+        require!(
+            paid,
+            "refused-for-cause",
+            "a stay ends without word of the minority that refused"
+        );
+        Ok(())
+    }
+
     /// The process or its application was held up, which excuses a late explanation.
     pub fn excuse(&mut self, now: Micros) {
         self.unexplained_since = self.unexplained_since.map(|_| now);

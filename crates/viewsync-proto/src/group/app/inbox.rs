@@ -150,9 +150,13 @@ impl Inbox {
         self.push(now, Some(Event::SnapshotEnd), Some(mark), Some(Done::SnapshotEnd), 0);
     }
 
-    /// Ends a stay or a transfer. What the application has not taken yet, it never sees.
+    /// Ends a stay or a transfer. What the application has not taken yet, it never sees, but for a
+    /// minority: that explains the refusals and doubts that it has had.
     pub fn cut_short(&mut self, now: Time) {
-        self.waiting.retain(|entry| matches!(entry.event, Some(Event::Excluded)));
+        self.waiting.retain(|entry| matches!(entry.event, Some(Event::Minority | Event::Excluded)));
+        if self.in_stay && self.minority_untold {
+            self.push_event(now, Event::Minority);
+        }
         self.taken.iter_mut().for_each(|slip| (slip.done, slip.bytes) = (None, 0));
         (self.bytes, self.gate, self.snapshots_untaken) = (0, Gate::Shut, 0);
         (self.minority, self.minority_untold, self.told_minority) = (false, false, false);
