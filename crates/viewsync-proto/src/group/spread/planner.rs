@@ -24,6 +24,9 @@ const SLOW_ROUND: Duration = Duration::from_millis(3);
 const WEIGHING_PERIOD: Duration = Duration::from_secs(1);
 /// Above a busy host's hiccups, and well below TCP's shortest retransmission timeout.
 const SHORTEST_STALL: Duration = Duration::from_millis(25);
+/// In beats: how long a view's first wave is given. All the quick tries must fit well inside the
+/// five seconds in which a group recovers.
+const FIRST_WAVE_BEATS: u32 = 3;
 /// How many layouts are tried in quick succession, and how many beats each later one is given.
 const QUICK_TRIES: u32 = 3;
 const LAST_RESORT_BEATS: u32 = 50;
@@ -99,7 +102,9 @@ impl Planner {
     }
 
     fn stalls_at(&self, cx: &Context) -> Option<Time> {
-        let usual = self.round.map_or(10 * cx.beat(), |round| (3 * round).max(SHORTEST_STALL));
+        let usual = self
+            .round
+            .map_or(FIRST_WAVE_BEATS * cx.beat(), |round| (3 * round).max(SHORTEST_STALL));
         // A new layout has its handshakes to do first, and may not be the cure at all.
         // After a few, it is a member that is slow, and each would only undo that member's progress.
         let wait = if self.tries < QUICK_TRIES {
