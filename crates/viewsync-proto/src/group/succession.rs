@@ -41,12 +41,10 @@ impl Group {
             }
             Role::Installing(_) => self.step_installing(cx),
             Role::Learning(learner) => {
-                let reaches_all =
-                    learner.view.members.iter().all(|m| self.survey.has_answer_from(&m.server));
                 if self.survey.has_answer_from(&learner.donor.server) {
                     learner.donor_answered_at = cx.now;
                 }
-                let lesson = learner.poll(cx, &mut self.app.inbox, &mut self.backlog, reaches_all);
+                let lesson = learner.poll(cx, &mut self.app.inbox, &mut self.backlog, &self.survey);
                 let view = learner.view.clone();
                 self.hear_of(cx, view);
                 lesson.map(|lesson| self.end_learning(cx, lesson)).is_some()

@@ -73,3 +73,29 @@ fn a_joiner_on_a_long_path_fetches_a_large_cut_before_it_is_taken_for_silent() {
     let sizes: Vec<_> = stage.views().iter().map(Vec::len).collect();
     assert_eq!(sizes, [20, 19, 20]);
 }
+
+#[test]
+fn a_ready_learner_whose_view_has_no_member_left_hears_of_its_end_from_their_successors() {
+    let (mut stage, [a, b, c, d, e]) = Stage::of();
+    for (leaver, rest) in [(e, &[a, b, c, d][..]), (d, &[a, b, c]), (c, &[a, b])] {
+        stage.leave(leaver, 0);
+        stage.until_view_of(rest);
+    }
+    stage.wait(1000 * MS);
+    stage.join(c, 0);
+    stage.until_it(c, "a learner is ready to be admitted");
+    stage.isolate(c);
+    stage.reset(c, a);
+    stage.reset(c, b);
+
+    stage.join(d, 0);
+    stage.join(e, 0);
+    stage.until_view_of(&[a, b, d, e]);
+    for (leaver, rest) in [(a, &[b, d, e][..]), (b, &[d, e])] {
+        stage.leave(leaver, 0);
+        stage.until_view_of(rest);
+        stage.crash(leaver);
+    }
+    stage.heal();
+    stage.until_view_of(&[c, d, e]);
+}

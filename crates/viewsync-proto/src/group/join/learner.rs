@@ -11,6 +11,7 @@ use super::backlog::{Backlog, Overflow};
 use super::feed::Item;
 use crate::chunk::cost_of;
 use crate::event::Event;
+use crate::group::anew::Survey;
 use crate::group::app::{Done, Inbox};
 use crate::group::context::Context;
 use crate::group::stream::Streams;
@@ -185,14 +186,27 @@ impl Learner {
         !std::mem::replace(&mut self.stranded, true)
     }
 
-    /// `reaches_all` is whether every member of `self.view` has answered lately.
+    /// The view's own members may all have left the group since, so
+    /// those who are in a later view are asked too.
+    fn ask_how_it_ended(&self, cx: &mut Context, survey: &Survey) {
+        let id = self.view.id;
+        cx.send_to_ranks(&self.view, Ranks::all(self.view.members.len()), InView::Behind);
+        for (server, standing) in survey.standings() {
+            let is_later = |view: &Arc<View>| view.id.epoch == id.epoch && view.id > id;
+            if standing.place.primary && standing.place.view.as_ref().is_some_and(is_later) {
+                cx.send_in(id, server, InView::Behind);
+            }
+        }
+    }
+
     pub fn poll(
         &mut self,
         cx: &mut Context,
         inbox: &mut Inbox,
         backlog: &mut Backlog,
-        reaches_all: bool,
+        survey: &Survey,
     ) -> Option<Lesson> {
+        let reaches_all = self.view.members.iter().all(|m| survey.has_answer_from(&m.server));
         if let Some(lesson) = self.replay(cx, inbox, backlog) {
             return Some(lesson);
         }
@@ -209,7 +223,7 @@ impl Learner {
             }
             if beat && self.committed {
                 debug!("a ready learner has lost its donor, and asks how the view ends");
-                cx.send_to_ranks(&self.view, Ranks::all(self.view.members.len()), InView::Behind);
+                self.ask_how_it_ended(cx, survey);
             }
             return (!self.committed).then_some(Lesson::Abandoned);
         }
