@@ -12,6 +12,12 @@ judges for about four more, and records 4 GB. That rewrites the figures in [the 
 | a70bcde | | the same record, with the stricter judges of 66e5442 | | **failed**: that, and `connections-last`. `pipelines-in-order` had no case, as the record did not yet name connections |
 | c2e9c00 | 1499533140 | the two cache fleets, 10 minutes | 655 | held, though the bug below was still there |
 | 14c7568 | 664582668 | `small` and the two cache fleets, 7 minutes | 681 | held. Too short to show that the bug is gone |
+| 4fef5bf | 422702016 | `small` alone, with the failed run's seed and bouts, 30 minutes | 883 | held, over 303 new epochs |
+| 4fef5bf | 376484419 | six fleets, with four new bouts, 5 minutes | 728 | held |
+| 1145585 | 746922778 | short, with a fifth new bout | | **failed**: `doubts`, once |
+| efa2117 | 718099669 | `slow_survivor`, `squeeze` and `lose_client` only, on `small` and `tight`, 4 minutes | 349 | **failed**: `doubts`, once |
+| 1c6343f | the last two | the same two runs, and 4 minutes of `slow_survivor` alone | | held |
+| 1c6343f | 3053559724 | full, six fleets, 30 minutes | 6,056 | **held**: every judge, and the audit. It was run once |
 
 ## "Nothing lost", with 17 messages missing
 
@@ -28,6 +34,19 @@ nothing from an earlier view until a message of the new one is stable (f0c0517),
 The cache fleets never showed it: they cannot make the cache's application slow. The audit passed it too.
 Before calling a judge too strict, ask whether an application would assume what the judge assumes.
 
+One case in 30 minutes is too rare to show that a fix works, so a bout now aims at it (`slow_survivor`). Played alone, it broke `origins` three
+times in 84 s at a70bcde, and never at 1c6343f, where 99 founders were a view behind.
+
+## In doubt, with no word of a minority
+
+The same bout found a second bug. In a view of two, s03 was killed while s01's client was slow. The client read "in doubt" for a send, then "stable",
+then `excluded`, and never `minority`: outcomes overtake other events, and the exclusion threw away the unread `minority`. Each answer was true,
+but the application was never told why it had got them.
+
+**Again the judge was blamed first**, and a replacement was written that took the driver's word for the minority. Its reviewer rejected it and
+fixed the system (1c6343f): an unread minority now survives the exclusion, and comes just before it. The judge is unchanged. Two failures in about 60 such
+bouts became none in about 140, which alone would be thin; the simulator fails at seeds 68, 84 and 385 without the fix.
+
 ## 153 requests lost by "a server that nobody had ended"
 
 Here the judge was wrong, on its first use. A cache server took 3 s to exit after SIGTERM, and the judge took the fault to be over when
@@ -36,10 +55,11 @@ holds on the same record.
 
 ## Creep
 
-Ten servers lived for 25 minutes of the full run. Between the second and last quarters, descriptors grew by at most 1 and disk by 1 byte.
+Ten servers lived for 25 minutes of the first full run. Between the second and last quarters, descriptors grew by at most 1 and disk by 1 byte.
 Resident memory grew by at most 3.2 MiB, against a limit of 4: one sidecar stepped from 12.8 to 15.7 MiB halfway, and ended at 16.0.
 The others ended within 0.7 MiB of where they stood after five minutes, eight of the nine above it. So a leak of a MiB or two an
 hour is not ruled out. No group's gauge passed 3.3 of its 8 MiB, so the run shows that the budget is kept, not what happens at its edge.
+At 1c6343f twelve servers lived as long, and the most that any grew was 1.3 MiB, one descriptor and no disk.
 
 ## What a second reading added
 
@@ -55,12 +75,32 @@ The judges were also tried on real servers with planted mistakes, one short run 
 | counting held as stable | `stable-means-saved`, 2,211 of 5,362 |
 | a tied send goes out in the next view | `tied-sends`, 11 of 1,332 |
 
-## The clocks of the first audit on 100 machines
+## What a third reading added
 
-[That audit](../docs/machines.md) passed only once each machine's measured offset was taken off its times. As a method this corrects the input,
+| bout | what it showed, in short runs of that bout |
+| --- | --- |
+| `stuck_group`, with the judge `groups-apart` | Other groups answered within 216 ms. A first draft saw 2.8 s, from the group's own flood in the bout before, so the load is now drained first |
+| `squeeze`, and the fleet `tight` | The gauge reached 2.5 MiB of a 1 MiB budget, where 3 are allowed; 2.5 of 2; 3.0 of 4; and 6.0 of 8. So a small budget really is overshot, as documented |
+| `restart_while_halted` | No answer from a halted group, through 124 restarts |
+| `break_forwarding` | Each write happened once, through 107 silences and resets. Three were `INDOUBT`, after 10 s of such faults back to back |
+
+None of these four has been tried on a server with a planted mistake.
+
+## The audits on 100 machines
+
+**The first** passed only once each machine's measured offset was taken off its times. As a method this corrects the input,
 and loosens nothing: a history must be on one clock, the record and the 100 ms allowance were the same, and a message that arrives intact before it was sent
 can only be a clock's fault. Raising the allowance would have been a loosening.
 
 But the result could not be verified, since the history, the offsets and the script were not kept. The offsets were measured once, afterwards, and the 77
 reports at 20 ms are unexplained. And 100 ms is longer than a typical send takes to become stable, so an early "stable" would mostly have passed. That every
 survivor delivered each stable message needs no clock, and stands.
+
+**[The second](../docs/machines.md)**, at 4fef5bf, had its clocks set beforehand (they were within -11.7 and +6.5 ms afterwards), an allowance of 50 ms that was
+named in advance, and no shifted times. It was audited again here, from the same 3.3 million deliveries. As first recorded it **breaks `minority-detected` four
+times**, and nothing else. One partition took up to 1.6 s to heal, the record dates a heal at its end, and four members said `primary` 0.44 to 0.58 s into it.
+
+That record is wrong, and the history itself shows it: messages crossed the cut from 1.0 s, and servers heard of their exclusion from 0.48 s. Nobody said `primary`
+in the 3 s before the heal began. With each heal dated at its start, and the same process files, every promise holds, also with only 20 ms between clocks.
+But that second record is not as strict by itself, since it leaves 1,382 calm periods for `recovery` to judge, against 1,580. So both count: `minority-detected`
+holds on the second, with the same 265 cases, and the rest hold on both. `minority-stable` had no case.
