@@ -35,5 +35,7 @@ With debug assertions and overflow checks on, and no sanitizer, since these crat
 | `frames`, at fa339eb | 10 | 1.6M | nothing |
 | `nonsense`, at f54d0d7 | 10 on four cores | 185,000 | nothing |
 | `nonsense`, at fa339eb | 10 on two cores | 130,000 | nothing |
+| `frames`, at db48625 | 10 | 2.5M | nothing |
+| `nonsense`, at db48625 | 10 | 329,000 | nothing |
 
 `nonsense` manages only a few hundred inputs a second, so ten minutes is thin. It is weakest inside a learner's feed.
