@@ -12,7 +12,7 @@ Each member logged its opinions, and a probe on each machine logged its own stal
 | One process is starved | It logged "this server was stalled" twice in 300 ms, and was dropped as `Silent`. It happens most while a fleet starts, when six processes on one core shake hands and build their states. |
 | A non-neighbour has only 300 ms to answer an alert | Seventeen observers accused one member at once, none of which had heard from it for 32 s. |
 
-The machines' network was the first suspect, but TCP was not at fault: in 30 s on all 100, no connection had bytes unacknowledged for 200 ms. The cores were 50 to 99% busy,
+TCP was the first suspect, but sampling every connection on all 100 for 30 s found none stuck for 200 ms, while p99 was 254 ms. That run had no eviction for a broken link, so why those paths stall is not known. The cores were 50 to 99% busy,
 mostly with packets, and the busiest lost 30% of their time to the hypervisor in slices of 25 ms.
 
 ## Options
@@ -27,8 +27,16 @@ Lateness is a ping's round trip less the fastest on that connection, so distance
 on the saturated ones. The first guess, that 50 such delays should be borne, changed nothing for most of them, and machines at 3 to 7 ms were among those that stalled. So it is 150, and at most
 three times `evict_after`. An alert is raised later in the same proportion, since it is itself a load.
 
-The price: on congested machines a member that has really paused stalls its group for up to 1.5 s longer than a flush.
-[The runs](../docs/machines.md) say what remains.
+| `fleet-peak` on the same 100 machines, one run each | seconds | healthy evicted |
+| --- | --- | --- |
+| `a70bcde` | 60, 25, 120 | 0, 1, 4 |
+| 50 delays | 120 | 0 |
+| 150 delays | 180 | 1 |
+
+These are too few to rank, and this set of machines was kinder than the first. The longer run with faults fell from 103 to 6, but on other machines and with other changes. Evictions before the warm-up
+are not counted, and are not cured: a server that has only just started has measured nothing.
+
+The price: on saturated machines a member that has really gone silent is dropped after up to 3.3 s, where it was 1.9. [The runs](../docs/machines.md) say what remains.
 
 ## An even split that heals
 

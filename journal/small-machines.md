@@ -53,9 +53,19 @@ the round trip, up to 32 ms, would relieve them. In one 40 s run of each, on top
 | 8 ms | 39/225/381 | 14.8 | 13,800 | 5 |
 | the round trip | 37/360/975 | 14.1 | 12,600 | 1 |
 
-That is too little, and too mixed, for another mechanism. It was dropped, and is not in the history. Evictions on saturated machines remain unsolved.
+That is too little, and too mixed, for another mechanism. It was dropped, and is not in the history. The evictions were [dealt with later](patience.md).
 
-## Two false alarms
+## A second of the wrong width, and a fetch from the wrong holder
+
+On 40 slow machines a quiet second of `hot-churn` had a p99 of 41 to 90, and the whole run 344. The rest came from the second after each kill, for two reasons. Every view began with a fan-out of 6, which
+swamped the root until it was narrowed a second later. And a coordinator's offer of part of the cut made it the fetcher's source for the rest, which it lacked, so both flushes waited 100 ms (`14c7568`).
+With that mended and the width kept from view to view, p99 was 170. But on 40 faster machines the kept width lost, 82 against 55: one hiccup narrowed the tree, and since a narrow tree has longer waves, bytes
+for each wave never fell far enough to widen it again. So the width now follows bytes a second (`c4739fa`).
+
+## False alarms
 
 The first merge of the five-minute run found 55 broken promises. It had been given the times at which faults were planned, and two slow replacements had put the later ones off by up to 100 s. With
 the times at which they happened it found none. And the audit's first verdict came from clocks 142 ms apart, where we had assumed a few tens. Measure the clocks before a run, and record faults as they fire.
+
+The second audit, with the clocks set, reported four members as having found their majority during a cut. The heal had taken 1.4 s to reach every machine, and the history dated it at the end.
+Messages had crossed the cut by then. [Both verdicts](../docs/machines.md#the-runs-that-failed) are kept.
