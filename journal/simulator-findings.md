@@ -80,3 +80,13 @@ acknowledgement or stale proposal that would do the harm. [docs/testing.md](../d
 
 Marks were chosen over test hooks because they cost the protocol nothing and cannot fall out of date: any new log
 event is at once a place to strike and a line in the report of rare branches.
+
+## Two more stalls in a million
+
+Any change to timing deals every seed anew. At 1c6343f two of the million failed, both on liveness.
+
+- **460372.** A ready learner waited for ever to hear how its view had ended, because that view's only member had left the group. It now
+  also asks those in later views (3671b26), and a story holds that.
+- **505334.** One of 30 members had slow links to several others, but not to a majority, so nobody could be blamed. With no round trip measured
+  yet, the root waited 1, 2 and 4 s between layouts. It now starts at 300 ms (0cf3fe4), and that seed recovers in 3.7 s. This only improves the odds:
+  layouts take no account of which links are slow, and there is no story for it.
