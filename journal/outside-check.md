@@ -18,6 +18,7 @@ judges for about four more, and records 4 GB. That rewrites the figures in [the 
 | efa2117 | 718099669 | `slow_survivor`, `squeeze` and `lose_client` only, on `small` and `tight`, 4 minutes | 349 | **failed**: `doubts`, once |
 | 1c6343f | the last two | the same two runs, and 4 minutes of `slow_survivor` alone | | held |
 | 1c6343f | 3053559724 | full, six fleets, 30 minutes | 6,056 | **held**: every judge, and the audit. It was run once |
+| 3671b26 | 2340826529 | full, six fleets, 30 minutes, after the last fixes | 6,695 | **held**: every judge, and the audit. It was run once |
 
 ## "Nothing lost", with 17 messages missing
 
