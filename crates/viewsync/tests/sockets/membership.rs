@@ -1,6 +1,6 @@
 //! Crashing, joining, leaving, and being cut off.
 
-use viewsync::{Change, Event, Origin, Outcome, Refusal, SendError, Server};
+use viewsync::{Change, Event, Events, Group, Origin, Outcome, Refusal, SendError, Server};
 
 use crate::harness::*;
 
@@ -9,6 +9,14 @@ const ALL: [&str; 3] = ["a", "b", "c"];
 fn last_change(cluster: &Cluster, name: &str) -> Vec<(String, Change)> {
     let changes = cluster.status(name).recent_views.pop().unwrap().changes;
     changes.into_iter().map(|(server, change)| (server.to_string(), change)).collect()
+}
+
+/// A member in its first view, whose events nobody reads from then on.
+async fn join_bare(cluster: &Cluster, name: &'static str) -> (Server, Group, Events) {
+    let server = Server::start(cluster.fleet_of(name), name).await.unwrap();
+    let (group, mut events) = server.join(GROUP).unwrap();
+    while !matches!(soon(events.next()).await.unwrap(), Event::View { .. }) {}
+    (server, group, events)
 }
 
 #[tokio::test]
@@ -91,9 +99,7 @@ async fn a_leaver_loses_no_send_and_can_join_again() {
 async fn dropping_every_handle_leaves_and_frees_the_port() {
     let mut cluster = Cluster::of(&ALL);
     let (a, _b) = (cluster.start("a").await, cluster.start("b").await);
-    let server = Server::start(cluster.fleet_of("c"), "c").await.unwrap();
-    let (group, mut events) = server.join(GROUP).unwrap();
-    while !matches!(soon(events.next()).await.unwrap(), Event::View { .. }) {}
+    let (server, group, events) = join_bare(&cluster, "c").await;
     a.view_of(&ALL).await;
 
     let unread = a.group.try_send(b"never read by c").unwrap();
@@ -171,9 +177,7 @@ async fn after_a_majority_restarts_the_survivor_founds_a_new_epoch_with_its_stat
 async fn dropping_the_events_with_an_own_send_unread_leaves_without_an_eviction() {
     let mut cluster = Cluster::of(&ALL);
     let (a, _b) = (cluster.start("a").await, cluster.start("b").await);
-    let server = Server::start(cluster.fleet_of("c"), "c").await.unwrap();
-    let (group, mut events) = server.join(GROUP).unwrap();
-    while !matches!(soon(events.next()).await.unwrap(), Event::View { .. }) {}
+    let (_server, group, events) = join_bare(&cluster, "c").await;
     a.view_of(&ALL).await;
 
     group.try_send(b"never read by its sender").unwrap();
