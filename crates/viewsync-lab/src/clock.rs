@@ -38,6 +38,11 @@ impl Clock {
         Clock { boot: date.as_micros() as Micros - Clock { boot: 0 }.now() }
     }
 
+    #[cfg(test)]
+    pub fn set_back(self, by: Micros) -> Clock {
+        Clock { boot: self.boot - by }
+    }
+
     pub fn now(self) -> Micros {
         read(ClockId::CLOCK_MONOTONIC).expect("there is a monotonic clock") + self.boot
     }

@@ -9,7 +9,8 @@ use clap::Args;
 use nix::sys::statvfs::statvfs;
 use tempfile::TempDir;
 
-use crate::clock::{Clock, MILLISECOND, Micros, from_seconds};
+use crate::clock::{Clock, MILLISECOND, Micros, from_seconds, to_millis};
+use crate::paths::{self, Offset, Survey};
 use crate::plan::layout::Layout;
 use crate::plan::load::load;
 use crate::plan::scenario::{Kind, Scenario};
@@ -59,12 +60,13 @@ impl Outputs {
         layout: &Layout,
         parts: &[Part],
         timeline: &Timeline,
+        outages: &[Timeline],
         skew: Micros,
     ) -> Result<bool> {
-        let report = report::build(layout, parts, timeline, skew);
+        let report = report::build(layout, parts, timeline, outages, skew);
         say(&table::render(&report));
         if let Some(folder) = &self.history {
-            history::write_faults(folder, layout, timeline, parts[0].finished - skew)?;
+            history::write_faults(folder, layout, timeline, parts[0].finished - skew, skew)?;
         }
         let json = serde_json::to_string_pretty(&report)? + "\n";
         for (path, text) in [(&self.report, json), (&self.html, page::render(&report))] {
@@ -126,7 +128,62 @@ impl Run {
         announce(&site.layout);
         let (window, finished) = supervisor::run_alone(&site)?;
         let parts = [account::settle(&site, window, finished)?];
-        self.outputs.write(&site.layout, &parts, &report::timeline_of(&parts), 0)
+        self.outputs.write(&site.layout, &parts, &report::timeline_of(&parts), &[], 0)
+    }
+}
+
+#[derive(Args)]
+struct Place {
+    /// Every machine's name or address, in the same order everywhere
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',', required = true)]
+    hosts: Vec<String>,
+    /// This machine's place in --hosts, from 0
+    #[arg(long)]
+    index: usize,
+}
+
+impl Place {
+    fn check(&self) -> Result<()> {
+        ensure!(self.index < self.hosts.len(), "--index must be below {}", self.hosts.len());
+        ensure!(self.hosts.len() > 1, "on one machine, use `run`");
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Paths {
+    #[command(flatten)]
+    source: Source,
+    #[command(flatten)]
+    place: Place,
+    /// When the dialling begins, in Unix time. The machine answers at once
+    #[arg(long, value_name = "SECONDS")]
+    start: f64,
+    /// How long after --start a path that has not answered counts as dead
+    #[arg(long, value_name = "SECONDS", default_value_t = 30.0)]
+    for_s: f64,
+    /// Every machine listens on this port
+    #[arg(long, default_value_t = 7099)]
+    port: u16,
+}
+
+impl Paths {
+    /// True if every path answered.
+    pub fn execute(self) -> Result<bool> {
+        self.place.check()?;
+        let Place { hosts, index } = self.place;
+        let times = (from_seconds(self.start), from_seconds(self.start + self.for_s));
+        ensure!(Clock::set_to_date().now() < times.1, "started too late");
+        let layout = Layout::deal(self.source.load()?, hosts.len());
+        let network = Network::Machines { hosts: hosts.clone(), base_port: self.port };
+        let Survey { peers, dead, clock } = paths::survey(&layout, &network, index, times)?;
+        let clock = clock.map_or("no clock".into(), |Offset { ahead, error }| {
+            format!("{:+.1} ms ~{:.1}", to_millis(ahead), to_millis(error))
+        });
+        let names: String = dead.iter().map(|&machine| format!(" {}", hosts[machine])).collect();
+        let heading = if dead.is_empty() { "" } else { " dead:" };
+        say(&format!("{}/{peers} {clock}{heading}{names}", peers - dead.len()));
+        Ok(dead.is_empty())
     }
 }
 
@@ -134,12 +191,8 @@ impl Run {
 pub struct Share {
     #[command(flatten)]
     source: Source,
-    /// Every machine's name or address, in the same order everywhere
-    #[arg(long, value_name = "A,B,...", value_delimiter = ',', required = true)]
-    hosts: Vec<String>,
-    /// This machine's place in --hosts, from 0
-    #[arg(long)]
-    index: usize,
+    #[command(flatten)]
+    place: Place,
     /// When the warm-up begins, in Unix time. Servers start at once, and form their groups before it
     #[arg(long, value_name = "SECONDS")]
     start: f64,
@@ -165,9 +218,8 @@ pub struct Share {
 
 impl Share {
     pub fn execute(self) -> Result<()> {
-        let scenario = self.source.load()?;
-        ensure!(self.index < self.hosts.len(), "--index must be below {}", self.hosts.len());
-        ensure!(self.hosts.len() > 1, "on one machine, use `run`");
+        self.place.check()?;
+        let (scenario, Place { hosts, index }) = (self.source.load()?, self.place);
         ensure!(self.certs.is_some() || !scenario.fleet.tls, "this scenario needs --certs");
         ensure!(
             scenario.faults.iter().all(|fault| fault.kind != Kind::Cut),
@@ -175,13 +227,13 @@ impl Share {
         );
         let window = scenario.window(from_seconds(self.start));
         // Runs are told apart by their start, so that one never takes up another's records.
-        let run = format!("{}-{}", self.start, self.index);
+        let run = format!("{}-{index}", self.start);
         let records = self.keep.join(&run);
         fs::create_dir_all(&self.out)?;
         let site = Site {
-            layout: Layout::deal(scenario, self.hosts.len()),
-            machine: self.index,
-            network: Network::Machines { hosts: self.hosts, base_port: self.base_port },
+            layout: Layout::deal(scenario, hosts.len()),
+            machine: index,
+            network: Network::Machines { hosts, base_port: self.base_port },
             clock: Clock::set_to_date(),
             diary: Diary::open(&records)?,
             data: self.data.map_or(records.join("data"), |folder| folder.join(&run)),
@@ -252,8 +304,8 @@ impl Merge {
             folders.iter().try_for_each(|folder| gather_history(folder, history))?;
         }
         let (mut timeline, skew) = (report::timeline_of(&parts), self.clock_skew_ms * MILLISECOND);
-        outside::apply(&outside, &layout, &mut parts, &mut timeline, skew);
-        self.outputs.write(&layout, &parts, &timeline, skew)
+        let outages = outside::apply(&outside, &layout, &mut parts, &mut timeline, skew);
+        self.outputs.write(&layout, &parts, &timeline, &outages, skew)
     }
 }
 

@@ -10,6 +10,7 @@ mod clock;
 mod commands;
 mod histogram;
 mod judge;
+mod paths;
 mod plan;
 mod record;
 mod report;
@@ -29,6 +30,8 @@ use clap::Parser;
 enum Command {
     /// Runs a scenario on this machine, with a process for each server
     Run(commands::Run),
+    /// Tries the paths that this machine's share will need. Exits with 1 if any is dead
+    Paths(commands::Paths),
     /// Runs this machine's share of a scenario that is spread over many, and writes its part
     Share(commands::Share),
     /// Joins the parts of a run on many machines, judges the promises, and reports
@@ -43,6 +46,7 @@ enum Command {
 fn main() -> ExitCode {
     let all_held = match Command::parse() {
         Command::Run(run) => run.execute(),
+        Command::Paths(paths) => paths.execute(),
         Command::Share(share) => share.execute().map(|()| true),
         Command::Merge(merge) => merge.execute(),
         Command::Certs(certs) => certs.execute().map(|()| true),

@@ -177,5 +177,38 @@ fn machines_merge_and_one_takes_up_its_share_after_a_power_loss() {
     std::fs::write(folder.path().join("outside.toml"), outage).unwrap();
     let report = report_of(&folder, "merge", "parts --faults outside.toml");
     assert_eq!((count(&report, "/machines"), report["faults"].as_array().unwrap().len()), (5, 2));
+    assert!(report["outages"][0]["kept_majority"][0]["new_view_ms"].is_number());
     assert_eq!(due(&report), due(&report_of(&folder, "run", "--set fault=[]")));
+}
+
+#[test]
+fn paths_waits_for_a_late_machine_and_names_a_missing_one_only_where_it_is_needed() {
+    // Two groups of three, on six machines.
+    let folder = scenario(6, 1, "");
+    let hosts: Vec<String> =
+        (1..=6).map(|machine| format!("127.8.{}.{machine}", std::process::id() % 250)).collect();
+    let port = std::net::TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
+    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let start = now();
+    let paths = |index: usize| {
+        let groups = "--set fleet.groups.0.count=2 --set fleet.groups.0.size=3";
+        let place = format!("--hosts {} --index {index} --port {port}", hosts.join(","));
+        let arguments = format!("{groups} {place} --start {start} --for-s 6");
+        lab(&folder, "paths", &arguments).stdout(Stdio::piped()).spawn().unwrap()
+    };
+    let mut machines: Vec<Child> = (0..4).map(paths).collect();
+    wait_for("the first dials to fail", || now() > start + 2.5);
+    machines.push(paths(4));
+    let mut failed = 0;
+    for output in machines.into_iter().map(|machine| machine.wait_with_output().unwrap()) {
+        let said = String::from_utf8(output.stdout).unwrap();
+        assert!(said.contains(" ms ~"), "{said}");
+        if output.status.success() {
+            assert!(said.starts_with("2/2 ") && said.len() < 24, "{said}");
+        } else {
+            assert!(said.starts_with("1/2 ") && said.ends_with(&format!("dead: {}\n", hosts[5])));
+            failed += 1;
+        }
+    }
+    assert_eq!(failed, 2);
 }

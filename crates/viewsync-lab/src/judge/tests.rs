@@ -92,7 +92,7 @@ impl Run {
     }
 
     /// The second server dies too, and the first founds an epoch from this many messages.
-    fn form_anew(&mut self, count: u64) {
+    pub fn form_anew(&mut self, count: u64) {
         self.kill(1, 20 * SECOND);
         self.stay(0).excluded_at = 21 * SECOND;
         let me = Member { stay: 2, ..member(0) };
@@ -216,4 +216,23 @@ fn each_deadline_can_fail() {
     });
     assert_breaks("no-crash", |run| run.timeline.0.clear());
     assert_breaks("no-crash", |run| run.lives[2].died = KILL - SECOND);
+}
+
+#[test]
+fn a_fault_of_uncertain_time_is_judged_wherever_every_possible_time_agrees() {
+    // The cut began between 10 and 12 s, and ended up to 2 s after `until`.
+    let broken = |until, told, answered| {
+        broken_by(|run| {
+            run.cut_instead();
+            (run.timeline.0[0].until, run.timeline.0[0].slack) = (until, 2 * SECOND);
+            (run.stay(2).spells[0].from, run.stay(2).spells[0].until) = (told, until);
+            run.survivors(|run, s| run.stay(s).views[1].at = answered);
+        })
+    };
+    let (due, healed) = (KILL + 7 * SECOND, KILL + 7 * SECOND + 1);
+    assert_eq!(broken(healed, due, due), [""; 0]);
+    assert_eq!(broken(healed + 1, due + 1, due), ["minority-detected"]);
+    assert_eq!(broken(healed, due, due + 1), ["recovery"]);
+    // It may have healed before the deadline.
+    assert_eq!(broken(due, due + 1, due + 1), [""; 0]);
 }

@@ -2,7 +2,7 @@
 //! docs/lab.md describes the lines.
 
 use std::fmt::Arguments;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
@@ -44,14 +44,63 @@ impl History {
     }
 }
 
+/// Which end of its slack a record takes for a time.
+#[derive(Clone, Copy)]
+enum Dating {
+    Earliest,
+    /// The time that `merge` was told, without the allowance for clocks that `Earliest` has.
+    AsListed,
+    Latest,
+}
+
+/// A history has one time for each fault and each undo, and no choice of those is fair to every
+/// promise. So there is a record for each extreme: its folder, and how it dates the two.
+const EXTREMES: [(&str, Dating, Dating); 3] = [
+    ("early", Dating::Earliest, Dating::AsListed),
+    ("shortest", Dating::Latest, Dating::Earliest),
+    ("late", Dating::Latest, Dating::Latest),
+];
+
+/// Completes a folder of the processes' files, with every fault as long as it can have been. If
+/// any time is uncertain, the other extremes go in folders inside it.
 pub fn write_faults(
     folder: &Path,
     layout: &Layout,
     timeline: &Timeline,
     end: Micros,
+    skew: Micros,
+) -> io::Result<()> {
+    if timeline.0.iter().any(|fault| fault.slack > 0) {
+        let processes = folder.read_dir()?.collect::<io::Result<Vec<_>>>()?;
+        for (name, begun, undone) in EXTREMES {
+            let other = folder.join(name);
+            fs::create_dir(&other)?;
+            for file in &processes {
+                let link = other.join(file.file_name());
+                fs::hard_link(file.path(), &link)
+                    .or_else(|_| fs::copy(file.path(), &link).map(drop))?;
+            }
+            write_record(&other, layout, timeline, end, skew, (begun, undone))?;
+        }
+    }
+    write_record(folder, layout, timeline, end, skew, (Dating::Earliest, Dating::Latest))
+}
+
+fn write_record(
+    folder: &Path,
+    layout: &Layout,
+    timeline: &Timeline,
+    end: Micros,
+    skew: Micros,
+    (begun, undone): (Dating, Dating),
 ) -> io::Result<()> {
     let mut events = Vec::new();
     for fault in timeline.0.iter().filter(|fault| fault.at < end) {
+        let date = |time: Micros, dating| match dating {
+            Dating::Earliest => time.min(end),
+            Dating::AsListed => (time + skew.min(fault.slack)).min(end),
+            Dating::Latest => (time + fault.slack).min(end),
+        };
         let servers = layout.server_names(&fault.servers);
         let mut line = json!({ "id": fault.id, "do": fault.kind, "servers": servers });
         if fault.kind == Kind::Cut {
@@ -59,9 +108,10 @@ pub fn write_faults(
             line["from"] = json!(layout.server_names(&far));
             line["direction"] = json!(fault.direction);
         }
-        events.push((fault.at, "fault", line.clone()));
+        let at = date(fault.at, begun);
+        events.push((at, "fault", line.clone()));
         if fault.until != NEVER {
-            events.push(((fault.until + fault.slack).min(end), "undo", line));
+            events.push((date(fault.until, undone).max(at), "undo", line));
         }
     }
     events.sort_by_key(|&(at, ..)| at);
@@ -71,4 +121,38 @@ pub fn write_faults(
         (line["t"], line["ev"]) = (json!(at), json!(event));
         lines::append(&file, &line)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+    use crate::plan::load::parse;
+    use crate::record::timeline::Fault;
+
+    /// The times in each record of a cut from 100 to `until`, if there is such a record.
+    fn times(until: Micros, slack: Micros) -> [Option<Vec<i64>>; 4] {
+        let scenario = parse(include_str!("../../../../scenarios/flush-crash.toml")).unwrap();
+        let folder = tempfile::TempDir::new().unwrap();
+        fs::write(folder.path().join("s0.jsonl"), "seen").unwrap();
+        let cut = Fault { until, slack, ..Fault::new(0, Kind::Cut, vec![0], 100) };
+        write_faults(folder.path(), &Layout::deal(scenario, 2), &Timeline(vec![cut]), 999, 2)
+            .unwrap();
+        ["", "early", "shortest", "late"].map(|name| {
+            let record = folder.path().join(name);
+            assert_eq!(fs::read(record.join("s0.jsonl")).ok()?, b"seen");
+            let lines: Vec<Value> = lines::read_from(&record.join(FAULTS), &mut 0).unwrap();
+            assert!(lines.iter().map(|line| &line["ev"]).eq(["fault", "undo", "end"].iter()));
+            Some(lines[..2].iter().map(|line| line["t"].as_i64().unwrap()).collect())
+        })
+    }
+
+    #[test]
+    fn an_uncertain_fault_is_written_at_each_extreme_and_never_undone_before_it_began() {
+        let all = |records: [[i64; 2]; 4]| records.map(|times| Some(times.to_vec()));
+        assert_eq!(times(200, 10), all([[100, 210], [100, 202], [110, 200], [110, 210]]));
+        assert_eq!(times(105, 10), all([[100, 115], [100, 107], [110, 110], [110, 115]]));
+        assert_eq!(times(200, 0), [Some(vec![100, 200]), None, None, None]);
+    }
 }

@@ -21,6 +21,12 @@ pub fn healthy_evicted<'a>(
     dropped
 }
 
+/// How many of those there were before the warm-up began.
+pub fn healthy_evicted_starting(story: &Story<'_>) -> usize {
+    let early = story.successions().filter(|(_, new)| new.view.at < story.times.window.warmup);
+    early.map(|(old, new)| healthy_evicted(story, old, new).len()).sum()
+}
+
 /// The latest fault that a member's removal can be put down to.
 fn cause<'s>(
     story: &'s Story<'_>,
@@ -151,6 +157,17 @@ mod tests {
         ] {
             run.timeline.0 = vec![fault];
             assert_eq!(evicted(&run), healthy, "{:?}", run.timeline);
+        }
+    }
+
+    #[test]
+    fn an_eviction_before_the_warm_up_has_a_figure_of_its_own() {
+        let mut run = Run::good();
+        run.timeline.0.clear();
+        let mut story = run.story();
+        for (warmup, count) in [(ANSWER, 0), (ANSWER + 1, 1)] {
+            story.times.window.warmup = warmup;
+            assert_eq!(healthy_evicted_starting(&story), count);
         }
     }
 

@@ -30,6 +30,7 @@ pub struct Report {
     pub cpu_cores: f64,
     pub rss_mib: Memory,
     pub faults: Vec<FaultLine>,
+    pub outages: Vec<OutageLine>,
     pub violations: Vec<Violation>,
     pub remarks: Vec<String>,
     pub view_changes: Vec<ViewLine>,
@@ -49,6 +50,8 @@ pub struct Quantiles {
 pub struct Views {
     pub installed: usize,
     pub healthy_evicted: usize,
+    /// Before the warm-up began, and so not in `healthy_evicted`.
+    pub healthy_evicted_starting: usize,
     pub slowest_recovery_ms: f64,
     pub slowest_rejoin_ms: f64,
     pub missing_at_end: usize,
@@ -73,6 +76,40 @@ pub struct FaultLine {
     /// The longest stall, in its servers' groups, that it may have caused; and that its undo may.
     pub stall_ms: Option<f64>,
     pub undo_stall_ms: Option<f64>,
+}
+
+/// Machines that lost power together.
+#[derive(Default, Serialize)]
+pub struct OutageLine {
+    pub machines: usize,
+    /// These two are for the first machine and the last.
+    pub at_s: [f64; 2],
+    pub back_at_s: [Option<f64>; 2],
+    pub kept_majority: Vec<KeptMajority>,
+    pub lost_majority: Vec<LostMajority>,
+    /// Groups with a seat on those machines, which was empty at the time.
+    pub had_no_member_there: Vec<String>,
+    pub views_while_down: usize,
+    pub most_views_in_a_group: usize,
+    pub views_on_return: usize,
+}
+
+#[derive(Serialize)]
+pub struct KeptMajority {
+    pub group: String,
+    /// `None` if none came.
+    pub new_view_ms: Option<f64>,
+}
+
+#[derive(Serialize)]
+pub struct LostMajority {
+    pub group: String,
+    pub survivors: usize,
+    /// Until the last survivor was told. `None` if one never was, or if there were none.
+    pub refusing_ms: Option<f64>,
+    pub refused: u64,
+    /// From the return of its last machine until it had formed anew. `None` if it never did.
+    pub back_ms: Option<f64>,
 }
 
 #[derive(Serialize)]

@@ -2,6 +2,7 @@
 
 mod churn;
 pub mod format;
+mod outage;
 pub mod outside;
 pub mod page;
 pub mod table;
@@ -36,7 +37,13 @@ pub fn timeline_of(parts: &[Part]) -> Timeline {
 }
 
 /// `parts` must not be empty.
-pub fn build(layout: &Layout, parts: &[Part], timeline: &Timeline, skew: Micros) -> Report {
+pub fn build(
+    layout: &Layout,
+    parts: &[Part],
+    timeline: &Timeline,
+    outages: &[Timeline],
+    skew: Micros,
+) -> Report {
     let times = Times { window: parts[0].window, finished: parts[0].finished, skew };
     let mut report = traffic(layout, parts, times.window);
     let mut lives = vec![Vec::new(); layout.servers()];
@@ -53,6 +60,7 @@ pub fn build(layout: &Layout, parts: &[Part], timeline: &Timeline, skew: Micros)
     report.rss_mib = memory(peaks.clone().collect(), peaks.max());
     report.faults =
         timeline.0.iter().map(|fault| fault_line(layout, fault, times.window)).collect();
+    report.outages = outages.iter().map(|faults| outage::line(faults, times.window)).collect();
 
     let mut stalls = vec![Vec::new(); layout.groups.len()];
     parts.iter().flat_map(|part| &part.stalls).for_each(|seat| stalls[seat.group].push(seat));
@@ -63,6 +71,9 @@ pub fn build(layout: &Layout, parts: &[Part], timeline: &Timeline, skew: Micros)
         let story = Story::new(group, &own, timeline.among(&plan.roster), times);
         report.violations.extend(judge_group(&story, plan.delivery == Delivery::Safe));
         add_views(&mut report, &story);
+        for (line, faults) in report.outages.iter_mut().zip(outages) {
+            outage::add_group(line, faults, &story);
+        }
         add_fault_costs(&mut report, timeline, &story, &stalls[group], &lives);
         for life in own.into_iter().filter(|life| churn::is_missing(&story, life)) {
             let name = layout.server_name(life.server);
@@ -130,6 +141,7 @@ fn traffic(layout: &Layout, parts: &[Part], window: Window) -> Report {
         cpu_cores: round(whole.cpu as f64 / length as f64),
         rss_mib: Memory::default(),
         faults: Vec::new(),
+        outages: Vec::new(),
         violations: Vec::new(),
         remarks: parts.iter().flat_map(|part| part.remarks.clone()).collect(),
         view_changes: Vec::new(),
@@ -150,6 +162,7 @@ fn add_views(report: &mut Report, story: &Story<'_>) {
             size: view.members.len(),
         });
     }
+    report.views.healthy_evicted_starting += churn::healthy_evicted_starting(story);
     let during_traffic = window.warmup..story.times.finished;
     for (old, new) in story.successions().filter(|(_, new)| during_traffic.contains(&new.view.at)) {
         for member in churn::healthy_evicted(story, old, new) {

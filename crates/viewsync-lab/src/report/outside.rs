@@ -66,15 +66,17 @@ pub fn load(path: &Path, machines: usize) -> Result<Vec<Outside>> {
 }
 
 /// Adds these faults to the timeline, and moves the sends that they held to `at_faulted`.
+/// Returns each loss of power, as a fault for each of its machines.
 pub fn apply(
     outside: &[Outside],
     layout: &Layout,
     parts: &mut [Part],
     timeline: &mut Timeline,
     skew: Micros,
-) {
-    let mut added = Timeline::default();
+) -> Vec<Timeline> {
+    let (mut added, mut outages) = (Timeline::default(), Vec::new());
     for fault in outside {
+        let first = added.0.len();
         let (at, slack) = (from_seconds(fault.at) - skew, from_seconds(fault.within_s) + 2 * skew);
         let until = fault.until.map_or(NEVER, |until| from_seconds(until) - skew);
         let mut add = |kind, machines: &[usize], (at, until, slack)| {
@@ -90,6 +92,7 @@ pub fn apply(
                     let part = parts.iter().find(|part| part.machine == machine);
                     add(Kind::Vanish, &[machine], outage(part, at, slack));
                 }
+                outages.push(Timeline(added.0[first..].to_vec()));
             }
         }
     }
@@ -109,6 +112,7 @@ pub fn apply(
         }
         write_off(part, &held);
     }
+    outages
 }
 
 /// When a machine was last replaced, and so lost its records.

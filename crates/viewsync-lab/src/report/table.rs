@@ -1,6 +1,8 @@
 //! The report in plain words: a verdict and two tables.
 
-use super::format::{Quantiles, Report};
+use super::format::{LostMajority, OutageLine, Quantiles, Report};
+use crate::clock::to_millis;
+use crate::record::timeline::DEADLINE;
 
 /// The most faults, remarks or violations that are printed. The JSON has them all.
 const MOST_LINES: usize = 20;
@@ -46,6 +48,7 @@ pub fn figures(report: &Report) -> Vec<(&'static str, String)> {
                 views.installed, views.healthy_evicted, views.missing_at_end
             ),
         ),
+        ("", format!("{} more healthy evicted before the warm-up", views.healthy_evicted_starting)),
         (
             "slowest",
             format!(
@@ -62,7 +65,61 @@ pub fn figures(report: &Report) -> Vec<(&'static str, String)> {
         ),
     ];
     rows.retain(|&(label, _)| label != "to delivery" || report.machines == 1);
+    rows.extend(report.outages.iter().flat_map(outage));
     rows
+}
+
+fn outage(line: &OutageLine) -> [(&'static str, String); 4] {
+    let (kept, lost) = (&line.kept_majority, &line.lost_majority);
+    let ([first, last], [first_back, last_back]) =
+        (line.at_s, line.back_at_s.map(|at| shown(at, 1, "never")));
+    let new_views = || kept.iter().map(|group| group.new_view_ms);
+    let late = new_views().filter(|ms| ms.is_none_or(|ms| ms > to_millis(DEADLINE))).count();
+    let survived = || lost.iter().filter(|group| group.survivors > 0);
+    let refusing = |group: &LostMajority| group.refusing_ms;
+    [
+        (
+            "power loss",
+            format!(
+                "machines: {}, down at {first:.1} to {last:.1} s, back at {first_back} to {last_back} s",
+                line.machines
+            ),
+        ),
+        (
+            "",
+            format!(
+                "kept a majority: {} groups; slowest new view {}; {late} not within 5 s",
+                kept.len(),
+                slowest(new_views())
+            ),
+        ),
+        (
+            "",
+            format!(
+                "lost it: {} groups, {} with survivors; slowest to refuse {}, to return {}",
+                lost.len(),
+                survived().count(),
+                slowest(survived().map(refusing)),
+                slowest(lost.iter().map(|group| group.back_ms))
+            ),
+        ),
+        (
+            "",
+            format!(
+                "views: {} while down, at most {} in a group; {} on the return",
+                line.views_while_down, line.most_views_in_a_group, line.views_on_return
+            ),
+        ),
+    ]
+}
+
+/// Of times in which `None` stands for never.
+fn slowest(times: impl Iterator<Item = Option<f64>>) -> String {
+    match times.map(|ms| ms.unwrap_or(f64::INFINITY)).reduce(f64::max) {
+        None => "-".into(),
+        Some(f64::INFINITY) => "NEVER".into(),
+        Some(ms) => format!("{ms:.1} ms"),
+    }
 }
 
 /// A row under [`FAULT_HEADINGS`] for each fault.
