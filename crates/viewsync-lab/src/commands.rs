@@ -75,7 +75,9 @@ impl Outputs {
                     .with_context(|| format!("cannot write {}", path.display()))?;
             }
         }
-        Ok(report.violations.is_empty())
+        let all_held = report.violations.is_empty();
+        ensure!(!all_held || report.misfires.is_empty(), "the run is weaker than its scenario");
+        Ok(all_held)
     }
 
     /// Finds what is wrong with the paths now, and not after the run.

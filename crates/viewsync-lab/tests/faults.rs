@@ -149,14 +149,22 @@ fn a_crash_that_no_fault_caused_fails_the_run() {
     assert!(String::from_utf8_lossy(&output.stdout).contains("no-crash"));
 }
 
+/// Hosts in a block that no other test uses, and a port that is free on them.
+fn loopback_machines(block: u8, count: u8) -> (Vec<String>, u16) {
+    let host = |machine| format!("127.{block}.{}.{machine}", std::process::id() % 250);
+    let port = std::net::TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
+    ((1..=count).map(host).collect(), port)
+}
+
+fn now() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
+}
+
 #[test]
 fn machines_merge_and_one_takes_up_its_share_after_a_power_loss() {
     let folder =
         scenario(5, 8, r#"{ at_s = 1, do = "kill", group = 0, pick = "busiest", for_s = 1 }"#);
-    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
-    let hosts: Vec<String> =
-        (1..=5).map(|machine| format!("127.9.{}.{machine}", std::process::id() % 250)).collect();
-    let port = std::net::TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
+    let (hosts, port) = loopback_machines(9, 5);
     let start = now() + 5.0;
     let share = |index: usize| {
         let place = format!("--hosts {} --index {index} --base-port {port}", hosts.join(","));
@@ -185,10 +193,7 @@ fn machines_merge_and_one_takes_up_its_share_after_a_power_loss() {
 fn paths_waits_for_a_late_machine_and_names_a_missing_one_only_where_it_is_needed() {
     // Two groups of three, on six machines.
     let folder = scenario(6, 1, "");
-    let hosts: Vec<String> =
-        (1..=6).map(|machine| format!("127.8.{}.{machine}", std::process::id() % 250)).collect();
-    let port = std::net::TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
-    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+    let (hosts, port) = loopback_machines(8, 6);
     let start = now();
     let paths = |index: usize| {
         let groups = "--set fleet.groups.0.count=2 --set fleet.groups.0.size=3";
@@ -211,4 +216,25 @@ fn paths_waits_for_a_late_machine_and_names_a_missing_one_only_where_it_is_neede
         }
     }
     assert_eq!(failed, 2);
+}
+
+#[test]
+fn on_many_machines_each_coordinator_in_turn_is_the_one_that_is_hit() {
+    let folder = scenario(
+        7,
+        3,
+        r#"{ at_s = 0.5, every_s = 1.5, do = "kill", group = 0, pick = "coordinator" }"#,
+    );
+    let (hosts, port) = loopback_machines(7, 7);
+    let start = now() + 5.0;
+    let share = |index: usize| {
+        let place = format!("--hosts {} --index {index} --base-port {port}", hosts.join(","));
+        let arguments = format!("{place} --start {start} --keep records --out parts/{index}");
+        lab(&folder, "share", &arguments).spawn().unwrap()
+    };
+    let mut machines: Vec<Child> = (0..7).map(share).collect();
+    assert!(machines.iter_mut().all(|machine| machine.wait().unwrap().success()));
+    let report = report_of(&folder, "merge", "parts");
+    let victims = |report: &Value| [0, 1].map(|fault| report["faults"][fault]["servers"].clone());
+    assert_eq!(victims(&report), victims(&report_of(&folder, "run", "")));
 }

@@ -3,7 +3,7 @@
 use fastrand::Rng;
 
 use super::derive_seed;
-use super::layout::Layout;
+use super::layout::{Layout, group_name};
 use super::scenario::{FaultSpec, Kind, Pick};
 use crate::clock::{Micros, NEVER, SECOND, Window, from_seconds};
 
@@ -88,7 +88,7 @@ impl Firing {
 }
 
 /// Every firing's victims, worked out from the scenario alone, for machines that cannot ask each
-/// other. It takes a first view to be in order of name, and a server that returns to come last.
+/// other. It takes the first view to stand until the first fault, and a server that returns to come last.
 pub fn forecast(layout: &Layout, firings: &[Firing]) -> Vec<Victims> {
     let mut free_at = vec![Micros::MIN; layout.servers()];
     let mut joined_at = free_at.clone();
@@ -98,7 +98,8 @@ pub fn forecast(layout: &Layout, firings: &[Firing]) -> Vec<Victims> {
             None => (0..layout.servers()).collect(),
         };
         present.retain(|&server| free_at[server] <= firing.due);
-        present.sort_by_key(|&server| (joined_at[server], server));
+        let rank = |server| firing.group.map(|group| first_rank(layout, group, server));
+        present.sort_by_cached_key(|&server| (joined_at[server], rank(server), server));
         let victims = firing.pick(layout, present);
         let evict_after = layout.scenario.settings.evict_after_ms as Micros * 1_000;
         for &server in &victims.servers {
@@ -110,6 +111,14 @@ pub fn forecast(layout: &Layout, firings: &[Firing]) -> Vec<Victims> {
         victims
     };
     firings.iter().map(pick).collect()
+}
+
+/// Sorts servers as the library ranks them in a group's first view: by a number drawn from the
+/// FNV-1a hash of the two names. That is no promise of the library's, so `merge` checks each victim.
+fn first_rank(layout: &Layout, group: usize, server: usize) -> u64 {
+    let names = format!("{}\0{}\0", group_name(group), layout.server_name(server));
+    let mix = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
+    Rng::with_seed(names.bytes().fold(0xcbf2_9ce4_8422_2325, mix)).u64(..)
 }
 
 #[cfg(test)]
@@ -128,7 +137,8 @@ mod tests {
         let picks: Vec<usize> = forecast(&layout, &firings).iter().map(|v| v.servers[0]).collect();
         let busiest = layout.groups[0].roster[0];
         assert_eq!([picks[0], picks[2], picks[5]], [busiest; 3]);
-        assert_eq!(picks[1], usize::from(busiest == 0));
+        // As real servers rank themselves.
+        assert_eq!(picks[1], 5);
         assert!(picks[3] != picks[1] && picks[3] != picks[4] && picks[4] != busiest);
     }
 }

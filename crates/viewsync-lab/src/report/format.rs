@@ -32,6 +32,8 @@ pub struct Report {
     pub faults: Vec<FaultLine>,
     pub outages: Vec<OutageLine>,
     pub violations: Vec<Violation>,
+    /// Faults that missed their coordinator. Any one makes the run void.
+    pub misfires: Vec<String>,
     pub remarks: Vec<String>,
     pub view_changes: Vec<ViewLine>,
     pub seconds: Vec<SecondLine>,

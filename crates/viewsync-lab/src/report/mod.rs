@@ -1,5 +1,6 @@
 //! Joins the parts of a run, has the promises judged, and works out the report.
 
+mod aim;
 mod churn;
 pub mod format;
 mod outage;
@@ -16,7 +17,9 @@ use crate::clock::{Micros, NEVER, SECOND, Window, to_millis, to_seconds};
 use crate::histogram::Histogram;
 use crate::judge::story::{Story, Times};
 use crate::judge::{judge_group, judge_life};
+use crate::plan::faults::firings;
 use crate::plan::layout::{Layout, group_name};
+use crate::plan::scenario::Pick;
 use crate::record::life::Life;
 use crate::record::part::{Part, SeatStalls, Second, Sends, Stall};
 use crate::record::timeline::{Fault, Timeline};
@@ -65,11 +68,18 @@ pub fn build(
     let mut stalls = vec![Vec::new(); layout.groups.len()];
     parts.iter().flat_map(|part| &part.stalls).for_each(|seat| stalls[seat.group].push(seat));
     let mut missing = BTreeSet::new();
+    // On one machine, the lab picks from the views themselves.
+    let mut guessed = firings(layout, times.window);
+    guessed.retain(|firing| layout.machines > 1 && firing.spec.pick == Pick::Coordinator);
     for (group, plan) in layout.groups.iter().enumerate() {
         let own: Vec<&Life> =
             plan.roster.iter().flat_map(|&server| &lives[server]).copied().collect();
         let story = Story::new(group, &own, timeline.among(&plan.roster), times);
         report.violations.extend(judge_group(&story, plan.delivery == Delivery::Safe));
+        for firing in guessed.iter().filter(|firing| firing.group == Some(group)) {
+            let fired = story.timeline.0.iter().find(|fault| fault.id == firing.id);
+            report.misfires.extend(fired.and_then(|fault| aim::miss(&story, fault)));
+        }
         add_views(&mut report, &story);
         for (line, faults) in report.outages.iter_mut().zip(outages) {
             outage::add_group(line, faults, &story);
@@ -143,6 +153,7 @@ fn traffic(layout: &Layout, parts: &[Part], window: Window) -> Report {
         faults: Vec::new(),
         outages: Vec::new(),
         violations: Vec::new(),
+        misfires: Vec::new(),
         remarks: parts.iter().flat_map(|part| part.remarks.clone()).collect(),
         view_changes: Vec::new(),
         seconds,

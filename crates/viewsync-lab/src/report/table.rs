@@ -11,6 +11,9 @@ pub const FAULT_HEADINGS: [&str; 8] =
 
 pub fn verdict(report: &Report) -> String {
     match report.violations.len() {
+        0 if !report.misfires.is_empty() => {
+            "THE RUN IS VOID: a fault missed its coordinator.".into()
+        }
         0 => "Every promise held.".into(),
         count => format!("PROMISES WERE BROKEN: {count} found."),
     }
@@ -148,6 +151,7 @@ pub fn findings(report: &Report) -> impl Iterator<Item = String> {
         report.violations.iter().map(|broken| format!("{}: {}", broken.promise, broken.evidence));
     broken
         .take(MOST_LINES)
+        .chain(report.misfires.iter().map(|misfire| format!("MISSED: {misfire}")))
         .chain(report.remarks.iter().take(MOST_LINES).map(|remark| format!("note: {remark}")))
 }
 
