@@ -29,7 +29,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_branches() {
 
 #[test]
 fn large_groups_keep_every_promise() {
-    campaign(40, Some(16));
+    assert!(campaign(40, Some(16)).reached.contains_key("changed to a grid"));
     campaign(6, Some(40));
 }
 

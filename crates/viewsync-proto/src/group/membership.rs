@@ -15,7 +15,7 @@ use crate::ranks::Rank;
 use crate::settings::Delivery;
 use crate::time::Time;
 use crate::view::View;
-use crate::wire::{Ballot, InView, Malformed, Pieces, Promise, Proposal, Want};
+use crate::wire::{Ballot, InView, Malformed, Pieces, Promise, Proposal, Shape, Want};
 
 pub(super) struct Membership {
     pub view: Arc<View>,
@@ -25,7 +25,7 @@ pub(super) struct Membership {
     pub detector: Detector,
     /// It has nothing more to send, and asks to be left out of the next view.
     pub leaving: bool,
-    pub spread: Spread,
+    spread: Spread,
     coordinator: Coordinator,
     wants_change: bool,
     /// Failure detection is kept off the path of ordinary messages: it runs on news, and on a timer.
@@ -33,13 +33,13 @@ pub(super) struct Membership {
 }
 
 impl Membership {
-    pub fn new(cx: &Context, view: Arc<View>, me: Rank) -> Membership {
+    pub fn new(cx: &Context, view: Arc<View>, me: Rank, shape: Shape) -> Membership {
         Membership {
             streams: Streams::new(&view, cx.host.settings.window_bytes()),
             acceptor: Acceptor::default(),
             detector: Detector::new(cx.now, view.clone(), me),
             leaving: false,
-            spread: Spread::new(cx.now, view.clone(), me),
+            spread: Spread::new(cx.now, view.clone(), me, shape),
             coordinator: Coordinator::default(),
             wants_change: false,
             review_at: cx.now,
@@ -210,6 +210,7 @@ impl Membership {
             learners: donor.sponsored(&self.view),
             leaving: self.leaving,
             window_bytes: cx.host.settings.window_bytes(),
+            shape: self.spread.shape(),
         }
     }
 

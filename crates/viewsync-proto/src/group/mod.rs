@@ -43,7 +43,6 @@ use crate::ranks::Rank;
 use crate::settings::{MAX_MESSAGE_BYTES, Settings, Spill};
 use crate::time::Time;
 use crate::view::{Epoch, View, ViewId};
-use crate::wire::Layout;
 
 enum Role {
     Seeking,
@@ -60,8 +59,6 @@ struct Installing {
     as_joiner: bool,
     repair: Repair,
     flush_began: Time,
-    /// The old view's last, if this server was in it.
-    layout: Option<Layout>,
     /// When a fetch last had a fresh chance of succeeding.
     hopeful_at: Time,
 }

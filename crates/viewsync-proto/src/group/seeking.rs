@@ -14,7 +14,7 @@ use crate::event::Event;
 use crate::link::Source;
 use crate::name::Name;
 use crate::view::{Epoch, MAX_MEMBERS, Member, View};
-use crate::wire::{Anew, InView, Malformed, Place, Standing, Witness};
+use crate::wire::{Anew, InView, Malformed, Place, Shape, Standing, Witness};
 
 /// How long an operator's word holds.
 const FORCE_LASTS: Duration = Duration::from_secs(10);
@@ -202,7 +202,7 @@ impl Group {
             self.app.inbox.push_event(cx.now, Event::Reset);
         }
         self.journal.record(cx, view, &[], Duration::ZERO);
-        self.install(cx, view.clone(), me);
+        self.install(cx, view.clone(), me, Shape::Tree);
         true
     }
 

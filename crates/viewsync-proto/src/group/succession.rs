@@ -14,7 +14,7 @@ use crate::event::Event;
 use crate::ranks::{Rank, Ranks};
 use crate::status::Change;
 use crate::view::View;
-use crate::wire::{InView, Message, Proposal};
+use crate::wire::{InView, Message, Proposal, Shape};
 
 /// In beats: how long a fetch may get nowhere before the majority counts as out of reach.
 const FETCH_PATIENCE_BEATS: u32 = 10;
@@ -69,7 +69,7 @@ impl Group {
     /// This member has learnt how its view ends.
     pub(super) fn close_view(&mut self, cx: &mut Context, decision: Proposal) {
         let Role::Member(member) = std::mem::replace(&mut self.role, Role::Seeking) else { return };
-        let Membership { view, me, streams, acceptor, spread, .. } = *member;
+        let Membership { view, me, streams, acceptor, .. } = *member;
         self.know(cx, decision.next.clone());
         if let Some(me) = decision.next.rank_of(&view.members[me]) {
             let flush_began = acceptor.wedged_at().unwrap_or(cx.now);
@@ -79,7 +79,6 @@ impl Group {
                 as_joiner: false,
                 repair,
                 flush_began,
-                layout: Some(spread.layout()),
                 hopeful_at: cx.now,
             });
             self.app.end_view(cx);
@@ -120,7 +119,6 @@ impl Group {
                     as_joiner: true,
                     repair,
                     flush_began: cx.now,
-                    layout: None,
                     hopeful_at: cx.now,
                 });
                 self.closed = Some(ClosedView::new(learner.view, *decision, streams));
@@ -162,19 +160,16 @@ impl Group {
         }
         self.donor.record_decision(cx, decision);
         self.journal.record(cx, &decision.next, &decision.changes, cx.now - installing.flush_began);
-        let (next, me, layout) = (decision.next.clone(), installing.me, installing.layout);
-        self.install(cx, next, me);
-        if let (Role::Member(member), Some(layout)) = (&mut self.role, layout) {
-            member.spread.take_after(cx.now, layout);
-        }
+        let (next, me, shape) = (decision.next.clone(), installing.me, decision.shape);
+        self.install(cx, next, me, shape);
         true
     }
 
-    pub(super) fn install(&mut self, cx: &mut Context, view: Arc<View>, me: Rank) {
+    pub(super) fn install(&mut self, cx: &mut Context, view: Arc<View>, me: Rank, shape: Shape) {
         self.know(cx, view.clone());
         self.app.set_minority(cx, false);
         self.app.inbox.push_view(cx.now, view.clone(), me);
-        self.role = Role::Member(Box::new(Membership::new(cx, view, me)));
+        self.role = Role::Member(Box::new(Membership::new(cx, view, me, shape)));
     }
 
     /// The view after next exists, and nobody is in that without having installed the next.

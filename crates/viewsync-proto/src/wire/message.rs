@@ -85,27 +85,34 @@ impl Progress {
     }
 }
 
-/// Describes a view's tree.
+/// Describes who talks to whom in a large view.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Layout {
     /// Rises with each change within the view, and decides who is where.
     pub number: u64,
-    pub fan_out: u8,
+    pub shape: Shape,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Shape {
+    #[default]
+    Tree,
+    Grid,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Data {
-    /// Counters speak for a subtree, so they mean nothing in another layout.
+    /// Counters speak for a subtree or a row, so they mean nothing in another layout.
     pub layout: u64,
     pub wave: Wave,
-    /// By sender, those that have changed. Towards the root, or straight to that sender: the least
-    /// progress in the author's subtree. The other way: the least in the whole view.
+    /// By sender, those that have changed. Towards the root, or towards that sender: the least
+    /// progress of those whom the author speaks for. The other way: the least in the whole view.
     pub counters: Vec<(u8, Progress)>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Wave {
-    /// Going down, the latest wave. Going up, the latest that has been answered.
+    /// Going down, the latest wave. Going up, the latest that has been answered. In a grid, the round.
     pub number: u64,
     /// "Another wave will follow shortly, so speak only when asked."
     pub hold: bool,
@@ -165,6 +172,7 @@ pub(crate) struct Promise {
     pub learners: Vec<Sponsored>,
     pub leaving: bool,
     pub window_bytes: u64,
+    pub shape: Shape,
 }
 
 impl Promise {
@@ -199,6 +207,8 @@ pub(crate) struct Proposal {
     /// For each sender, whom to ask first for missing chunks. Only a hint: it may differ by ballot.
     pub holders: Vec<Rank>,
     pub changes: Vec<(Name, Change)>,
+    /// What `next` begins as. The load outlives a view, so the shape that suited it does too.
+    pub shape: Shape,
 }
 
 impl Proposal {

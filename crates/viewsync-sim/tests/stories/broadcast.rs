@@ -1,7 +1,7 @@
 //! What becomes of a send.
 
 use viewsync_proto::{Delivery, MAX_MESSAGE_BYTES, Outcome, Refusal, SendError};
-use viewsync_sim::{MS, NEVER, Path, SECOND};
+use viewsync_sim::{MS, NEVER, SECOND};
 
 use crate::stage::Stage;
 
@@ -127,23 +127,4 @@ fn a_last_message_reaches_the_new_siblings_of_its_sender_though_the_root_had_it_
     stage.unmute(sender, &[parent]);
     stage.until(|stage| stage.outcome(message) == Some(Outcome::Stable));
     assert_eq!(stage.views().len(), 1);
-}
-
-#[test]
-fn a_tree_that_heavy_traffic_has_narrowed_is_still_narrow_in_the_next_view() {
-    let (mut stage, ranks) = Stage::of::<14>();
-    stage.set_paths(&ranks, &ranks, Path::Slow(2 * MS));
-    for _ in 0..500 {
-        stage.send_bytes(ranks[13], 40_000, false).unwrap();
-        stage.wait(5 * MS);
-    }
-    stage.crash(ranks[0]);
-    stage.until_view_of(&ranks[1..]);
-    stage.send_until_stable(ranks[13]);
-
-    // A wide tree would hang these from the new root, and stall. The narrow one hangs the next four.
-    stage.mute(ranks[1], &ranks[2..6]);
-    let (sent_at, _) = (stage.now(), stage.send_until_stable(ranks[13]));
-    assert!(stage.now() - sent_at < 50 * MS);
-    assert_eq!(stage.views().len(), 2);
 }

@@ -7,5 +7,6 @@ mod broadcast;
 mod eviction;
 mod flush;
 mod forming_anew;
+mod grid;
 mod joining;
 mod stage;

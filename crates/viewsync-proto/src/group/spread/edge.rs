@@ -62,6 +62,10 @@ impl Edge {
         }
     }
 
+    pub fn carries(&self) -> Ranks {
+        self.carries
+    }
+
     fn is_resumed(&self) -> bool {
         !self.sent.is_empty()
     }

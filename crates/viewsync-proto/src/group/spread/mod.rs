@@ -1,16 +1,19 @@
 //! Who carries the bytes, and when.
 //!
 //! Cost follows writes and wake-ups, not messages, and latency follows hops. Sending straight to
-//! everyone has the fewest hops, and a tree the fewest writes, so the view's size decides. Either
-//! way, batches are clocked by acknowledgements: they are as small as the path allows, and no smaller.
+//! everyone has the fewest hops, so small views do that. A large one is a tree, which has the fewest
+//! writes, until its traffic is more than a few members can copy for all, and then a grid. In each,
+//! batches are clocked by answers: they are as small as the path allows, and no smaller.
 //!
 //! Nothing here bears on safety. It may lose, repeat or delay whatever it likes, as long as the
 //! counters that it reports are true.
 
 mod direct;
 mod edge;
+mod grid;
 mod layout;
 mod planner;
+mod scales;
 mod tree;
 
 use std::sync::Arc;
@@ -18,14 +21,15 @@ use std::sync::Arc;
 use self::direct::Direct;
 use self::edge::Edge;
 pub(crate) use self::edge::Offer;
-use self::planner::{FIRST_LAYOUT, Planner};
+use self::grid::Grid;
+use self::planner::{Planner, Waves};
 use self::tree::Tree;
 use super::context::Context;
 use super::stream::Streams;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
 use crate::view::View;
-use crate::wire::{Data, InView, Layout, Malformed, Pieces};
+use crate::wire::{Data, InView, Layout, Malformed, Pieces, Shape};
 
 /// In a view no larger than this, everyone sends straight to everyone.
 pub(crate) const DIRECT_UP_TO: usize = 9;
@@ -37,13 +41,15 @@ pub(crate) const DIRECT_UP_TO: usize = 9;
 enum Plan {
     Direct(Direct),
     Tree(Tree),
+    Grid(Grid),
 }
 
 impl Plan {
     fn new(now: Time, layout: Layout, size: usize, me: Rank) -> Plan {
-        match size {
-            ..=DIRECT_UP_TO => Plan::Direct(Direct::new(size, me)),
-            _ => Plan::Tree(Tree::new(now, layout, size, me)),
+        match layout.shape {
+            _ if size <= DIRECT_UP_TO => Plan::Direct(Direct::new(size, me)),
+            Shape::Tree => Plan::Tree(Tree::new(now, layout.number, size, me)),
+            Shape::Grid => Plan::Grid(Grid::new(now, layout.number, size, me)),
         }
     }
 
@@ -51,6 +57,7 @@ impl Plan {
         match self {
             Plan::Direct(direct) => direct.neighbours(),
             Plan::Tree(tree) => tree.neighbours(),
+            Plan::Grid(grid) => grid.neighbours(),
         }
     }
 }
@@ -67,28 +74,30 @@ pub(crate) struct Spread {
 }
 
 impl Spread {
-    pub fn new(now: Time, view: Arc<View>, me: Rank) -> Spread {
-        let plan = Plan::new(now, FIRST_LAYOUT, view.members.len(), me);
+    pub fn new(now: Time, view: Arc<View>, me: Rank, shape: Shape) -> Spread {
+        let layout = Layout { number: 0, shape };
+        let plan = Plan::new(now, layout, view.members.len(), me);
         Spread {
             unresumed: plan.neighbours(),
+            planner: Planner::new(now, view.window_bytes),
             view,
             me,
             plan,
-            layout: FIRST_LAYOUT,
-            planner: Planner::default(),
+            layout,
             resume_at: Time::default(),
         }
     }
 
-    pub fn layout(&self) -> Layout {
-        self.layout
+    pub fn shape(&self) -> Shape {
+        self.layout.shape
     }
 
-    /// The load outlives a view, so the width that suited it does too.
-    pub fn take_after(&mut self, now: Time, last: Layout) {
-        let is_root = matches!(&self.plan, Plan::Tree(tree) if tree.waves().is_some());
-        if is_root && last.fan_out != self.layout.fan_out {
-            self.lay_out(now, Layout { number: self.layout.number + 1, ..last });
+    /// Only the oldest member, which plans the layout, has these.
+    fn waves(&self) -> Option<Waves> {
+        match &self.plan {
+            Plan::Direct(_) => None,
+            Plan::Tree(tree) => tree.waves(),
+            Plan::Grid(grid) => (self.me == 0).then(|| grid.waves()),
         }
     }
 
@@ -104,12 +113,13 @@ impl Spread {
         match &self.plan {
             Plan::Direct(direct) => direct.watched(streams),
             Plan::Tree(tree) => tree.neighbours(),
+            Plan::Grid(grid) => grid.neighbours(),
         }
     }
 
-    /// A tree can be laid out anew around a broken link. Sending straight to everyone needs them all.
+    /// A tree or a grid can be laid out anew around a broken link. Sending straight to everyone needs them all.
     pub fn can_bypass(&self) -> bool {
-        matches!(self.plan, Plan::Tree(_))
+        !matches!(self.plan, Plan::Direct(_))
     }
 
     /// Whether it is waiting for something that should take only a round trip or two.
@@ -121,6 +131,7 @@ impl Spread {
         match &mut self.plan {
             Plan::Direct(direct) => direct.edge_to(rank),
             Plan::Tree(tree) => tree.edge_to(rank),
+            Plan::Grid(grid) => grid.edge_to(rank),
         }
     }
 
@@ -142,9 +153,7 @@ impl Spread {
         held: &[u64],
         answer: bool,
     ) {
-        if layout.number > self.layout.number
-            && matches!(&self.plan, Plan::Tree(tree) if tree.waves().is_none())
-        {
+        if layout.number > self.layout.number && self.can_bypass() && self.me != 0 {
             self.lay_out(cx.now, layout);
         }
         if layout == self.layout && self.unresumed.contains(from) {
@@ -176,6 +185,7 @@ impl Spread {
         match &mut self.plan {
             Plan::Direct(direct) => direct.handle_data(streams, from, &data),
             Plan::Tree(tree) => tree.handle_data(streams, from, &data)?,
+            Plan::Grid(grid) => grid.handle_data(streams, from, &data)?,
         }
         edge::receive(streams, self.me, pieces)
     }
@@ -187,25 +197,24 @@ impl Spread {
         match &mut self.plan {
             Plan::Direct(direct) => direct.gather(streams, &changes),
             Plan::Tree(tree) => tree.gather(streams, &changes),
+            Plan::Grid(grid) => grid.gather(streams, &changes),
         }
     }
 
     /// Whether this member is about to write, and so should seal what it has to send.
     pub fn is_my_turn(&mut self, cx: &mut Context, streams: &Streams, offer: Offer) -> bool {
+        if let Some(layout) =
+            self.waves().and_then(|waves| self.planner.poll(cx, self.layout, waves))
+        {
+            self.lay_out(cx.now, layout);
+        }
         match &mut self.plan {
             Plan::Direct(direct) => direct.is_my_turn(cx, streams, offer),
             Plan::Tree(tree) => {
-                match tree.waves().and_then(|waves| self.planner.poll(cx, self.layout, waves)) {
-                    None => {
-                        tree.set_round_trip(self.planner.round_trip());
-                        tree.is_my_turn(cx, streams, offer)
-                    }
-                    Some(layout) => {
-                        self.lay_out(cx.now, layout);
-                        self.is_my_turn(cx, streams, offer)
-                    }
-                }
+                tree.set_round_trip(self.planner.round_trip());
+                tree.is_my_turn(cx, streams, offer)
             }
+            Plan::Grid(grid) => grid.is_my_turn(cx, offer),
         }
     }
 
@@ -217,10 +226,9 @@ impl Spread {
         }
         match &mut self.plan {
             Plan::Direct(direct) => direct.transmit(cx, &self.view, streams),
-            Plan::Tree(tree) => {
-                tree.transmit(cx, &self.view, streams, my_turn);
-                tree.waves().into_iter().for_each(|waves| self.planner.time(cx, waves));
-            }
+            Plan::Tree(tree) => tree.transmit(cx, &self.view, streams, my_turn),
+            Plan::Grid(grid) => grid.transmit(cx, &self.view, streams, my_turn),
         }
+        self.waves().into_iter().for_each(|waves| self.planner.time(cx, self.layout.shape, waves));
     }
 }

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use super::edge::{Edge, Offer, PATIENCE};
-use super::layout::Shape;
+use super::layout::Branches;
 use super::planner::Waves;
 use crate::group::context::Context;
 use crate::group::stream::{Changes, Streams};
@@ -19,7 +19,7 @@ use crate::ranks::{Rank, Ranks};
 use crate::settings::Delivery;
 use crate::time::Time;
 use crate::view::View;
-use crate::wire::{Data, Layout, Malformed, Progress, Wave};
+use crate::wire::{Data, Malformed, Progress, Wave};
 
 /// A thin wave waits for company until this many round trips after the last. So the busier the
 /// machines or the network are, the fewer waves they are asked to carry.
@@ -86,30 +86,29 @@ pub(super) struct Tree {
 }
 
 impl Tree {
-    pub fn new(now: Time, layout: Layout, size: usize, me: Rank) -> Tree {
+    pub fn new(now: Time, layout: u64, size: usize, me: Rank) -> Tree {
         // A view's first wave goes without saying: everyone has a gate to open and the sends that
         // waited out the flush, and answers with both at once.
-        let wave =
-            if layout.number == 0 { Wave { number: 1, hold: true } } else { Wave::default() };
-        let shape = Shape::new(layout, size);
+        let wave = if layout == 0 { Wave { number: 1, hold: true } } else { Wave::default() };
+        let branches = Branches::new(layout, size);
         let nothing = vec![Progress::default(); size];
         let child = |rank| {
-            let subtree = shape.subtree(rank);
-            let edge = Edge::new(rank, layout.number, Ranks::all(size) - subtree);
+            let subtree = branches.subtree(rank);
+            let edge = Edge::new(rank, layout, Ranks::all(size) - subtree);
             Child { edge, subtree, acks: nothing.clone(), asked: wave, answered: 0 }
         };
         Tree {
-            parent: shape
+            parent: branches
                 .parent_of(me)
-                .map(|rank| Edge::new(rank, layout.number, shape.subtree(me))),
-            children: shape.children_of(me).map(child).collect(),
+                .map(|rank| Edge::new(rank, layout, branches.subtree(me))),
+            children: branches.children_of(me).map(child).collect(),
             wave,
             answered: 0,
             asked_at: None,
             spoke_at: now,
             unasked_turns: 0,
             // Whatever was under way in the last layout has to be done again.
-            wave_due: layout.number > 0,
+            wave_due: layout > 0,
             acks_moved: false,
             agreed_moved: false,
             fare: Fare::default(),
