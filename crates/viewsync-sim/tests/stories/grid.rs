@@ -28,19 +28,17 @@ fn grid(delivery: Delivery) -> (Stage, [usize; 14]) {
     (stage, ranks)
 }
 
-/// While the others keep the rounds going.
-fn time_to_stable(stage: &mut Stage, sender: usize, others: &[usize]) -> Micros {
-    let chatter = |stage: &mut Stage| {
-        others.iter().for_each(|&other| _ = stage.send(other));
+/// The longest that any of a burst of light sends takes to become stable.
+fn slowest_send(stage: &mut Stage, senders: &[usize]) -> Micros {
+    let (mut unstable, mut slowest) = (Vec::new(), 0);
+    stage.wait(100 * MS);
+    for _ in 0..100 {
+        unstable.extend(senders.iter().map(|&sender| (stage.now(), stage.send(sender))));
         stage.wait(MS / 2);
-    };
-    (0..100).for_each(|_| chatter(stage));
-    let (sent_at, message) = (stage.now(), stage.send(sender));
-    while stage.outcome(message) != Some(Outcome::Stable) {
-        assert!(stage.now() - sent_at < SECOND);
-        chatter(stage);
+        unstable.retain(|&(_, message)| stage.outcome(message) != Some(Outcome::Stable));
+        slowest = slowest.max(unstable.first().map_or(0, |&(sent_at, _)| stage.now() - sent_at));
     }
-    stage.now() - sent_at
+    slowest
 }
 
 #[test]
@@ -48,7 +46,7 @@ fn a_grid_is_handed_on_to_the_next_view_by_a_planner_that_has_died() {
     let (mut stage, ranks) = grid(Delivery::OnReceipt);
     stage.crash(ranks[0]);
     stage.until_view_of(&ranks[1..]);
-    assert!(time_to_stable(&mut stage, ranks[13], &ranks[1..13]) < EIGHT_HOPS);
+    assert!(slowest_send(&mut stage, &ranks[1..]) < EIGHT_HOPS);
     assert_eq!(reached(&stage, "changed to a grid"), 1);
 }
 
@@ -83,5 +81,5 @@ fn a_grid_goes_around_any_one_stalled_link() {
 fn a_grid_is_a_tree_again_once_the_traffic_is_light() {
     let (mut stage, ranks) = grid(Delivery::OnReceipt);
     stage.until_it(ranks[0], "changed to a tree");
-    assert!(time_to_stable(&mut stage, ranks[13], &ranks[1..13]) >= EIGHT_HOPS);
+    assert!(slowest_send(&mut stage, &ranks[1..]) >= EIGHT_HOPS);
 }

@@ -7,6 +7,9 @@
 //! acknowledgements for the senders of each column. When it has heard its whole row, it writes *along*
 //! its column: the row's chunks, and the row's joint acknowledgement for that one sender. When it has
 //! heard its whole column, and its application has caught up, the next round starts.
+//!
+//! Nobody runs ahead of a late round, unless it has a great deal to send. More writes would only make
+//! a busy machine later still.
 
 use super::edge::{Edge, Offer, PATIENCE};
 use super::layout::Lattice;
@@ -28,7 +31,7 @@ struct Inlet {
     rank: Rank,
     /// The senders whose chunks come this way.
     brings: Ranks,
-    /// The least progress of those that it speaks for. Only `Step::gathers` are filled in.
+    /// For the senders in this member's column: the least progress of those whom it speaks for.
     acks: Vec<Progress>,
     round: u64,
 }
@@ -37,11 +40,8 @@ struct Inlet {
 struct Step {
     outlets: Vec<Outlet>,
     inlets: Vec<Inlet>,
-    /// The latest round in which this member has taken the step, and when it last wrote.
+    /// The latest round in which this member has taken the step.
     round: u64,
-    spoke_at: Time,
-    /// Whether there may be anything to say since.
-    has_news: bool,
 }
 
 impl Step {
@@ -52,10 +52,6 @@ impl Step {
 
     fn joint_ack(&self, sender: Rank, own: Progress) -> Progress {
         self.inlets.iter().map(|inlet| inlet.acks[sender]).fold(own, Progress::least)
-    }
-
-    fn is_overdue(&self, cx: &mut Context) -> bool {
-        self.has_news && cx.is_due(self.spoke_at + PATIENCE)
     }
 
     /// Writes to everyone if it is this member's turn, and otherwise only what cannot wait.
@@ -77,9 +73,6 @@ impl Step {
                 edge.flush(cx, view, streams, &counters, Wave { number: self.round, hold: false });
             }
         }
-        if my_turn {
-            (self.spoke_at, self.has_news) = (cx.now, false);
-        }
     }
 }
 
@@ -87,19 +80,20 @@ pub(super) struct Grid {
     me: Rank,
     across: Step,
     along: Step,
+    /// Whether there may be anything that the last round left unsaid.
+    has_news: bool,
     /// When the last round was found to be over.
     over_at: Option<Time>,
 }
 
 impl Grid {
-    pub fn new(now: Time, layout: u64, size: usize, me: Rank) -> Grid {
+    pub fn new(layout: u64, size: usize, me: Rank) -> Grid {
         let lattice = Lattice::new(layout, size);
         let others = |ranks: Ranks| (ranks - Ranks::only(me)).iter();
         let outlet = |rank, carries, acks| Outlet { edge: Edge::new(rank, layout, carries), acks };
         let inlet =
             |rank, brings| Inlet { rank, brings, acks: vec![Progress::default(); size], round: 0 };
-        let step =
-            |outlets, inlets| Step { outlets, inlets, round: 0, spoke_at: now, has_news: true };
+        let step = |outlets, inlets| Step { outlets, inlets, round: 0 };
         let (column, feeders) = (lattice.column_of(me), lattice.feeders_of(me));
         Grid {
             me,
@@ -113,6 +107,7 @@ impl Grid {
                 others(column).map(|rank| outlet(rank, feeders, Ranks::only(rank))).collect(),
                 others(column).map(|rank| inlet(rank, lattice.feeders_of(rank))).collect(),
             ),
+            has_news: true,
             over_at: None,
         }
     }
@@ -144,15 +139,11 @@ impl Grid {
         from: Rank,
         data: &Data,
     ) -> Result<(), Malformed> {
-        let is_from = |inlet: &&mut Inlet| inlet.rank == from;
-        let inlet = match self.across.inlets.iter_mut().find(is_from) {
-            Some(inlet) => {
-                self.along.has_news |= !data.counters.is_empty();
-                Some(inlet)
-            }
-            None => self.along.inlets.iter_mut().find(is_from),
+        let mut inlets = self.across.inlets.iter_mut().chain(&mut self.along.inlets);
+        let Some(inlet) = inlets.find(|inlet| inlet.rank == from) else {
+            return Err(Malformed("data came from a member that is no neighbour"));
         };
-        let inlet = inlet.ok_or(Malformed("data came from a member that is no neighbour"))?;
+        self.has_news |= !data.counters.is_empty();
         inlet.round = inlet.round.max(data.wave.number);
         for &(sender, progress) in &data.counters {
             let sender = Rank::from(sender);
@@ -173,24 +164,22 @@ impl Grid {
         let row = self.across.joint_ack(me, streams.all_progress()[me]);
         streams.agree(me, self.along.joint_ack(me, row));
         if streams.agreed(me) != before || !(changes.grown | changes.delivered).is_empty() {
-            (self.across.has_news, self.along.has_news) = (true, true);
+            self.has_news = true;
         }
     }
 
     pub fn is_my_turn(&mut self, cx: &mut Context, offer: Offer) -> bool {
-        self.across.has_news |= offer.has_sends;
         let round = self.across.round;
-        let is_wanted = self.across.has_news
-            || self.along.has_news
-            || self.inlets().any(|inlet| inlet.round > round);
+        let is_wanted =
+            self.has_news || offer.has_sends || self.inlets().any(|inlet| inlet.round > round);
         if self.along.finished() < round || !is_wanted {
-            return self.across.is_overdue(cx);
+            return false;
         }
         let over_at = *self.over_at.get_or_insert(cx.now);
         let caught_up = offer.busy_since.is_none_or(|since| since > over_at);
         let go = caught_up || cx.is_due(over_at + PATIENCE);
         if go {
-            (self.across.round, self.over_at) = (round + 1, None);
+            (self.across.round, self.has_news, self.over_at) = (round + 1, false, None);
         }
         go
     }
@@ -199,8 +188,9 @@ impl Grid {
         let Grid { across, along, .. } = self;
         let own = |sender: Rank| streams.all_progress()[sender];
         across.write(cx, view, streams, my_turn, own);
-        let row_has_spoken = std::mem::replace(&mut along.round, across.finished()) < along.round;
-        let my_turn = row_has_spoken || along.is_overdue(cx);
-        along.write(cx, view, streams, my_turn, |sender| across.joint_ack(sender, own(sender)));
+        let row_has_spoken = along.round < across.finished();
+        along.round = across.finished();
+        let joint = |sender| across.joint_ack(sender, own(sender));
+        along.write(cx, view, streams, row_has_spoken, joint);
     }
 }
