@@ -74,7 +74,10 @@ impl Client {
             let shard = self.cache.shard(group.as_bytes())?;
             (layout == self.cache.layout.fingerprint).then_some((tag, shard, question))
         }) else {
-            return Value::error("ERR not from a server with the same groups and prefixes").into();
+            return Value::error(
+                "ERR not from a server with the same groups, prefixes and on_loss",
+            )
+            .into();
         };
         let (pending, answered) = (shard.answer(question), self.answered.clone());
         let account = self.account.clone();

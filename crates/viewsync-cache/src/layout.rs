@@ -1,7 +1,7 @@
 //! Which group holds a key, and which member owns it.
 
 use anyhow::{Context, bail};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use viewsync::{Fleet, Name};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -16,7 +16,7 @@ pub struct GroupSettings {
 }
 
 /// What a group does when it is formed anew and may have lost data.
-#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum OnLoss {
     Halt,
@@ -33,7 +33,8 @@ impl Default for GroupSettings {
 pub struct Layout {
     /// Longest prefix first, then by name.
     pub groups: Vec<(Name, GroupSettings)>,
-    /// The same on any two servers that put every key in the same group.
+    /// The same on any two servers that put every key in the same group, and halt the same groups.
+    /// Each member decides to halt by itself, so one that carried on would sell lost seats again.
     pub fingerprint: u64,
 }
 
@@ -49,9 +50,9 @@ impl Layout {
         if groups.is_empty() {
             bail!("the fleet file has no groups to keep keys in");
         }
-        let places: Vec<_> =
-            groups.iter().map(|(name, settings)| (name, &settings.prefix)).collect();
-        Ok(Layout { fingerprint: xxh3_64(&postcard::to_stdvec(&places)?), groups })
+        let agreed: Vec<_> =
+            groups.iter().map(|(name, it)| (name, &it.prefix, it.on_loss)).collect();
+        Ok(Layout { fingerprint: xxh3_64(&postcard::to_stdvec(&agreed)?), groups })
     }
 
     /// The key's place in [`Layout::groups`].

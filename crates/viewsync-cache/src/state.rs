@@ -117,8 +117,8 @@ impl State {
 fn check_layout(theirs: u64, own: u64) -> anyhow::Result<()> {
     ensure!(
         theirs == own,
-        "a member was started with other groups or prefixes than this server's fleet file has, so \
-         keys would be looked for in the wrong place"
+        "a member was started with other groups or prefixes than this server's fleet file has, or \
+         another `on_loss`, so a seat could be sold twice"
     );
     Ok(())
 }

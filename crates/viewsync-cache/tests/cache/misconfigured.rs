@@ -27,3 +27,17 @@ fn a_server_that_cannot_write_to_its_data_directory_does_not_start() {
     assert!(!fleet.exit_status(0).success());
     assert!(fleet.log(0).contains("--data-dir"));
 }
+
+/// After a loss, the one that carried on would sell its share of the lost seats again.
+#[test]
+fn servers_that_differ_on_halting_do_not_serve() {
+    let group =
+        |on_loss| format!("groups.g = {{ roster = ['s0', 's1'], app.on_loss = '{on_loss}' }}");
+    let mut fleet = Fleet::stopped(2, 0, &group("halt"));
+    fleet.restart(0);
+    fleet.until([0], "state=loading");
+    fleet.configure(&group("carry_on"));
+    fleet.restart(1);
+    let has_stopped = |server| fleet.log(server).contains("another `on_loss`");
+    eventually("a server to stop", || has_stopped(0) || has_stopped(1));
+}
