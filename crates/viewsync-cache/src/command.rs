@@ -13,7 +13,7 @@ const MAX_TTL_MS: i64 = 1 << 45;
 type Text = &'static str;
 
 const fn reads(name: Text, arity: i64, syntax: Text, summary: Text) -> CommandSpec {
-    CommandSpec::new(name, arity, syntax, summary).flags(&["readonly"]).keys(1, 1, 1)
+    CommandSpec::new(name, arity, syntax, summary).flags(&["readonly"]).keys(1, 1, 1).refusable()
 }
 
 const fn writes(name: Text, arity: i64, syntax: Text, summary: Text) -> CommandSpec {

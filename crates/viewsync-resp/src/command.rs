@@ -23,6 +23,7 @@ pub struct CommandSpec {
     summary: &'static str,
     flags: &'static [&'static str],
     keys: [i64; 3],
+    refusable: bool,
 }
 
 impl CommandSpec {
@@ -34,7 +35,7 @@ impl CommandSpec {
         syntax: &'static str,
         summary: &'static str,
     ) -> CommandSpec {
-        CommandSpec { name, arity, syntax, summary, flags: &[], keys: [0; 3] }
+        CommandSpec { name, arity, syntax, summary, flags: &[], keys: [0; 3], refusable: false }
     }
 
     /// Sets Redis's flags, such as `readonly` and `write`.
@@ -45,6 +46,16 @@ impl CommandSpec {
     /// Says which words are keys, counting the name as 0 and the last word as -1.
     pub const fn keys(self, first: i64, last: i64, step: i64) -> CommandSpec {
         CommandSpec { keys: [first, last, step], ..self }
+    }
+
+    /// Lets the command be answered with `BUSY`, unseen by the session, if it may have
+    /// waited a quarter of a second on a connection that the session has long been too slow for.
+    pub const fn refusable(self) -> CommandSpec {
+        CommandSpec { refusable: true, ..self }
+    }
+
+    pub(crate) fn is_refusable_as(&self, name: &[u8]) -> bool {
+        self.refusable && name.eq_ignore_ascii_case(self.name.as_bytes())
     }
 
     fn info(&self) -> Value {

@@ -11,13 +11,14 @@ use std::time::Duration;
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::admission::{Admission, Probation};
 use crate::handshake::{Handshake, Step};
 use crate::intake::{Incoming, Intake, Lease};
 use crate::limits::BUFFER_BYTES;
+use crate::overload::{BUSY, Overload};
 use crate::session::{Reply, Session};
 use crate::value::{Protocol, Value};
 use crate::wire::put_line;
@@ -32,7 +33,13 @@ pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
 
 /// A reply waiting its turn. The queue needs no bound, since all but the last hold a lease.
-type Queued = (Reply, Protocol, Option<Lease>);
+type Queued = (Outgoing, Option<Lease>);
+
+enum Outgoing {
+    Reply(Reply, Protocol),
+    /// For this many commands in a row.
+    Busy(usize),
+}
 
 pub(crate) async fn run<S: Session>(
     socket: Box<dyn Socket>,
@@ -54,12 +61,14 @@ pub(crate) async fn run<S: Session>(
     let unwanted = session.dismissal();
     let served = async {
         let (input, output) = tokio::io::split(negotiate(socket, &admission).await?);
-        let mut intake = Intake::new(input, admission.clone());
+        let overload = &Overload::new();
+        let mut intake = Intake::new(input, admission.clone(), S::COMMANDS, overload);
         let (queue, queued) = mpsc::unbounded_channel();
-        let outlet = Outlet { output, buffer: BytesMut::new(), stall: admission.limits.stall };
+        let outlet =
+            Outlet { output, buffer: BytesMut::new(), stall: admission.limits.stall, overload };
         let mut replies = pin!(outlet.run(queued));
         if let Some(error) = turned_away {
-            let _ = queue.send((error.into(), Protocol::Resp2, None));
+            let _ = queue.send((Outgoing::Reply(error.into(), Protocol::Resp2), None));
             drop(queue);
         } else {
             // Commands first, so that the replies to one read share one write.
@@ -95,7 +104,7 @@ async fn negotiate(mut socket: Box<dyn Socket>, shared: &Admission) -> io::Resul
 }
 
 async fn start_commands<S: Session>(
-    intake: &mut Intake<impl AsyncRead + Unpin>,
+    intake: &mut Intake<'_, impl AsyncRead + Unpin>,
     handshake: &mut Handshake,
     mut session: S,
     queue: mpsc::UnboundedSender<Queued>,
@@ -108,6 +117,12 @@ async fn start_commands<S: Session>(
                 Step::AnswerAndClose(value) => break value,
             },
             Incoming::Rejected(error, lease) => (error.into(), lease),
+            Incoming::Stale(count, lease) => {
+                let _ = queue.send((Outgoing::Busy(count), Some(lease)));
+                // A backlog can be megabytes long, and the session's own work must go on meanwhile.
+                tokio::task::yield_now().await;
+                continue;
+            }
             Incoming::Fatal(error) => break error,
             Incoming::Closed => return,
         };
@@ -116,38 +131,53 @@ async fn start_commands<S: Session>(
             Reply::Later(_) if S::KEEPS_ARGUMENTS => lease,
             Reply::Later(_) => lease.without_arguments(),
         };
-        let _ = queue.send((reply, handshake.protocol, Some(lease)));
+        let _ = queue.send((Outgoing::Reply(reply, handshake.protocol), Some(lease)));
     };
-    let _ = queue.send((last.into(), handshake.protocol, None));
+    let _ = queue.send((Outgoing::Reply(last.into(), handshake.protocol), None));
 }
 
-struct Outlet<W> {
+struct Outlet<'a, W> {
     output: W,
     buffer: BytesMut,
     stall: Duration,
+    overload: &'a Overload,
 }
 
-impl<W: AsyncWrite + Unpin> Outlet<W> {
+impl<W: AsyncWrite + Unpin> Outlet<'_, W> {
     async fn run(mut self, mut queued: mpsc::UnboundedReceiver<Queued>) -> io::Result<()> {
-        while let Some((reply, protocol, _lease)) = self.flush_before(queued.recv()).await? {
-            let value = match reply {
-                Reply::Now(value) => value,
-                Reply::Later(answer) => self.flush_before(answer).await?,
-            };
-            self.write(value, protocol).await?;
+        while let (Some((outgoing, _lease)), _) = self.flush_before(queued.recv()).await? {
+            match outgoing {
+                Outgoing::Reply(Reply::Now(value), protocol) => self.write(value, protocol).await?,
+                Outgoing::Reply(Reply::Later(answer), protocol) => {
+                    let (value, waited) = self.flush_before(answer).await?;
+                    waited.inspect(|&waited| self.overload.note_wait(waited));
+                    self.write(value, protocol).await?;
+                }
+                Outgoing::Busy(count) => {
+                    for _ in 0..count {
+                        self.buffer.extend_from_slice(BUSY);
+                        self.flush_if_full().await?;
+                    }
+                }
+            }
         }
         self.flush().await?;
         self.output.shutdown().await
     }
 
-    /// Waits for something, but never while holding back replies that are ready.
-    async fn flush_before<T>(&mut self, wait: impl Future<Output = T>) -> io::Result<T> {
+    /// Waits for something, but never while holding back replies that are ready. Also says how long
+    /// it had to wait, if at all.
+    async fn flush_before<T>(
+        &mut self,
+        wait: impl Future<Output = T>,
+    ) -> io::Result<(T, Option<Duration>)> {
         let mut wait = pin!(wait);
         if let Poll::Ready(ready) = poll_fn(|cx| Poll::Ready(wait.as_mut().poll(cx))).await {
-            return Ok(ready);
+            return Ok((ready, None));
         }
         self.flush().await?;
-        Ok(wait.await)
+        let began = Instant::now();
+        Ok((wait.await, Some(began.elapsed())))
     }
 
     /// Encodes a piece at a time, so that a large reply never needs a large buffer.
@@ -160,6 +190,7 @@ impl<W: AsyncWrite + Unpin> Outlet<W> {
                     put_line(&mut self.buffer, '$', bytes.len());
                     self.flush().await?;
                     timeout(self.stall, self.output.write_all(bytes)).await??;
+                    self.overload.note_written(bytes.len());
                     self.buffer.extend_from_slice(b"\r\n");
                 }
                 small => small.encode_head(protocol, &mut self.buffer),
@@ -171,17 +202,20 @@ impl<W: AsyncWrite + Unpin> Outlet<W> {
                 }
                 _ => {}
             }
-            if self.buffer.len() >= BUFFER_BYTES {
-                self.flush().await?;
-            }
+            self.flush_if_full().await?;
         }
         Ok(())
+    }
+
+    async fn flush_if_full(&mut self) -> io::Result<()> {
+        if self.buffer.len() >= BUFFER_BYTES { self.flush().await } else { Ok(()) }
     }
 
     async fn flush(&mut self) -> io::Result<()> {
         if self.buffer.is_empty() {
             return Ok(());
         }
+        self.overload.note_written(self.buffer.len());
         let write = async {
             self.output.write_all_buf(&mut self.buffer).await?;
             self.output.flush().await

@@ -1,14 +1,19 @@
 //! Reading one connection's commands, no faster than there is memory to hold them.
 
+use std::io;
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes, BytesMut};
+use futures_util::FutureExt;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::coop;
 use tokio::time::{Instant, timeout_at};
 
 use crate::admission::Admission;
+use crate::command::CommandSpec;
 use crate::limits::{BUFFER_BYTES, OWN_BYTES, STRANGER_COMMAND_BYTES};
+use crate::overload::Overload;
 use crate::request::{Request, RequestParser, size_of_command};
 use crate::value::Value;
 
@@ -22,23 +27,32 @@ pub(crate) enum Incoming {
     Command(Vec<Bytes>, Lease),
     /// An error to answer with, after which the connection can go on.
     Rejected(Value, Lease),
-    /// An error to answer with, after which it cannot.
+    /// This many commands that have waited too long.
+    Stale(usize, Lease),
+    /// An error to answer with, after which the connection cannot.
     Fatal(Value),
     Closed,
 }
 
-pub(crate) struct Intake<R> {
+pub(crate) struct Intake<'a, R> {
     socket: R,
     buffer: BytesMut,
     parser: RequestParser,
     admission: Arc<Admission>,
+    commands: &'static [CommandSpec],
+    overload: &'a Overload,
     own: Arc<Semaphore>,
     /// How much more this connection may borrow from the shared budget.
     credit: Arc<Semaphore>,
 }
 
-impl<R: AsyncRead + Unpin> Intake<R> {
-    pub fn new(socket: R, admission: Arc<Admission>) -> Intake<R> {
+impl<'a, R: AsyncRead + Unpin> Intake<'a, R> {
+    pub fn new(
+        socket: R,
+        admission: Arc<Admission>,
+        commands: &'static [CommandSpec],
+        overload: &'a Overload,
+    ) -> Intake<'a, R> {
         Intake {
             socket,
             buffer: BytesMut::new(),
@@ -46,6 +60,8 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             own: Arc::new(Semaphore::new(OWN_BYTES)),
             credit: Arc::new(Semaphore::new(admission.limits.pipeline_bytes)),
             admission,
+            commands,
+            overload,
         }
     }
 
@@ -55,8 +71,18 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             false => STRANGER_COMMAND_BYTES,
         };
         let mut large: Option<(Lease, Instant)> = None;
+        let commands = self.commands;
+        let is_refusable = |name: &[u8]| commands.iter().any(|it| it.is_refusable_as(name));
         loop {
+            let is_refusing = self.overload.is_refusing();
+            if is_refusing && let count @ 1.. = self.parser.skim(&mut self.buffer, is_refusable) {
+                return Incoming::Stale(count, self.lease(REPLY_BYTES, admitted).await);
+            }
             match self.parser.parse(&mut self.buffer, max) {
+                Ok(Some(Request::Command(words))) if is_refusing && is_refusable(&words[0]) => {
+                    drop(large);
+                    return Incoming::Stale(1, self.lease(REPLY_BYTES, admitted).await);
+                }
                 Ok(Some(Request::Command(words))) => {
                     let bytes = size_of_command(&words) + REPLY_BYTES;
                     let lease = match large {
@@ -115,11 +141,33 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         }
     }
 
-    /// The parser leaves less than a buffer unconsumed, so there is always room to read.
+    /// Reads until the buffer is full or the socket empty, and at least something unless it has
+    /// closed. The parser leaves less than a buffer unconsumed, so there is always room.
     async fn fill(&mut self) -> bool {
+        let (before, mut is_behind) = (self.buffer.len(), true);
+        // Yields here, so that a read which is not ready always means an empty socket.
+        coop::consume_budget().await;
+        while self.buffer.len() < BUFFER_BYTES {
+            match coop::unconstrained(self.read()).now_or_never() {
+                Some(Ok(1..)) => {}
+                Some(_) => break,
+                None => {
+                    if self.buffer.len() == before {
+                        let _ = self.read().await;
+                    }
+                    is_behind = false;
+                    break;
+                }
+            }
+        }
+        self.overload.note_read(self.buffer.len() - before, is_behind);
+        self.buffer.len() > before
+    }
+
+    async fn read(&mut self) -> io::Result<usize> {
         let room = BUFFER_BYTES - self.buffer.len();
         self.buffer.reserve(room);
-        matches!(self.socket.read_buf(&mut (&mut self.buffer).limit(room)).await, Ok(1..))
+        self.socket.read_buf(&mut (&mut self.buffer).limit(room)).await
     }
 
     async fn lease(&mut self, bytes: usize, admitted: bool) -> Lease {

@@ -33,6 +33,7 @@ mod handshake;
 mod intake;
 mod limits;
 mod listener;
+mod overload;
 mod request;
 mod session;
 mod value;

@@ -96,6 +96,20 @@ impl RequestParser {
         }
     }
 
+    /// Takes whole commands off the front of `input` for as long as their names are `unwanted`, and
+    /// counts them. It allocates nothing, and leaves anything unusual to [`RequestParser::parse`].
+    pub(crate) fn skim(&self, input: &mut BytesMut, unwanted: impl Fn(&[u8]) -> bool) -> usize {
+        let (mut rest, mut count) = (&input[..], 0);
+        while matches!(self.state, State::Start)
+            && let Some((name, after)) = split_command(rest)
+            && unwanted(name)
+        {
+            (rest, count) = (after, count + 1);
+        }
+        input.advance(input.len() - rest.len());
+        count
+    }
+
     /// The size of as much of the unfinished command as has arrived.
     pub(crate) fn held_bytes(&self) -> usize {
         match self.state {
@@ -160,6 +174,29 @@ pub(crate) fn size_of_command(words: &[Bytes]) -> usize {
     words.iter().map(|word| word.len() + ARGUMENT_OVERHEAD).sum()
 }
 
+/// The name of the first command, and what follows the command.
+fn split_command(input: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (words, rest) = split_length(b'*', input)?;
+    let (name, rest) = split_word(rest)?;
+    let after = (0..words.checked_sub(1)?).try_fold(rest, |rest, _| Some(split_word(rest)?.1))?;
+    Some((name, after))
+}
+
+fn split_word(input: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = split_length(b'$', input)?;
+    let (word, rest) = rest.split_at_checked(length)?;
+    Some((word, rest.strip_prefix(b"\r\n")?))
+}
+
+/// Five digits are enough for whatever fits in a buffer.
+fn split_length(kind: u8, input: &[u8]) -> Option<(usize, &[u8])> {
+    let input = input.strip_prefix(&[kind])?;
+    let end =
+        input.iter().take(6).position(|byte| !byte.is_ascii_digit()).filter(|&end| end > 0)?;
+    let length = input[..end].iter().fold(0, |sum, digit| 10 * sum + usize::from(digit - b'0'));
+    Some((length, input[end..].strip_prefix(b"\r\n")?))
+}
+
 /// Splits at white space, except within quotes. Double quotes allow backslash escapes.
 fn split_inline(line: &[u8]) -> Result<Vec<Bytes>, ProtocolError> {
     const UNBALANCED: ProtocolError = ProtocolError("unbalanced quotes in request");
@@ -206,4 +243,41 @@ fn unescape(bytes: &mut impl Iterator<Item = u8>) -> Option<u8> {
 pub fn encode_command(words: &[impl AsRef<[u8]>], out: &mut BytesMut) {
     put_line(out, '*', words.len());
     words.iter().for_each(|word| put_bulk(out, word.as_ref()));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Were they to disagree on where a command ends, part of a value could be run as a command.
+    #[test]
+    fn skimming_takes_only_what_parsing_would_have() {
+        let (mut random, mut skimmed) = (fastrand::Rng::with_seed(1), 0);
+        let words = ["set", "set", "ping", "", "*1\r\n$3\r\nset\r\n"];
+        for _ in 0..20_000 {
+            let mut whole = BytesMut::new();
+            for _ in 0..4 {
+                let command = (0..random.usize(..4)).map(|_| random.choice(words).unwrap());
+                encode_command(&Vec::from_iter(command), &mut whole);
+            }
+            let at = random.usize(..whole.len());
+            whole[at] = random.choice(*b"*$\r\n0129+-x").unwrap();
+            whole.truncate(random.usize(..2 * whole.len()));
+
+            let mut parser = RequestParser::default();
+            let mut head = whole.split_to(random.usize(..=whole.len().min(12)));
+            if !matches!(parser.parse(&mut head, 1 << 20), Ok(None)) {
+                continue;
+            }
+            head.unsplit(whole);
+            let mut rest = head.clone();
+            for _ in 0..parser.skim(&mut rest, |name| name == b"set") {
+                let parsed = parser.parse(&mut head, 1 << 20);
+                assert!(matches!(parsed, Ok(Some(Request::Command(words))) if words[0] == "set"));
+                skimmed += 1;
+            }
+            assert_eq!(head, rest);
+        }
+        assert!(skimmed > 500, "{skimmed}");
+    }
 }
