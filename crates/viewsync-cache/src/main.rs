@@ -35,6 +35,10 @@ use crate::cache::Cache;
 use crate::client::Client;
 use crate::layout::Layout;
 
+/// A request makes over a dozen small allocations, which were a sixth of its cost with glibc's.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A replicated seat and session cache that speaks the Redis protocol
 #[derive(Parser)]
 #[command(version)]
