@@ -110,14 +110,9 @@ async fn start_commands<S: Session>(
     queue: mpsc::UnboundedSender<Queued>,
 ) {
     let last = loop {
-        let mut refused = 0;
         let (reply, lease) = match intake.next(handshake.is_admitted()).await {
             Incoming::Command(words, lease) => match handshake.step(words) {
-                Step::Call(command) => tokio::select! {
-                    biased;
-                    reply = session.call(command) => (reply, lease),
-                    never = intake.refuse_meanwhile(&mut refused) => match never {},
-                },
+                Step::Call(command) => (session.call(command).await, lease),
                 Step::Answer(value) => (value.into(), lease),
                 Step::AnswerAndClose(value) => break value,
             },
@@ -137,9 +132,6 @@ async fn start_commands<S: Session>(
             Reply::Later(_) => lease.without_arguments(),
         };
         let _ = queue.send((Outgoing::Reply(reply, handshake.protocol), Some(lease)));
-        if refused > 0 {
-            let _ = queue.send((Outgoing::Busy(refused), None));
-        }
     };
     let _ = queue.send((Outgoing::Reply(last.into(), handshake.protocol), None));
 }

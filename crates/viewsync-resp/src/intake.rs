@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::admission::Admission;
 use crate::command::CommandSpec;
@@ -119,24 +119,6 @@ impl<'a, R: AsyncRead + Unpin> Intake<'a, R> {
                 return Incoming::Closed;
             }
         }
-    }
-
-    /// Goes on refusing while the session is stalled, so that it does not wake to a backlog.
-    pub async fn refuse_meanwhile(&mut self, count: &mut usize) -> std::convert::Infallible {
-        let commands = self.commands;
-        let is_refusable = |name: &[u8]| commands.iter().any(|it| it.is_refusable_as(name));
-        while let Some(stale_at) = self.overload.stale_at() {
-            if self.overload.is_refusing() {
-                *count += self.parser.skim(&mut self.buffer, is_refusable);
-                if self.buffer.len() == BUFFER_BYTES || !self.fill().await {
-                    break;
-                }
-                tokio::task::yield_now().await;
-            } else {
-                sleep_until(stale_at + std::time::Duration::from_millis(1)).await;
-            }
-        }
-        std::future::pending().await
     }
 
     /// Makes a command's lease cover its reply instead. A reply that outgrew its command is held

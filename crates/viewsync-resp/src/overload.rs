@@ -78,12 +78,6 @@ impl Overload {
         }
     }
 
-    /// When the commands that have been read will have waited too long. `None` unless overloaded.
-    pub fn stale_at(&self) -> Option<Instant> {
-        let state = self.state();
-        state.until.map(|_| state.caught_up + STALE_AFTER)
-    }
-
     /// Whether the commands that have been read, but not started, should be refused.
     pub fn is_refusing(&self) -> bool {
         let mut state = self.state();
