@@ -1,11 +1,9 @@
 //! One connection's life: commands start in order on one side, and replies leave in order on the
 //! other.
 
-use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -16,7 +14,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::admission::{Admission, Probation};
 use crate::handshake::{Handshake, Step};
-use crate::intake::{Incoming, Intake, Lease};
+use crate::intake::{Incoming, Intake, Lease, if_ready};
 use crate::limits::BUFFER_BYTES;
 use crate::overload::{BUSY, Overload};
 use crate::session::{Reply, Session};
@@ -172,7 +170,7 @@ impl<W: AsyncWrite + Unpin> Outlet<'_, W> {
         wait: impl Future<Output = T>,
     ) -> io::Result<(T, Option<Duration>)> {
         let mut wait = pin!(wait);
-        if let Poll::Ready(ready) = poll_fn(|cx| Poll::Ready(wait.as_mut().poll(cx))).await {
+        if let Some(ready) = if_ready(wait.as_mut()).await {
             return Ok((ready, None));
         }
         self.flush().await?;

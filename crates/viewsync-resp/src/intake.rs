@@ -1,10 +1,12 @@
 //! Reading one connection's commands, no faster than there is memory to hold them.
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use futures_util::FutureExt;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop;
@@ -148,7 +150,7 @@ impl<'a, R: AsyncRead + Unpin> Intake<'a, R> {
         // Yields here, so that a read which is not ready always means an empty socket.
         coop::consume_budget().await;
         while self.buffer.len() < BUFFER_BYTES {
-            match coop::unconstrained(self.read()).now_or_never() {
+            match if_ready(coop::unconstrained(self.read())).await {
                 Some(Ok(1..)) => {}
                 Some(_) => break,
                 None => {
@@ -198,6 +200,15 @@ impl Lease {
             drop(permit.split(permit.num_permits().saturating_sub(bytes)));
         }
         self
+    }
+}
+
+/// Polls once. It uses the task's own waker, since a socket may remember only the latest.
+pub(crate) async fn if_ready<T>(future: impl Future<Output = T>) -> Option<T> {
+    let mut future = pin!(future);
+    match poll_fn(|cx| Poll::Ready(future.as_mut().poll(cx))).await {
+        Poll::Ready(output) => Some(output),
+        Poll::Pending => None,
     }
 }
 
