@@ -98,3 +98,26 @@ impl Overload {
         self.0.lock().expect("nothing panics while holding this lock")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Over a socket this is hard to show, since a fast reader keeps finding it empty.
+    #[test]
+    fn traffic_either_way_makes_up_for_waiting() {
+        let is_refused = |read, written| {
+            let overload = Overload::new();
+            std::thread::sleep(2 * STALE_AFTER);
+            for _ in 0..100 {
+                overload.note_read(read, true);
+                overload.note_written(written);
+                overload.note_wait(Duration::from_millis(50));
+            }
+            overload.is_refusing()
+        };
+        assert!(is_refused(1000, 1000));
+        assert!(!is_refused(16 << 10, 0));
+        assert!(!is_refused(100, 120 << 10));
+    }
+}
