@@ -22,6 +22,7 @@ mod recovery;
 mod refusals;
 mod run;
 mod state;
+mod surge;
 mod violation;
 mod world;
 

@@ -12,6 +12,7 @@ use crate::marks::{Mark, Verbosity, tell};
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::recovery::{Recovery, heal};
+use crate::surge::{LARGE_VIEW, surge};
 use crate::violation::{Checked, Violation};
 use crate::world::World;
 
@@ -73,30 +74,60 @@ fn play(world: &mut World, dice: &mut Dice) -> Checked<Micros> {
         restore(world, operators, dice)?;
     }
     let mut longest = 0;
-    for bout in 0..dice.between(1, if world.servers().len() > 7 { 1 } else { 4 }) {
-        let duration = dice.between(200 * MS, 3 * SECOND);
-        let load = Load::draw(dice, duration);
-        tell!("== trouble for up to {duration} µs under {load:?}");
-        world.set_load(Some(load));
-        if bout == 0 && !troubled_start && world.layout().is_patient() && dice.one_in(6) {
-            dice.pick(&Calm::ALL).visit(world, dice)?;
-        } else {
-            let nemesis = Nemesis::new(world, operators, dice.fork());
-            if bout == 0 && troubled_start || dice.one_in(3) {
-                nemesis.rage(duration)?;
-            } else {
-                nemesis.ambush(duration)?;
-            }
-            world.set_load(dice.one_in(2).then_some(Load::LIGHT));
-            let group = dice.below(operators.len());
-            let operator = &mut operators[group];
-            longest = longest.max(Recovery { world, operator, group, dice: dice.fork() }.demand()?);
-        }
-        world.set_load(dice.one_in(2).then_some(Load::LIGHT));
-        restore(world, operators, dice)?;
+    for number in 0..dice.between(1, if world.servers().len() > 7 { 1 } else { 4 }) {
+        let opening = match number {
+            0 if troubled_start => Opening::Unformed,
+            0 => Opening::Formed,
+            _ => Opening::No,
+        };
+        longest = longest.max(bout(world, operators, dice, opening)?);
     }
     come_to_rest(world, operators)?;
+    if world.layout().groups[0].0.len() >= LARGE_VIEW {
+        surge(world, dice)?;
+        longest = longest.max(bout(world, operators, dice, Opening::No)?);
+        come_to_rest(world, operators)?;
+    }
     Ok(longest)
+}
+
+/// Whether a bout is the first of its run, and if so how the groups stand.
+#[derive(PartialEq)]
+enum Opening {
+    No,
+    Formed,
+    Unformed,
+}
+
+/// One spell of trouble, and the healing of it. Returns how long recovery took.
+fn bout(
+    world: &mut World,
+    operators: &mut [Operator],
+    dice: &mut Dice,
+    opening: Opening,
+) -> Checked<Micros> {
+    let duration = dice.between(200 * MS, 3 * SECOND);
+    let load = Load::draw(dice, duration);
+    tell!("== trouble for up to {duration} µs under {load:?}");
+    world.set_load(Some(load));
+    let mut recovery = 0;
+    if opening == Opening::Formed && world.layout().is_patient() && dice.one_in(6) {
+        dice.pick(&Calm::ALL).visit(world, dice)?;
+    } else {
+        let nemesis = Nemesis::new(world, operators, dice.fork());
+        if opening == Opening::Unformed || dice.one_in(3) {
+            nemesis.rage(duration)?;
+        } else {
+            nemesis.ambush(duration)?;
+        }
+        world.set_load(dice.one_in(2).then_some(Load::LIGHT));
+        let group = dice.below(operators.len());
+        let operator = &mut operators[group];
+        recovery = Recovery { world, operator, group, dice: dice.fork() }.demand()?;
+    }
+    world.set_load(dice.one_in(2).then_some(Load::LIGHT));
+    restore(world, operators, dice)?;
+    Ok(recovery)
 }
 
 /// Heals everything, and waits until every server is in all its groups.

@@ -1,7 +1,7 @@
 //! A large view under heavy traffic.
 
 use viewsync_proto::{Delivery, Outcome};
-use viewsync_sim::{MS, Micros, SECOND};
+use viewsync_sim::{MS, Micros, NEVER, SECOND};
 
 use crate::stage::Stage;
 
@@ -82,4 +82,39 @@ fn a_grid_is_a_tree_again_once_the_traffic_is_light() {
     let (mut stage, ranks) = grid(Delivery::OnReceipt);
     stage.until_it(ranks[0], "changed to a tree");
     assert!(slowest_send(&mut stage, &ranks[1..]) >= EIGHT_HOPS);
+}
+
+#[test]
+fn a_grid_waits_for_each_members_application_and_then_for_nothing_else() {
+    let (mut stage, ranks) = grid(Delivery::OnReceipt);
+    for laggard in ranks {
+        load(&mut stage, ranks[13], 200 * MS);
+        stage.wait(40 * MS);
+        stage.set_pace(laggard, 0, NEVER);
+        let others = ranks.into_iter().filter(|&sender| sender != laggard);
+        let messages: Vec<_> = others.map(|sender| stage.send(sender)).collect();
+        // A different wait each time, so that no timer can always come to the rescue.
+        stage.wait((60 + 2 * laggard as u64) * MS);
+        let is_stable = |stage: &Stage, message| stage.outcome(message) == Some(Outcome::Stable);
+        assert!(!messages.iter().any(|&message| is_stable(&stage, message)));
+        stage.set_pace(laggard, 0, 0);
+        stage.wait(2 * EIGHT_HOPS);
+        assert!(messages.iter().all(|&message| is_stable(&stage, message)));
+    }
+    assert_eq!(reached(&stage, "changed to a tree"), 0);
+}
+
+#[test]
+fn a_grid_with_nothing_to_say_stops_its_rounds() {
+    let (mut stage, ranks) = grid(Delivery::OnReceipt);
+    let mut steps_with = |senders: &[usize]| {
+        let before = stage.steps();
+        for _ in 0..500 {
+            senders.iter().for_each(|&sender| _ = stage.send(sender));
+            stage.wait(MS);
+        }
+        stage.steps() - before
+    };
+    let (busy, idle) = (steps_with(&ranks[13..]), steps_with(&[]));
+    assert!(4 * idle < busy, "{idle} steps when idle, and {busy} when busy");
 }
