@@ -82,7 +82,8 @@ pub(super) struct Grid {
     along: Step,
     /// Whether there may be anything that the last round left unsaid.
     has_news: bool,
-    /// When the last round was found to be over.
+    /// When the last round began, and when it was found to be over.
+    began_at: Time,
     over_at: Option<Time>,
 }
 
@@ -108,6 +109,7 @@ impl Grid {
                 others(column).map(|rank| inlet(rank, lattice.feeders_of(rank))).collect(),
             ),
             has_news: true,
+            began_at: Time::default(),
             over_at: None,
         }
     }
@@ -129,8 +131,13 @@ impl Grid {
         self.edges().find(|edge| edge.rank == rank)
     }
 
+    /// The latest round that is over here. Its step along may still be due, but waits for nothing.
+    fn finished(&self) -> u64 {
+        self.inlets().map(|inlet| inlet.round).fold(self.across.round, u64::min)
+    }
+
     pub fn waves(&self) -> Waves {
-        Waves { started: self.across.round, answered: self.along.finished() }
+        Waves { started: self.across.round, answered: self.finished() }
     }
 
     pub fn handle_data(
@@ -143,6 +150,10 @@ impl Grid {
         let Some(inlet) = inlets.find(|inlet| inlet.rank == from) else {
             return Err(Malformed("data came from a member that is no neighbour"));
         };
+        // A neighbour's round cannot end without this member. One far ahead would be chased for ever.
+        if data.wave.number > self.across.round + 1 {
+            return Err(Malformed("a neighbour is more than a round ahead"));
+        }
         self.has_news |= !data.counters.is_empty();
         inlet.round = inlet.round.max(data.wave.number);
         for &(sender, progress) in &data.counters {
@@ -172,7 +183,9 @@ impl Grid {
         let round = self.across.round;
         let is_wanted =
             self.has_news || offer.has_sends || self.inlets().any(|inlet| inlet.round > round);
-        if self.along.finished() < round || !is_wanted {
+        // A round can end for the planner and stall for others. It finds out by starting another.
+        let mut is_checking = || self.me == 0 && cx.is_due(self.began_at + cx.beat() / 4);
+        if self.finished() < round || !(is_wanted || is_checking()) {
             return false;
         }
         let over_at = *self.over_at.get_or_insert(cx.now);
@@ -180,6 +193,7 @@ impl Grid {
         let go = caught_up || cx.is_due(over_at + PATIENCE);
         if go {
             (self.across.round, self.has_news, self.over_at) = (round + 1, false, None);
+            self.began_at = cx.now;
         }
         go
     }

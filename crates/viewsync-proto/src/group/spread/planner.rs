@@ -77,7 +77,10 @@ impl Planner {
         if let Some((_, since)) = self.timed.take_if(|(wave, _)| *wave <= waves.answered) {
             let took = cx.now - since;
             self.round = Some(self.round.map_or(took, |round| (7 * round + took) / 8));
-            self.tries = 0;
+            // In a grid, a round is known to have ended for everyone only when the next ends here.
+            if shape == Shape::Tree || waves.answered > 1 {
+                self.tries = 0;
+            }
             self.scales.count_wave(took);
         }
         let stalled = self.stalls_at(cx, shape).is_some_and(|time| time <= cx.now);
