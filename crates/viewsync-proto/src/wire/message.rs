@@ -123,6 +123,8 @@ pub(crate) struct Wave {
 pub(crate) struct Opinion {
     pub crashed: Ranks,
     pub silent: Ranks,
+    /// Those who answer, but over a link that is far slower than the author's others.
+    pub far: Ranks,
     /// Those who have been quiet at any time during this alert. It accuses nobody, but breaks ties.
     pub shaky: Ranks,
     /// Whether any of those is quiet still.

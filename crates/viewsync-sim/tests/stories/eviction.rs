@@ -95,3 +95,21 @@ fn an_even_split_that_heals_link_by_link_costs_nobody_its_place() {
     }
     assert_eq!(stage.views().len(), 1);
 }
+
+#[test]
+fn a_member_with_slow_links_to_a_few_goes_but_one_long_hiccup_costs_nothing() {
+    for (slow_for, size) in [(SECOND, 5), (4 * SECOND, 4)] {
+        let (mut stage, [a, b, c, d, _]) = Stage::of::<5>();
+        let slowed_at = stage.now();
+        stage.set_paths(&[a], &[b, c], Path::Slow(200 * MS));
+        while stage.now() - slowed_at < slow_for {
+            stage.send(a);
+            stage.wait(50 * MS);
+        }
+        stage.heal();
+        stage.wait(2 * SECOND);
+        let smallest = stage.views().into_iter().min_by_key(Vec::len).unwrap();
+        assert_eq!(smallest.len(), size);
+        assert!([b, c, d].iter().all(|server| smallest.contains(server)));
+    }
+}

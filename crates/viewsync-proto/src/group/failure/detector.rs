@@ -187,6 +187,7 @@ impl Detector {
         Opinion {
             crashed,
             silent,
+            far: self.pacer.far(cx),
             shaky,
             uneasy: !quiet.is_empty(),
             pace,
@@ -231,6 +232,7 @@ impl Detector {
         unanswered
             || overdue
             || self.minority
+            || !self.mine.far.is_empty()
             || self.mine.pace >= Pace::Behind
             || !self.unheard(cx.now, 2 * beat, 2 * beat).is_empty()
     }

@@ -1,8 +1,10 @@
 //! Whether this member keeps up. It judges that itself, and says so in its opinion.
 //!
 //! A slow application holds up every send, and so does a long way to the others. Either costs the
-//! member its place only while a majority keeps up.
+//! member its place only while a majority keeps up. One slow link among quick ones holds them up
+//! just the same, and comes to count as broken.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::group::context::Context;
@@ -14,6 +16,8 @@ use crate::wire::Pace;
 
 /// In beats: the longest round trip to a majority with which a member still keeps up.
 const REMOTE_BEATS: u32 = 3;
+/// In beats: how long one link must be that slow. Queues on a busy machine last for a second.
+const FAR_BEATS: u32 = 12;
 /// In beats: how long a member that came close to falling behind says so.
 const STRAINED_BEATS: u32 = 3;
 
@@ -21,11 +25,20 @@ const STRAINED_BEATS: u32 = 3;
 pub(super) struct Pacer {
     behind_since: Option<Time>,
     strained_until: Time,
+    /// The members on slow links, and since when.
+    slow_links: BTreeMap<Rank, Time>,
 }
 
 impl Pacer {
     pub fn restart_clock(&mut self) {
         self.behind_since = None;
+        self.slow_links.clear();
+    }
+
+    /// Those whose links have been slow for long enough to count as broken.
+    pub fn far(&self, cx: &Context) -> Ranks {
+        let has_lasted = |(_, since): &(&Rank, &Time)| cx.now - **since >= FAR_BEATS * cx.beat();
+        self.slow_links.iter().filter(has_lasted).map(|(&rank, _)| rank).collect()
     }
 
     /// `lag` is how far behind the application is.
@@ -37,15 +50,25 @@ impl Pacer {
         suspects: Ranks,
         lag: Duration,
     ) -> Pace {
-        let (beat, remote) = (cx.beat(), REMOTE_BEATS * cx.beat());
+        let (now, beat, remote) = (cx.now, cx.beat(), REMOTE_BEATS * cx.beat());
         let mut distance = Duration::ZERO;
         // Everyone is pinged only when some neighbour gives cause.
-        if round_trips(cx, view, neighbours, Stopwatch::suspected).max() > Some(remote / 2) {
+        let slow_before = std::mem::take(&mut self.slow_links);
+        let watched = neighbours | slow_before.keys().copied().collect();
+        if round_trips(cx, view, watched, Stopwatch::suspected).max() > Some(remote / 2) {
             // One that has stopped answering is not far away, whatever its last pings took.
             let answering = Ranks::all(view.members.len()) - suspects;
             let mut all: Vec<_> = round_trips(cx, view, answering, Stopwatch::confirmed).collect();
             all.resize(view.members.len(), Duration::ZERO);
             distance = *all.select_nth_unstable(view.majority() - 1).1;
+            // On a network that is slow all over, no link is to blame.
+            if distance <= beat / 2 {
+                let since = |rank| (rank, slow_before.get(&rank).copied().unwrap_or(now));
+                let links =
+                    answering.iter().zip(round_trips(cx, view, answering, Stopwatch::suspected));
+                self.slow_links =
+                    links.filter(|&(_, took)| took > remote).map(|(rank, _)| since(rank)).collect();
+            }
         }
         if lag > beat / 4 || distance > remote / 2 {
             self.strained_until = cx.now + STRAINED_BEATS * beat;

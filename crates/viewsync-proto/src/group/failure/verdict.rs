@@ -22,8 +22,7 @@ impl Verdict {
         let count = |holds: &dyn Fn(&Opinion) -> bool| {
             opinions.iter().flatten().filter(|o| holds(o)).count()
         };
-        let accused =
-            opinions.iter().flatten().fold(Ranks::NONE, |all, o| all | o.crashed | o.silent);
+        let accused = opinions.iter().flatten().fold(Ranks::NONE, |all, o| all | badly_heard(o));
 
         let mut verdict = Verdict::default();
         for rank in (accused & everyone).iter() {
@@ -62,6 +61,10 @@ impl Verdict {
     }
 }
 
+fn badly_heard(opinion: &Opinion) -> Ranks {
+    opinion.crashed | opinion.silent | opinion.far
+}
+
 /// A large set of members with no broken link among them, or all of `among` if no majority is found.
 ///
 /// The largest is hard to find in general. This drops the member with the most broken links until
@@ -70,7 +73,7 @@ impl Verdict {
 fn best_connected(opinions: &[Option<Opinion>], among: Ranks, majority: usize) -> Ranks {
     let mut broken = vec![Ranks::NONE; opinions.len()];
     for rank in among.iter() {
-        for other in opinions[rank].map_or(Ranks::NONE, |o| (o.crashed | o.silent) & among).iter() {
+        for other in opinions[rank].map_or(Ranks::NONE, |o| badly_heard(&o) & among).iter() {
             broken[rank].insert(other);
             broken[other].insert(rank);
         }
