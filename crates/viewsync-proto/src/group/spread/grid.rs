@@ -7,9 +7,8 @@
 //! acknowledgements for the senders of each column. When it has heard its whole row, it writes *along*
 //! its column: the row's chunks, and the row's joint acknowledgement for that one sender. When it has
 //! heard its whole column, and its application has caught up, the next round starts.
-//!
-//! Nobody runs ahead of a late round, unless it has a great deal to send. More writes would only make
-//! a busy machine later still.
+
+use std::time::Duration;
 
 use super::edge::{Edge, Offer, PATIENCE};
 use super::layout::Lattice;
@@ -20,6 +19,10 @@ use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
 use crate::view::View;
 use crate::wire::{Data, Malformed, Progress, Wave};
+
+/// Nobody waits longer than this for a late round before writing more. On a long or lossy path that
+/// saves a round. Any sooner, and the extra writes make busy machines later still.
+const LATE: Duration = Duration::from_millis(20);
 
 struct Outlet {
     edge: Edge,
@@ -40,8 +43,11 @@ struct Inlet {
 struct Step {
     outlets: Vec<Outlet>,
     inlets: Vec<Inlet>,
-    /// The latest round in which this member has taken the step.
+    /// The latest round in which this member has taken the step, and when it last wrote.
     round: u64,
+    spoke_at: Time,
+    /// Whether there may be anything to say since.
+    has_news: bool,
 }
 
 impl Step {
@@ -52,6 +58,10 @@ impl Step {
 
     fn joint_ack(&self, sender: Rank, own: Progress) -> Progress {
         self.inlets.iter().map(|inlet| inlet.acks[sender]).fold(own, Progress::least)
+    }
+
+    fn is_overdue(&self, cx: &mut Context) -> bool {
+        self.has_news && cx.is_due(self.spoke_at + LATE)
     }
 
     /// Writes to everyone if it is this member's turn, and otherwise only what cannot wait.
@@ -73,6 +83,9 @@ impl Step {
                 edge.flush(cx, view, streams, &counters, Wave { number: self.round, hold: false });
             }
         }
+        if my_turn {
+            (self.spoke_at, self.has_news) = (cx.now, false);
+        }
     }
 }
 
@@ -80,21 +93,19 @@ pub(super) struct Grid {
     me: Rank,
     across: Step,
     along: Step,
-    /// Whether there may be anything that the last round left unsaid.
-    has_news: bool,
-    /// When the last round began, and when it was found to be over.
-    began_at: Time,
+    /// When the last round was found to be over.
     over_at: Option<Time>,
 }
 
 impl Grid {
-    pub fn new(layout: u64, size: usize, me: Rank) -> Grid {
+    pub fn new(now: Time, layout: u64, size: usize, me: Rank) -> Grid {
         let lattice = Lattice::new(layout, size);
         let others = |ranks: Ranks| (ranks - Ranks::only(me)).iter();
         let outlet = |rank, carries, acks| Outlet { edge: Edge::new(rank, layout, carries), acks };
         let inlet =
             |rank, brings| Inlet { rank, brings, acks: vec![Progress::default(); size], round: 0 };
-        let step = |outlets, inlets| Step { outlets, inlets, round: 0 };
+        let step =
+            |outlets, inlets| Step { outlets, inlets, round: 0, spoke_at: now, has_news: true };
         let (column, feeders) = (lattice.column_of(me), lattice.feeders_of(me));
         Grid {
             me,
@@ -108,8 +119,6 @@ impl Grid {
                 others(column).map(|rank| outlet(rank, feeders, Ranks::only(rank))).collect(),
                 others(column).map(|rank| inlet(rank, lattice.feeders_of(rank))).collect(),
             ),
-            has_news: true,
-            began_at: Time::default(),
             over_at: None,
         }
     }
@@ -146,6 +155,7 @@ impl Grid {
         from: Rank,
         data: &Data,
     ) -> Result<(), Malformed> {
+        let is_across = self.across.inlets.iter().any(|inlet| inlet.rank == from);
         let mut inlets = self.across.inlets.iter_mut().chain(&mut self.along.inlets);
         let Some(inlet) = inlets.find(|inlet| inlet.rank == from) else {
             return Err(Malformed("data came from a member that is no neighbour"));
@@ -154,7 +164,7 @@ impl Grid {
         if data.wave.number > self.across.round + 1 {
             return Err(Malformed("a neighbour is more than a round ahead"));
         }
-        self.has_news |= !data.counters.is_empty();
+        self.along.has_news |= is_across && !data.counters.is_empty();
         inlet.round = inlet.round.max(data.wave.number);
         for &(sender, progress) in &data.counters {
             let sender = Rank::from(sender);
@@ -175,25 +185,26 @@ impl Grid {
         let row = self.across.joint_ack(me, streams.all_progress()[me]);
         streams.agree(me, self.along.joint_ack(me, row));
         if streams.agreed(me) != before || !(changes.grown | changes.delivered).is_empty() {
-            self.has_news = true;
+            (self.across.has_news, self.along.has_news) = (true, true);
         }
     }
 
     pub fn is_my_turn(&mut self, cx: &mut Context, offer: Offer) -> bool {
         let round = self.across.round;
-        let is_wanted =
-            self.has_news || offer.has_sends || self.inlets().any(|inlet| inlet.round > round);
+        self.across.has_news |= offer.has_sends;
+        let is_wanted = self.across.has_news
+            || self.along.has_news
+            || self.inlets().any(|inlet| inlet.round > round);
         // A round can end for the planner and stall for others. It finds out by starting another.
-        let mut is_checking = || self.me == 0 && cx.is_due(self.began_at + cx.beat() / 4);
+        let mut is_checking = || self.me == 0 && cx.is_due(self.across.spoke_at + cx.beat() / 4);
         if self.finished() < round || !(is_wanted || is_checking()) {
-            return false;
+            return self.across.is_overdue(cx);
         }
         let over_at = *self.over_at.get_or_insert(cx.now);
         let caught_up = offer.busy_since.is_none_or(|since| since > over_at);
         let go = caught_up || cx.is_due(over_at + PATIENCE);
         if go {
-            (self.across.round, self.has_news, self.over_at) = (round + 1, false, None);
-            self.began_at = cx.now;
+            (self.across.round, self.over_at) = (round + 1, None);
         }
         go
     }
@@ -205,6 +216,7 @@ impl Grid {
         let row_has_spoken = along.round < across.finished();
         along.round = across.finished();
         let joint = |sender| across.joint_ack(sender, own(sender));
-        along.write(cx, view, streams, row_has_spoken, joint);
+        let my_turn = row_has_spoken || along.is_overdue(cx);
+        along.write(cx, view, streams, my_turn, joint);
     }
 }

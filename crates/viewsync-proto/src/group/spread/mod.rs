@@ -49,7 +49,7 @@ impl Plan {
         match layout.shape {
             _ if size <= DIRECT_UP_TO => Plan::Direct(Direct::new(size, me)),
             Shape::Tree => Plan::Tree(Tree::new(now, layout.number, size, me)),
-            Shape::Grid => Plan::Grid(Grid::new(layout.number, size, me)),
+            Shape::Grid => Plan::Grid(Grid::new(now, layout.number, size, me)),
         }
     }
 
