@@ -103,7 +103,7 @@ fn a_member_with_slow_links_to_a_few_goes_but_one_long_hiccup_costs_nothing() {
         let slowed_at = stage.now();
         stage.set_paths(&[a], &[b, c], Path::Slow(200 * MS));
         while stage.now() - slowed_at < slow_for {
-            stage.send(a);
+            stage.send(b);
             stage.wait(50 * MS);
         }
         stage.heal();

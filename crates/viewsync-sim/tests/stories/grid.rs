@@ -1,7 +1,7 @@
 //! A large view under heavy traffic.
 
 use viewsync_proto::{Delivery, Outcome};
-use viewsync_sim::{MS, Micros, NEVER, SECOND};
+use viewsync_sim::{MS, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -117,4 +117,32 @@ fn a_grid_with_nothing_to_say_stops_its_rounds() {
     };
     let (busy, idle) = (steps_with(&ranks[13..]), steps_with(&[]));
     assert!(4 * idle < busy, "{idle} steps when idle, and {busy} when busy");
+}
+
+#[test]
+fn a_round_that_ends_with_a_late_word_from_the_row_is_followed_at_once() {
+    let (mut stage, ranks) = grid(Delivery::OnReceipt);
+    // Sooner or later, a second send comes in the last round of the first, which brings no news.
+    for (&to, gap) in ranks[..13].iter().flat_map(|to| (16..28).map(move |gap| (to, gap * MS))) {
+        load(&mut stage, ranks[1], 150 * MS);
+        stage.wait(40 * MS);
+        stage.set_path(ranks[13], to, Path::Slow(5 * MS));
+        stage.send(ranks[13]);
+        stage.wait(gap);
+        let (sent_at, _) = (stage.now(), stage.send_until_stable(to));
+        assert!(stage.now() - sent_at < 30 * MS, "{} µs", stage.now() - sent_at);
+        stage.heal();
+    }
+    assert_eq!(reached(&stage, "changed to a tree"), 0);
+}
+
+#[test]
+fn a_grid_at_rest_goes_around_a_stalled_link_that_its_planner_does_not_wait_for() {
+    for from in 1..13 {
+        let (mut stage, ranks) = grid(Delivery::OnReceipt);
+        stage.wait(60 * MS);
+        stage.mute(ranks[from], &[ranks[13]]);
+        stage.send_until_stable(ranks[13]);
+        assert_eq!(stage.views().len(), 1);
+    }
 }

@@ -8,6 +8,7 @@
 //! Nothing here bears on safety. It may lose, repeat or delay whatever it likes, as long as the
 //! counters that it reports are true.
 
+mod detour;
 mod direct;
 mod edge;
 mod grid;
@@ -79,7 +80,7 @@ impl Spread {
         let plan = Plan::new(now, layout, view.members.len(), me);
         Spread {
             unresumed: plan.neighbours(),
-            planner: Planner::new(now, view.window_bytes),
+            planner: Planner::new(now, &view),
             view,
             me,
             plan,

@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use tracing::debug;
 
+use super::detour::Detour;
 use super::scales::Scales;
 use crate::group::context::Context;
 use crate::time::Time;
+use crate::view::View;
 use crate::wire::{Layout, Shape};
 
 /// Above a busy host's hiccups, and well below TCP's shortest retransmission timeout.
@@ -36,12 +38,15 @@ pub(super) struct Planner {
     round: Option<Duration>,
     /// How many layouts have been tried since a wave last came back.
     tries: u32,
+    size: usize,
+    detour: Option<Detour>,
     scales: Scales,
 }
 
 impl Planner {
-    pub fn new(now: Time, window_bytes: u64) -> Planner {
-        Planner { timed: None, round: None, tries: 0, scales: Scales::new(now, window_bytes) }
+    pub fn new(now: Time, view: &View) -> Planner {
+        let (size, scales) = (view.members.len(), Scales::new(now, view.window_bytes));
+        Planner { timed: None, round: None, tries: 0, size, detour: None, scales }
     }
 
     pub fn count_bytes(&mut self, bytes: usize) {
@@ -60,7 +65,12 @@ impl Planner {
     /// Returns the layout to change to, if any.
     pub fn poll(&mut self, cx: &mut Context, layout: Layout, waves: Waves) -> Option<Layout> {
         let shape = self.scales.choose(cx.now, layout.shape);
+        let mut number = layout.number + 1;
         if self.has_stalled(cx, layout.shape, waves) {
+            if (layout.shape, shape) == (Shape::Grid, Shape::Grid) {
+                let detour = self.detour.get_or_insert_with(|| Detour::new(self.size));
+                number = detour.after(layout.number);
+            }
             debug!(group = %cx.charter.name, "dealt new places, since waves had stalled");
         } else if shape == layout.shape {
             return None;
@@ -70,7 +80,7 @@ impl Planner {
             debug!(group = %cx.charter.name, "changed to a tree");
         }
         self.timed = None;
-        Some(Layout { number: layout.number + 1, shape })
+        Some(Layout { number, shape })
     }
 
     fn has_stalled(&mut self, cx: &mut Context, shape: Shape, waves: Waves) -> bool {
@@ -79,7 +89,7 @@ impl Planner {
             self.round = Some(self.round.map_or(took, |round| (7 * round + took) / 8));
             // In a grid, a round is known to have ended for everyone only when the next ends here.
             if shape == Shape::Tree || waves.answered > 1 {
-                self.tries = 0;
+                (self.tries, self.detour) = (0, None);
             }
             self.scales.count_wave(took);
         }
@@ -99,15 +109,14 @@ impl Planner {
     }
 
     fn stalls_at(&self, cx: &Context, shape: Shape) -> Option<Time> {
+        let first = FIRST_WAVE_BEATS * cx.beat();
+        let usual = self.round.map_or(first, |round| (3 * round).max(SHORTEST_STALL));
         // A grid is on busy machines, which hiccup for longer, and costs more to lay out.
-        let slack = if shape == Shape::Grid { 2 } else { 1 };
-        let usual = self
-            .round
-            .map_or(FIRST_WAVE_BEATS * cx.beat(), |round| slack * (3 * round).max(SHORTEST_STALL));
+        let doublings = self.tries.max((shape == Shape::Grid && self.round.is_some()).into());
         // A new layout has its handshakes to do first, and may not be the cure at all.
         // After a few, it is a member that is slow, and each would only undo that member's progress.
         let wait = if self.tries < QUICK_TRIES {
-            usual * (1 << self.tries)
+            usual * (1 << doublings)
         } else {
             LAST_RESORT_BEATS * cx.beat()
         };
