@@ -13,7 +13,7 @@ use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::recovery::{Recovery, heal};
 use crate::surge::{LARGE_VIEW, surge};
-use crate::violation::{Checked, Violation};
+use crate::violation::{Checked, Violation, require};
 use crate::world::World;
 
 /// What one seed came to. The same seed and the same code always give the same report.
@@ -88,6 +88,9 @@ fn play(world: &mut World, dice: &mut Dice) -> Checked<Micros> {
         longest = longest.max(bout(world, operators, dice, Opening::No)?);
         come_to_rest(world, operators)?;
     }
+    // Nobody here forges frames. The reconnection would hide that a rightful one was refused.
+    let refused = world.reached().contains_key("closed a connection over a malformed frame");
+    require!(!refused, "no-crash", "a correct peer's frame was taken for malformed");
     Ok(longest)
 }
 

@@ -128,6 +128,10 @@ impl Membership {
                 }
             }
             InView::Check(id) => cx.send_to_rank(&self.view, from, InView::Checked(id)),
+            InView::Agreed(_) if self.is_wedged() => {}
+            InView::Agreed(agreed) if agreed.len() == self.streams.len() => {
+                self.spread.handle_agreed(cx, &mut self.streams, &agreed)
+            }
             InView::Checked(id) => app.barriers.handle_checked(from, id),
             InView::Opinion(opinion, tone) => {
                 self.detector.handle_opinion(cx, from, opinion, tone);

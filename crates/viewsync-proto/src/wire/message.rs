@@ -50,6 +50,8 @@ pub(crate) enum InView {
     Fetch(Vec<Want>),
     /// Answers `Fetch`, or forestalls it, with chunks as the frame's pieces.
     Repair,
+    /// To a parent in a tree: "everyone has got this far, as I heard in an earlier layout."
+    Agreed(Vec<Progress>),
 }
 
 impl InView {

@@ -30,7 +30,7 @@ use super::stream::Streams;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
 use crate::view::View;
-use crate::wire::{Data, InView, Layout, Malformed, Pieces, Shape};
+use crate::wire::{Data, InView, Layout, Malformed, Pieces, Progress, Shape};
 
 /// In a view no larger than this, everyone sends straight to everyone.
 pub(crate) const DIRECT_UP_TO: usize = 9;
@@ -160,6 +160,9 @@ impl Spread {
         if layout == self.layout && self.unresumed.contains(from) {
             self.unresumed.remove(from);
             self.edge_to(from).into_iter().for_each(|edge| edge.resume(streams, held));
+            if self.parent() == Some(from) && layout.number > 0 {
+                cx.send_to_rank(&self.view, from, InView::Agreed(streams.all_agreed().to_vec()));
+            }
         }
         if !answer {
             cx.send_to_rank(
@@ -167,6 +170,23 @@ impl Spread {
                 from,
                 InView::Resume { layout: self.layout, held: streams.all_held(), answer: true },
             );
+        }
+    }
+
+    fn parent(&self) -> Option<Rank> {
+        match &self.plan {
+            Plan::Tree(tree) => tree.parent(),
+            Plan::Direct(_) | Plan::Grid(_) => None,
+        }
+    }
+
+    /// News of stability usually comes down a tree, but a new parent may have had less of it than its
+    /// child. It would then take the child's chunks for more than their sender's share.
+    pub fn handle_agreed(&mut self, cx: &mut Context, streams: &mut Streams, agreed: &[Progress]) {
+        let before = streams.all_agreed().to_vec();
+        agreed.iter().enumerate().for_each(|(sender, &progress)| streams.agree(sender, progress));
+        if let Some(parent) = self.parent().filter(|_| streams.all_agreed() != before) {
+            cx.send_to_rank(&self.view, parent, InView::Agreed(streams.all_agreed().to_vec()));
         }
     }
 

@@ -121,6 +121,10 @@ impl Tree {
         self.parent.iter().chain(children).map(|edge| edge.rank).collect()
     }
 
+    pub fn parent(&self) -> Option<Rank> {
+        self.parent.as_ref().map(|edge| edge.rank)
+    }
+
     fn edges(&mut self) -> impl Iterator<Item = &mut Edge> {
         self.parent.iter_mut().chain(self.children.iter_mut().map(|child| &mut child.edge))
     }
