@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tracing::debug;
+use tracing::{debug, info};
 
 use super::detour::Detour;
 use super::scales::Scales;
@@ -75,9 +75,9 @@ impl Planner {
         } else if shape == layout.shape {
             return None;
         } else if shape == Shape::Grid {
-            debug!(group = %cx.charter.name, "changed to a grid");
+            info!(group = %cx.charter.name, "changed to a grid");
         } else {
-            debug!(group = %cx.charter.name, "changed to a tree");
+            info!(group = %cx.charter.name, "changed to a tree");
         }
         self.timed = None;
         Some(Layout { number, shape })
