@@ -10,7 +10,7 @@ One file for each key decision: the problem, the options with their numbers and 
   [shortening the tail](shortening-the-tail.md), [the fleet's CPU](fleet-cpu.md), [small machines](small-machines.md)
 - **Trade-offs:** [evicting early](evicting-early.md), [heartbeats](heartbeats.md), [safe delivery](safe-delivery.md),
   [rejoining](rejoining.md), [patience](patience.md)
-- **Clients:** [the sidecar](sidecar.md), [forwarding in the cache](cache-forwarding.md), [its batches](cache-batches.md),
+- **Clients:** [the sidecar](sidecar.md), [forwarding in the cache](cache-forwarding.md), [its batches](cache-batches.md), [its shedding](cache-shedding.md),
   [checks that can fail](cache-checks-that-can-fail.md), [every on-sale run](cache-on-sale-runs.md),
   [misconfigured caches](cache-misconfigured.md)
 - **Operating and testing:** [TLS](tls.md), [fuzzing](fuzzing.md), [fleet status](fleet-status.md),

@@ -1,4 +1,4 @@
-# The cache carries requests in batches, and still sheds none
+# The cache carries requests in batches
 
 **Problem.** Starved of CPU, [the on-sale](cache-on-sale-runs.md) fell into a retry storm. The backlog sat unread in the clients' sockets, 1 to 2 MB
 in each, while peers' sockets were nearly empty. The servers used nearly all of their share of the core, and the profile was flat: allocation, tasks,
@@ -32,7 +32,7 @@ Buyers never answered, of 400,000 or a few more, with `starve.sh`, one run each.
 | 1 loop, `nice 15` | | **98,118** | | | | |
 | 32 loops | | **310,591** | | | | |
 
-**What is still wrong.** The threshold has moved, and the storm beyond it still does not drain. From d6ab5b4 the protocol [bears silence longer](patience.md)
+**What was still wrong**, until [shedding](cache-shedding.md), which also took up mimalloc. The threshold had moved, and the storm beyond it did not drain. From d6ab5b4 the protocol [bears silence longer](patience.md)
 on a congested host: in the two runs that failed at 14c7568, evictions took up to 1.7 s instead of 0.7. That is longer than a buyer waits, so everyone retries.
 The machine's speed also varied, by nearly two to one for one program, so `nice 10` is best read as the edge: of six more runs at 4fef5bf, which were cut off
 after a minute, two finished on time.

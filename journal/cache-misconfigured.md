@@ -15,3 +15,7 @@ risk: a joiner stops at the snapshot, before it can send a marker.
 the seat was sold again. The default directory is beside the fleet file, which is often read-only, so this was easy to do.
 Now the cache does not start. Stopping when a later write fails was rejected: one bad disk loses nothing while another server
 has the note. If every disk fails after its server has started and before the group's first view, the loss is still quiet.
+
+**Later: a different `on_loss`.** Each member decides by itself whether to halt, so one set to carry on would serve its share of the keys
+after a loss. The setting is now part of the layout that servers compare (5c65659). The price is that changing it takes a restart of every
+server at once. `max_memory_mib` is still left out: a difference there misleads nobody.

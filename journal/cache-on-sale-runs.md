@@ -26,6 +26,8 @@ shorter runs on the whole machine.
 | 14c7568, no `TCP_RTO_MIN` | 1 | sale | 1,717,133 claims, clean, no such error |
 | 88e9076 | 1 | sale | 1,642,917 claims, clean, no such error |
 | 88e9076 | 1 | history | 1,583,636 answered, all keys linearizable |
+| 2e23656 | 1 | sale | 1,629,437 claims, clean, no such error and no `BUSY` |
+| 2e23656 | 1 | history | 1,552,130 answered, all keys linearizable |
 
 **The probes** shared threads with up to 100,000 buyers. The servers' logs showed whole groups while the harness still
 waited for them. Probes and faults now have a thread of their own (57e9da4).
@@ -43,7 +45,7 @@ f0c0517 (we do not know why batches made it likelier), and none of four at 14c75
 
 ## The failure under CPU starvation
 
-This is what was known before [batches](cache-batches.md), which made it rarer, and whose entry has the later starved runs.
+This is what was known before [batches](cache-batches.md), which made it rarer, and [shedding](cache-shedding.md). Their entries have the later starved runs.
 
 In the run that failed, views kept forming and probes were answered, while 4.6 million attempts timed out. To get the same,
 give `sale --faults 20 --operations 400000` (seed 1) a `--program` that wraps the cache in `taskset`, so that all six servers
