@@ -28,6 +28,8 @@ shorter runs on the whole machine.
 | 88e9076 | 1 | history | 1,583,636 answered, all keys linearizable |
 | 2e23656 | 1 | sale | 1,629,437 claims, clean, no such error and no `BUSY` |
 | 2e23656 | 1 | history | 1,552,130 answered, all keys linearizable |
+| cb11c4b | 1 | sale | 1,651,380 claims, clean, no such error and no `BUSY` |
+| cb11c4b | 1 | history | 1,549,632 answered, all keys linearizable |
 
 **The probes** shared threads with up to 100,000 buyers. The servers' logs showed whole groups while the harness still
 waited for them. Probes and faults now have a thread of their own (57e9da4).

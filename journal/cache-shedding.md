@@ -38,6 +38,7 @@ two to one, so small differences mean nothing. Rows marked † had counters adde
 | with 48 keys † | **41** | | | |
 | skimming and mimalloc, not yet yielding † | **4,580**, 0 (11 s) | | | |
 | **as kept** (a5c9507; † at 24 loops) | 0 (51 s), 0 (53 s), 0 (40 s) | 0 (14 s), 0 (30 s), 0 (8 s) | **2,693**, **41,965**, **8,847** | **234,187** |
+| the same cache on a later protocol (cb11c4b) | 0 (54 s), 0 (57 s) | 0 (20 s), 0 (5 s) | | |
 | overloaded at 1 s † | | | **12,022** | |
 | refusing while stalled † | | | **31,225**, **42,918** | |
 | patience of at most twice `evict_after` † | 0 (6 s), 0 (12 s) | | | |
@@ -54,4 +55,5 @@ With 6 loops, and with the harness and 2 loops on the servers' core, every buyer
   each retry is a packet, and receiving them took 29% of the servers' time even at 16 loops.
 - A refused buyer returns sooner than one who times out, and at 100,000 attempts a second the harness itself lags.
 - A bulk load cannot be told from a storm if it is served as slowly, as it may be between distant sites. A storm on a connection that is served quickly is not noticed.
+- In one run at cb11c4b, 48 attempts found their connection broken at a server that was not then being harmed. We do not know why.
 - Shedding has not been run over TLS. Porcupine has seen no `BUSY`, since its clients are patient and a starved history provoked none.
