@@ -31,9 +31,8 @@ Seeds replay only at the commit named. "Before X" is X's parent. Rates are of th
 send. Views are installed in time, but if several joins follow each other, a send can take over five seconds to become
 stable, which the simulator counts as a failure (seed 6923 with `--members 11` at 474add7; 1 in 12,000 such runs).
 
-**Not explained:** in 19 of a million runs a correct server closed a correct peer's connection over a malformed frame.
-In the one that I looked at (seed 104861 at f597b35, a tree), a chunk was "out of order or beyond the window". The
-connection was made again, and no check failed.
+**Explained later** ([how](grid.md#what-review-and-simulation-found)): in 19 of a million runs a correct server closed a correct peer's connection over a chunk
+"beyond the window". Its tree had been laid out anew, and the new parent knew less than its child. The same page has the seeds in which slow links held up a grid.
 
 No seed has broken view agreement, same messages or stability.
 

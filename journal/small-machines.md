@@ -69,3 +69,9 @@ the times at which they happened it found none. And the audit's first verdict ca
 
 The second audit, with the clocks set, reported four members as having found their majority during a cut. The heal had taken 1.4 s to reach every machine, and the history dated it at the end.
 Messages had crossed the cut by then. [Both verdicts](../docs/machines.md#the-runs-that-failed) are kept.
+
+## The coordinator that was never killed
+
+Machines cannot ask each other who leads, so the lab took it to be the first by name. But a first view's ranks are shuffled, to spread the work. A debug log showed s05 beginning
+the ballot after "the coordinator", s00, was killed. So every earlier `hot-churn` and `flush-crash` on many machines was an easier test than its scenario says. The lab now works out the
+real order, and `merge` voids a run whose victim did not lead its own view (`52ce127`).

@@ -46,6 +46,7 @@ slower and so fuller waves, and on 40 machines one hiccup narrowed it for good. 
 slow root for a second (p99 344 ms, against 170 with that and a slow fetch mended). It now goes by bytes a second and the round trip,
 and a view keeps the last one's width (`c4739fa`). **I chose those thresholds without trying them on small machines, and
 they look wrong:** on the next set of 40, the median rose from 15 and 17 ms to 25 and 22 ([machines.md](../docs/machines.md#40-machines)).
+In the end no width suited every set, and [a grid](grid.md) replaced the narrow trees.
 
 **What a relay's death or pause costs.** A death costs nothing extra, since stability needs every member anyway and the
 flush repairs the rest. A relay that is paused also stops *deliveries* below it, until the root deals a new layout
