@@ -14,6 +14,7 @@ from pathlib import Path
 
 from . import plans, report
 from .judge import folder as judges
+from .judge import grids
 from .judge.verdict import Verdict
 
 PRIVATE = ["unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child"]
@@ -73,7 +74,7 @@ def _judge(fleets: list[plans.Plan], out: Path) -> dict[str, dict[str, Verdict]]
                 continue
             for group in plan.groups:
                 where = f"{plan.name}/{group.name}"
-                jobs.append((where, pool.submit(judges.judge_group, group, folder)))
+                jobs.append((where, pool.submit(judges.judge_group, plan, group, folder)))
                 if AUDIT.exists():
                     jobs.append((where, pool.submit(judges.audit_group, AUDIT.resolve(), group, folder)))
     verdicts = defaultdict(dict)
@@ -94,6 +95,8 @@ def _shortfalls(verdicts: dict[str, dict[str, Verdict]], run: dict, whole: bool)
             f"{n} had no case" for n, t in totals.items() if not t.checked and not n.startswith("audit")
         ]
         found += [f"no process of {w} lived long" for w, v in verdicts["no-creep"].items() if not v.checked]
+        for where, verdict in verdicts["on-a-grid"].items():
+            found += [f"{where} met too few on a grid: {kind}" for kind in grids.lacking(verdict)]
         if totals["probes"].figures["faults"] < FULL_FAULTS or run["seconds"] < SECONDS["full"]:
             found.append("it had too few faults, or ended early")
     return found

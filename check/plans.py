@@ -17,6 +17,9 @@ class Plan:
     groups: tuple[Group, ...]
     rate: float  # sends a second by each member, or requests a second to each cache server
     budget_mib: int = 8  # small, so that a flood reaches it
+    padding: int = 0  # bytes added to the average message, on narrow links, so that views become grids
+    bouts: tuple[str, ...] = ()  # if any are named, only these are played
+    without: tuple[str, ...] = ()  # bouts that are not played
 
     @property
     def servers(self) -> list[str]:
@@ -43,11 +46,21 @@ _FULL = (
     Plan("cache-small", True, _CACHE, 200),
     Plan("cache-large", True, (_group("eleven", 1, 11), _group("eleven-safe", 2, 11)), 80),
     Plan("tight", False, _SMALL, 20, budget_mib=1),
+    # Each of these groups carries about twice what a grid needs, and has a short last row.
+    Plan("grid", False, (_group("eleven", 1, 11), _group("eleven-safe", 1, 11)), 20, padding=7000),
+    Plan(
+        "grid-larger", False, (_group("fourteen", 1, 14), _group("fourteen-safe", 1, 14)), 10, padding=11_000
+    ),
 )
+_ON_A_GRID = ("kill", "pause", "partial", "crash_in_flush", "slow_link")
+_DELAYS = ("slow_link", "overload")  # these take long, so the short form gives them fleets of their own
 _SHORT = (
-    Plan("small", False, _SMALL, 20),
-    Plan("large", False, (_group("eleven", 1, 11),), 3),
-    replace(_FULL[3], rate=40),
+    Plan("small", False, _SMALL, 20, without=_DELAYS),
+    Plan("large", False, (_group("eleven", 1, 11),), 3, without=_DELAYS),
+    replace(_FULL[3], rate=40, without=_DELAYS),
+    Plan("grid", False, (_group("eleven-safe", 1, 11),), 4, padding=30_000, bouts=_ON_A_GRID),
+    Plan("delays", False, (_group("three", 1, 3),), 20, bouts=_DELAYS),
+    Plan("cache-delays", True, (_group("three", 1, 3),), 40, bouts=_DELAYS),
 )
 FORMS = {"short": _SHORT, "full": _FULL}
 

@@ -19,6 +19,7 @@ from .connection import Pipeline, code, connect, orders
 
 CONNECTIONS = 3
 MOST_IN_FLIGHT = 150
+RUSH_RATE, RUSH_TURN_S = 4000, 0.02
 HOLD_MS = 100
 KEEP_S = 60  # keys expire, so that a server's memory has no cause to grow
 
@@ -62,6 +63,21 @@ class Buyers:
                     await pipeline.call(command, self.on_reply(command, connection))
                 await asyncio.sleep(self.random.expovariate(rate / CONNECTIONS))
 
+    async def rush(self, rate: float, group: str, seconds: float) -> None:
+        """One more connection, which sends whether or not it is answered."""
+        pipeline = Pipeline(await connect(self.folder, self.host, self.random.choice((2, 3))))
+        connection, began = f"{self.server}.rush{next(self.connections)}", now()
+        for n in range(int(RUSH_RATE * seconds)):
+            if now() < began + n * SECOND / RUSH_RATE:
+                await asyncio.sleep(RUSH_TURN_S)
+            elif n % 100 == 0:  # even when behind, the other connections must be heard
+                await asyncio.sleep(0)
+            command = request(self.random, group, next(self.names), rate / 8)
+            await pipeline.call(command, self.on_reply(command, connection))
+        while len(pipeline):
+            await asyncio.sleep(RUSH_TURN_S)
+        await pipeline.close()
+
     def on_reply(self, command: list, connection: str):
         began = now()
         self.in_flight += 1
@@ -88,9 +104,12 @@ async def main(folder: str, server: str, host: str, rate: str, seed: str, *group
         async for order in orders():
             if order == ["end"]:
                 os._exit(0)
-            buyers.buying = False
-            while buyers.in_flight:
-                await asyncio.sleep(0.02)
+            if order[0] == "rush":
+                await buyers.rush(float(rate), order[1], float(order[2]))
+            else:
+                buyers.buying = False
+                while buyers.in_flight:
+                    await asyncio.sleep(0.02)
             print("drained", flush=True)
 
 

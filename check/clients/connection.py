@@ -88,6 +88,10 @@ class Pipeline:
         except BROKEN:
             self._break()
 
+    async def close(self) -> None:
+        self._reader.cancel()
+        await self._link.disconnect(nowait=True)
+
     async def _read(self) -> None:
         try:
             while not self.broken:

@@ -25,8 +25,9 @@ SENDING_TURN_S = 0.02
 
 
 class Member:
-    def __init__(self, group: str, record: Record, rate: float, seed: str):
+    def __init__(self, group: str, record: Record, rate: float, padding: int, seed: str):
         self.group, self.record, self.rate = group, record, rate
+        self.padding = padding
         self.random = random.Random(seed + group)
         self.tally, self.parts = Tally(), []
         self.me, self.seq, self.in_minority = None, 0, False
@@ -154,6 +155,8 @@ class Member:
             if not (due and self.sending and self.me and self.path.has_room(self.in_minority)):
                 return
             size = LARGEST if self.flood else self.random.choices(SIZES, SHARES)[0]
+            if self.padding:
+                size = min(size + self.random.randrange(2 * self.padding), LARGEST)
             self.next_send += 0 if self.flood else self.random.expovariate(self.rate)
             self.flood = max(self.flood - 1, 0)
             self.seq += 1
@@ -203,6 +206,8 @@ async def obey(members: list[Member]) -> None:
                     member.delay = float(seconds)
                 case ["flood", messages]:
                     member.flood = int(messages)
+                case ["padding", size]:
+                    member.padding = int(size)
                 case ["ballast", parts]:  # for its next snapshot
                     member.ballast = int(parts)
                 case ["leave"]:
@@ -221,9 +226,11 @@ async def obey(members: list[Member]) -> None:
             print("drained", flush=True)
 
 
-async def main(folder: str, host: str, life: str, rate: str, seed: str, *groups: str) -> None:
+async def main(folder: str, host: str, life: str, rate: str, seed: str, padding: str, *groups: str) -> None:
     records = (Record(Path(folder, "history", group, f"{life}.jsonl")) for group in groups)
-    members = [Member(g, record, float(rate), seed + life) for g, record in zip(groups, records)]
+    members = [
+        Member(g, record, float(rate), int(padding), seed + life) for g, record in zip(groups, records)
+    ]
 
     async def run(member: Member) -> None:
         try:

@@ -71,7 +71,8 @@ def _play(fleet: Fleet, bouts: Bouts, record: Record, seconds: float) -> None:
 
 def main(form: str, name: str, folder: str, programs: str, seed: str, seconds: str) -> None:
     plan = plans.find(form, name)
-    network, fleet = Network(plan.servers), Fleet(plan, Path(folder), Path(programs), int(seed))
+    network = Network(plan.servers, narrow=bool(plan.padding))
+    fleet = Fleet(plan, Path(folder), Path(programs), int(seed))
     record = Record(fleet.folder / "faults.jsonl")
     record.write("clock", wall=time.time())
     for server in plan.servers:

@@ -9,6 +9,7 @@ import redis
 from ..clients.member import BALLAST_PARTS
 from ..plans import Group
 from ..record import Record
+from ..shapes import Shapes
 from . import gauges
 from .faults import Fault, Injector
 from .fleet import Fleet
@@ -16,6 +17,7 @@ from .network import FORWARDING
 
 DEADLY = ("kill", "vanish", "stop")
 PAST_THE_DEADLINE_S = 6
+OVERLOAD_S = 4
 # Each is half as much again as the larger budget.
 FLOOD_MESSAGES, HEAVY_SNAPSHOT_PARTS = 48, 192
 
@@ -28,10 +30,14 @@ class Bouts:
         self.long_share = 0.0
         self.group: Group = fleet.plan.groups[0]
         self._emptied: set[str] = set()
+        self._shapes = Shapes(fleet.folder)
 
     def deck(self) -> list:
         bouts = [self.kill, self.stop, self.vanish, self.pause, self.isolate, self.one_way, self.partial]
         bouts += [self.split, self.crash_in_flush, self.lose_majority, self.force, self.storm]
+        bouts += [self.slow_link, self.overload]
+        if self.fleet.plan.padding:
+            bouts += [self.change_shape, self.kill, self.pause, self.partial, *[self.crash_in_flush] * 2]
         if self.fleet.plan.cache:
             bouts += [self.restart_while_halted, self.break_forwarding]
         else:
@@ -39,15 +45,25 @@ class Bouts:
             bouts += [self.stuck_group] * (len(self.fleet.plan.groups) > 1)
             bouts += [self.slow_survivor] * len(self._trios())
         bouts += [] if self.spared else [self.blackout]
+        bouts = [getattr(self, name) for name in self.fleet.plan.bouts] or bouts
+        bouts = [bout for bout in bouts if bout.__name__ not in self.fleet.plan.without]
         return self.rng.sample(bouts, len(bouts))
 
     def play(self, bout) -> None:
         groups = [g for g in self.fleet.plan.groups if len(g.roster) > 2]
         self.group = self.rng.choice(self._trios() if bout == self.slow_survivor else groups)
         self._emptied.clear()
+        if self.fleet.plan.padding:
+            self._await_shape("grid")
         self.record.write("bout", name=bout.__name__, group=self.group.name)
         bout()
         self._undo_all()
+
+    def _await_shape(self, wanted: str) -> None:
+        """Only for a while: the judges count the faults that did land on a grid."""
+        deadline = time.monotonic() + 5
+        while self._shapes.latest(self.group.name) != wanted and time.monotonic() < deadline:
+            time.sleep(0.005)
 
     def _trios(self) -> list[Group]:
         return [group for group in self.fleet.plan.groups if len(group.roster) == 3]
@@ -116,6 +132,46 @@ class Bouts:
         near, *far = self.pick(self.rng.randint(2, len(self.group.roster) - 1))
         self.inject("cut", [near], far=far, direction=self.rng.choice(("both", "in", "out")))
         self.hold()
+
+    def slow_link(self) -> None:
+        """A round trip of well over 300 ms, and no loss. In a large view on three links, since it uses few."""
+        near, *far = self.pick(4 if len(self.group.roster) > 9 else 2)
+        how = {
+            "direction": self.rng.choice(("both", "in", "out")),
+            "delay": self.rng.choice((0.4, 0.45, 0.8)),
+        }
+        self.inject("slow-link", [near], far=far, broken=True, **how)
+        time.sleep(PAST_THE_DEADLINE_S)
+
+    def overload(self) -> None:
+        """A client sends far more than its distant server can pass on. Often another fails meanwhile."""
+        (near,), name = self.pick(1), self.group.name
+        far = [server for server in self.fleet.plan.servers if server != near]
+        self.inject("slow-link", [near], far=far, delay=0.1)
+        cache = self.fleet.plan.cache
+        self.fleet.tell(near, f"rush {name} {OVERLOAD_S}" if cache else f"flood {FLOOD_MESSAGES} in {name}")
+        time.sleep(OVERLOAD_S - 1)
+        if kind := self.rng.choice((None, "kill", "pause")):
+            self.inject(kind, self.pick(1, kind))
+        time.sleep(1)
+        self._undo_all()
+        if cache:
+            waiting = self.fleet.await_answers([near])
+            self.record.write("probe", name="drains", ok=not waiting, detail=f"no answers at {waiting}")
+
+    def change_shape(self) -> None:
+        """A fault just as a grid becomes a tree, or a tree a grid."""
+        self._pad(0)
+        self._await_shape("tree")
+        if self.rng.random() < 0.5:
+            self._pad(self.fleet.plan.padding)
+            self._await_shape("grid")
+        self.rng.choice((self.kill, self.pause, self.partial))()
+        self._pad(self.fleet.plan.padding)
+
+    def _pad(self, size: int) -> None:
+        for server in self.group.roster:
+            self.fleet.tell(server, f"padding {size} in {self.group.name}")
 
     def split(self) -> None:
         """Into two sides, or into three, of which none may have a majority."""

@@ -12,7 +12,7 @@ from .network import FORWARDING, Network
 
 EXIT_S = 30
 # What the history format calls the faults that it has no word for.
-AS_RECORDED = {"leave": "stop", "kill-client": "stop"}
+AS_RECORDED = {"leave": "stop", "kill-client": "stop", "slow-link": "slow"}
 
 
 @dataclass
@@ -36,6 +36,9 @@ class Injector:
             far = far or [server for server in fleet.plan.servers if server not in servers]
             self._network.cut(fault.id, servers, far, direction, FORWARDING.get(kind, "drop"))
             notes |= {"from": far, "direction": direction}
+        elif kind == "slow-link":
+            self._network.delay(fault.id, servers, far, direction, delay)
+            notes |= {"far": far, "direction": direction, "delay": delay}
         for server in servers:
             match kind:
                 case "kill" | "vanish":

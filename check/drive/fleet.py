@@ -94,6 +94,7 @@ class Fleet:
                 record = Record(self.folder / "history" / group / f"{life}.jsonl")
                 record.write("start", server=server)
                 record.close()
+            load.append(str(self.plan.padding))
             arguments = ["check.clients.member", self.folder, address(server), life, *load, *groups]
         with (self.folder / "logs" / f"{server}.client").open("a") as log:
             pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": log}
@@ -112,15 +113,18 @@ class Fleet:
 
     def drain(self) -> list[str]:
         """Stops the load, and names the servers whose clients still lack an answer after a long wait."""
-        deadline = time.monotonic() + DRAIN_S
         for server in self.clients:
             self.tell(server, "drain")
+        return self.await_answers(list(self.clients))
+
+    def await_answers(self, servers: list[str]) -> list[str]:
+        deadline = time.monotonic() + DRAIN_S
 
         def drained(client: subprocess.Popen) -> bool:
             ready, _, _ = select.select([client.stdout], [], [], max(deadline - time.monotonic(), 0))
             return bool(ready) and client.stdout.readline() == b"drained\n"
 
-        return [server for server, client in self.clients.items() if not drained(client)]
+        return [server for server in servers if not drained(self.clients[server])]
 
     def get(self, server: str, path: str, timeout: float = 2) -> str | None:
         """A page from the operator port, or None unless it answers 200."""

@@ -17,7 +17,9 @@ def _begun(requests: Requests, start: float, end: float) -> list[Request]:
 
 def known_errors(requests: Requests, verdict: Verdict):
     for request in requests.all:
-        verdict.expect(request.error in DOCUMENTED, "%s", request)
+        verdict.expect(
+            request.error in DOCUMENTED or request.error == "BUSY" and request.rushed, "%s", request
+        )
         verdict.figures[request.error or "answered"] += 1
     verdict.figures["halts resumed"] = len(requests.timeline.lines["resume"])
 

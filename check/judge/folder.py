@@ -6,8 +6,9 @@ from datetime import datetime
 from pathlib import Path
 
 from ..plans import Group, Plan
-from ..record import SECOND, read
-from . import errors, keys, messages, servers, views
+from ..record import read
+from ..shapes import Shapes
+from . import errors, grids, keys, messages, servers, views
 from .history import History
 from .requests import Requests
 from .timeline import Timeline
@@ -25,21 +26,25 @@ def judge_servers(plan: Plan, folder: Path) -> dict[str, Verdict]:
     return rule(servers.JUDGES, servers.Servers(plan, _timeline(folder), gauges))
 
 
-def judge_group(group: Group, folder: Path) -> dict[str, Verdict]:
+def judge_group(plan: Plan, group: Group, folder: Path) -> dict[str, Verdict]:
     files = {path.stem: read(path) for path in (folder / "history" / group.name).glob("s*.jsonl")}
-    return rule(views.JUDGES + messages.JUDGES, History(group, _timeline(folder), files))
+    history = History(group, _timeline(folder), files)
+    verdicts = rule(views.JUDGES + messages.JUDGES, history)
+    if plan.padding:
+        changes = [(history.timeline.at(wall), shape) for wall, shape in Shapes(folder).changes(group.name)]
+        verdicts["on-a-grid"] = grids.count(history, changes)
+    return verdicts
 
 
 def judge_cache(plan: Plan, folder: Path) -> dict[str, Verdict]:
     timeline = _timeline(folder)
-    (clock,) = timeline.lines["clock"]
     warnings = []
     for log in folder.glob("logs/*.log"):
         for text in log.read_text().splitlines():
             if any(trouble in text for trouble in TROUBLE):
                 line = json.loads(text)
-                since = datetime.fromisoformat(line["timestamp"]).timestamp() - clock["wall"]
-                warnings.append((clock["t"] + since * SECOND, log.stem, line["group"]))
+                wall = datetime.fromisoformat(line["timestamp"]).timestamp()
+                warnings.append((timeline.at(wall), log.stem, line["group"]))
     lines = (line for path in folder.glob("requests/*.jsonl") for line in read(path))
     return rule(keys.JUDGES + errors.JUDGES, Requests(plan, timeline, lines, warnings))
 

@@ -119,6 +119,15 @@ def pipelines_in_order(requests: Requests, verdict: Verdict):
             latest[request.connection] = request
 
 
+def busy_had_no_effect(requests: Requests, verdict: Verdict):
+    """Nobody ever sees a value that was answered `BUSY`. `counted_exactly_once` does the same for increments."""
+    seen = {request.reply for request in requests.all}
+    for request in (request for request in requests.all if request.error == "BUSY"):
+        if request.value:
+            verdict.expect(request.value not in seen, "%s, and yet it was read", request)
+        verdict.figures[request.command[0]] += 1
+
+
 JUDGES = [
     no_seat_sold_twice,
     counted_exactly_once,
@@ -126,4 +135,5 @@ JUDGES = [
     expired_stays_gone,
     expires_on_time,
     pipelines_in_order,
+    busy_had_no_effect,
 ]

@@ -26,6 +26,10 @@ class Request(NamedTuple):
         return self.command[2] if self.command[0] == "SET" else None
 
     @property
+    def rushed(self) -> bool:
+        return "rush" in (self.connection or "")
+
+    @property
     def group(self) -> str:
         return self.command[1].partition(":")[0]
 

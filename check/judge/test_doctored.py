@@ -4,7 +4,7 @@ import unittest
 
 from ..plans import Group, Plan
 from ..record import SECOND
-from . import errors, keys, messages, servers, views
+from . import errors, grids, keys, messages, servers, views
 from .history import History
 from .requests import Requests
 from .timeline import Timeline
@@ -63,6 +63,8 @@ def group_record() -> dict[str, list[dict]]:
     faults = [fault(10, 1, "cut", "c", alone=True), line(19, "undo", id=1, began=19 * SECOND, disks={})]
     faults += [fault(1.6, 3, "slow", "a", only="other", stuck=True)]
     faults += [line(8, "undo", id=3, began=8 * SECOND, disks={})]
+    faults += [fault(9, 4, "slow", "c", far=["a"], delay=0.4, broken=True)]
+    faults += [line(9.5, "undo", id=4, began=9.5 * SECOND, disks={})]
     faults += [line(25, "bout"), fault(30, 2, "kill", "b"), line(39, "end")]
     return {"a.1": member("a/1") + a, "b.1": member("b/1") + b, "c.1": member("c/1") + c, "faults": faults}
 
@@ -103,6 +105,9 @@ def cache_record() -> dict[str, list[dict]]:
         request["connection"] = "a.0"
         if request["reply"] in errors.DOCUMENTED[1:]:
             request |= {"server": "c", "error": request.pop("reply")}
+    busy = {"server": "a", "connection": "a.rush1", "error": "BUSY"}
+    requests += [line(8.2, "request", began=8.1 * SECOND, command=["SET", "g:cell:1", "z"], **busy)]
+    requests += [line(5.2, "request", began=5.1 * SECOND, command=["INCR", "g:count:1"], **busy)]
     faults = [line(16, "resume", group="g", began=16 * SECOND), fault(17.6, 1, "kill", "c")]
     faults += [fault(20, 2, "cut", "c", alone=True), line(30, "end")]
     return {"requests": requests, "faults": faults}
@@ -177,6 +182,7 @@ GROUP_CASES = [
     ("one-primary", add("c.1", view(12.5, "c/1", 3, "c", 2))),
     ("recovery", change("b.1", 11, t=16 * SECOND)),
     ("recovery", drop("c.1", 11)),
+    ("slow-links", change("faults", 9, t=1_500_000)),
     ("barriers", change("a.1", 5, t=13 * SECOND, began=12 * SECOND)),
     ("barriers", change("a.1", 5, t=35 * SECOND, began=34 * SECOND, view=2)),
     ("state-transfer", change("b.1", 11, tally={"a": [1, 0]})),
@@ -226,6 +232,8 @@ CACHE_CASES = [
     ),
     ("halted-until-resumed", change("requests", 15, error=None)),
     ("known-errors", change("requests", 3, error="ERR")),
+    ("known-errors", change("requests", 8.2, connection="a.0")),
+    ("busy-had-no-effect", change("requests", 9, reply="z")),
     ("minority-errs", change("requests", 22, error=None)),
     ("view-changes-only-delay", change("requests", 21, error="INDOUBT")),
 ]
@@ -253,6 +261,17 @@ class Doctored(unittest.TestCase):
 
     def test_group(self):
         self._try(group_record, judge_group, GROUP_CASES)
+
+    def test_only_faults_on_a_grid_are_counted(self):
+        def count(sizes, *changes):
+            lines = [view(n, "a/1", n, "abcdefghijk"[:size], 0) for n, size in enumerate(sizes, 1)]
+            history = History(GROUP, Timeline([fault(10, 1, "kill", "b"), line(20, "end")]), {"a.1": lines})
+            return grids.count(history, [(t * SECOND, shape) for t, shape in changes])
+
+        self.assertEqual(count([11, 10, 11], (1.5, "grid")).checked, 1)
+        self.assertEqual(count([11, 9], (1.5, "grid")).checked, 0)
+        self.assertEqual(count([11], (1.5, "grid"), (5, "tree"), (11, "grid")).checked, 0)
+        self.assertIn("faults", grids.lacking(count([11])))
 
     def test_cache(self):
         self._try(cache_record, judge_cache, CACHE_CASES)

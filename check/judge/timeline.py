@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from ..plans import Group
-from ..record import NEVER
+from ..record import NEVER, SECOND
 
 
 class Timeline:
@@ -17,6 +17,11 @@ class Timeline:
         # A fault was certainly in force from its `t` to its `until`.
         self.faults = [fault | {"until": undone.get(fault["id"], NEVER)} for fault in self.lines["fault"]]
         self.end = self.lines["end"][0]["t"]
+
+    def at(self, wall: float) -> float:
+        """A time from a server's log, on the record's clock."""
+        (clock,) = self.lines["clock"]
+        return clock["t"] + (wall - clock["wall"]) * SECOND
 
     def lone_faults(self, group: Group) -> Iterator[tuple[dict, float]]:
         """Each fault that was its bout's only one and left the group a majority, and when that bout ended."""

@@ -31,16 +31,16 @@ def one_primary(history: History, verdict: Verdict):
     for fault in history.timeline.faults:
         # It counts only if the flush that the victim was seen in had not ended when it died.
         if fault.get("in_flush") and fault["servers"][0] in history.group.roster:
-            old = _newest(history, fault["t"])
-            verdict.figures["crashes in a flush"] += _lists_an_earlier_victim(history, old, fault)
+            old = newest(history, fault["t"])
+            verdict.figures["crashes in a flush"] += lists_an_earlier_victim(history, old, fault)
 
 
-def _lists_an_earlier_victim(history: History, stay: Stay, fault: dict) -> bool:
+def lists_an_earlier_victim(history: History, stay: Stay, fault: dict) -> bool:
     first = next(f for f in history.timeline.faults if f["id"] == fault["id"] - 1)
     return not set(first["servers"]).isdisjoint(map(server_of, stay.members))
 
 
-def _newest(history: History, t: float) -> Stay:
+def newest(history: History, t: float) -> Stay:
     """By number, since a slow application can be the first to hear of a view that is already over."""
     epoch = next(stays for stays in reversed(history.epochs.values()) if stays[0].t <= t)
     return max((stay for stay in epoch if stay.t <= t), key=lambda stay: stay.view)
@@ -52,7 +52,7 @@ def recovery(history: History, verdict: Verdict):
         due = fault["t"] + DEADLINE
         if not fault.get("alone") or fault["until"] < due:
             continue
-        listed = set(_newest(history, fault["t"]).members)
+        listed = set(newest(history, fault["t"]).members)
         hit = {name for name in listed if server_of(name) in fault["servers"]}
         for side in [listed - hit] + [hit] * (fault["do"] == "cut") if hit else ():
             members = [history.members[name] for name in side if name in history.members]
@@ -76,6 +76,28 @@ def recovery(history: History, verdict: Verdict):
             verdict.expect(not late and min(new.values()) <= due, "no view at %s 5 s after %s", late, fault)
             slowest = max((t for t in new.values() if t != NEVER), default=fault["t"]) - fault["t"]
             verdict.figures["most ms to a view"] = max(verdict.figures["most ms to a view"], slowest // 1000)
+
+
+def slow_links(history: History, verdict: Verdict):
+    """In 5 s, one end of a slow link is dropped. A large view may go around the link instead."""
+    for fault in history.timeline.faults:
+        if not fault.get("broken") or len(history.group.roster) < 3:  # of two, neither has a quick majority
+            continue
+        before, due = newest(history, fault["t"]), fault["t"] + DEADLINE
+        ends = {name for name in before.members if server_of(name) in (*fault["servers"], *fault["far"])}
+        if len(ends) <= len(fault["far"]):
+            continue
+        dropped = not ends <= set(newest(history, due).members)
+        waits = [
+            (send.when("stable") or NEVER) - send.t
+            for name in before.members
+            for send in (history.members[name].sends if name in history.members else ())
+            if due - SECOND < send.t <= due and send.tied is None
+        ]
+        quick = sum(wait < fault["delay"] * SECOND for wait in waits)
+        around = len(before.members) > 9 and quick > 0.9 * len(waits)  # clients have hiccups of their own
+        verdict.expect(dropped or around, "%s was still held up 5 s after %s", before, fault)
+        verdict.figures["an end was dropped" if dropped else "both ends stayed"] += 1
 
 
 def barriers(history: History, verdict: Verdict):
@@ -192,6 +214,7 @@ JUDGES = [
     one_story,
     one_primary,
     recovery,
+    slow_links,
     barriers,
     barriers_pass,
     state_transfer,
