@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tracing::debug;
+use tracing::{debug, info};
 
 use super::pace::Pacer;
 use super::verdict::Verdict;
@@ -141,6 +141,7 @@ impl Detector {
     pub fn review(&mut self, cx: &mut Context, inside: &Introspection) {
         let formed = self.form_opinion(cx, inside);
         let before = std::mem::replace(&mut self.mine, formed);
+        self.log_accusations(cx, before);
         self.opinions[self.me] = Some((cx.now, self.mine));
         self.judge_minority(cx);
         let troubled = self.is_troubled(cx, inside);
@@ -173,6 +174,17 @@ impl Detector {
         }
         if !listeners.is_empty() {
             cx.send_to_ranks(&self.view, listeners, InView::Opinion(self.mine, tone));
+        }
+    }
+
+    /// A view says only that a link was broken. These say which, and how.
+    fn log_accusations(&self, cx: &Context, before: Opinion) {
+        let (silent, far) = (self.mine.silent - before.silent, self.mine.far - before.far);
+        if !(silent | far).is_empty() {
+            let names = |ranks: Ranks| -> Vec<&str> {
+                ranks.iter().map(|rank| &*self.view.members[rank].server).collect()
+            };
+            info!(group = %cx.charter.name, silent = ?names(silent), far = ?names(far), "lost touch with members");
         }
     }
 
