@@ -11,8 +11,8 @@ pub(super) fn check(story: &Story<'_>, findings: &mut Findings) {
     // A restart revives no member, so it changes nothing here.
     let changes: Vec<(Micros, Micros)> = (story.timeline.0.iter())
         .flat_map(|fault| {
-            let undone = (!fault.kind.is_deadly()).then_some(fault.until);
-            undone.into_iter().chain([fault.at]).map(|at| (at, at + fault.slack))
+            let undone = (!fault.kind.is_deadly()).then_some((fault.until, fault.undone_by()));
+            undone.into_iter().chain([(fault.at, fault.at + fault.slack)])
         })
         .collect();
     for &(_, calm) in &changes {

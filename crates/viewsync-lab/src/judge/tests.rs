@@ -225,6 +225,7 @@ fn a_fault_of_uncertain_time_is_judged_wherever_every_possible_time_agrees() {
         broken_by(|run| {
             run.cut_instead();
             (run.timeline.0[0].until, run.timeline.0[0].slack) = (until, 2 * SECOND);
+            run.timeline.0[0].undo_slack = 2 * SECOND;
             (run.stay(2).spells[0].from, run.stay(2).spells[0].until) = (told, until);
             run.survivors(|run, s| run.stay(s).views[1].at = answered);
         })
@@ -235,4 +236,20 @@ fn a_fault_of_uncertain_time_is_judged_wherever_every_possible_time_agrees() {
     assert_eq!(broken(healed, due, due + 1), ["recovery"]);
     // It may have healed before the deadline.
     assert_eq!(broken(due, due + 1, due + 1), [""; 0]);
+}
+
+#[test]
+fn the_deadline_after_an_undo_runs_from_the_undos_own_bound() {
+    // The cut began between 10 and 12 s, and ended between 13 and 14 s.
+    let broken = |stuck_until| {
+        broken_by(|run| {
+            run.cut_instead();
+            let cut = &mut run.timeline.0[0];
+            (cut.until, cut.slack, cut.undo_slack) = (KILL + 3 * SECOND, 2 * SECOND, SECOND);
+            run.stay(0).spells.push(Spell { from: KILL, until: stuck_until, taken_in: None });
+        })
+    };
+    let due = KILL + 9 * SECOND;
+    assert_eq!(broken(due - 1), [""; 0]);
+    assert_eq!(broken(due + 1), ["recovery"]);
 }

@@ -70,7 +70,7 @@ pub fn write_faults(
     end: Micros,
     skew: Micros,
 ) -> io::Result<()> {
-    if timeline.0.iter().any(|fault| fault.slack > 0) {
+    if timeline.0.iter().any(|fault| fault.slack > 0 || fault.undo_slack > 0) {
         let processes = folder.read_dir()?.collect::<io::Result<Vec<_>>>()?;
         for (name, begun, undone) in EXTREMES {
             let other = folder.join(name);
@@ -96,10 +96,10 @@ fn write_record(
 ) -> io::Result<()> {
     let mut events = Vec::new();
     for fault in timeline.0.iter().filter(|fault| fault.at < end) {
-        let date = |time: Micros, dating| match dating {
+        let date = |time: Micros, slack: Micros, dating| match dating {
             Dating::Earliest => time.min(end),
-            Dating::AsListed => (time + skew.min(fault.slack)).min(end),
-            Dating::Latest => (time + fault.slack).min(end),
+            Dating::AsListed => (time + skew.min(slack)).min(end),
+            Dating::Latest => (time + slack).min(end),
         };
         let servers = layout.server_names(&fault.servers);
         let mut line = json!({ "id": fault.id, "do": fault.kind, "servers": servers });
@@ -108,10 +108,10 @@ fn write_record(
             line["from"] = json!(layout.server_names(&far));
             line["direction"] = json!(fault.direction);
         }
-        let at = date(fault.at, begun);
+        let at = date(fault.at, fault.slack, begun);
         events.push((at, "fault", line.clone()));
         if fault.until != NEVER {
-            events.push((date(fault.until, undone).max(at), "undo", line));
+            events.push((date(fault.until, fault.undo_slack, undone).max(at), "undo", line));
         }
     }
     events.sort_by_key(|&(at, ..)| at);
@@ -132,11 +132,11 @@ mod tests {
     use crate::record::timeline::Fault;
 
     /// The times in each record of a cut from 100 to `until`, if there is such a record.
-    fn times(until: Micros, slack: Micros) -> [Option<Vec<i64>>; 4] {
+    fn times(until: Micros, slack: Micros, undo_slack: Micros) -> [Option<Vec<i64>>; 4] {
         let scenario = parse(include_str!("../../../../scenarios/flush-crash.toml")).unwrap();
         let folder = tempfile::TempDir::new().unwrap();
         fs::write(folder.path().join("s0.jsonl"), "seen").unwrap();
-        let cut = Fault { until, slack, ..Fault::new(0, Kind::Cut, vec![0], 100) };
+        let cut = Fault { until, slack, undo_slack, ..Fault::new(0, Kind::Cut, vec![0], 100) };
         write_faults(folder.path(), &Layout::deal(scenario, 2), &Timeline(vec![cut]), 999, 2)
             .unwrap();
         ["", "early", "shortest", "late"].map(|name| {
@@ -151,8 +151,10 @@ mod tests {
     #[test]
     fn an_uncertain_fault_is_written_at_each_extreme_and_never_undone_before_it_began() {
         let all = |records: [[i64; 2]; 4]| records.map(|times| Some(times.to_vec()));
-        assert_eq!(times(200, 10), all([[100, 210], [100, 202], [110, 200], [110, 210]]));
-        assert_eq!(times(105, 10), all([[100, 115], [100, 107], [110, 110], [110, 115]]));
-        assert_eq!(times(200, 0), [Some(vec![100, 200]), None, None, None]);
+        assert_eq!(times(200, 10, 10), all([[100, 210], [100, 202], [110, 200], [110, 210]]));
+        assert_eq!(times(105, 10, 10), all([[100, 115], [100, 107], [110, 110], [110, 115]]));
+        assert_eq!(times(200, 30, 5), all([[100, 205], [100, 202], [130, 200], [130, 205]]));
+        assert_eq!(times(200, 0, 5), all([[100, 205], [100, 202], [100, 200], [100, 205]]));
+        assert_eq!(times(200, 0, 0), [Some(vec![100, 200]), None, None, None]);
     }
 }

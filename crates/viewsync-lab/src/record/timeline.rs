@@ -21,8 +21,12 @@ pub struct Fault {
     pub at: Micros,
     /// When it was undone.
     pub until: Micros,
-    /// How much later than `at` and `until` say it may have taken effect and ended.
+    /// How much later than `at` it may have taken effect.
     pub slack: Micros,
+    /// How much later than `until` it may have ended. A machine knows when it undid its own
+    /// faults, so its records and its part leave this out.
+    #[serde(skip)]
+    pub undo_slack: Micros,
     /// The group, and the number of the view, in whose flush its victims stopped themselves.
     pub trapped_in: Option<(usize, u64)>,
 }
@@ -39,6 +43,7 @@ impl Fault {
             at,
             until: NEVER,
             slack: 0,
+            undo_slack: 0,
             trapped_in: None,
         }
     }
@@ -47,8 +52,13 @@ impl Fault {
         self.servers.contains(&server)
     }
 
+    /// The last moment at which it can have ended.
+    pub fn undone_by(&self) -> Micros {
+        self.until + self.undo_slack
+    }
+
     pub fn in_force(&self, time: Micros) -> bool {
-        (self.at..self.until + self.slack).contains(&time)
+        (self.at..self.undone_by()).contains(&time)
     }
 
     pub fn is_far(&self, server: usize) -> bool {
@@ -120,9 +130,9 @@ impl Timeline {
     /// When faults held a server in a group, given all of that server's lives, oldest first.
     pub fn holds(&self, server: usize, group: usize, lives: &[&Life]) -> Vec<Hold> {
         let hold = |fault: &Fault| {
-            let undone = fault.until + fault.slack;
+            let undone = fault.undone_by();
             // From there on, the server is another fault's to answer for.
-            let others = self.on(server).filter(|other| other.until + other.slack > undone);
+            let others = self.on(server).filter(|other| other.undone_by() > undone);
             let next_fault = others.map(|other| other.at.max(undone)).min().unwrap_or(NEVER);
             let back =
                 (lives.iter().filter(|life| !fault.kind.is_deadly() || life.born > fault.at))

@@ -13,7 +13,7 @@ const TOGETHER: Micros = 100 * MILLISECOND;
 pub fn miss(story: &Story<'_>, fault: &Fault) -> Option<String> {
     let is_held = |server| {
         let by = fault.at + story.times.skew + TOGETHER;
-        story.timeline.on(server).any(|f| f.at <= by && f.until + f.slack > fault.at)
+        story.timeline.on(server).any(|f| f.at <= by && f.undone_by() > fault.at)
     };
     let what = fault.servers.iter().find_map(|&server| {
         let actors = || story.actors.iter().filter(|actor| actor.life.server == server);

@@ -42,7 +42,7 @@ fn cause<'s>(
         if fault.kind.is_deadly() {
             return fault.hits(server) && fault.at == killed_at;
         }
-        let undone = fault.until + fault.slack;
+        let undone = fault.undone_by();
         let is_recent = undone + DEADLINE >= dropped_at && undone >= listed_at;
         let is_other_end = fault.far.as_deref() == Some(&[server]);
         let is_stranded =

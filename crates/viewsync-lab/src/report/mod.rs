@@ -206,8 +206,7 @@ fn add_fault_costs(
         );
         // A machine that was replaced has no record of the rejoins before that.
         let recorded_from = lives[server].first().map_or(NEVER, |life| life.born);
-        let is_on_record =
-            |(fault, _): &(&Fault, _)| fault.until + fault.slack + SECOND > recorded_from;
+        let is_on_record = |(fault, _): &(&Fault, _)| fault.undone_by() + SECOND > recorded_from;
         for (fault, hold) in story.timeline.on(server).zip(&holds).filter(is_on_record) {
             let line = &mut report.faults[index_of(fault.id)];
             churn::rejoin(story, hold)
@@ -224,9 +223,11 @@ fn add_fault_costs(
     report.longest_stall_ms = report.longest_stall_ms.max(to_millis(longest));
     for fault in &story.timeline.0 {
         let line = &mut report.faults[index_of(fault.id)];
-        for (figure, at) in [(&mut line.stall_ms, fault.at), (&mut line.undo_stall_ms, fault.until)]
-        {
-            let longest = longest_between(at, at + fault.slack + 2 * SECOND);
+        for (figure, at, slack) in [
+            (&mut line.stall_ms, fault.at, fault.slack),
+            (&mut line.undo_stall_ms, fault.until, fault.undo_slack),
+        ] {
+            let longest = longest_between(at, at + slack + 2 * SECOND);
             longest.into_iter().for_each(|length| raise(figure, length));
         }
         if let Some((_, view)) = fault.trapped_in.filter(|&(group, _)| group == story.group) {

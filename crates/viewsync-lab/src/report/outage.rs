@@ -49,7 +49,7 @@ pub fn add_group(line: &mut OutageLine, outage: &Timeline, story: &Story<'_>) {
 }
 
 fn back_at(fault: &Fault) -> Micros {
-    fault.until + fault.slack
+    fault.undone_by()
 }
 
 /// The first and the last.

@@ -35,11 +35,42 @@ pub struct Outside {
     /// Unix times, in seconds, at which it and its undo were asked for.
     at: f64,
     until: Option<f64>,
-    /// How long each may have taken to come about.
+    /// How long it may have taken to come about.
     #[serde(default = "one_second")]
     within_s: f64,
+    /// The same for its undo, if that differs.
+    undo_within_s: Option<f64>,
     #[serde(default)]
     direction: Direction,
+}
+
+impl Outside {
+    /// This as the timeline has it, with ids from `first_id` up.
+    fn faults(&self, first_id: usize, layout: &Layout, parts: &[Part], skew: Micros) -> Vec<Fault> {
+        let widen = |within_s| from_seconds(within_s) + 2 * skew;
+        let (at, slack) = (from_seconds(self.at) - skew, widen(self.within_s));
+        let until = self.until.map_or(NEVER, |until| from_seconds(until) - skew);
+        let undo_slack = self.undo_within_s.map_or(slack, widen);
+        let plain = |id, kind, machines: &[usize], at| {
+            let servers = machines.iter().flat_map(|&machine| layout.servers_on(machine)).collect();
+            Fault { direction: self.direction, ..Fault::new(id, kind, servers, at) }
+        };
+        let as_listed = |kind| {
+            vec![Fault { until, slack, undo_slack, ..plain(first_id, kind, &self.machines, at) }]
+        };
+        let as_recorded = |(id, &machine): (usize, &usize)| {
+            let part = parts.iter().find(|part| part.machine == machine);
+            let (at, until, slack) = outage(part, at, slack);
+            Fault { until, slack, undo_slack: slack, ..plain(id, Kind::Vanish, &[machine], at) }
+        };
+        match self.deed {
+            Deed::Pause => as_listed(Kind::Pause),
+            Deed::Partition => as_listed(Kind::Cut),
+            Deed::PowerLoss | Deed::Replace => {
+                (first_id..).zip(&self.machines).map(as_recorded).collect()
+            }
+        }
+    }
 }
 
 fn one_second() -> f64 {
@@ -74,29 +105,15 @@ pub fn apply(
     timeline: &mut Timeline,
     skew: Micros,
 ) -> Vec<Timeline> {
-    let (mut added, mut outages) = (Timeline::default(), Vec::new());
+    let (mut added, mut outages) = (Vec::new(), Vec::new());
     for fault in outside {
-        let first = added.0.len();
-        let (at, slack) = (from_seconds(fault.at) - skew, from_seconds(fault.within_s) + 2 * skew);
-        let until = fault.until.map_or(NEVER, |until| from_seconds(until) - skew);
-        let mut add = |kind, machines: &[usize], (at, until, slack)| {
-            let servers = machines.iter().flat_map(|&machine| layout.servers_on(machine)).collect();
-            let plain = Fault::new(FIRST_ID + added.0.len(), kind, servers, at);
-            added.0.push(Fault { until, slack, direction: fault.direction, ..plain });
-        };
-        match fault.deed {
-            Deed::Pause => add(Kind::Pause, &fault.machines, (at, until, slack)),
-            Deed::Partition => add(Kind::Cut, &fault.machines, (at, until, slack)),
-            Deed::PowerLoss | Deed::Replace => {
-                for &machine in &fault.machines {
-                    let part = parts.iter().find(|part| part.machine == machine);
-                    add(Kind::Vanish, &[machine], outage(part, at, slack));
-                }
-                outages.push(Timeline(added.0[first..].to_vec()));
-            }
+        let faults = fault.faults(FIRST_ID + added.len(), layout, parts, skew);
+        if matches!(fault.deed, Deed::PowerLoss | Deed::Replace) {
+            outages.push(Timeline(faults.clone()));
         }
+        added.extend(faults);
     }
-    timeline.0.extend(added.0);
+    timeline.0.extend(added);
     restore_forgotten(outside, layout, parts, timeline, skew);
     timeline.0.sort_by_key(|fault| fault.at);
     for part in parts {
@@ -152,6 +169,7 @@ fn restore_forgotten(
                 timeline.0.push(Fault {
                     until,
                     slack,
+                    undo_slack: slack,
                     ..Fault::new(firing.id, firing.spec.kind, servers, at)
                 });
             }
@@ -194,4 +212,26 @@ fn write_off(part: &mut Part, held: &[(Micros, Micros)]) {
 pub fn explains_loss(outside: &[Outside], machine: usize) -> bool {
     let is_deadly = |fault: &&Outside| matches!(fault.deed, Deed::PowerLoss | Deed::Replace);
     outside.iter().filter(is_deadly).any(|fault| fault.machines.contains(&machine))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::plan::load::parse;
+
+    /// The last moments at which a cut from 10 to 20 s can have begun and ended, with 1 µs of skew.
+    fn latest(bounds: &str) -> (Micros, Micros) {
+        let text = format!("do = 'partition'\nmachines = [0]\nat = 10\nuntil = 20\n{bounds}");
+        let scenario = parse(include_str!("../../../../scenarios/flush-crash.toml")).unwrap();
+        let outside: Outside = toml::from_str(&text).unwrap();
+        let cut = &outside.faults(FIRST_ID, &Layout::deal(scenario, 2), &[], 1)[0];
+        (cut.at + cut.slack, cut.undone_by())
+    }
+
+    #[test]
+    fn an_undo_has_the_bound_of_its_fault_unless_it_is_given_its_own() {
+        assert_eq!(latest("within_s = 3"), (13 * SECOND + 1, 23 * SECOND + 1));
+        assert_eq!(latest("within_s = 3\nundo_within_s = 2"), (13 * SECOND + 1, 22 * SECOND + 1));
+        assert_eq!(latest("undo_within_s = 2"), (11 * SECOND + 1, 22 * SECOND + 1));
+    }
 }
