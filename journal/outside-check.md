@@ -3,8 +3,8 @@
 The simulator and the lab were written by people who knew the code. [`check/`](../check/README.md) was written, and later
 reviewed, from the documents alone. This file lists its long runs, the failed ones included.
 
-To add one: `cargo build --release --workspace && check/run full --publish --out DIR`. On eight cores it drives for 30 minutes,
-judges for about four more, and records 4 GB. That rewrites the figures in [the promises](../docs/promises.md). Then add a row here.
+To add one: `cargo build --release --workspace && check/run full --publish --out DIR`. On 20 cores it drives for 30 minutes,
+judges for about three more, and records 7 GB. That rewrites the figures in [the promises](../docs/promises.md). Then add a row here.
 
 | commit | seed | what | faults | verdict |
 | --- | --- | --- | --- | --- |
@@ -19,6 +19,8 @@ judges for about four more, and records 4 GB. That rewrites the figures in [the 
 | 1c6343f | the last two | the same two runs, and 4 minutes of `slow_survivor` alone | | held |
 | 1c6343f | 3053559724 | full, six fleets, 30 minutes | 6,056 | **held**: every judge, and the audit. It was run once |
 | 3671b26 | 2340826529 | full, six fleets, 30 minutes, after the last fixes | 6,695 | **held**: every judge, and the audit. It was run once |
+| 689ec5a, 3649f07 | | four trials of 2 to 6 minutes, while grids, slow links and overload were added | | held, once `known-errors` had been told of `BUSY` |
+| e480e88 | 3717482024 | full, eight fleets, 30 minutes, with grids, slow links and overload | 6,836 | **failed**: `slow-links`, [once in 228](#a-slow-link-behind-a-flood). The other judges and the audit held. It was run once |
 
 ## "Nothing lost", with 17 messages missing
 
@@ -54,6 +56,16 @@ Here the judge was wrong, on its first use. A cache server took 3 s to exit afte
 the driver began to wait for that. It now allows a connection to break until the server is restarted (c2e9c00, reviewed by someone else), and
 holds on the same record.
 
+## A slow link behind a flood
+
+In the safe group of 14, three of s06's links took 400 ms for six seconds, and nobody was dropped. `slow-links` then demands that nine in ten of the fifth second's sends
+be stable within 400 ms, and 12 were not. Ten were s07's (1.4 to 2.0 s) and two s12's (0.65 s). The other twelve members' all took 148 to 332 ms, much as in the second before the fault.
+
+The bout before was a flood, whose backlog nothing waits for. s07 was still working through one: sends that it made *before* the link was slowed waited 6.1 s, and each later one less. So the
+record points at the bout, which began on a busy group, and not at the servers. It cannot show that the slow link added nothing to that wait. No answer was wrong.
+
+A judge has been blamed wrongly twice above, so the run stands as failed, and the judge is unchanged. The cure that is proposed is to drain the load first, as `stuck_group` does.
+
 ## Creep
 
 Ten servers lived for 25 minutes of the first full run. Between the second and last quarters, descriptors grew by at most 1 and disk by 1 byte.
@@ -61,6 +73,7 @@ Resident memory grew by at most 3.2 MiB, against a limit of 4: one sidecar stepp
 The others ended within 0.7 MiB of where they stood after five minutes, eight of the nine above it. So a leak of a MiB or two an
 hour is not ruled out. No group's gauge passed 3.3 of its 8 MiB, so the run shows that the budget is kept, not what happens at its edge.
 At 1c6343f twelve servers lived as long, and the most that any grew was 1.3 MiB, one descriptor and no disk.
+At e480e88 the most was 3.6 MiB, near the limit, in a sidecar whose four quarters stood at 14.1, 11.2, 14.5 and 14.8.
 
 ## What a second reading added
 
