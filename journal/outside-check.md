@@ -21,6 +21,8 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | 3671b26 | 2340826529 | full, six fleets, 30 minutes, after the last fixes | 6,695 | **held**: every judge, and the audit. It was run once |
 | 689ec5a, 3649f07 | | four trials of 2 to 6 minutes, while grids, slow links and overload were added | | held, once `known-errors` had been told of `BUSY` |
 | e480e88 | 3717482024 | full, eight fleets, 30 minutes, with grids, slow links and overload | 6,836 | **failed**: `slow-links`, [once in 228](#a-slow-link-behind-a-flood). The other judges and the audit held. It was run once |
+| e480e88 | 3490809221 | to find the cause: `flood` and `slow_link` in turn, on the grid fleets, 6 minutes | 84 slow links | **failed**: `slow-links`, twice, once for a second reason |
+| e480e88 | 2170380410 | the same, with the load drained before each slow link | 82 slow links | held |
 
 ## "Nothing lost", with 17 messages missing
 
@@ -65,6 +67,11 @@ The bout before was a flood, whose backlog nothing waits for. s07 was still work
 record points at the bout, which began on a busy group, and not at the servers. It cannot show that the slow link added nothing to that wait. No answer was wrong.
 
 A judge has been blamed wrongly twice above, so the run stands as failed, and the judge is unchanged. The cure that is proposed is to drain the load first, as `stuck_group` does.
+
+**Aiming at it found a second cause, which is in the servers.** With those two bouts played in turn, one failure was the same backlog. In the other there was none: a grid of 14 answered in about 30 ms
+for 3.2 s after s04's links were slowed. Then, presumably on a new layout, four members' sends began to take 0.3 to 1.5 s. The ends logged that they had lost touch at 4.5 s, and s04 was dropped at 6.0 s, though the
+same servers had said so for their other group at 1.7 s. So a group seems to time a slow link only from when it uses it, which [the protocol](../docs/protocol.md#who-starts-a-view-change) does not say. It cost time
+and no answer. It is not fixed, and draining would not cure it: the drained run's 82 cases are too few to show that it is gone.
 
 ## Creep
 
