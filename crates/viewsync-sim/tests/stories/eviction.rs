@@ -113,3 +113,14 @@ fn a_member_with_slow_links_to_a_few_goes_but_one_long_hiccup_costs_nothing() {
         assert!([b, c, d].iter().all(|server| smallest.contains(server)));
     }
 }
+
+#[test]
+fn a_slow_link_is_found_before_any_layout_needs_it() {
+    let (mut stage, [.., sender, a, b]) = Stage::of::<14>();
+    stage.set_paths(&[a], &[b], Path::Slow(200 * MS));
+    for _ in 0..900 {
+        stage.send(sender);
+        stage.wait(5 * MS);
+    }
+    assert!(stage.views().iter().any(|view| view.len() == 13));
+}

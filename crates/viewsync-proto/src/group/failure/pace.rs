@@ -46,15 +46,15 @@ impl Pacer {
         &mut self,
         cx: &mut Context,
         view: &View,
-        neighbours: Ranks,
+        timed: Ranks,
         suspects: Ranks,
         lag: Duration,
     ) -> Pace {
         let (now, beat, remote) = (cx.now, cx.beat(), REMOTE_BEATS * cx.beat());
         let mut distance = Duration::ZERO;
-        // Everyone is pinged only when some neighbour gives cause.
+        // Everyone is pinged only when one of those gives cause.
         let slow_before = std::mem::take(&mut self.slow_links);
-        let watched = neighbours | slow_before.keys().copied().collect();
+        let watched = timed | slow_before.keys().copied().collect();
         if round_trips(cx, view, watched, Stopwatch::suspected).max() > Some(remote / 2) {
             // One that has stopped answering is not far away, whatever its last pings took.
             let answering = Ranks::all(view.members.len()) - suspects;
