@@ -68,7 +68,10 @@ The first merge of the five-minute run found 55 broken promises. It had been giv
 the times at which they happened it found none. And the audit's first verdict came from clocks 142 ms apart, where we had assumed a few tens. Measure the clocks before a run, and record faults as they fire.
 
 The second audit, with the clocks set, reported four members as having found their majority during a cut. The heal had taken 1.4 s to reach every machine, and the history dated it at the end.
-Messages had crossed the cut by then. [Both verdicts](../docs/machines.md#the-runs-that-failed) are kept.
+Messages had crossed the cut by then. Both verdicts are kept, at `5db242c`.
+
+The third failed on `recovery`, because a cut and its heal shared one bound. Each now has its own (`9e11dad`). Three false alarms from dating is two too many: the
+machines should record for themselves when a path went and came back.
 
 ## The coordinator that was never killed
 

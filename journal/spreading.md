@@ -45,7 +45,7 @@ out. So the root chooses. At first it went by the bytes in a wave (`3c3f814`), w
 slower and so fuller waves, and on 40 machines one hiccup narrowed it for good. And every view began wide, which swamped a
 slow root for a second (p99 344 ms, against 170 with that and a slow fetch mended). It now goes by bytes a second and the round trip,
 and a view keeps the last one's width (`c4739fa`). **I chose those thresholds without trying them on small machines, and
-they look wrong:** on the next set of 40, the median rose from 15 and 17 ms to 25 and 22 ([machines.md](../docs/machines.md#40-machines)).
+they look wrong:** on the next set of 40, the median rose from 15 and 17 ms to 25 and 22.
 In the end no width suited every set, and [a grid](grid.md) replaced the narrow trees.
 
 **What a relay's death or pause costs.** A death costs nothing extra, since stability needs every member anyway and the
