@@ -70,5 +70,6 @@ The surge explained an old mystery: a tree that was laid out anew closed healthy
 **Slow links.** A grid uses too many links to avoid a member that is a second away from a few others, and 3 of 150,000 seeds missed the five-second deadline. The tree had the same weakness, and only better odds. A link that stays slow
 now counts as broken (`f10e5f8`). That must not fire on a network that is slow all over, so only a member whose majority is near may say so, and only after the 1.5 s that a congested peer is allowed anyway.
 At first only the links in use were timed, and [the outside check](outside-check.md) saw a grid come to use a slow one late, and drop an end only after 6 s. A view with traffic now times them all, once a second (`d2948b1`).
+I counted any message under way as traffic, which took the idle fleet from 1.33 cores to 2.14, over its limit. It now takes two chunks a second for each member.
 
 **A choked tree looks light.** On thin links a tree holds its own rate below the threshold, and so never gave way (seed 34495 with `--members 11`, at `1c97d9b`). Waves of 256 KiB now count as heavy too (`db749bf`).

@@ -257,7 +257,11 @@ impl Membership {
         let inside = Introspection {
             neighbours: self.spread.watched(&self.streams),
             can_bypass: self.spread.can_bypass(),
-            busy: self.streams.bytes() > 0,
+            chunks: self
+                .streams
+                .all_progress()
+                .iter()
+                .fold(0, |all, own| own.held.saturating_add(all)),
             unsettled: self.spread.is_unsettled() || app.barriers.is_overdue(cx),
             lag: app.inbox.lag(cx.now),
             wedged: self.is_wedged(),

@@ -30,8 +30,8 @@ pub(crate) struct Introspection {
     pub neighbours: Ranks,
     /// Whether data can go around a broken link.
     pub can_bypass: bool,
-    /// Whether there are chunks under way.
-    pub busy: bool,
+    /// How many chunks of this view it has had.
+    pub chunks: u64,
     /// Whether it is waiting for something that should take only a round trip or two.
     pub unsettled: bool,
     pub lag: Duration,
@@ -195,8 +195,8 @@ impl Detector {
         let crashed = self.gone | self.others().iter().filter(has_crashed).collect();
         let silent = self.silent(cx) - crashed;
         // The next layout may use any link, so a busy view times them all.
-        let timed =
-            if inside.can_bypass && inside.busy { self.others() } else { inside.neighbours };
+        let busy = self.pacer.is_busy(cx, &self.view, inside.chunks);
+        let timed = if inside.can_bypass && busy { self.others() } else { inside.neighbours };
         let pace = self.pacer.review(cx, &self.view, timed, crashed | silent, inside.lag);
         let quiet = self.quiet(cx);
         let shaky = self.alert.as_ref().map_or(Ranks::NONE, |_| self.mine.shaky | quiet);

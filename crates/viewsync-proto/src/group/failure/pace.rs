@@ -18,6 +18,9 @@ use crate::wire::Pace;
 const REMOTE_BEATS: u32 = 3;
 /// In beats: how long one link must be that slow. Queues on a busy machine last for a second.
 const FAR_BEATS: u32 = 12;
+/// In beats: how often the traffic is counted, and how long a view stays busy after a heavy count.
+const COUNTING_BEATS: u32 = 10;
+const BUSY_BEATS: u32 = 50;
 /// In beats: how long a member that came close to falling behind says so.
 const STRAINED_BEATS: u32 = 3;
 
@@ -27,12 +30,27 @@ pub(super) struct Pacer {
     strained_until: Time,
     /// The members on slow links, and since when.
     slow_links: BTreeMap<Rank, Time>,
+    /// When the chunks were last counted, and how many there were.
+    counted: Option<(Time, u64)>,
+    busy_until: Time,
 }
 
 impl Pacer {
     pub fn restart_clock(&mut self) {
         self.behind_since = None;
         self.slow_links.clear();
+    }
+
+    /// Whether there is enough traffic to make a ping to every member a small thing beside it.
+    pub fn is_busy(&mut self, cx: &Context, view: &View, chunks: u64) -> bool {
+        let (at, before) = *self.counted.get_or_insert((cx.now, chunks));
+        if chunks - before >= 2 * view.members.len() as u64 {
+            self.busy_until = cx.now + BUSY_BEATS * cx.beat();
+        }
+        if cx.now - at >= COUNTING_BEATS * cx.beat() {
+            self.counted = Some((cx.now, chunks));
+        }
+        cx.now < self.busy_until
     }
 
     /// Those whose links have been slow for long enough to count as broken.
