@@ -23,6 +23,7 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | e480e88 | 3717482024 | full, eight fleets, 30 minutes, with grids, slow links and overload | 6,836 | **failed**: `slow-links`, [once in 228](#a-slow-link-behind-a-flood). The other judges and the audit held. It was run once |
 | e480e88 | 3490809221 | to find the cause: `flood` and `slow_link` in turn, on the grid fleets, 6 minutes | 84 slow links | **failed**: `slow-links`, twice, once for a second reason |
 | e480e88 | 2170380410 | the same, with the load drained before each slow link | 82 slow links | held |
+| d2948b1 | 3717482024 | full, eight fleets, 30 minutes, with the failed run's seed, bouts and judges | 7,190 | **held**: every judge, and the audit. It was run once. 8dc48bb came after it |
 
 ## "Nothing lost", with 17 messages missing
 
@@ -66,12 +67,18 @@ be stable within 400 ms, and 12 were not. Ten were s07's (1.4 to 2.0 s) and two 
 The bout before was a flood, whose backlog nothing waits for. s07 was still working through one: sends that it made *before* the link was slowed waited 6.1 s, and each later one less. So the
 record points at the bout, which began on a busy group, and not at the servers. It cannot show that the slow link added nothing to that wait. No answer was wrong.
 
-A judge has been blamed wrongly twice above, so the run stands as failed, and the judge is unchanged. The cure that is proposed is to drain the load first, as `stuck_group` does.
+A judge has been blamed wrongly twice above, so the run stands as failed, and the judge is unchanged. The cure that was proposed was to drain the load first, as `stuck_group` does.
 
 **Aiming at it found a second cause, which is in the servers.** With those two bouts played in turn, one failure was the same backlog. In the other there was none: a grid of 14 answered in about 30 ms
 for 3.2 s after s04's links were slowed. Then, presumably on a new layout, four members' sends began to take 0.3 to 1.5 s. The ends logged that they had lost touch at 4.5 s, and s04 was dropped at 6.0 s, though the
 same servers had said so for their other group at 1.7 s. So a group seems to time a slow link only from when it uses it, which [the protocol](../docs/protocol.md#who-starts-a-view-change) does not say. It cost time
-and no answer. It is not fixed, and draining would not cure it: the drained run's 82 cases are too few to show that it is gone.
+and no answer. Draining would not cure it.
+
+**The drain was rejected by its reviewer, and the servers were fixed** (d2948b1). The backlog was real, but the first failure also had the second cause: the safe group never called the link slow,
+while the same servers' other group dropped s06 at 3.3 s. A dropped end passes whatever the backlog. And the drain was not as strict, since no slow link would have met a flooded group again.
+With the check unchanged and the same seed, an end was dropped in all 234 cases, against 144 of 228 before.
+
+That fix cost an idle fleet 60% more CPU, so 8dc48bb times unused links only under steady traffic. **No full run has been made since that change.**
 
 ## Creep
 
@@ -81,6 +88,7 @@ The others ended within 0.7 MiB of where they stood after five minutes, eight of
 hour is not ruled out. No group's gauge passed 3.3 of its 8 MiB, so the run shows that the budget is kept, not what happens at its edge.
 At 1c6343f twelve servers lived as long, and the most that any grew was 1.3 MiB, one descriptor and no disk.
 At e480e88 the most was 3.6 MiB, near the limit, in a sidecar whose four quarters stood at 14.1, 11.2, 14.5 and 14.8.
+At d2948b1 it was 2.1 MiB.
 
 ## What a second reading added
 
