@@ -24,6 +24,7 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | e480e88 | 3490809221 | to find the cause: `flood` and `slow_link` in turn, on the grid fleets, 6 minutes | 84 slow links | **failed**: `slow-links`, twice, once for a second reason |
 | e480e88 | 2170380410 | the same, with the load drained before each slow link | 82 slow links | held |
 | d2948b1 | 3717482024 | full, eight fleets, 30 minutes, with the failed run's seed, bouts and judges | 7,190 | **held**: every judge, and the audit. It was run once. 8dc48bb came after it |
+| 8dc48bb | 2235875220 | all eight fleets, but 15 minutes, on 12 saturated cores | 3,165 | held: every judge, and the audit. It was run once. **Too thin to count as a full run** |
 
 ## "Nothing lost", with 17 messages missing
 
@@ -79,6 +80,8 @@ while the same servers' other group dropped s06 at 3.3 s. A dropped end passes w
 With the check unchanged and the same seed, an end was dropped in all 234 cases, against 144 of 228 before.
 
 That fix cost an idle fleet 60% more CPU, so 8dc48bb times unused links only under steady traffic. **No full run has been made since that change.**
+Half of one held, with the check unchanged: an end was dropped in all 107 slow links. It met every demand on a full run but its length, and printed `ok` only because `--seconds` waives those demands.
+That is too few cases to rule out a failure as rare as the one in 228, and no server lived more than 14 minutes. The fleets are always under load, so the check says nothing of a slow link in an idle group.
 
 ## Creep
 
