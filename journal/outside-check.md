@@ -24,6 +24,7 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | e480e88 | 3490809221 | to find the cause: `flood` and `slow_link` in turn, on the grid fleets, 6 minutes | 84 slow links | **failed**: `slow-links`, twice, once for a second reason |
 | e480e88 | 2170380410 | the same, with the load drained before each slow link | 82 slow links | held |
 | d2948b1 | 3717482024 | full, eight fleets, 30 minutes, with the failed run's seed, bouts and judges | 7,190 | **held**: every judge, and the audit. It was run once. 8dc48bb came after it |
+| 6d4180c | 3717482024 | after 8dc48bb: `large`, `larger` and the two grid fleets, 4 minutes | 340 | held, with an end dropped in all 17 cases of `slow-links`. Too short for `no-creep` |
 | 8dc48bb | 2235875220 | all eight fleets, but 15 minutes, on 12 saturated cores | 3,165 | held: every judge, and the audit. It was run once. **Too thin to count as a full run** |
 
 ## "Nothing lost", with 17 messages missing
