@@ -156,6 +156,12 @@ fn loopback_machines(block: u8, count: u8) -> (Vec<String>, u16) {
     ((1..=count).map(host).collect(), port)
 }
 
+fn start_share(folder: &TempDir, hosts: &[String], port: u16, start: f64, index: usize) -> Child {
+    let place = format!("--hosts {} --index {index} --base-port {port}", hosts.join(","));
+    let arguments = format!("{place} --start {start} --keep records --out parts/{index}");
+    lab(folder, "share", &arguments).spawn().unwrap()
+}
+
 fn now() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
 }
@@ -166,11 +172,7 @@ fn machines_merge_and_one_takes_up_its_share_after_a_power_loss() {
         scenario(5, 8, r#"{ at_s = 1, do = "kill", group = 0, pick = "busiest", for_s = 1 }"#);
     let (hosts, port) = loopback_machines(9, 5);
     let start = now() + 5.0;
-    let share = |index: usize| {
-        let place = format!("--hosts {} --index {index} --base-port {port}", hosts.join(","));
-        let arguments = format!("{place} --start {start} --keep records --out parts/{index}");
-        lab(&folder, "share", &arguments).spawn().unwrap()
-    };
+    let share = |index| start_share(&folder, &hosts, port, start, index);
     let mut machines: Vec<Child> = (0..5).map(share).collect();
     wait_for("the time of the power loss", || now() > start + 4.5);
     let at = now();
@@ -227,11 +229,7 @@ fn on_many_machines_each_coordinator_in_turn_is_the_one_that_is_hit() {
     );
     let (hosts, port) = loopback_machines(7, 7);
     let start = now() + 5.0;
-    let share = |index: usize| {
-        let place = format!("--hosts {} --index {index} --base-port {port}", hosts.join(","));
-        let arguments = format!("{place} --start {start} --keep records --out parts/{index}");
-        lab(&folder, "share", &arguments).spawn().unwrap()
-    };
+    let share = |index| start_share(&folder, &hosts, port, start, index);
     let mut machines: Vec<Child> = (0..7).map(share).collect();
     assert!(machines.iter_mut().all(|machine| machine.wait().unwrap().success()));
     let report = report_of(&folder, "merge", "parts");
