@@ -52,6 +52,9 @@ pub(crate) enum InView {
     Repair,
     /// To a parent in a tree: "everyone has got this far, as I heard in an earlier layout."
     Agreed(Vec<Progress>),
+    /// "Are you in this view now?" It holds the microseconds on its author's clock, to be echoed.
+    Probe(u64),
+    Echo(u64),
 }
 
 impl InView {

@@ -155,6 +155,7 @@ impl World {
     fn collect_marks(&mut self, server: usize) {
         marks::drain(|mark| {
             self.servers[server].has_installed |= mark == INSTALLED;
+            self.servers[server].majority.hear(mark);
             *self.reached.entry(mark).or_default() += 1;
             self.unreported.push_back((server, mark));
         });
@@ -253,6 +254,7 @@ impl World {
         }
         self.collect_marks(server);
         self.note_installs(server)?;
+        self.check_majority(server)?;
 
         let process = self.process(server);
         let wait = process.node.next_deadline().as_micros().saturating_sub(clock.as_micros());

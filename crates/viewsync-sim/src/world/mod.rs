@@ -2,6 +2,7 @@
 
 mod controls;
 mod driver;
+mod majority;
 mod state;
 
 pub use state::World;

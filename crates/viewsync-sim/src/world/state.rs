@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use viewsync_proto::{ConnectionId, Epoch, GroupStatus, Name, Node, Outcome, Time, View};
 
+use super::majority::MajorityWatch;
 use crate::agenda::{Agenda, Micros};
 use crate::app::App;
 use crate::dice::Dice;
@@ -48,6 +49,7 @@ pub(super) struct Server {
     pub seats: Vec<Seat>,
     /// Its protocol has installed a view that the oracles have not been shown.
     pub has_installed: bool,
+    pub majority: MajorityWatch,
 }
 
 /// What outlives a server's processes, for one group.
@@ -106,6 +108,7 @@ impl World {
                 name: name(&marks::server_name(index)),
                 process: None,
                 has_installed: false,
+                majority: MajorityWatch::default(),
                 seats: rosters.map(|roster| Seat { roster, ..Seat::default() }).collect(),
             }
         };

@@ -9,4 +9,5 @@ mod flush;
 mod forming_anew;
 mod grid;
 mod joining;
+mod minority;
 mod stage;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use tracing::{debug, info};
 
 use super::pace::Pacer;
+use super::probe::Probes;
 use super::verdict::Verdict;
 use crate::group::context::Context;
 use crate::ranks::{Rank, Ranks};
@@ -66,6 +67,7 @@ pub(crate) struct Detector {
     waiting: Ranks,
     roll_call_at: Time,
     minority: bool,
+    probes: Probes,
     /// A majority that has only just come back waits this long for the rest.
     regrouping_until: Time,
     regrouping: bool,
@@ -73,10 +75,12 @@ pub(crate) struct Detector {
 }
 
 impl Detector {
-    pub fn new(now: Time, view: Arc<View>, me: Rank) -> Detector {
+    /// A minority carries over from the view before, since the decision too may be an old frame.
+    pub fn new(now: Time, view: Arc<View>, me: Rank, minority: bool) -> Detector {
         Detector {
             heard_at: vec![now; view.members.len()],
             opinions: vec![None; view.members.len()],
+            probes: Probes::new(&view),
             view,
             me,
             gone: Ranks::NONE,
@@ -89,7 +93,7 @@ impl Detector {
             askers: Ranks::NONE,
             waiting: Ranks::NONE,
             roll_call_at: now,
-            minority: false,
+            minority,
             regrouping_until: now,
             regrouping: false,
             verdict: Verdict::default(),
@@ -103,6 +107,17 @@ impl Detector {
     /// Any frame of this view is a sign of life.
     pub fn hear(&mut self, now: Time, from: Rank) {
         self.heard_at[from] = now;
+    }
+
+    pub fn handle_echo(&mut self, now: Time, from: Rank, sent_at: Time) {
+        self.probes.handle_echo(now, from, sent_at);
+    }
+
+    /// A member that had no connection, or had not yet installed the view, has missed its probe.
+    pub fn probe_again(&self, cx: &mut Context, rank: Rank) {
+        if self.minority {
+            Probes::send(cx, &self.view, Ranks::only(rank));
+        }
     }
 
     pub fn handle_gone(&mut self, from: Rank) {
@@ -253,15 +268,17 @@ impl Detector {
             || !self.unheard(cx.now, 2 * beat, 2 * beat).is_empty()
     }
 
-    fn judge_minority(&mut self, cx: &Context) {
+    fn judge_minority(&mut self, cx: &mut Context) {
         let hears_me =
             |&rank: &Rank| self.fresh(cx, rank).is_none_or(|o| !o.silent.contains(self.me));
-        // To leave a minority takes positive evidence, not just clocks that were restarted.
-        let lately = |&rank: &Rank| !self.minority || cx.now - self.heard_at[rank] < 2 * cx.beat();
+        // To leave a minority takes fresh answers, not old frames or clocks that were restarted.
+        let lately = |&rank: &Rank| !self.minority || self.probes.has_answered(cx, rank);
         let in_reach = (self.others() - self.suspects()).iter().filter(hears_me).filter(lately);
         self.minority = in_reach.count() + 1 < self.view.majority();
         if self.minority {
             self.regrouping_until = cx.now + cx.evict_after();
+            let living = self.others() - self.mine.crashed;
+            self.probes.poll(cx, &self.view, living);
         }
     }
 

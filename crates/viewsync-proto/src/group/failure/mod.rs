@@ -2,6 +2,7 @@
 
 mod detector;
 mod pace;
+mod probe;
 mod verdict;
 
 pub(crate) use detector::{Detector, Introspection};

@@ -1,0 +1,63 @@
+//! Promise 4: a member may leave a minority only if a majority of its view has lately been running.
+
+use viewsync_proto::{Member, Phase};
+
+use super::state::World;
+use crate::agenda::{MS, Micros};
+use crate::marks::{Mark, server_name};
+use crate::violation::{Checked, require};
+
+/// The protocol's marks at the two ends of a minority.
+const MARKS: [Mark; 2] =
+    ["cannot reach a majority, and refuses sends", "the majority is back in reach"];
+/// A running server takes a turn at least once a beat, so a longer gap is a pause.
+const LONGEST_GAP: Micros = 150 * MS;
+
+/// What is noted of one server.
+#[derive(Default)]
+pub(super) struct MajorityWatch {
+    ran_at: Micros,
+    woke_at: Micros,
+    has_news: bool,
+    /// Its members that were in a minority when it last had news.
+    in_minority: Vec<Member>,
+}
+
+impl MajorityWatch {
+    pub fn hear(&mut self, mark: Mark) {
+        self.has_news |= MARKS.contains(&mark);
+    }
+}
+
+impl World {
+    /// Call after each of a server's turns.
+    pub(super) fn check_majority(&mut self, server: usize) -> Checked {
+        let (now, watch) = (self.now(), &mut self.servers[server].majority);
+        if now - std::mem::replace(&mut watch.ran_at, now) > LONGEST_GAP {
+            watch.woke_at = now;
+        }
+        if !std::mem::take(&mut watch.has_news) {
+            return Ok(());
+        }
+        let (before, woke_at) = (std::mem::take(&mut watch.in_minority), watch.woke_at);
+        let lately = now.saturating_sub(self.layout.servers[server].evict_after.as_micros() as u64);
+        for group in self.groups() {
+            let Some(status) = self.status(server, group) else { continue };
+            let Some((me, view)) = status.me.zip(status.view) else { continue };
+            if status.phase == Phase::Minority {
+                self.servers[server].majority.in_minority.push(me);
+            // One whose clock may have stopped cannot tell how old an answer is.
+            } else if before.contains(&me) && woke_at < lately {
+                let has_run = |other: &usize| self.servers[*other].majority.ran_at >= lately;
+                require!(
+                    self.servers_of(&view).into_iter().filter(has_run).count() >= view.majority(),
+                    "minority-refuses",
+                    "{} claims a majority of {}, most of which is not running",
+                    server_name(server),
+                    view.id
+                );
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,75 @@
+//! What it takes for a minority to believe that the majority is back.
+
+use viewsync_proto::{Phase, Refusal, SendError};
+use viewsync_sim::{MS, Path, SECOND};
+
+use crate::stage::Stage;
+
+fn phase(stage: &mut Stage, server: usize) -> Phase {
+    stage.status(server, 0).unwrap().phase
+}
+
+/// Freezes these servers, and then lets through all that the cut has held up.
+fn heal_with_frozen(stage: &mut Stage, frozen: &[usize]) {
+    frozen.iter().for_each(|&server| stage.pause(server, false));
+    stage.wait(2 * SECOND);
+    stage.heal();
+}
+
+#[track_caller]
+fn assert_stays_in_minority(stage: &mut Stage, server: usize) {
+    for _ in 0..2_000 {
+        stage.wait(MS);
+        assert_eq!(phase(stage, server), Phase::Minority);
+        assert_eq!(stage.try_send(server, false), Err(SendError::Refused(Refusal::Minority)));
+    }
+}
+
+#[test]
+fn old_frames_from_frozen_peers_are_no_majority() {
+    let (mut stage, [a, b, c, d]) = Stage::of();
+    stage.set_paths(&[a, b], &[c, d], Path::Cut);
+    stage.send(a);
+    stage.send(b);
+    stage.wait(200 * MS);
+    heal_with_frozen(&mut stage, &[a, b]);
+    assert_stays_in_minority(&mut stage, d);
+
+    stage.resume(a);
+    stage.resume(b);
+    stage.wait(2 * SECOND);
+    stage.send_until_stable(d);
+}
+
+#[test]
+fn old_answers_to_a_minoritys_own_questions_are_no_majority() {
+    let (mut stage, [a, b]) = Stage::of();
+    stage.mute(a, &[b]);
+    stage.send(b);
+    stage.wait(900 * MS);
+    assert_eq!(phase(&mut stage, b), Phase::Minority);
+    heal_with_frozen(&mut stage, &[a]);
+    assert_stays_in_minority(&mut stage, b);
+}
+
+#[test]
+fn an_old_decision_installs_a_view_but_ends_no_minority() {
+    let (mut stage, [a, b, c, d]) = Stage::of();
+    stage.crash(d);
+    stage.until_it(a, "decided");
+    stage.isolate(c);
+    let before = stage.status(c, 0).unwrap().view.unwrap().id;
+    stage.pause(a, false);
+    stage.pause(b, false);
+    stage.wait(900 * MS);
+    assert_eq!(phase(&mut stage, c), Phase::Minority);
+    heal_with_frozen(&mut stage, &[]);
+    assert_stays_in_minority(&mut stage, c);
+    assert!(stage.status(c, 0).unwrap().view.unwrap().id > before);
+
+    stage.resume(a);
+    stage.resume(b);
+    stage.until_view_of(&[a, b, c]);
+    stage.wait(200 * MS);
+    stage.send_until_stable(c);
+}
