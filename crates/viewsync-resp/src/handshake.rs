@@ -8,6 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use crate::admission::Admission;
 use crate::command::{Command, CommandSpec, Table, unknown, wrong_arity};
 use crate::session::Session;
+use crate::transaction::Transaction;
 use crate::value::{Protocol, Value};
 
 const COMMANDS: &[CommandSpec] = &[
@@ -19,6 +20,9 @@ const COMMANDS: &[CommandSpec] = &[
     CommandSpec::new("client", -2, "ID|GETNAME|SETNAME name", "Names the connection"),
     CommandSpec::new("select", 2, "0", "Selects the only database"),
     CommandSpec::new("command", -1, "[COUNT|LIST|INFO|DOCS [name ...]]", "Describes commands"),
+    CommandSpec::new("multi", 1, "", "Starts a transaction, in which every command is refused"),
+    CommandSpec::new("exec", 1, "", "Ends a transaction with EXECABORT"),
+    CommandSpec::new("discard", 1, "", "Ends a transaction"),
 ];
 
 /// Clients decide from this what they may ask for, so it is the Redis whose manners we follow.
@@ -43,6 +47,7 @@ pub(crate) struct Handshake {
     wrong_tokens: u32,
     place: Option<OwnedSemaphorePermit>,
     on_admitted: Option<oneshot::Sender<()>>,
+    transaction: Transaction,
     pub protocol: Protocol,
 }
 
@@ -61,6 +66,7 @@ impl Handshake {
             wrong_tokens: 0,
             place: None,
             on_admitted: Some(on_admitted),
+            transaction: Transaction::default(),
             protocol: Protocol::Resp2,
         }
     }
@@ -88,8 +94,15 @@ impl Handshake {
             Ok(command) => command,
             Err(error) => return Step::Answer(error),
         };
+        if command.name == "quit" {
+            return Step::AnswerAndClose(Value::OK);
+        }
+        if self.is_admitted()
+            && let Some(answer) = self.transaction.intercept(command.name)
+        {
+            return Step::Answer(answer);
+        }
         Step::Answer(match (command.name, &command.args[..]) {
-            ("quit", _) => return Step::AnswerAndClose(Value::OK),
             ("hello", args) => return self.hello(args).map_or_else(|step| step, Step::Answer),
             ("auth", [_]) if !self.admission.gate.has_token() => {
                 Value::error("ERR AUTH called, but this server has no token configured")

@@ -3,6 +3,7 @@
 //!
 //! The crate looks after sockets, TLS, authentication, pipelining, and the commands that concern
 //! only the connection: `HELLO`, `AUTH`, `PING`, `ECHO`, `QUIT`, `CLIENT`, `SELECT` and `COMMAND`.
+//! There are no transactions: nothing between `MULTI` and `EXEC` reaches the caller.
 //! The caller supplies a table of its own commands, and a [`Session`] for each connection.
 //!
 //! ```no_run
@@ -36,6 +37,7 @@ mod listener;
 mod overload;
 mod request;
 mod session;
+mod transaction;
 mod value;
 mod wire;
 

@@ -140,6 +140,26 @@ async fn hello_switches_protocol_and_command_describes_keys() {
 }
 
 #[tokio::test]
+async fn nothing_between_multi_and_exec_is_called() {
+    let (address, counts, _) = serve(Limits::default(), None).await;
+    let mut client = Client::connect(address).await;
+    client.write("MULTI\r\nslow a\r\nMULTI\r\nnonsense\r\nslow b\r\nEXEC\r\nEXEC\r\n").await;
+    assert_eq!(client.reply().await, Some(Value::OK));
+    assert_error(client.reply().await, "ERR Command not allowed inside a transaction");
+    assert_error(client.reply().await, "ERR MULTI calls can not be nested");
+    assert_error(client.reply().await, "ERR unknown command");
+    assert_error(client.reply().await, "ERR Command not allowed inside a transaction");
+    assert_error(client.reply().await, "EXECABORT");
+    assert_error(client.reply().await, "ERR EXEC without MULTI");
+
+    assert_eq!(client.call("MULTI").await, Value::OK);
+    assert_error(client.call("slow c").await, "ERR Command not allowed inside a transaction");
+    assert_eq!(client.call("DISCARD").await, Value::OK);
+    assert_eq!(counts.started.load(Ordering::SeqCst), 0);
+    assert_eq!(client.call("slow d").await, Value::bulk("d"));
+}
+
+#[tokio::test]
 async fn nothing_is_called_before_authentication() {
     let (address, counts, gate) = serve(Limits::default(), Some("secret")).await;
     let mut client = Client::connect(address).await;
