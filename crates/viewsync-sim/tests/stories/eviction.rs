@@ -1,6 +1,6 @@
 //! Who keeps its place, and who loses it.
 
-use viewsync_sim::{Load, MS, Path, SECOND};
+use viewsync_sim::{Load, MS, Micros, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -123,4 +123,71 @@ fn a_slow_link_is_found_before_any_layout_needs_it() {
         stage.wait(5 * MS);
     }
     assert!(stage.views().iter().any(|view| view.len() == 13));
+}
+
+/// Stalls these servers again and again for five seconds, while another sends 100 messages a second.
+fn stutter(stage: &mut Stage, sender: usize, stalled: &[usize], stall: Micros, run: Micros) {
+    let end = stage.now() + 5 * SECOND;
+    while stage.now() < end {
+        for _ in 0..stall / (10 * MS) {
+            stage.try_send(sender, false).ok();
+        }
+        stalled.iter().for_each(|&server| stage.pause(server, false));
+        stage.wait(stall);
+        stalled.iter().for_each(|&server| stage.resume(server));
+        stage.wait(run);
+    }
+}
+
+/// A group of three whose last application has a backlog, and takes 2 ms over each batch of it.
+fn with_backlog() -> (Stage, [usize; 3]) {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.set_pace(c, 0, 1_000 * SECOND);
+    for _ in 0..50 {
+        stage.send(a);
+        stage.wait(3 * MS);
+    }
+    stage.set_pace(c, 0, 2 * MS);
+    (stage, [a, b, c])
+}
+
+#[test]
+fn a_member_that_stays_behind_is_evicted_however_often_it_is_stalled() {
+    for stall in [130 * MS, 250 * MS, 290 * MS] {
+        let (mut stage, [a, b, c]) = with_backlog();
+        stutter(&mut stage, a, &[c], stall, 5 * MS);
+        assert_eq!(stage.views().get(1), Some(&vec![a, b]), "stalls of {stall} µs");
+    }
+}
+
+#[test]
+fn a_member_that_catches_up_between_stalls_keeps_its_place() {
+    let (mut stage, [a, _, c]) = with_backlog();
+    stutter(&mut stage, a, &[c], 150 * MS, 150 * MS);
+    assert_eq!(stage.views().len(), 1);
+}
+
+#[test]
+fn nobody_is_evicted_for_stalls_that_everyone_shares() {
+    for (stall, run) in [(250 * MS, 5 * MS), (2 * SECOND, SECOND)] {
+        let (mut stage, everyone @ [a, ..]) = with_backlog();
+        stutter(&mut stage, a, &everyone, stall, run);
+        stage.wait(SECOND);
+        assert_eq!(stage.views().len(), 1, "stalls of {stall} µs");
+    }
+}
+
+#[test]
+fn an_evicted_member_cannot_sleep_through_its_probation() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.pause(c, false);
+    stage.until_view_of(&[a, b]);
+    stage.resume(c);
+    stage.until_it(c, "a learner is ready to be admitted");
+    stage.wait(10 * MS);
+    stage.pause(c, false);
+    stage.wait(SECOND);
+    assert_eq!(stage.status(a, 0).unwrap().counters.views, 2);
+    stage.resume(c);
+    stage.until_view_of(&[a, b, c]);
 }

@@ -1,5 +1,8 @@
 //! Crashing, joining, leaving, and being cut off.
 
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::Duration;
+
 use viewsync::{Change, Event, Events, Group, Origin, Outcome, Refusal, SendError, Server};
 
 use crate::harness::*;
@@ -184,4 +187,30 @@ async fn dropping_the_events_with_an_own_send_unread_leaves_without_an_eviction(
     drop(events);
     a.view_of(&["a", "b"]).await;
     assert_eq!(last_change(&cluster, "a"), [("c".to_owned(), Change::Left)]);
+}
+
+#[tokio::test]
+async fn an_application_that_blocks_its_servers_thread_is_evicted() {
+    let mut cluster = Cluster::of(&ALL);
+    let (a, _b) = (cluster.start("a").await, cluster.start("b").await);
+    let fleet = cluster.fleet_of("c");
+    let (_running, ended) = std::sync::mpsc::channel::<()>();
+    let blocking = async move {
+        let server = Server::start(fleet, "c").await.unwrap();
+        let (_group, mut events) = server.join(GROUP).unwrap();
+        while let Some(event) = events.next().await {
+            // The server gets the thread too seldom to keep time, but too often to be silent.
+            if matches!(event, Event::Message { .. })
+                && ended.recv_timeout(Duration::from_millis(20)) != Err(RecvTimeoutError::Timeout)
+            {
+                break;
+            }
+        }
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    std::thread::spawn(move || runtime.block_on(blocking));
+
+    a.view_of(&ALL).await;
+    a.send_stable(0..5000, 16).await;
+    assert_eq!(a.story().view.as_ref().unwrap().members.len(), 2);
 }

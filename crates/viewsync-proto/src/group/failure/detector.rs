@@ -146,12 +146,12 @@ impl Detector {
         self.alert.get_or_insert_with(begin).until = until;
     }
 
-    /// This server has been stalled, so the silence and the lag that it has seen prove nothing.
+    /// This server has been stalled, so the silence that it has seen proves nothing.
     pub fn restart_clocks(&mut self, now: Time) {
         self.alert.iter_mut().for_each(|alert| alert.since = now);
         self.opinions.fill(None);
         (self.unsettled_since, self.bad_links_since) = (None, None);
-        self.pacer.restart_clock();
+        self.pacer.handle_stall();
     }
 
     /// Forms this member's opinion afresh, tells whom it concerns, and reaches a verdict.
