@@ -8,6 +8,7 @@ use futures_util::future::try_join_all;
 use tokio::sync::{mpsc, oneshot};
 use viewsync::Server;
 
+use crate::dialback::Dialback;
 use crate::layout::Layout;
 use crate::op::{Reply, error};
 use crate::peers::Peers;
@@ -24,13 +25,17 @@ pub struct Cache {
     shards: Vec<Arc<Shard>>,
     /// For each shard, and each kind of [`Traffic`]. What clients may have in flight bounds them.
     queues: Vec<[mpsc::UnboundedSender<Job>; 2]>,
+    pub dialback: Arc<Dialback>,
     pub unread: Arc<Unread>,
+    /// Apart, so that clients who do not read cannot have a server's connection closed.
+    pub unread_by_servers: Arc<Unread>,
 }
 
 impl Cache {
     pub fn new(server: Server) -> anyhow::Result<Cache> {
         let layout = Layout::of(&server.fleet())?;
-        let peers = Arc::new(Peers::new(server.clone(), layout.fingerprint));
+        let dialback = Arc::new(Dialback::new(server.clone()));
+        let peers = Arc::new(Peers::new(server.clone(), dialback.clone(), layout.fingerprint));
         let shards: Vec<_> = (layout.groups.iter())
             .map(|(name, _)| Arc::new(Shard::new(name.clone(), server.clone(), peers.clone())))
             .collect();
@@ -40,7 +45,8 @@ impl Cache {
             jobs
         };
         let queues = shards.iter().map(|shard| [shard; 2].map(start_queue)).collect();
-        Ok(Cache { server, layout, shards, queues, unread: Arc::default() })
+        let (unread, unread_by_servers) = Default::default();
+        Ok(Cache { server, layout, shards, queues, dialback, unread, unread_by_servers })
     }
 
     /// Returns only if this server cannot go on.

@@ -21,6 +21,9 @@ pub struct Client {
     cache: Arc<Cache>,
     pipeline: Pipeline,
     account: Arc<Account>,
+    /// Holds the answers to `PEER`, which only a server may send.
+    server_account: Arc<Account>,
+    is_server: bool,
     answered: mpsc::UnboundedSender<Bytes>,
     answers: Arc<Mutex<mpsc::UnboundedReceiver<Bytes>>>,
 }
@@ -29,12 +32,25 @@ impl Session for Client {
     const COMMANDS: &[CommandSpec] = COMMANDS;
 
     fn dismissal(&self) -> impl Future<Output = ()> + Send + use<> {
-        self.account.clone().closed()
+        let (as_client, as_server) = (self.account.clone(), self.server_account.clone());
+        async {
+            tokio::select! {
+                () = as_client.closed() => {}
+                () = as_server.closed() => {}
+            }
+        }
+    }
+
+    fn is_server(&self) -> bool {
+        self.is_server
     }
 
     async fn call(&mut self, Command { name, args }: Command) -> Reply {
         match (name, &args[..]) {
-            ("peer", [question]) => self.answer_peer(question),
+            ("peer", [question]) if self.is_server => self.answer_peer(question),
+            ("peer", _) => Value::error("NOPERM PEER is for the cache's own servers").into(),
+            ("peerauth", [name, key]) => self.authenticate_server(name, key).await.into(),
+            ("peerhash", [name]) => Value::bulk(self.cache.dialback.hash_for(name)).into(),
             ("info", _) => Value::bulk(self.cache.info()).into(),
             ("config", [verb, names @ ..]) => config(verb, names).into(),
             ("resume", [group, token @ ..]) => self.resume(group, token.first()).await.into(),
@@ -50,8 +66,9 @@ impl Client {
     pub fn new(cache: Arc<Cache>) -> Client {
         let (answered, answers) = mpsc::unbounded_channel();
         let answers = Arc::new(Mutex::new(answers));
-        let account = cache.unread.open();
-        Client { cache, pipeline: Pipeline::new(), account, answered, answers }
+        let (account, server_account) = (cache.unread.open(), cache.unread_by_servers.open());
+        let pipeline = Pipeline::new();
+        Client { cache, pipeline, account, server_account, is_server: false, answered, answers }
     }
 
     /// Pipelined commands run side by side, except that those for one key keep their order.
@@ -68,6 +85,12 @@ impl Client {
         })
     }
 
+    async fn authenticate_server(&mut self, name: &[u8], key: &[u8]) -> Value {
+        let verified = self.cache.dialback.verify(name, key).await;
+        self.is_server |= verified.is_ok();
+        verified.map_or_else(|error| Value::error(format!("NOPERM {error}")), |()| Value::OK)
+    }
+
     fn answer_peer(&self, question: &[u8]) -> Reply {
         let asked = postcard::from_bytes::<(u64, u64, &str, Question)>(question).ok();
         let Some((tag, shard, question)) = asked.and_then(|(layout, tag, group, question)| {
@@ -80,7 +103,7 @@ impl Client {
             .into();
         };
         let (pending, answered) = (shard.answer(question), self.answered.clone());
-        let account = self.account.clone();
+        let account = self.server_account.clone();
         tokio::spawn(async move {
             let answer = timeout(PATIENCE, pending).await.unwrap_or(Answer::Lost);
             account.hold(encode(&(tag, answer)).into()).map(|body| answered.send(body));

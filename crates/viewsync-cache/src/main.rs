@@ -8,9 +8,11 @@
 mod cache;
 mod client;
 mod command;
+mod dialback;
 mod layout;
 mod ledger;
 mod op;
+mod peer_socket;
 mod peers;
 mod pipeline;
 mod queue;
@@ -27,7 +29,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use clap::Parser;
-use viewsync::Server;
+use viewsync::{Plaintext, Server};
 use viewsync_ops::{DevArgs, ServeArgs};
 use viewsync_resp::{Gate, Limits, Listener, Security};
 
@@ -78,7 +80,9 @@ async fn serve(mut args: ServeArgs, client_listen: Option<String>) -> anyhow::Re
         client_listen.or(server.fleet().server(server.name()).and_then(|s| s.client.clone()));
     let address =
         address.with_context(|| format!("[servers.{}] has no `client`", server.name()))?;
-    let mut listener = Listener::new(Limits::default(), security(&server)?);
+    let mut limits = Limits::default();
+    limits.clients = viewsync_ops::room_for_clients(&server.fleet(), limits.clients);
+    let mut listener = Listener::new(limits, security(&server)?);
     listener.bind_tcp(&address).await?;
 
     tokio::select! {
@@ -101,6 +105,7 @@ fn security(server: &Server) -> anyhow::Result<Security> {
     Ok(Security {
         token: fleet.auth().client_token()?.map(|token| token.reveal().to_owned()),
         tls: server.credentials().map(|credentials| credentials.server_config()),
+        allow_plaintext: fleet.allow_plaintext() >= Plaintext::Clients,
         insecure: fleet.insecure(),
     })
 }

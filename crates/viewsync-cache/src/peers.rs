@@ -7,19 +7,18 @@
 //! bears no more silence than a group would, and whoever was asking finds out what became of it.
 
 use std::collections::HashMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use bytes::BytesMut;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{MissedTickBehavior, interval, timeout};
-use viewsync::tls::{self, tokio_rustls::TlsConnector};
-use viewsync::{Fleet, MAX_MESSAGE_BYTES, Name, Server};
+use tokio::time::{MissedTickBehavior, interval};
+use viewsync::{Name, Server};
 use viewsync_resp::{Value, encode_command};
 
+use crate::dialback::Dialback;
+use crate::peer_socket::{self, Refused, Socket, read, write};
 use crate::state::encode;
 use crate::wire::{Answer, Question};
 
@@ -34,18 +33,16 @@ const BUFFER_BYTES: usize = 64 << 10;
 
 struct Call(Name, Question, oneshot::Sender<Answer>);
 
-trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
-impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
-
 pub struct Peers {
     server: Server,
+    dialback: Arc<Dialback>,
     layout: u64,
     links: Mutex<HashMap<Name, mpsc::Sender<Call>>>,
 }
 
 impl Peers {
-    pub fn new(server: Server, layout: u64) -> Peers {
-        Peers { server, layout, links: Mutex::default() }
+    pub fn new(server: Server, dialback: Arc<Dialback>, layout: u64) -> Peers {
+        Peers { server, dialback, layout, links: Mutex::default() }
     }
 
     pub async fn ask(&self, peer: &Name, group: &Name, question: Question) -> Answer {
@@ -63,11 +60,11 @@ impl Peers {
         }
         let (link, mut calls) = mpsc::channel(QUEUED_QUESTIONS);
         links.insert(peer.clone(), link.clone());
-        let (fleet, peer, layout) = (self.server.fleet(), peer.clone(), self.layout);
+        let (dialback, peer, layout) = (self.dialback.clone(), peer.clone(), self.layout);
+        let silence = peer_socket::silence(&self.server.fleet());
         tokio::spawn(async move {
             let served = async {
-                let silence = Duration::from_millis(fleet.settings().evict_after_ms);
-                let socket = timeout(4 * silence, connect(&fleet, &peer, silence)).await??;
+                let socket = dialback.connect(&peer).await?;
                 converse(socket, layout, silence, &mut calls).await
             };
             match served.await {
@@ -82,35 +79,6 @@ impl Peers {
         });
         link
     }
-}
-
-/// Unlike a broken connection, this needs an operator.
-#[derive(Debug, thiserror::Error)]
-#[error("a peer refuses forwarded requests: {0}")]
-struct Refused(String);
-
-async fn connect(fleet: &Fleet, peer: &Name, silence: Duration) -> anyhow::Result<Box<dyn Socket>> {
-    let address = fleet.server(peer).and_then(|spec| spec.client.as_deref());
-    let address = address.ok_or(Refused("it has no `client` address".into()))?;
-    let plain = timeout(silence / 2, TcpStream::connect(address)).await??;
-    plain.set_nodelay(true)?;
-    let mut socket: Box<dyn Socket> = Box::new(plain);
-    if let Some(dir) = fleet.tls_dir() {
-        let (host, _port) = address.rsplit_once(':').context("no port")?;
-        let host = host.trim_matches(['[', ']']).to_owned().try_into()?;
-        socket =
-            Box::new(TlsConnector::from(tls::client_config(dir)?).connect(host, socket).await?);
-    }
-    // Even without a token, a round trip shows that the peer is there before a write is risked.
-    let mut buffer = BytesMut::new();
-    match fleet.auth().client_token()? {
-        Some(token) => encode_command(&["AUTH", token.reveal()], &mut buffer),
-        None => encode_command(&["PING"], &mut buffer),
-    }
-    socket.write_all_buf(&mut buffer).await?;
-    socket.flush().await?;
-    read(&mut socket, &mut buffer).await?;
-    Ok(socket)
 }
 
 async fn converse(
@@ -160,26 +128,5 @@ async fn converse(
                 }
             }
         }
-    }
-}
-
-/// Cancel-safe.
-async fn write(
-    output: &mut (impl AsyncWrite + Unpin),
-    outbox: &mut BytesMut,
-) -> anyhow::Result<()> {
-    output.write_all_buf(outbox).await?;
-    Ok(output.flush().await?)
-}
-
-/// Cancel-safe.
-async fn read(input: &mut (impl AsyncRead + Unpin), inbox: &mut BytesMut) -> anyhow::Result<Value> {
-    loop {
-        match Value::parse(inbox, MAX_MESSAGE_BYTES)? {
-            Some(Value::Error(text)) => bail!(Refused(text.into())),
-            Some(value) => return Ok(value),
-            None => inbox.reserve(BUFFER_BYTES / 4),
-        }
-        ensure!(input.read_buf(inbox).await? > 0, "closed");
     }
 }

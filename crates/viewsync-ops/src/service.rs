@@ -6,6 +6,7 @@ use viewsync::{Fleet, Server};
 
 use crate::error::Error;
 use crate::logging::{LogFormat, init_logging};
+use crate::open_files;
 use crate::operations::Operations;
 use crate::signals::{Termination, end_with_parent};
 
@@ -33,12 +34,13 @@ pub struct ServeArgs {
 }
 
 impl ServeArgs {
-    /// Sets up logs and signals, and starts the server and its [`Operations`].
+    /// Sets up logs and signals, raises the limit on open files, and starts the server and its [`Operations`].
     pub async fn start(&self) -> Result<Service, Error> {
         if self.supervised {
             end_with_parent();
         }
         init_logging(self.log_format);
+        open_files::raise_limit();
         let termination = Termination::catch().map_err(Error::io("catch signals"))?;
 
         let mut server = Server::builder(Fleet::load(&self.fleet)?, &self.name);

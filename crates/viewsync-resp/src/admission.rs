@@ -1,8 +1,8 @@
 //! Who is let in, and how many.
 
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::collections::{BTreeMap, HashMap};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use subtle::ConstantTimeEq;
 use tokio::sync::{Semaphore, oneshot};
@@ -15,8 +15,11 @@ use crate::limits::Limits;
 pub struct Security {
     /// What clients must give to `AUTH`. Without one, all who connect are trusted.
     pub token: Option<String>,
-    /// Offered on every socket, beside plain text: the first byte tells them apart.
+    /// Offered on every socket, and required of connections from other machines. The first byte
+    /// tells it from plain text.
     pub tls: Option<Arc<ServerConfig>>,
+    /// Lets other machines use plain text even though there is TLS.
+    pub allow_plaintext: bool,
     /// Allows listening off the loopback address without a token.
     pub insecure: bool,
 }
@@ -77,6 +80,13 @@ impl Gate {
         lock(&self.0).security.tls.clone()
     }
 
+    pub(crate) fn allows_plaintext_from(&self, source: Source) -> bool {
+        let security = &lock(&self.0).security;
+        security.tls.is_none()
+            || security.allow_plaintext
+            || source.is_none_or(|ip| ip.is_loopback())
+    }
+
     pub(crate) fn has_token(&self) -> bool {
         lock(&self.0).security.token.is_some()
     }
@@ -88,16 +98,24 @@ impl Gate {
     }
 }
 
+/// Where a connection comes from. `None` for a Unix socket.
+pub(crate) type Source = Option<IpAddr>;
+
+/// Told the code of each error that is answered, and how many times in a row.
+pub(crate) type ErrorObserver = Box<dyn Fn(&str, usize) + Send + Sync>;
+
 /// What all the connections of a listener share.
 pub(crate) struct Admission {
     pub limits: Limits,
     pub gate: Gate,
-    /// A permit for each authenticated connection.
+    /// A permit for each authenticated client.
     pub places: Arc<Semaphore>,
     /// A permit for each byte of [`Limits::shared_bytes`].
-    pub memory: Arc<Semaphore>,
+    pub client_memory: Arc<Semaphore>,
+    pub server_memory: Arc<Semaphore>,
+    pub on_error: OnceLock<ErrorObserver>,
     /// By connection id, so oldest first. Dropping the sender closes the connection.
-    strangers: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
+    strangers: Mutex<BTreeMap<u64, (Source, oneshot::Sender<()>)>>,
 }
 
 /// A connection's place among those that have yet to authenticate.
@@ -111,19 +129,26 @@ impl Admission {
     pub fn new(limits: Limits, gate: Gate) -> Admission {
         Admission {
             places: Arc::new(Semaphore::new(limits.clients)),
-            memory: Arc::new(Semaphore::new(limits.shared_bytes)),
+            client_memory: Arc::new(Semaphore::new(limits.shared_bytes)),
+            server_memory: Arc::new(Semaphore::new(limits.shared_bytes)),
+            on_error: OnceLock::new(),
             strangers: Mutex::default(),
             limits,
             gate,
         }
     }
 
-    pub fn start_probation(self: &Arc<Self>, id: u64) -> Probation {
+    pub fn start_probation(self: &Arc<Self>, id: u64, source: Source) -> Probation {
         let (keep, displaced) = oneshot::channel();
         let mut strangers = lock(&self.strangers);
-        strangers.insert(id, keep);
+        strangers.insert(id, (source, keep));
         if strangers.len() > self.limits.strangers {
-            strangers.pop_first();
+            // A storm of clients then displaces itself, and not a server that is proving who it is.
+            let mut counts = HashMap::<Source, usize>::new();
+            strangers.values().for_each(|(source, _)| *counts.entry(*source).or_default() += 1);
+            let most = counts.values().max();
+            let oldest = strangers.iter().find(|(_, (source, _))| counts.get(source) == most);
+            oldest.map(|(&id, _)| id).map(|id| strangers.remove(&id));
         }
         Probation { admission: self.clone(), id, displaced }
     }

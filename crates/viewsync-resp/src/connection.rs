@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::admission::{Admission, Probation};
+use crate::admission::{Admission, Probation, Source};
 use crate::handshake::{Handshake, Step};
 use crate::intake::{Incoming, Intake, Lease, if_ready};
 use crate::limits::BUFFER_BYTES;
@@ -26,6 +26,9 @@ const LINGER: Duration = Duration::from_secs(5);
 
 /// The first byte of a TLS handshake, which starts no command.
 const TLS_HANDSHAKE: u8 = 0x16;
+
+const USE_TLS: &str = "ERR this port takes only TLS from other machines: connect with TLS, or set \
+                       `allow_plaintext = \"clients\"` under [tls]";
 
 pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
@@ -41,6 +44,7 @@ enum Outgoing {
 
 pub(crate) async fn run<S: Session>(
     socket: Box<dyn Socket>,
+    source: Source,
     session: S,
     id: u64,
     admission: Arc<Admission>,
@@ -48,7 +52,8 @@ pub(crate) async fn run<S: Session>(
 ) {
     let (on_admitted, admitted) = oneshot::channel();
     let mut handshake = Handshake::new::<S>(admission.clone(), id, on_admitted);
-    let turned_away = if admission.gate.has_token() { None } else { handshake.admit().err() };
+    // If there is no room, it may yet prove to be a server. A client is told at its first command.
+    let _ = handshake.admit_if_open();
     let dismissed = async {
         tokio::select! {
             biased;
@@ -58,15 +63,16 @@ pub(crate) async fn run<S: Session>(
     };
     let unwanted = session.dismissal();
     let served = async {
-        let (input, output) = tokio::io::split(negotiate(socket, &admission).await?);
+        let (socket, is_tls) = negotiate(socket, &admission).await?;
+        let (input, output) = tokio::io::split(socket);
         let overload = &Overload::new();
         let mut intake = Intake::new(input, admission.clone(), S::COMMANDS, overload);
         let (queue, queued) = mpsc::unbounded_channel();
-        let outlet =
-            Outlet { output, buffer: BytesMut::new(), stall: admission.limits.stall, overload };
+        let outlet = Outlet { output, buffer: BytesMut::new(), admission: &admission, overload };
         let mut replies = pin!(outlet.run(queued));
-        if let Some(error) = turned_away {
-            let _ = queue.send((Outgoing::Reply(error.into(), Protocol::Resp2), None));
+        if !is_tls && !admission.gate.allows_plaintext_from(source) {
+            let refusal = Value::error(USE_TLS).into();
+            let _ = queue.send((Outgoing::Reply(refusal, Protocol::Resp2), None));
             drop(queue);
         } else {
             // Commands first, so that the replies to one read share one write.
@@ -88,17 +94,20 @@ pub(crate) async fn run<S: Session>(
     }
 }
 
-/// Speaks TLS if it is offered and the client starts with it.
-async fn negotiate(mut socket: Box<dyn Socket>, shared: &Admission) -> io::Result<Box<dyn Socket>> {
-    let Some(config) = shared.gate.tls() else { return Ok(socket) };
+/// Speaks TLS if it is offered and the client starts with it, and says whether it does.
+async fn negotiate(
+    mut socket: Box<dyn Socket>,
+    shared: &Admission,
+) -> io::Result<(Box<dyn Socket>, bool)> {
+    let Some(config) = shared.gate.tls() else { return Ok((socket, false)) };
     let first = socket.read_u8().await?;
     let (input, output) = tokio::io::split(socket);
     let whole = tokio::io::join(io::Cursor::new([first]).chain(input), output);
     if first != TLS_HANDSHAKE {
-        return Ok(Box::new(whole));
+        return Ok((Box::new(whole), false));
     }
     let accept = TlsAcceptor::from(config).accept(whole);
-    Ok(Box::new(timeout(shared.limits.authenticate_within, accept).await??))
+    Ok((Box::new(timeout(shared.limits.authenticate_within, accept).await??), true))
 }
 
 async fn start_commands<S: Session>(
@@ -110,7 +119,15 @@ async fn start_commands<S: Session>(
     let last = loop {
         let (reply, lease) = match intake.next(handshake.is_admitted()).await {
             Incoming::Command(words, lease) => match handshake.step(words) {
-                Step::Call(command) => (session.call(command).await, lease),
+                Step::Call(command) => {
+                    let was_server = session.is_server();
+                    let reply = session.call(command).await;
+                    if session.is_server() && !was_server {
+                        handshake.admit_server();
+                        intake.borrow_as_server();
+                    }
+                    (reply, lease)
+                }
                 Step::Answer(value) => (value.into(), lease),
                 Step::AnswerAndClose(value) => break value,
             },
@@ -137,7 +154,7 @@ async fn start_commands<S: Session>(
 struct Outlet<'a, W> {
     output: W,
     buffer: BytesMut,
-    stall: Duration,
+    admission: &'a Admission,
     overload: &'a Overload,
 }
 
@@ -152,6 +169,7 @@ impl<W: AsyncWrite + Unpin> Outlet<'_, W> {
                     self.write(value, protocol).await?;
                 }
                 Outgoing::Busy(count) => {
+                    self.observe_error("BUSY", count);
                     for _ in 0..count {
                         self.buffer.extend_from_slice(BUSY);
                         self.flush_if_full().await?;
@@ -180,6 +198,9 @@ impl<W: AsyncWrite + Unpin> Outlet<'_, W> {
 
     /// Encodes a piece at a time, so that a large reply never needs a large buffer.
     async fn write(&mut self, value: Value, protocol: Protocol) -> io::Result<()> {
+        if let Value::Error(text) = &value {
+            self.observe_error(text.split(' ').next().unwrap_or_default(), 1);
+        }
         let mut next = Some(value);
         let mut later = Vec::new();
         while let Some(value) = next.take().or_else(|| later.pop()) {
@@ -187,7 +208,7 @@ impl<W: AsyncWrite + Unpin> Outlet<'_, W> {
                 Value::Bulk(bytes) if bytes.len() > BUFFER_BYTES => {
                     put_line(&mut self.buffer, '$', bytes.len());
                     self.flush().await?;
-                    timeout(self.stall, self.output.write_all(bytes)).await??;
+                    timeout(self.admission.limits.stall, self.output.write_all(bytes)).await??;
                     self.overload.note_written(bytes.len());
                     self.buffer.extend_from_slice(b"\r\n");
                 }
@@ -205,6 +226,10 @@ impl<W: AsyncWrite + Unpin> Outlet<'_, W> {
         Ok(())
     }
 
+    fn observe_error(&self, code: &str, count: usize) {
+        self.admission.on_error.get().inspect(|observer| observer(code, count));
+    }
+
     async fn flush_if_full(&mut self) -> io::Result<()> {
         if self.buffer.len() >= BUFFER_BYTES { self.flush().await } else { Ok(()) }
     }
@@ -218,6 +243,9 @@ impl<W: AsyncWrite + Unpin> Outlet<'_, W> {
             self.output.write_all_buf(&mut self.buffer).await?;
             self.output.flush().await
         };
-        timeout(self.stall, write).await?
+        timeout(self.admission.limits.stall, write).await?
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -38,6 +38,13 @@ pub(crate) enum Step {
     Call(Command),
 }
 
+/// What the other end has been admitted as.
+enum Standing {
+    Stranger,
+    Client { _place: OwnedSemaphorePermit },
+    Server,
+}
+
 pub(crate) struct Handshake {
     admission: Arc<Admission>,
     table: Table,
@@ -45,7 +52,7 @@ pub(crate) struct Handshake {
     id: u64,
     name: Option<Bytes>,
     wrong_tokens: u32,
-    place: Option<OwnedSemaphorePermit>,
+    standing: Standing,
     on_admitted: Option<oneshot::Sender<()>>,
     transaction: Transaction,
     pub protocol: Protocol,
@@ -64,7 +71,7 @@ impl Handshake {
             id,
             name: None,
             wrong_tokens: 0,
-            place: None,
+            standing: Standing::Stranger,
             on_admitted: Some(on_admitted),
             transaction: Transaction::default(),
             protocol: Protocol::Resp2,
@@ -72,14 +79,26 @@ impl Handshake {
     }
 
     pub fn is_admitted(&self) -> bool {
-        self.place.is_some()
+        !matches!(self.standing, Standing::Stranger)
+    }
+
+    /// Gives up any place among the clients.
+    pub fn admit_server(&mut self) {
+        self.standing = Standing::Server;
+        self.on_admitted.take().map(|admitted| admitted.send(()));
+    }
+
+    /// Admits a client that needs no token, or gives the error to close with.
+    pub fn admit_if_open(&mut self) -> Result<(), Value> {
+        if self.is_admitted() || self.admission.gate.has_token() { Ok(()) } else { self.admit() }
     }
 
     /// Takes a place among the clients, or gives the error to close with.
-    pub fn admit(&mut self) -> Result<(), Value> {
-        if self.place.is_none() {
+    fn admit(&mut self) -> Result<(), Value> {
+        if !self.is_admitted() {
             let place = self.admission.places.clone().try_acquire_owned();
-            self.place = Some(place.or(Err(Value::error("ERR max number of clients reached")))?);
+            let _place = place.or(Err(Value::error("ERR max number of clients reached")))?;
+            self.standing = Standing::Client { _place };
             self.on_admitted.take().map(|admitted| admitted.send(()));
         }
         Ok(())
@@ -89,6 +108,11 @@ impl Handshake {
         // A web page can make a browser post to a loopback port, with commands in the body.
         if [&b"post"[..], b"host:"].iter().any(|http| words[0].eq_ignore_ascii_case(http)) {
             return Step::AnswerAndClose(Value::error("ERR this port speaks RESP, not HTTP"));
+        }
+        let needs_admission =
+            !self.is_admitted() && !self.table.is_allowed_before_admission(&words[0]);
+        if needs_admission && let Err(no_room) = self.admit_if_open() {
+            return Step::AnswerAndClose(no_room);
         }
         let command = match self.table.resolve(words) {
             Ok(command) => command,
@@ -111,7 +135,7 @@ impl Handshake {
                 Ok(()) => Value::OK,
                 Err(step) => return step,
             },
-            _ if !self.is_admitted() => Value::error(NO_AUTH),
+            _ if needs_admission && !self.is_admitted() => Value::error(NO_AUTH),
             ("ping", []) => Value::simple("PONG"),
             ("ping" | "echo", [message]) => Value::Bulk(message.clone()),
             ("ping" | "auth", _) => wrong_arity(command.name),

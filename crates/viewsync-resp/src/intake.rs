@@ -46,6 +46,8 @@ pub(crate) struct Intake<'a, R> {
     own: Arc<Semaphore>,
     /// How much more this connection may borrow from the shared budget.
     credit: Arc<Semaphore>,
+    /// The clients' shared budget, or the servers'.
+    shared: Arc<Semaphore>,
 }
 
 impl<'a, R: AsyncRead + Unpin> Intake<'a, R> {
@@ -61,10 +63,15 @@ impl<'a, R: AsyncRead + Unpin> Intake<'a, R> {
             parser: RequestParser::default(),
             own: Arc::new(Semaphore::new(OWN_BYTES)),
             credit: Arc::new(Semaphore::new(admission.limits.pipeline_bytes)),
+            shared: admission.client_memory.clone(),
             admission,
             commands,
             overload,
         }
+    }
+
+    pub fn borrow_as_server(&mut self) {
+        self.shared = self.admission.server_memory.clone();
     }
 
     pub async fn next(&mut self, admitted: bool) -> Incoming {
@@ -186,7 +193,7 @@ impl<'a, R: AsyncRead + Unpin> Intake<'a, R> {
 
     async fn borrow(&mut self, bytes: usize) -> Lease {
         let credit = acquire(self.credit.clone(), bytes).await;
-        Lease(credit, Some(acquire(self.admission.memory.clone(), bytes).await))
+        Lease(credit, Some(acquire(self.shared.clone(), bytes).await))
     }
 }
 

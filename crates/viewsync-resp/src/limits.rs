@@ -14,13 +14,14 @@ pub(crate) const STRANGER_COMMAND_BYTES: usize = 4 << 10;
 
 /// Bounds on the memory, time and number of clients.
 ///
-/// Memory is at most `shared_bytes`, plus about 100 KiB for each connection (and TLS's buffers).
+/// Memory is at most `shared_bytes` for clients and the same again for
+/// [servers](crate::Session::is_server), plus about 100 KiB for each connection (and TLS's buffers).
 #[derive(Debug, Clone)]
 pub struct Limits {
-    /// Authenticated connections. One more is told so, and closed.
+    /// Authenticated clients. One more is told so at its first command, and closed.
     pub clients: usize,
-    /// Connections that have yet to authenticate. One more closes the oldest, so that holding
-    /// connections open cannot lock out those who know the token.
+    /// Connections that have yet to be admitted. One more closes the oldest from the address that
+    /// has most, so that holding connections open cannot lock out those who know the token.
     pub strangers: usize,
     /// The time from connecting to having authenticated, TLS included.
     pub authenticate_within: Duration,

@@ -13,7 +13,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, UnixListener};
 use tokio::task::JoinSet;
 
-use crate::admission::{Admission, Gate, Security, Unprotected};
+use crate::admission::{Admission, Gate, Security, Source, Unprotected};
 use crate::connection::{self, Socket};
 use crate::limits::Limits;
 use crate::session::Session;
@@ -45,6 +45,8 @@ pub struct Listener {
     doors: Vec<Door>,
 }
 
+type Accepted = (Box<dyn Socket>, Source);
+
 enum Door {
     Tcp(TcpListener),
     Unix(UnixListener, PathBuf),
@@ -65,6 +67,16 @@ impl Listener {
     /// A handle for changing the token or the certificates later.
     pub fn gate(&self) -> Gate {
         self.admission.gate.clone()
+    }
+
+    /// Has `observer` told the code of every error that is answered, such as `BUSY`, and how many
+    /// times in a row. That includes the errors that no session sees.
+    ///
+    /// # Panics
+    ///
+    /// If it is called twice.
+    pub fn on_error(&mut self, observer: impl Fn(&str, usize) + Send + Sync + 'static) {
+        assert!(self.admission.on_error.set(Box::new(observer)).is_ok());
     }
 
     /// Listens on the first address of `host:port` that can be bound, and says which that was.
@@ -110,11 +122,12 @@ impl Listener {
             let accepted = poll_fn(|cx| self.poll_accept(cx)).await;
             while connections.try_join_next().is_some() {}
             match accepted {
-                Ok(socket) => {
-                    let probation = self.admission.start_probation(id);
+                Ok((socket, source)) => {
+                    let probation = self.admission.start_probation(id, source);
                     let shared = self.admission.clone();
                     connections.spawn(connection::run(
                         socket,
+                        source,
                         new_session(),
                         id,
                         shared,
@@ -131,7 +144,7 @@ impl Listener {
         }
     }
 
-    fn poll_accept(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Box<dyn Socket>>> {
+    fn poll_accept(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Accepted>> {
         for index in 0..self.doors.len() {
             if let Poll::Ready(accepted) = self.doors[index].poll_accept(cx) {
                 // A flood at one door must not starve the others.
@@ -144,11 +157,11 @@ impl Listener {
 }
 
 impl Door {
-    fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<Box<dyn Socket>>> {
+    fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<Accepted>> {
         Poll::Ready(Ok(match self {
-            Door::Unix(listener, _) => Box::new(ready!(listener.poll_accept(cx))?.0),
+            Door::Unix(listener, _) => (Box::new(ready!(listener.poll_accept(cx))?.0), None),
             Door::Tcp(listener) => {
-                let (socket, _) = ready!(listener.poll_accept(cx))?;
+                let (socket, from) = ready!(listener.poll_accept(cx))?;
                 let probes =
                     TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL);
                 // These fail only on a connection that is already dead, which reading will show.
@@ -156,7 +169,7 @@ impl Door {
                 let _ = SockRef::from(&socket).set_tcp_keepalive(&probes);
                 #[cfg(target_os = "linux")]
                 let _ = SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT));
-                Box::new(socket)
+                (Box::new(socket), Some(from.ip().to_canonical()))
             }
         }))
     }

@@ -31,7 +31,9 @@ mod state;
 pub mod tls;
 
 pub use bytes::Bytes;
-pub use config::{Auth, ConfigError, Fleet, FleetBuilder, GroupSpec, ServerSpec, Settings, Token};
+pub use config::{
+    Auth, ConfigError, Fleet, FleetBuilder, GroupSpec, Plaintext, ServerSpec, Settings, Token,
+};
 pub use error::Error;
 pub use events::{Event, Events};
 pub use group::{Group, Mark};

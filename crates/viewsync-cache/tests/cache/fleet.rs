@@ -17,6 +17,8 @@ pub struct Fleet {
     pub dir: TempDir,
     /// One in front of each server, or none.
     pub relays: Vec<Relay>,
+    /// Arguments for `ulimit`, for the servers that are started from now on.
+    pub ulimit: Option<&'static str>,
     first_port: u16,
     processes: Vec<Option<Child>>,
 }
@@ -44,7 +46,8 @@ impl Fleet {
         let ports = (0..relays).map(|server| first_port + 3 * server);
         let relays = ports.map(|port| Relay::start(port + 2, port)).collect();
         let processes = (0..servers).map(|_| None).collect();
-        let fleet = Fleet { dir: TempDir::new().unwrap(), relays, first_port, processes };
+        let fleet =
+            Fleet { dir: TempDir::new().unwrap(), relays, ulimit: None, first_port, processes };
         std::fs::write(fleet.dir.path().join("client.token"), CLIENT_TOKEN).unwrap();
         std::fs::write(fleet.dir.path().join("operator.token"), "operator-secret").unwrap();
         fleet.configure(toml);
@@ -74,7 +77,10 @@ impl Fleet {
 
     pub fn restart(&mut self, server: usize) {
         self.kill(server);
-        let mut command = Command::new(env!("CARGO_BIN_EXE_viewsync-cache"));
+        let limit = self.ulimit.map(|limit| format!("ulimit {limit} &&")).unwrap_or_default();
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("{limit} exec \"$@\""), "sh"]);
+        command.arg(env!("CARGO_BIN_EXE_viewsync-cache"));
         command.args(["serve", "--name", &format!("s{server}")]).current_dir(&self.dir);
         if !self.relays.is_empty() {
             command.args(["--client-listen", &format!("127.0.0.1:{}", self.port(server))]);
@@ -114,12 +120,19 @@ impl Fleet {
     }
 
     pub fn client(&self, server: usize) -> Client {
+        let mut client = None;
+        eventually("the client port to open", || {
+            client = self.try_client(server).ok();
+            client.is_some()
+        });
+        client.unwrap()
+    }
+
+    pub fn try_client(&self, server: usize) -> RedisResult<Client> {
         let url = format!("redis://:{CLIENT_TOKEN}@127.0.0.1:{}", self.port(server));
-        let client = redis::Client::open(url).unwrap();
-        eventually("the client port to open", || client.get_connection().is_ok());
-        let connection = client.get_connection().unwrap();
-        connection.set_read_timeout(Some(GENEROUS)).unwrap();
-        Client(connection)
+        let connection = redis::Client::open(url)?.get_connection_with_timeout(GENEROUS)?;
+        connection.set_read_timeout(Some(GENEROUS))?;
+        Ok(Client(connection))
     }
 
     /// Waits until `INFO` says this on each of the servers.

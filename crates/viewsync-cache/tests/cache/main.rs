@@ -7,4 +7,5 @@ mod fleet;
 mod links;
 mod misconfigured;
 mod overload;
+mod ports;
 mod relay;

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use viewsync::tls::Credentials;
-use viewsync::{Fleet, GroupSpec, ServerSpec};
+use viewsync::{Fleet, GroupSpec, Plaintext, ServerSpec};
 
 use super::target::{FleetFile, TROUBLE};
 use super::text::{count, few, say};
@@ -36,6 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             .push("`insecure` is set: whoever can reach a port can read and change data".into());
     }
     warnings.extend(fleet.groups().iter().filter_map(|group| fragility(&fleet, group)));
+    warnings.extend(plaintext(&fleet));
     warnings.extend(oversights(&fleet));
     warnings.extend(unusable_secrets(&fleet));
 
@@ -79,6 +80,14 @@ fn exposures(fleet: &Fleet) -> Vec<String> {
         Some(format!("the {kind} port of {open} is off the loopback address, which needs {need}"))
     });
     unmet.collect()
+}
+
+fn plaintext(fleet: &Fleet) -> Option<String> {
+    let risk = match fleet.allow_plaintext() {
+        Plaintext::Loopback => return None,
+        Plaintext::Clients => "clients may send their token and their data in plain text",
+    };
+    Some(format!("`tls.allow_plaintext` is set: {risk}"))
 }
 
 /// Why one failure would stop this group, if it would.

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use viewsync::{Name, Server};
+use viewsync::{Name, Plaintext, Server};
 use viewsync_resp::{Gate, Limits, Listener, Security};
 
 use channel::Channels;
@@ -61,7 +61,9 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<()> {
         "clients have nowhere to connect: set `client` under [servers.{}], or pass --socket",
         server.name()
     );
-    let mut listener = Listener::new(Limits::default(), security(&server)?);
+    let mut limits = Limits::default();
+    limits.clients = viewsync_ops::room_for_clients(&server.fleet(), limits.clients);
+    let mut listener = Listener::new(limits, security(&server)?);
     if let Some(path) = &args.socket {
         listener.bind_unix(path)?;
     }
@@ -101,6 +103,7 @@ fn security(server: &Server) -> anyhow::Result<Security> {
     Ok(Security {
         token: token.map(|token| token.reveal().to_owned()),
         tls: server.credentials().map(|credentials| credentials.server_config()),
+        allow_plaintext: fleet.allow_plaintext() >= Plaintext::Clients,
         insecure: fleet.insecure(),
     })
 }

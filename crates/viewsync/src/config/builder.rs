@@ -8,7 +8,7 @@ use viewsync_proto::{BadName, Delivery, Name};
 use super::Fleet;
 use super::error::ConfigError;
 use super::file::{FleetFile, GroupEntry, ServerEntry, TlsEntry};
-use super::spec::{Auth, Settings};
+use super::spec::{Auth, Plaintext, Settings};
 
 /// Builds a [`Fleet`]. Calls may come in any order, and mistakes are reported by
 /// [`build`](FleetBuilder::build).
@@ -18,7 +18,8 @@ pub struct FleetBuilder {
     cluster: String,
     insecure: bool,
     settings: Settings,
-    tls: Option<TlsEntry>,
+    tls_dir: Option<PathBuf>,
+    allow_plaintext: Plaintext,
     auth: Auth,
     servers: BTreeMap<String, ServerEntry>,
     groups: BTreeMap<String, (Vec<String>, GroupEntry)>,
@@ -88,7 +89,12 @@ impl FleetBuilder {
 
     /// Turns on TLS, with the certificates in this directory. See [`tls`](crate::tls).
     pub fn tls_dir(self, dir: impl Into<PathBuf>) -> Self {
-        FleetBuilder { tls: Some(TlsEntry { dir: dir.into() }), ..self }
+        FleetBuilder { tls_dir: Some(dir.into()), ..self }
+    }
+
+    /// Sets who may use plain text although TLS is on.
+    pub fn allow_plaintext(self, allow_plaintext: Plaintext) -> Self {
+        FleetBuilder { allow_plaintext, ..self }
     }
 
     /// Sets where the tokens of clients and operators are kept.
@@ -108,7 +114,7 @@ impl FleetBuilder {
             cluster: name_at(&["cluster"], &self.cluster)?,
             insecure: self.insecure,
             settings: self.settings,
-            tls: self.tls,
+            tls: self.tls_dir.map(|dir| TlsEntry { dir, allow_plaintext: self.allow_plaintext }),
             auth: self.auth,
             servers: BTreeMap::new(),
             groups: BTreeMap::new(),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use viewsync_proto::{Delivery, Name};
 
-use super::spec::{Auth, GroupSpec, ServerSpec, Settings};
+use super::spec::{Auth, GroupSpec, Plaintext, ServerSpec, Settings};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +31,8 @@ pub(super) struct FleetFile {
 #[serde(deny_unknown_fields)]
 pub(super) struct TlsEntry {
     pub dir: PathBuf,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub allow_plaintext: Plaintext,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]

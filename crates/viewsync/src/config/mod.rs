@@ -14,7 +14,7 @@ use viewsync_proto::Name;
 pub use builder::FleetBuilder;
 pub use error::ConfigError;
 use file::FleetFile;
-pub use spec::{Auth, GroupSpec, ServerSpec, Settings};
+pub use spec::{Auth, GroupSpec, Plaintext, ServerSpec, Settings};
 pub use token::Token;
 
 /// A valid description of a cluster. Every server is given the same one.
@@ -35,6 +35,7 @@ pub struct Fleet {
     insecure: bool,
     settings: Settings,
     tls_dir: Option<std::path::PathBuf>,
+    allow_plaintext: Plaintext,
     auth: Auth,
     /// Sorted by name.
     servers: Vec<ServerSpec>,
@@ -79,7 +80,10 @@ impl Fleet {
             cluster: self.cluster.clone(),
             insecure: self.insecure,
             settings: self.settings.clone(),
-            tls: self.tls_dir.clone().map(|dir| file::TlsEntry { dir }),
+            tls: self
+                .tls_dir
+                .clone()
+                .map(|dir| file::TlsEntry { dir, allow_plaintext: self.allow_plaintext }),
             auth: self.auth.clone(),
             servers: self.servers.iter().map(|spec| (spec.name.clone(), spec.into())).collect(),
             groups: self.groups.iter().map(|spec| (spec.name.clone(), spec.into())).collect(),
@@ -94,6 +98,7 @@ impl Fleet {
             cluster: file.cluster,
             insecure: file.insecure,
             settings: file.settings,
+            allow_plaintext: file.tls.as_ref().map(|tls| tls.allow_plaintext).unwrap_or_default(),
             tls_dir: file.tls.map(|tls| tls.dir),
             auth: file.auth,
             servers: file.servers.into_iter().map(|(name, entry)| entry.named(name)).collect(),
@@ -120,6 +125,11 @@ impl Fleet {
     /// Where the certificates are, if the fleet uses TLS.
     pub fn tls_dir(&self) -> Option<&Path> {
         self.tls_dir.as_deref()
+    }
+
+    /// Who may use plain text although the fleet uses TLS.
+    pub fn allow_plaintext(&self) -> Plaintext {
+        self.allow_plaintext
     }
 
     /// The tokens that clients and operators must present.

@@ -25,6 +25,17 @@ impl Default for Settings {
     }
 }
 
+/// Who may use plain text in a fleet that has TLS: `tls.allow_plaintext` in a fleet file.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Plaintext {
+    /// Only clients and operators on the server's own machine.
+    #[default]
+    Loopback,
+    /// Clients on any machine too. Their token and their data can be read on the way.
+    Clients,
+}
+
 /// Where the tokens of clients and operators are kept: `[auth]` in a fleet file.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -1,0 +1,89 @@
+//! How a server on the client port is told from a client, with no secret to configure.
+//!
+//! A server is whoever listens at its `client` address in the fleet file, with the certificate for
+//! that host if the fleet has TLS. So a caller presents a key that it made up (`PEERAUTH`), and the
+//! callee dials the named server's address to ask for the hash of that key (`PEERHASH`). Anybody may
+//! know the hash, which is remembered, so that later connections need no call back.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use anyhow::{Context, bail, ensure};
+use ring::digest::{SHA256, digest};
+use ring::{hmac, rand};
+use viewsync::{Name, Server};
+use viewsync_resp::Value;
+
+use crate::peer_socket::{self, Socket};
+
+pub struct Dialback {
+    server: Server,
+    /// Lives as long as this process. Each peer is shown another key, so it cannot pose as us.
+    secret: hmac::Key,
+    callers: Mutex<HashMap<Name, Arc<Caller>>>,
+}
+
+/// What is known of one server of the fleet.
+#[derive(Default)]
+struct Caller {
+    hash: Mutex<Vec<u8>>,
+    /// When the last call back began. Locked during a call, so that false claims, however many,
+    /// share one call at a time with the true one.
+    called_at: tokio::sync::Mutex<Option<Instant>>,
+}
+
+impl Dialback {
+    pub fn new(server: Server) -> Dialback {
+        let secret = hmac::Key::generate(hmac::HMAC_SHA256, &rand::SystemRandom::new());
+        let secret = secret.expect("the operating system has randomness");
+        Dialback { server, secret, callers: Mutex::default() }
+    }
+
+    /// Connects to a peer as this server. The round trip also shows that the peer is there, before a
+    /// write is risked.
+    pub async fn connect(&self, peer: &Name) -> anyhow::Result<Box<dyn Socket>> {
+        let key = hmac::sign(&self.secret, peer.as_bytes());
+        let claim = [b"PEERAUTH", self.server.name().as_bytes(), key.as_ref()];
+        Ok(peer_socket::open(&self.server.fleet(), peer, &claim).await?.0)
+    }
+
+    /// The hash of the key that this server presents to that one.
+    pub fn hash_for(&self, peer: &[u8]) -> Vec<u8> {
+        hash_of(hmac::sign(&self.secret, peer).as_ref())
+    }
+
+    /// Succeeds if `key` is what the server of this name presents to this one.
+    pub async fn verify(&self, name: &[u8], key: &[u8]) -> anyhow::Result<()> {
+        let (fleet, claimed_at, hash) = (self.server.fleet(), Instant::now(), hash_of(key));
+        let spec = str::from_utf8(name).ok().and_then(|name| fleet.server(name));
+        let name = &spec.context("this server's fleet file has no such server")?.name;
+        let caller = self.callers.lock().unwrap().entry(name.clone()).or_default().clone();
+        let is_proved = || *caller.hash.lock().unwrap() == hash;
+        if is_proved() {
+            return Ok(());
+        }
+
+        let mut called_at = caller.called_at.lock().await;
+        if !is_proved() && called_at.is_none_or(|at| at <= claimed_at) {
+            let began = Instant::now();
+            let question = [b"PEERHASH", self.server.name().as_bytes()];
+            let answered = peer_socket::open(&fleet, name, &question).await;
+            *called_at = Some(began);
+            let (_, answer) = answered.context("its `client` address cannot be called back")?;
+            let Value::Bulk(theirs) = answer else {
+                bail!("its `client` address is not a cache's")
+            };
+            *caller.hash.lock().unwrap() = theirs.into();
+        }
+        ensure!(
+            is_proved(),
+            "the server at the `client` address of {name} did not confirm the key"
+        );
+        Ok(())
+    }
+}
+
+fn hash_of(key: &[u8]) -> Vec<u8> {
+    digest(&SHA256, key).as_ref().into()
+}

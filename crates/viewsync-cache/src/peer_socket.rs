@@ -1,0 +1,83 @@
+//! A connection to another cache server's client port.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use bytes::BytesMut;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use viewsync::tls::{self, tokio_rustls::TlsConnector};
+use viewsync::{Fleet, MAX_MESSAGE_BYTES, Name};
+use viewsync_resp::{Value, encode_command};
+
+const READ_BYTES: usize = 16 << 10;
+
+pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
+
+/// Unlike a broken connection, this needs an operator.
+#[derive(Debug, thiserror::Error)]
+#[error("a peer refuses forwarded requests: {0}")]
+pub struct Refused(String);
+
+/// How long a peer may be silent: no longer than a group would bear.
+pub fn silence(fleet: &Fleet) -> Duration {
+    Duration::from_millis(fleet.settings().evict_after_ms)
+}
+
+/// Connects, sends one command, and returns the connection with the reply.
+pub async fn open(
+    fleet: &Fleet,
+    peer: &Name,
+    command: &[&[u8]],
+) -> anyhow::Result<(Box<dyn Socket>, Value)> {
+    let opened = async {
+        let mut socket = connect(fleet, peer).await?;
+        let mut buffer = BytesMut::new();
+        encode_command(command, &mut buffer);
+        write(&mut socket, &mut buffer).await?;
+        let reply = read(&mut socket, &mut buffer).await?;
+        Ok((socket, reply))
+    };
+    timeout(4 * silence(fleet), opened).await?
+}
+
+async fn connect(fleet: &Fleet, peer: &Name) -> anyhow::Result<Box<dyn Socket>> {
+    let address = fleet.server(peer).and_then(|spec| spec.client.as_deref());
+    let address = address.ok_or(Refused("it has no `client` address".into()))?;
+    let dial = async || {
+        let plain = timeout(silence(fleet) / 2, TcpStream::connect(address)).await??;
+        plain.set_nodelay(true)?;
+        anyhow::Ok(plain)
+    };
+    let Some(dir) = fleet.tls_dir() else { return Ok(Box::new(dial().await?)) };
+    let (host, _port) = address.rsplit_once(':').context("no port")?;
+    let host = host.trim_matches(['[', ']']).to_owned().try_into()?;
+    let connector = TlsConnector::from(tls::client_config(dir)?);
+    Ok(Box::new(connector.connect(host, dial().await?).await?))
+}
+
+/// Cancel-safe.
+pub async fn write(
+    output: &mut (impl AsyncWrite + Unpin),
+    outbox: &mut BytesMut,
+) -> anyhow::Result<()> {
+    output.write_all_buf(outbox).await?;
+    Ok(output.flush().await?)
+}
+
+/// Cancel-safe.
+pub async fn read(
+    input: &mut (impl AsyncRead + Unpin),
+    inbox: &mut BytesMut,
+) -> anyhow::Result<Value> {
+    loop {
+        match Value::parse(inbox, MAX_MESSAGE_BYTES)? {
+            Some(Value::Error(text)) => bail!(Refused(text.into())),
+            Some(value) => return Ok(value),
+            None => inbox.reserve(READ_BYTES),
+        }
+        ensure!(input.read_buf(inbox).await? > 0, "closed");
+    }
+}

@@ -1,0 +1,36 @@
+//! The process's limit on open files, and how many clients it leaves room for.
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use viewsync::Fleet;
+
+/// Callers that have yet to authenticate at the peer and client ports (256 each), the operator port
+/// (128 in and 128 out), and files.
+const FIXED_NEEDS: u64 = 256 + 256 + 256 + 32;
+/// A link and the dial that may replace it, and the cache's forwarding in each direction.
+const NEEDS_PER_SERVER: u64 = 4;
+
+/// The usual soft limit of 1,024 is there for programs that use `select`, and any process may raise it.
+pub(crate) fn raise_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// How many of the `wanted` clients can connect without taking descriptors that peers and operators
+/// need. Logs a warning if that is not all of them.
+pub fn room_for_clients(fleet: &Fleet, wanted: usize) -> usize {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let reserved = FIXED_NEEDS + NEEDS_PER_SERVER * fleet.servers().len() as u64;
+    let needed = reserved + wanted as u64;
+    if limit >= needed {
+        return wanted;
+    }
+    // Most of the reserve is for floods, so under a tiny limit a few clients are better than none.
+    let clients = limit.saturating_sub(reserved).max(limit / 8).min(wanted as u64);
+    tracing::warn!(
+        "the limit on open files is too low: {limit} leaves room for {clients} clients, not \
+         {wanted}. Raise the hard limit to {needed} (`ulimit -Hn`, or LimitNOFILE under systemd)"
+    );
+    clients as usize
+}
