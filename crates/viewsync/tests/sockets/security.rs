@@ -108,24 +108,30 @@ async fn a_server_refuses_to_start_or_reload_with_a_certificate_that_its_peers_w
 
 #[tokio::test]
 async fn only_a_servers_own_certificate_lets_a_caller_speak_as_it() {
-    let mut cluster = Cluster::of(&ALL).with_tls();
+    // The real `c` is cut off during each claim. Otherwise it would dial again at once and take its
+    // place back, and a claim that was believed could leave no trace. Its silence evicts nobody here.
+    let mut cluster = Cluster::of(&ALL).with_tls().with_proxies().with_settings(600_000, 64);
     let [a, _b, c] = cluster.form().await;
     let anonymous = tls::client_config(&cluster.path("certs")).unwrap();
     let bad = bad_certificates(&cluster).into_iter().map(|(why, dir)| (why, posing_as_c(&dir)));
     for (why, config) in bad.chain([("no certificate", anonymous)]) {
+        cluster.cut_off("c");
         for target in ["a", "b"] {
+            // A caller that is believed is never hung up on.
             let _ = soon(claim_to_be_c(cluster.address(target), config.clone())).await;
             is_hung_up_on(cluster.address(target), &hello(1, "c")).await;
         }
+        cluster.heal();
         a.send_stable(0..1, 8).await;
         assert_eq!(c.story().events, ["reset", "view", "message"], "{why}");
     }
 
     // The same claim with the right certificate is believed, so the checks above can fail.
+    cluster.cut_off("c");
     for target in ["a", "b"] {
         tokio::spawn(claim_to_be_c(cluster.address(target), posing_as_c(&cluster.path("certs"))));
     }
-    a.until(|story| story.events.ends_with(&["view"])).await;
+    a.view_of(&["a", "b"]).await;
 }
 
 #[tokio::test]
