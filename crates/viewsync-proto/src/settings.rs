@@ -62,6 +62,11 @@ impl Settings {
         self.group_budget_bytes / 4
     }
 
+    /// Views that wait for a stuck application. Past this, its member gives up its place.
+    pub(crate) fn queued_view_bytes(&self) -> usize {
+        self.group_budget_bytes / 8
+    }
+
     /// Sends that are waiting to be sealed.
     pub(crate) fn outbox_bytes(&self) -> usize {
         self.group_budget_bytes / 128

@@ -9,5 +9,6 @@ mod flush;
 mod forming_anew;
 mod grid;
 mod joining;
+mod memory;
 mod minority;
 mod stage;

@@ -27,6 +27,12 @@ impl Stage {
         Stage::from(layout)
     }
 
+    pub fn with_budget<const N: usize>(bytes: usize) -> (Stage, [usize; N]) {
+        let mut layout = Layout::plain(N, Delivery::OnReceipt);
+        layout.servers.iter_mut().for_each(|server| server.group_budget_bytes = bytes);
+        Stage::from(layout)
+    }
+
     fn from<const N: usize>(layout: Layout) -> (Stage, [usize; N]) {
         let traced = std::env::var_os("STORY_TRACE").is_some();
         let verbosity = if traced { Verbosity::Story } else { Verbosity::Quiet };
