@@ -51,6 +51,17 @@ impl Dice {
         unreachable!("the roll is below the sum of the weights")
     }
 
+    /// Keeps each choice one time in as many as it says, and at least one of them.
+    pub fn some_of<T: Copy>(&mut self, choices: &[(u64, T)]) -> Vec<T> {
+        loop {
+            let kept = choices.iter().filter(|(odds, _)| self.one_in(*odds));
+            let kept: Vec<T> = kept.map(|(_, choice)| *choice).collect();
+            if !kept.is_empty() {
+                return kept;
+            }
+        }
+    }
+
     pub fn shuffled<T>(&mut self, items: impl IntoIterator<Item = T>) -> Vec<T> {
         let mut items: Vec<T> = items.into_iter().collect();
         self.0.shuffle(&mut items);

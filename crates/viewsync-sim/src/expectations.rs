@@ -12,7 +12,7 @@ use crate::world::World;
 pub(crate) const GLANCE: Micros = 40 * MS;
 
 /// Joining has no promised deadline, and a server that keeps failing is made to wait.
-const PATIENCE: Micros = 120 * SECOND;
+pub(crate) const PATIENCE: Micros = 120 * SECOND;
 
 /// Runs the world until nothing is missing.
 pub(crate) fn await_that(
@@ -91,7 +91,7 @@ pub(crate) fn not_settled_in(
     (!settled).then(|| format!("{} is not a primary member of {}", server_name(server), view.id))
 }
 
-fn unfinished(world: &World) -> Option<String> {
+pub(crate) fn unfinished(world: &World) -> Option<String> {
     world.seats().find_map(|(server, group)| {
         let app = world.app(server, group)?;
         let what = if let Some(message) = app.open_sends().next() {

@@ -53,6 +53,11 @@ impl Layout {
         self.servers.iter().all(|server| server.evict_after == Settings::default().evict_after)
     }
 
+    /// The longest that a frame takes from one protocol to another, when nothing is wrong.
+    pub(crate) fn longest_hop(&self) -> Micros {
+        self.wiring.latency + self.wiring.jitter + self.turn_delay
+    }
+
     /// Mostly small groups, because they reach the same corners in a fraction of the time.
     pub(crate) fn draw(dice: &mut Dice, size: Option<usize>) -> Layout {
         let (least, most) = dice.weighted(&SIZES);

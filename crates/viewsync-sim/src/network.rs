@@ -1,7 +1,7 @@
 //! A network that behaves like TCP, as far as a process can tell.
 //!
 //! A connection is two ordered byte streams with bounded buffers. A cut stalls a stream and loses
-//! nothing; a reset or a crash loses some tail of it.
+//! nothing; a reset or a crash loses some tail of it, often all that has not been read.
 
 use std::collections::VecDeque;
 
@@ -189,6 +189,16 @@ impl Network {
         }
     }
 
+    /// Loses all that one server has written and the other has not read, and all that follows it.
+    /// The caller must see to it that the connections then end, as TCP would.
+    pub fn lose_all(&mut self, from: usize, to: Option<usize>) {
+        for socket in self.sockets_of(from) {
+            if self.ends[socket.0].open && to.is_none_or(|to| self.server_at(socket.peer()) == to) {
+                self.keep_only(socket.peer(), 0);
+            }
+        }
+    }
+
     pub fn set_host(&mut self, server: usize, host: Host) {
         self.hosts[server] = host;
         for socket in self.sockets_of(server) {
@@ -295,9 +305,14 @@ impl Network {
     }
 
     fn lose_tail(&mut self, socket: Socket) {
-        let inbound = &mut self.ends[socket.0].inbound;
-        let mut keep = self.dice.below(inbound.len() + 1);
-        inbound.retain_mut(|(_, packet)| {
+        let some = self.dice.below(self.ends[socket.0].inbound.len() + 1);
+        let keep = self.dice.pick(&[0, some, some]);
+        self.keep_only(socket, keep);
+    }
+
+    /// Of the writes on their way to this end, only so many arrive, the last perhaps in part.
+    fn keep_only(&mut self, socket: Socket, mut keep: usize) {
+        self.ends[socket.0].inbound.retain_mut(|(_, packet)| {
             let Packet::For(Arrival::Bytes(data)) = packet else { return true };
             if keep == 1 && self.dice.one_in(2) {
                 data.truncate(1 + self.dice.below(data.len()));

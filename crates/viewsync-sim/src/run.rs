@@ -7,6 +7,7 @@ use crate::agenda::{MS, Micros, SECOND};
 use crate::calm::Calm;
 use crate::dice::Dice;
 use crate::expectations::{await_everyone, come_to_rest};
+use crate::hunt::hunt;
 use crate::layout::{Layout, Load};
 use crate::marks::{Mark, Verbosity, tell};
 use crate::nemesis::Nemesis;
@@ -117,14 +118,19 @@ fn bout(
     if opening == Opening::Formed && world.layout().is_patient() && dice.one_in(6) {
         dice.pick(&Calm::ALL).visit(world, dice)?;
     } else {
-        let nemesis = Nemesis::new(world, operators, dice.fork());
-        if opening == Opening::Unformed || dice.one_in(3) {
-            nemesis.rage(duration)?;
+        let group = dice.below(operators.len());
+        if opening == Opening::Unformed || dice.one_in(5) {
+            Nemesis::new(world, operators, dice.fork()).rage(duration)?;
+        } else if dice.one_in(6) {
+            Nemesis::new(world, operators, dice.fork()).ambush(duration)?;
         } else {
-            nemesis.ambush(duration)?;
+            // Most of a run's time goes on its load, and a hunt makes its own sends.
+            if !dice.one_in(4) {
+                world.set_load(Some(Load::LIGHT));
+            }
+            hunt(world, group, dice.fork())?;
         }
         world.set_load(dice.one_in(2).then_some(Load::LIGHT));
-        let group = dice.below(operators.len());
         let operator = &mut operators[group];
         recovery = Recovery { world, operator, group, dice: dice.fork() }.demand()?;
     }

@@ -1,6 +1,6 @@
 //! A slice of the seeded runs, and the properties that make a failing seed worth having.
 
-use viewsync_sim::{Campaign, Options, run};
+use viewsync_sim::{Campaign, Options, hunted_marks, run};
 
 fn campaign(seeds: u64, members: Option<usize>) -> Campaign {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
@@ -12,17 +12,7 @@ fn campaign(seeds: u64, members: Option<usize>) -> Campaign {
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_branches() {
     let campaign = campaign(2_000, None);
-    for branch in [
-        "took up a value that an earlier ballot may have decided",
-        "gave way to a rival coordinator",
-        "searching for another holder of a cut",
-        "kept a member only to make up a majority",
-        "a learner followed its donor into another view",
-        "a ready learner has lost its donor, and asks how the view ends",
-        "the group has gone on without this server",
-        "the group has been formed anew without this server",
-        "an operator has named servers as gone for good",
-    ] {
+    for branch in hunted_marks().chain(["an operator has named servers as gone for good"]) {
         assert!(campaign.reached.contains_key(branch), "never reached {branch:?}:\n{campaign}");
     }
 }

@@ -91,6 +91,9 @@ impl World {
         let sockets: Vec<_> = process.sockets.values().copied().collect();
         self.network.set_host(server, Host::Running);
         self.agenda.after(self.dice.between(0, self.layout.wiring.latency), Task::Turn { server });
+        if self.load.is_some() && self.dice.one_in(2) {
+            self.agenda.after(0, Task::Wake { server });
+        }
         sockets.into_iter().for_each(|socket| self.transmit(socket));
         self.groups().for_each(|group| self.open_app(server, group));
     }
@@ -117,6 +120,19 @@ impl World {
     pub fn reset(&mut self, one: usize, other: usize) {
         self.announce(one, format_args!("and {} have their connections reset", server_name(other)));
         self.network.reset(one, other);
+    }
+
+    /// Resets the connections between two servers, and loses all that is on its way over them.
+    pub fn sever(&mut self, one: usize, other: usize) {
+        self.network.lose_all(one, Some(other));
+        self.network.lose_all(other, Some(one));
+        self.reset(one, other);
+        self.network.reset(other, one);
+    }
+
+    /// Loses all that a server has said and nobody has read. It must crash or vanish next.
+    pub fn lose_last_words(&mut self, server: usize) {
+        self.network.lose_all(server, None);
     }
 
     /// Makes an application take this long over each event; 0 makes it prompt again.

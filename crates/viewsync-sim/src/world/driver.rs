@@ -68,6 +68,9 @@ impl World {
                 }
                 _ => Ok(()),
             },
+            Task::Wake { server } => {
+                self.groups().try_for_each(|group| self.begin_barrier(server, group))
+            }
             Task::Work { server, group } => {
                 let seat = &mut self.servers[server].seats[group];
                 if seat.work_at.take_if(|due| *due == now).is_some() {

@@ -37,10 +37,24 @@ pub struct World {
 }
 
 pub(super) enum Task {
-    Turn { server: usize },
-    Timer { server: usize },
-    Work { server: usize, group: usize },
-    Burst { group: usize, load_number: u64 },
+    Turn {
+        server: usize,
+    },
+    Timer {
+        server: usize,
+    },
+    /// Its applications have a question before its protocol has caught up with the world.
+    Wake {
+        server: usize,
+    },
+    Work {
+        server: usize,
+        group: usize,
+    },
+    Burst {
+        group: usize,
+        load_number: u64,
+    },
 }
 
 pub(super) struct Server {

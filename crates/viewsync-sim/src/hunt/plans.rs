@@ -1,0 +1,239 @@
+//! What a hunt sets out to do: a theme with variations, or something improvised.
+
+use super::moves::Move::{self, *};
+use crate::dice::Dice;
+use crate::marks::Mark;
+
+/// When a step's move is made. If a mark does not come, it is made all the same.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum When {
+    Now,
+    /// After a few round trips.
+    Soon,
+    /// After long enough for a silent member to be evicted.
+    Later,
+    /// While what a server said at one of these marks is on the wire, and has reached nobody.
+    At(&'static [Mark]),
+    /// A few round trips after one of these marks.
+    After(&'static [Mark]),
+}
+
+/// Whom a move is aimed at.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Target {
+    /// The server that reached the mark.
+    Actor,
+    /// The latest coordinator or founder.
+    Leader,
+    /// A member of the newest view other than the leader and, if possible, the holder.
+    Follower,
+    /// The latest donor, or the one server that heard a dying member's last message.
+    Holder,
+    Anyone,
+}
+
+/// When, one of which moves, and at whom.
+pub(super) type Step = (When, &'static [Move], Target);
+
+pub(super) const BALLOT: Mark = "began a ballot";
+pub(super) const CANVASS: Mark = "began to canvass for a new epoch";
+pub(super) const FEEDS: Mark = "began to feed a learner";
+const WEDGED: Mark = "wedged";
+const PROPOSED: Mark = "proposed";
+const ACCEPTED: Mark = "accepted a proposal";
+const DECIDED: Mark = "decided";
+const INSTALLED: Mark = "installed a view";
+const DROPPED: Mark = "was dropped from the view";
+const READY: Mark = "a learner is ready to be admitted";
+const ADMITTED: Mark = "a learner was admitted";
+const FOLLOWED: Mark = "a learner followed its donor into another view";
+const SECOND_ROUND: Mark = "began the second round of forming anew";
+const GAVE_UP: Mark = "gave up the old chain for a new epoch";
+
+/// Branches that few runs reach. One that does should make the most of it.
+const RARE: &[Mark] = &[
+    "fetching chunks of a cut",
+    "searching for another holder of a cut",
+    "abandoned a ballot whose cut no majority could fetch",
+    "took up a value that an earlier ballot may have decided",
+    "gave way to a rival coordinator",
+    "kept a member only to make up a majority",
+    "a ready learner has lost its donor, and asks how the view ends",
+    "the first round showed that the group is not to be formed anew",
+    "the group has gone on without this server",
+    "the group has been formed anew without this server",
+];
+
+/// Each of these starts a view change, or makes the group form anew.
+const OPENINGS: &[Move] = &[Fray, Fray, Leave, Exile, Split, Kill, Restart, Outage, BreakLink];
+
+/// What an improvised step may wait for. One hunt in so many uses each.
+const CUES: [(u64, &[Mark]); 9] = [
+    (4, &[BALLOT, WEDGED]),
+    (2, &[PROPOSED]),
+    (6, &[ACCEPTED]),
+    (2, &[DECIDED]),
+    (4, &[INSTALLED, DROPPED]),
+    (6, &[FEEDS, READY]),
+    (4, &[ADMITTED, FOLLOWED]),
+    (5, &[CANVASS, SECOND_ROUND, GAVE_UP]),
+    (2, RARE),
+];
+
+/// What an improvised step may do. One hunt in so many uses each.
+const MOVES: [(u64, &[Move]); 9] = [
+    (2, &[Exile, Exile, Suspend]),
+    (3, &[Split, Maroon, Secede]),
+    (5, &[Shed, BreakLink]),
+    (5, &[Invert]),
+    (4, &[Kill, Restart, Fray]),
+    (6, &[Wipe]),
+    (8, &[Outage, Cull]),
+    (6, &[Behead]),
+    (8, &[Leave, SlowApp]),
+];
+
+use Target::*;
+use When::*;
+
+/// The hard cases of the protocol, in outline, with their weights.
+const THEMES: [(u64, &[Step]); 11] = [
+    // Rival coordinators, each of which is cut off with its votes on the wire and then comes back.
+    (
+        2,
+        &[
+            (Now, &[Fray, Leave, Exile], Anyone),
+            (At(&[PROPOSED]), &[Exile, Exile, Split, Invert], Actor),
+            (At(&[PROPOSED, DECIDED]), &[Exile, Pass], Actor),
+            (At(&[DECIDED]), &[Exile], Actor),
+            (Later, &[Pass], Actor),
+        ],
+    ),
+    // A proposal that reaches only a minority.
+    (
+        2,
+        &[
+            (Now, &[Leave, Leave, Restart], Anyone),
+            (At(&[PROPOSED]), &[Maroon, Maroon, Split], Actor),
+            (Later, &[Pass, Invert], Actor),
+        ],
+    ),
+    // A member that sleeps through its eviction, and wakes to the answers to its old questions.
+    (
+        2,
+        &[
+            (Now, &[Suspend], Anyone),
+            (After(&[INSTALLED]), &[Pass], Actor),
+            (Soon, &[Exile, Invert], Leader),
+            (Soon, &[Pass], Actor),
+        ],
+    ),
+    // A cut that few hold, and their end.
+    (
+        3,
+        &[
+            (Now, &[Fray], Follower),
+            (At(&[PROPOSED]), &[Kill, Exile], Holder),
+            (At(&[DECIDED]), &[Pass, Behead], Actor),
+        ],
+    ),
+    // A decision that only some hear of. They go on alone, and may then be lost with all they did.
+    (
+        4,
+        &[
+            (Now, &[Exile, Maroon, Maroon, Restart], Follower),
+            (At(&[DECIDED]), &[Secede], Actor),
+            (Later, &[Wipe, Wipe, Invert], Leader),
+        ],
+    ),
+    // A vote or a decision that reaches only those who are to be dropped.
+    (
+        3,
+        &[
+            (Now, &[Exile, Maroon], Follower),
+            (At(&[PROPOSED, DECIDED]), &[Invert, Pass], Actor),
+            (At(&[DECIDED, DROPPED]), &[Invert, Kill], Leader),
+            (At(&[DROPPED]), &[Kill], Leader),
+        ],
+    ),
+    // A donor that is on its way out as its learner is admitted.
+    (
+        2,
+        &[
+            (Now, &[BreakLink], Follower),
+            (Now, &[Restart], Anyone),
+            (At(&[READY]), &[Pass, Pass, Leave, SlowApp], Holder),
+            (After(&[ADMITTED]), &[Pass, Kill, Behead], Holder),
+        ],
+    ),
+    // Joiners that must stand in for the old members at once.
+    (
+        5,
+        &[
+            (Now, &[Cull], Anyone),
+            (At(&[READY]), &[Pass], Actor),
+            (At(&[PROPOSED]), &[Shed], Follower),
+            (After(&[ADMITTED]), &[Pass], Actor),
+            (Soon, &[Behead], Actor),
+        ],
+    ),
+    // A majority that dies while applications are a view apart.
+    (
+        3,
+        &[
+            (Now, &[SlowApp, SlowApp, Pass], Follower),
+            (Soon, &[Restart, Leave, Fray, Cull], Follower),
+            (After(&[DECIDED]), &[Outage], Leader),
+            (At(&[SECOND_ROUND, GAVE_UP]), &[Pass, Exile, Restart], Actor),
+        ],
+    ),
+    // A majority that dies in the middle of a join, and a founder that does not last.
+    (
+        3,
+        &[
+            (Now, &[Restart], Anyone),
+            (At(&[READY]), &[Restart], Follower),
+            (At(&[FOLLOWED]), &[Outage], Leader),
+            (At(&[SECOND_ROUND]), &[Pass], Actor),
+            (At(&[INSTALLED]), &[Secede], Actor),
+            (Soon, &[Wipe], Leader),
+        ],
+    ),
+    // A founder that is cut off between its rounds, while the others forget or found.
+    (
+        1,
+        &[
+            (Now, &[Outage], Anyone),
+            (At(&[CANVASS, SECOND_ROUND, GAVE_UP]), &[Exile, Split], Leader),
+            (Soon, &[Restart, Wipe, Invert], Anyone),
+            (At(&[SECOND_ROUND, INSTALLED]), &[Exile, Invert, Wipe], Actor),
+        ],
+    ),
+];
+
+pub(super) fn draw(dice: &mut Dice) -> Vec<Step> {
+    // A hunt that knows only a few cues and moves repeats them, and so gets deeper (swarm testing).
+    let (cues, moves) = (dice.some_of(&CUES), dice.some_of(&MOVES));
+    let improvise = |dice: &mut Dice| {
+        let cue = dice.pick(&cues);
+        let when = dice.weighted(&[(7, At(cue)), (3, After(cue)), (1, Soon), (1, Later)]);
+        let target = [(5, Actor), (4, Leader), (1, Follower), (1, Holder), (1, Anyone)];
+        (when, dice.pick(&moves), dice.weighted(&target))
+    };
+    let (mut plan, more) = if dice.one_in(4) {
+        (vec![(Now, OPENINGS, Anyone)], dice.between(2, 6))
+    } else {
+        (dice.weighted(&THEMES).to_vec(), dice.pick(&[0, 0, 0, 1, 2]))
+    };
+    if dice.one_in(4) {
+        let place = dice.below(plan.len());
+        plan.insert(place + 1, improvise(dice));
+    }
+    plan.extend((0..more).map(|_| improvise(dice)));
+    plan
+}
+
+/// Every mark that a hunt may wait for. One that the protocol no longer logs would blunt it unseen.
+pub fn hunted_marks() -> impl Iterator<Item = Mark> {
+    CUES.into_iter().flat_map(|(_, marks)| marks).copied()
+}
