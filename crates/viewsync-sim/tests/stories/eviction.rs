@@ -115,6 +115,28 @@ fn a_member_with_slow_links_to_a_few_goes_but_one_long_hiccup_costs_nothing() {
 }
 
 #[test]
+fn an_accusation_is_taken_back_from_the_member_that_would_have_acted_on_it() {
+    let (mut stage, [a, b, c, _, _]) = Stage::of::<5>();
+
+    // The oldest member answers an alert late, so the third accuses it to the next in line.
+    stage.set_paths(&[a], &[b, c], Path::Slow(210 * MS));
+    let began = stage.now();
+    while !stage.reached().contains_key("lost touch with members") {
+        assert!(stage.now() - began < SECOND, "nobody was accused");
+        stage.send(b);
+        stage.wait(5 * MS);
+    }
+
+    // The answer comes a beat later. The accuser's next broadcast would be just too late to say so.
+    stage.wait(5 * MS);
+    stage.set_path(c, b, Path::Slow(10 * MS));
+    stage.wait(400 * MS);
+    stage.heal();
+    stage.wait(2 * SECOND);
+    assert_eq!(stage.views().len(), 1);
+}
+
+#[test]
 fn a_slow_link_is_found_before_any_layout_needs_it() {
     let (mut stage, [.., sender, a, b]) = Stage::of::<14>();
     stage.set_paths(&[a], &[b], Path::Slow(200 * MS));

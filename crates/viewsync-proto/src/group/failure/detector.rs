@@ -156,6 +156,7 @@ impl Detector {
 
     /// Forms this member's opinion afresh, tells whom it concerns, and reaches a verdict.
     pub fn review(&mut self, cx: &mut Context, inside: &Introspection) {
+        let was_first_in_line = self.first_in_line();
         let formed = self.form_opinion(cx, inside);
         let before = std::mem::replace(&mut self.mine, formed);
         self.log_accusations(cx, before);
@@ -172,7 +173,9 @@ impl Detector {
         // News goes at once, but only to whoever will act on it: a crash is seen by everyone at the
         // same moment, and telling everyone would hold up the flush. A promise tells of a wedge.
         if (Opinion { wedged: self.mine.wedged, shaky: self.mine.shaky, ..before }) != self.mine {
-            listeners = listeners | self.first_in_line().map_or(Ranks::NONE, Ranks::only);
+            // To clear a member may put it first in line again. Its stand-in must hear of that too.
+            let actors = self.first_in_line().into_iter().chain(was_first_in_line);
+            listeners = listeners | (actors.collect::<Ranks>() - self.suspects());
         }
         let mut tone = Tone::Telling;
         if let Some(alert) = &mut self.alert {
