@@ -193,3 +193,46 @@ fn an_offer_of_part_of_the_cut_does_not_send_the_fetcher_to_the_wrong_holder() {
     stage.until_view_of(&[a, b, c, d]);
     assert!(stage.now() - proposed_at < 80 * MS);
 }
+
+#[test]
+fn of_two_accepted_values_the_one_with_the_higher_ballot_is_taken_up() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.isolate(c);
+
+    // The first coordinator accepts its own proposal, which nobody else ever sees.
+    stage.until_it(a, "proposed");
+    stage.isolate(a);
+    stage.sever(a, b);
+    stage.sever(a, c);
+    stage.pause(a, true);
+    stage.set_paths(&[b], &[c], Path::Open);
+
+    // The second gets another decided, and is the only one to know.
+    stage.until_it(b, "decided");
+    stage.isolate(b);
+
+    // The next ballot hears of both values, and must choose the one that leaves the first out.
+    stage.resume(a);
+    stage.set_paths(&[a], &[c], Path::Open);
+    stage.until_it(a, "was dropped from the view");
+}
+
+#[test]
+fn an_answer_to_an_earlier_barrier_does_not_confirm_a_later_one() {
+    let (mut stage, [a, b, c]) = Stage::of();
+
+    // Both others answer the first barrier, and the asker is suspended before it hears them.
+    stage.begin_barrier(a, 0).unwrap();
+    stage.wait(MS + MS / 2);
+    stage.isolate(a);
+    stage.pause(a, true);
+    stage.until_view_of(&[b, c]);
+
+    // It wakes, begins a second barrier, and only then gets an answer to the first.
+    stage.resume(a);
+    stage.begin_barrier(a, 0).unwrap();
+    assert_eq!(stage.app(a, 0).unwrap().open_barriers(), 2);
+    stage.unmute(c, &[a]);
+    stage.until(|stage| stage.app(a, 0).unwrap().open_barriers() < 2);
+    assert_eq!(stage.app(a, 0).unwrap().open_barriers(), 1);
+}

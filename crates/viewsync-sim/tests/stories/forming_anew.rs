@@ -1,7 +1,7 @@
 //! When a majority has died.
 
 use viewsync_proto::{Origin, Why};
-use viewsync_sim::{Disk, SECOND};
+use viewsync_sim::{Disk, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -112,4 +112,26 @@ fn a_founder_that_slept_between_its_rounds_founds_nothing() {
     stage.resume(c);
     stage.until_view_of(&[a, b, c]);
     assert_eq!(stage.view().id.epoch, epoch);
+}
+
+#[test]
+fn members_that_accepted_a_successor_cannot_swear_that_their_view_was_the_last() {
+    let (mut stage, [a, b, c, d]) = Stage::of();
+    stage.isolate(d);
+
+    // Three of the four decide. Two of those hear of it, go on alone, and make a sale.
+    stage.until_it(a, "decided");
+    stage.set_paths(&[a, b], &[c], Path::Cut);
+    stage.until_view_of(&[a, b]);
+    let sale = stage.send_until_stable(a);
+
+    // They take all word of that with them. Half of view 1 is left, but one of those had voted.
+    for server in [a, b] {
+        stage.lose_last_words(server);
+        stage.restart(server, Disk::Kept);
+    }
+    stage.heal();
+    stage.until_view_of(&[a, b, c, d]);
+    assert!(!stage.has(c, sale));
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
 }
