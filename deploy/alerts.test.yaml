@@ -68,3 +68,25 @@ tests:
           - { labels: '{alertname="ViewsyncServerDown"}', value: 1 }
           - { labels: '{alertname="ViewsyncReloadRefused"}', value: 1 }
           - { labels: '{alertname="ViewsyncCertificateExpiring"}', value: 1 }
+
+  - name: a cache group fills up, and is halted until it is resumed; a server that is out of it does not count
+    interval: 1m
+    input_series:
+      - { series: 'viewsync_group_primary{instance="a", group="g"}', values: 1x30 }
+      - { series: 'viewsync_group_halted{instance="a", group="g"}', values: 0x19 1x4 0x5 }
+      - { series: 'viewsync_group_primary{instance="c", group="g"}', values: 1x24 0x5 }
+      - { series: 'viewsync_group_halted{instance="c", group="g"}', values: 0x19 1x10 }
+      - { series: 'viewsync_group_app_degraded{instance="a", group="g"}', values: 0x9 1x9 0x10 }
+      - { series: 'viewsync_cache_memory_bytes{instance="a", group="g"}', values: 85x9 95x9 0x10 }
+      - { series: 'viewsync_cache_memory_limit_bytes{instance="a", group="g"}', values: 100x30 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m }
+      - expr: *firing
+        eval_time: 18m
+        exp_samples:
+          - { labels: '{alertname="ViewsyncApplicationDegraded"}', value: 1 }
+          - { labels: '{alertname="ViewsyncCacheNearlyFull"}', value: 1 }
+      - expr: *firing
+        eval_time: 21m
+        exp_samples: [{ labels: '{alertname="ViewsyncHalted"}', value: 1 }]
+      - { expr: *firing, eval_time: 28m }

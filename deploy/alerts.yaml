@@ -10,6 +10,12 @@ groups:
         annotations:
           summary: "{{ $labels.group }} refuses sends. Run: viewsync status {{ $labels.group }}"
 
+      - alert: ViewsyncHalted
+        expr: max by (group) (viewsync_group_halted == 1 and viewsync_group_primary == 1)
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.group }} is halted by its application. Run: viewsync status {{ $labels.group }}"
+
       - alert: ViewsyncHeldUp
         # Only a primary's members count: a server that is cut off blames everybody else.
         expr: |
@@ -77,3 +83,17 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The certificate of {{ $labels.instance }} runs out within 14 days"
+
+      - alert: ViewsyncApplicationDegraded
+        expr: viewsync_group_app_degraded == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} reports trouble. Run: viewsync status {{ $labels.group }}"
+
+      - alert: ViewsyncCacheNearlyFull
+        expr: max by (group) (viewsync_cache_memory_bytes / viewsync_cache_memory_limit_bytes) > 0.9
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.group }} is within a tenth of max_memory_mib, beyond which it refuses writes"

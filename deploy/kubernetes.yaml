@@ -45,6 +45,7 @@ metadata:
 spec:
   clusterIP: None
   # A pod becomes ready by talking to its peers, so they must be able to find it before then.
+  # It is also how an operator reaches a pod that is not ready because its group is halted.
   publishNotReadyAddresses: true
   selector: { app: seats }
   ports:

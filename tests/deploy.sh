@@ -6,7 +6,7 @@ set -euo pipefail
 viewsync=$PWD/target/release/viewsync
 venv=$PWD/target/deploy-venv
 work=$(mktemp -d)
-trap 'kill ${server:-} 2>/dev/null || true; rm -rf "$work"' EXIT
+trap 'kill ${server:-} ${cache:-} 2>/dev/null || true; rm -rf "$work"' EXIT
 fail() { echo "FAILED: $*" >&2; exit 1; }
 
 [ -x "$venv/bin/python" ] || python3 -m venv "$venv"
@@ -32,24 +32,29 @@ echo "== alert rules"
 promtool check rules deploy/alerts.yaml
 promtool test rules deploy/alerts.test.yaml
 
-echo "== a real server, with those certificates, exports every metric that the rules use"
+echo "== a real sidecar and cache, with those certificates, export every metric that the rules use"
 sed -i -E 's/"(seats-.\.seats|0\.0\.0\.0|127\.0\.0\.1):(7000|9100)"/"127.0.0.1:0"/; /^listen/d' "$VIEWSYNC_FLEET"
 sed -i -E 's/"seats-(.)\.seats:7001"/"127.0.0.1\1:0"/' "$VIEWSYNC_FLEET"
+cp "$VIEWSYNC_FLEET" "$work/fleet/cache.toml"
 echo 'app.channel = true' >>"$VIEWSYNC_FLEET"
-"$viewsync" serve --name seats-0 --data-dir "$work/data" --log-format json 2>"$work/log" &
+"$viewsync" serve --name seats-0 --data-dir "$work/data" --log-format json 2>"$work/server.log" &
 server=$!
-for _ in $(seq 100); do
-    http=$(sed -nE 's/.*"http":"([^"]+)".*/\1/p' "$work/log")
-    [ -n "$http" ] && curl -sS --cacert "$work/certs/ca.pem" -o "$work/metrics" "https://$http/metrics" \
-        -H "Authorization: Bearer $(cat "$work/token/operator.token")" &&
-        grep -q '^viewsync_group_waited_seconds_total' "$work/metrics" && break
-    sleep 0.2
-done
-[ -s "$work/metrics" ] || fail "no metrics: $(cat "$work/log")"
-"$venv/bin/python" -c 'import sys
+"$viewsync-cache" serve --fleet "$work/fleet/cache.toml" --name seats-1 --log-format json 2>"$work/cache.log" &
+cache=$!
+for program in server cache; do
+    for _ in $(seq 100); do
+        http=$(sed -nE 's/.*"http":"([^"]+)".*/\1/p' "$work/$program.log")
+        [ -n "$http" ] && curl -sS --cacert "$work/certs/ca.pem" -o "$work/$program.metrics" "https://$http/metrics" \
+            -H "Authorization: Bearer $(cat "$work/token/operator.token")" &&
+            grep -q '^viewsync_group_waited_seconds_total' "$work/$program.metrics" && break
+        sleep 0.2
+    done
+    [ -s "$work/$program.metrics" ] || fail "no metrics: $(cat "$work/$program.log")"
+    "$venv/bin/python" -c 'import sys
 from prometheus_client.openmetrics.parser import text_string_to_metric_families as parse
-print(len(list(parse(sys.stdin.read()))), "families of valid OpenMetrics")' <"$work/metrics"
+print(len(list(parse(sys.stdin.read()))), "families of valid OpenMetrics")' <"$work/$program.metrics"
+done
 for metric in $(grep -oE 'viewsync_[a-z_]+' deploy/alerts.yaml | sort -u); do
-    grep -qE "^$metric[{ ]" "$work/metrics" || fail "the rules use $metric, which is not exported"
+    grep -qE "^$metric[{ ]" "$work"/*.metrics || fail "the rules use $metric, which is not exported"
 done
 echo "deploy: ok"

@@ -140,6 +140,15 @@ async function main() {
   apps[3].stalled = false;
   await sees("#verdict h2", "All is well");
 
+  console.log("it shows a group that its application has halted, and why");
+  sender.write(`REPORT ${HELD} HALTED out-of-seats\r\n`);
+  await sees("#verdict h2", "1 group halted");
+  await sees("#verdict li", `${HELD} is halted: out-of-seats`);
+  await sees("#servers tr", "halted: out-of-seats");
+  await shot("halted");
+  sender.write(`REPORT ${HELD} SERVING\r\n`);
+  await sees("#verdict h2", "All is well");
+
   console.log("groups can be filtered and chosen");
   await page.fill("#filter", "sessions-01");
   assert.equal(await page.locator("#rows tr").count(), 7);

@@ -38,14 +38,22 @@ def _resume_halted(fleet: Fleet, record: Record) -> bool:
     return serving
 
 
+def _only_halted(fleet: Fleet, server: str) -> bool:
+    """Whether a halt, which only an operator can end, is all that keeps a server from being ready."""
+    reasons = fleet.get(server, "/readyz", status=503)
+    return reasons is not None and all(": halted: " in line for line in reasons.splitlines())
+
+
 def _settle(fleet: Fleet, record: Record) -> bool:
     """Waits, with no fault in force, until every server is in all its groups."""
     began, whole = time.monotonic(), False
     while not whole and time.monotonic() < began + SETTLE_S:
         time.sleep(0.1)
-        whole = all(fleet.get(server, "/readyz") is not None for server in fleet.plan.servers)
+        unready = [server for server in fleet.plan.servers if fleet.get(server, "/readyz") is None]
+        if not all(_only_halted(fleet, server) for server in unready):
+            continue
         try:
-            whole = whole and (not fleet.plan.cache or _resume_halted(fleet, record))
+            whole = (not fleet.plan.cache or _resume_halted(fleet, record)) and not unready
         except redis.RedisError:
             whole = False
     detail = "" if whole else "\n".join(fleet.command("status", g.name).stdout for g in fleet.plan.groups)

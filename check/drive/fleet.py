@@ -126,13 +126,13 @@ class Fleet:
 
         return [server for server in servers if not drained(self.clients[server])]
 
-    def get(self, server: str, path: str, timeout: float = 2) -> str | None:
-        """A page from the operator port, or None unless it answers 200."""
+    def get(self, server: str, path: str, timeout: float = 2, status: int = 200) -> str | None:
+        """A page from the operator port, or None unless it answers with that status."""
         link = http.client.HTTPSConnection(address(server), HTTP_PORT, timeout=timeout, context=self._tls)
         try:
             link.request("GET", path, headers={"Authorization": f"Bearer {self.operator_token}"})
             response = link.getresponse()
-            return response.read().decode() if response.status == 200 else None
+            return response.read().decode() if response.status == status else None
         except (OSError, http.client.HTTPException):
             return None
         finally:

@@ -10,6 +10,7 @@ use viewsync::Server;
 
 use crate::dialback::Dialback;
 use crate::layout::Layout;
+use crate::metrics::Metrics;
 use crate::op::{Reply, error};
 use crate::peers::Peers;
 use crate::pipeline::Traffic;
@@ -25,6 +26,7 @@ pub struct Cache {
     shards: Vec<Arc<Shard>>,
     /// For each shard, and each kind of [`Traffic`]. What clients may have in flight bounds them.
     queues: Vec<[mpsc::UnboundedSender<Job>; 2]>,
+    pub metrics: Arc<Metrics>,
     pub dialback: Arc<Dialback>,
     pub unread: Arc<Unread>,
     /// Apart, so that clients who do not read cannot have a server's connection closed.
@@ -32,12 +34,14 @@ pub struct Cache {
 }
 
 impl Cache {
-    pub fn new(server: Server) -> anyhow::Result<Cache> {
+    pub fn new(server: Server, metrics: Arc<Metrics>) -> anyhow::Result<Cache> {
         let layout = Layout::of(&server.fleet())?;
         let dialback = Arc::new(Dialback::new(server.clone()));
         let peers = Arc::new(Peers::new(server.clone(), dialback.clone(), layout.fingerprint));
         let shards: Vec<_> = (layout.groups.iter())
-            .map(|(name, _)| Arc::new(Shard::new(name.clone(), server.clone(), peers.clone())))
+            .map(|(name, _)| {
+                Arc::new(Shard::new(name.clone(), server.clone(), peers.clone(), metrics.clone()))
+            })
             .collect();
         let start_queue = |shard: &Arc<Shard>| {
             let (shard, (jobs, inbox)) = (shard.clone(), mpsc::unbounded_channel());
@@ -46,7 +50,7 @@ impl Cache {
         };
         let queues = shards.iter().map(|shard| [shard; 2].map(start_queue)).collect();
         let (unread, unread_by_servers) = Default::default();
-        Ok(Cache { server, layout, shards, queues, dialback, unread, unread_by_servers })
+        Ok(Cache { server, layout, shards, queues, metrics, dialback, unread, unread_by_servers })
     }
 
     /// Returns only if this server cannot go on.

@@ -1,6 +1,7 @@
 //! One connection to the client port, from a client or from another cache server.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -46,6 +47,7 @@ impl Session for Client {
     }
 
     async fn call(&mut self, Command { name, args }: Command) -> Reply {
+        self.cache.metrics.count_command(name);
         match (name, &args[..]) {
             ("peer", [question]) if self.is_server => self.answer_peer(question),
             ("peer", _) => Value::error("NOPERM PEER is for the cache's own servers").into(),
@@ -62,17 +64,25 @@ impl Session for Client {
     }
 }
 
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.cache.metrics.connections.dec();
+    }
+}
+
 impl Client {
     pub fn new(cache: Arc<Cache>) -> Client {
         let (answered, answers) = mpsc::unbounded_channel();
         let answers = Arc::new(Mutex::new(answers));
         let (account, server_account) = (cache.unread.open(), cache.unread_by_servers.open());
         let pipeline = Pipeline::new();
+        cache.metrics.connections.inc();
         Client { cache, pipeline, account, server_account, is_server: false, answered, answers }
     }
 
     /// Pipelined commands run side by side, except that those for one key keep their order.
     async fn start(&mut self, name: &'static str, keys: &[Bytes], op: Op) -> Reply {
+        let (metrics, began) = (self.cache.metrics.clone(), Instant::now());
         let (traffic, places) = self.pipeline.admit(keys, op.is_read()).await;
         let submit = |key: &Bytes| {
             let request = Request { key: key.clone(), op: op.clone() };
@@ -81,7 +91,9 @@ impl Client {
         let replies = keys.iter().map(submit).collect();
         Reply::later(async move {
             let _places = places;
-            gather(name, replies).await
+            let value = gather(name, replies).await;
+            metrics.observe_latency(name, began.elapsed());
+            value
         })
     }
 

@@ -11,6 +11,7 @@ mod command;
 mod dialback;
 mod layout;
 mod ledger;
+mod metrics;
 mod op;
 mod peer_socket;
 mod peers;
@@ -36,6 +37,7 @@ use viewsync_resp::{Gate, Limits, Listener, Security};
 use crate::cache::Cache;
 use crate::client::Client;
 use crate::layout::Layout;
+use crate::metrics::Metrics;
 
 /// A request makes over a dozen small allocations, which were a sixth of its cost with glibc's.
 #[global_allocator]
@@ -74,7 +76,8 @@ async fn serve(mut args: ServeArgs, client_listen: Option<String>) -> anyhow::Re
         .with_context(|| format!("cannot write to {}: give a --data-dir", dir.display()))?;
     let service = args.start().await?;
     let server = service.server().clone();
-    let cache = Arc::new(Cache::new(server.clone())?);
+    let metrics = Arc::new(service.operations().register_metrics(Metrics::register));
+    let cache = Arc::new(Cache::new(server.clone(), metrics.clone())?);
 
     let address =
         client_listen.or(server.fleet().server(server.name()).and_then(|s| s.client.clone()));
@@ -83,6 +86,7 @@ async fn serve(mut args: ServeArgs, client_listen: Option<String>) -> anyhow::Re
     let mut limits = Limits::default();
     limits.clients = viewsync_ops::room_for_clients(&server.fleet(), limits.clients);
     let mut listener = Listener::new(limits, security(&server)?);
+    listener.on_error(move |code, count| metrics.count_errors(code, count));
     listener.bind_tcp(&address).await?;
 
     tokio::select! {

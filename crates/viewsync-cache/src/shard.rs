@@ -9,15 +9,17 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
-use viewsync::{Event, Fleet, Name, Server, View, ViewId};
+use viewsync::{AppState, Event, Fleet, Name, Server, View, ViewId};
 
 use crate::layout::GroupSettings;
 use crate::ledger::{BatchId, Fate};
+use crate::metrics::Metrics;
 use crate::op::{Replies, Reply, error};
 use crate::peers::Peers;
 use crate::replica::{Pending, Replica, at_once};
 use crate::wire::{Answer, Batch, PATIENCE, Question, Route};
 
+const WHY_HALTED: &str = "data may have been lost, so its keys are refused until RESUME";
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// The longest pause before asking again.
 pub const POLL_EVERY: Duration = Duration::from_millis(25);
@@ -28,6 +30,7 @@ pub struct Shard {
     pub name: Name,
     server: Server,
     peers: Arc<Peers>,
+    metrics: Arc<Metrics>,
     /// `None` while this server is not on the group's roster.
     replica: Mutex<Option<Replica>>,
     route: watch::Sender<Route>,
@@ -36,9 +39,9 @@ pub struct Shard {
 }
 
 impl Shard {
-    pub fn new(name: Name, server: Server, peers: Arc<Peers>) -> Shard {
+    pub fn new(name: Name, server: Server, peers: Arc<Peers>, metrics: Arc<Metrics>) -> Shard {
         let (replica, route, doubt) = Default::default();
-        Shard { name, server, peers, replica, route, doubt }
+        Shard { name, server, peers, metrics, replica, route, doubt }
     }
 
     pub fn replica(&self) -> MutexGuard<'_, Option<Replica>> {
@@ -68,7 +71,8 @@ impl Shard {
             Err(viewsync::Error::Stopped) => return Ok(()),
             joined => joined?,
         };
-        *self.replica() = Some(Replica::new(group, settings, layout));
+        let gauges = self.metrics.group(&self.name, settings.max_memory_mib);
+        *self.replica() = Some(Replica::new(group.clone(), settings, layout));
         self.route.send_replace(Route::Loading);
         let mut sweeps = interval(SWEEP_EVERY);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -76,7 +80,10 @@ impl Shard {
             let event = tokio::select! {
                 event = events.next() => event,
                 _ = sweeps.tick() => {
-                    self.replica().as_mut().map(Replica::sweep);
+                    if let Some(replica) = self.replica().as_mut() {
+                        replica.sweep();
+                        gauges.measure(&replica.state.store);
+                    }
                     continue;
                 }
             };
@@ -93,6 +100,9 @@ impl Shard {
             }
             if replica.state.halted && !was_halted {
                 tracing::error!(group = %self.name, "data may have been lost: halted until RESUME");
+                group.report(AppState::Halted(WHY_HALTED.into()));
+            } else if was_halted && !replica.state.halted {
+                group.report(AppState::Serving);
             }
         }
     }

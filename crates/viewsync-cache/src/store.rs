@@ -20,6 +20,7 @@ pub struct Store {
     /// Copied on write, so that a snapshot costs nothing up front and can be sent at leisure.
     buckets: Vec<Bucket>,
     by_expiry: BTreeSet<(i64, Bytes)>,
+    keys: usize,
     bytes: usize,
 }
 
@@ -34,7 +35,12 @@ fn bucket_of(key: &[u8]) -> usize {
 
 impl Default for Store {
     fn default() -> Store {
-        Store { buckets: vec![Bucket::default(); BUCKETS], by_expiry: BTreeSet::new(), bytes: 0 }
+        Store {
+            buckets: vec![Bucket::default(); BUCKETS],
+            by_expiry: BTreeSet::new(),
+            keys: 0,
+            bytes: 0,
+        }
     }
 }
 
@@ -46,6 +52,7 @@ impl Store {
     pub fn put(&mut self, key: Bytes, entry: Option<Entry>) {
         let bucket = Arc::make_mut(&mut self.buckets[bucket_of(&key)]);
         let old = bucket.remove(&key);
+        self.keys = self.keys + usize::from(entry.is_some()) - usize::from(old.is_some());
         self.bytes = self.bytes + cost(&key, entry.as_ref()) - cost(&key, old.as_ref());
         if let Some(at) = old.and_then(|old| old.expires_ms) {
             self.by_expiry.remove(&(at, key.clone()));
@@ -67,7 +74,7 @@ impl Store {
     }
 
     pub fn keys(&self) -> usize {
-        self.buckets.iter().map(|bucket| bucket.len()).sum()
+        self.keys
     }
 
     pub fn bytes(&self) -> usize {
@@ -101,6 +108,6 @@ mod tests {
         store.put("a".into(), Some(entry("short", None)));
         assert_eq!(store.expired(5).count(), 0);
         store.put("a".into(), None);
-        assert_eq!(store.bytes(), 0);
+        assert_eq!((store.keys(), store.bytes()), (0, 0));
     }
 }

@@ -107,6 +107,7 @@ impl Client {
         let cluster = self.fleet.cluster().clone();
         let (mut answers, mut unreachable) = (Answers::new(), BTreeMap::new());
         let (servers, mut peer_problems) = (replies.len(), BTreeMap::<_, BTreeMap<_, _>>::new());
+        let mut app_states = BTreeMap::new();
         for (server, reply) in replies {
             let problem = match reply {
                 Ok(status) if status.server == server && status.cluster == cluster => {
@@ -117,6 +118,7 @@ impl Client {
                             .or_default()
                             .insert(peer.server, problem);
                     }
+                    app_states.insert(server.clone(), status.app_states);
                     answers.insert(server, status.groups);
                     continue;
                 }
@@ -127,7 +129,11 @@ impl Client {
             };
             unreachable.insert(server, problem);
         }
-        let merge = |spec: &GroupSpec| GroupOverview::merge(&spec.name, &spec.roster, &answers);
+        let merge = |spec: &GroupSpec| {
+            let mut group = GroupOverview::merge(&spec.name, &spec.roster, &answers);
+            group.add_app_states(|server| app_states.get(server)?.get(&spec.name).cloned());
+            group
+        };
         let mut groups: Vec<_> = groups.iter().map(merge).collect();
         groups.sort_by(|a, b| (a.health, &a.group).cmp(&(b.health, &b.group)));
         Overview { cluster, servers, unreachable, peer_problems, groups }

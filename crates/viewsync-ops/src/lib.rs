@@ -37,6 +37,7 @@ pub use logging::{LogFormat, init_logging};
 pub use open_files::room_for_clients;
 pub use operations::{Operations, OperationsBuilder};
 pub use overview::{Blame, GroupOverview, Health, Overview, Role, ServerInGroup, ViewSummary};
+pub use prometheus_client;
 pub use reload::Reloaded;
 pub use service::{ServeArgs, Service};
 pub use signals::Termination;

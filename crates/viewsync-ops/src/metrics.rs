@@ -8,7 +8,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
-use viewsync::{GroupStatus, Name, Origin, ServerStatus};
+use viewsync::{AppState, GroupStatus, Name, Origin, ServerStatus};
 
 use crate::overview::in_primary;
 use crate::words::word;
@@ -47,11 +47,13 @@ pub(crate) struct Scrape {
 }
 
 impl Scrape {
-    pub(crate) fn encode(self) -> Result<String, fmt::Error> {
+    /// The application's own metrics follow the server's.
+    pub(crate) fn encode(self, app: &Registry) -> Result<String, fmt::Error> {
         let mut registry = Registry::with_prefix("viewsync");
         registry.register_collector(Box::new(self));
         let mut body = String::new();
-        text::encode(&mut body, &registry)?;
+        text::encode_registry(&mut body, &registry)?;
+        text::encode(&mut body, app)?;
         Ok(body)
     }
 }
@@ -110,6 +112,20 @@ impl Collector for Scrape {
             let rows = groups.iter().map(|g| ([("group", &*g.group)], read(g)));
             family(out, name, *kind, help, rows)?;
         }
+
+        let apps = || {
+            groups.iter().map(|g| ([("group", &*g.group)], self.status.app_states.get(&g.group)))
+        };
+        let rows = apps().map(|(labels, app)| (labels, matches!(app, Some(AppState::Halted(_)))));
+        family(out, "group_halted", Gauge, "1 if the application refuses to serve", rows)?;
+        let rows = apps().map(|(labels, app)| (labels, matches!(app, Some(AppState::Degraded(_)))));
+        family(
+            out,
+            "group_app_degraded",
+            Gauge,
+            "1 if the application serves, but reports trouble",
+            rows,
+        )?;
 
         let waits: Vec<_> = (groups.iter())
             .flat_map(|g| g.waiting_for.iter().map(|w| (&g.group, &w.server, word(w.why))))

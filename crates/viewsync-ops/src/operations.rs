@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use prometheus_client::registry::Registry;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::time::MissedTickBehavior;
@@ -105,6 +106,11 @@ impl Operations {
     /// Where the operator port is, if there is one.
     pub fn local_addr(&self) -> Option<SocketAddr> {
         self.address
+    }
+
+    /// Adds the application's own metrics to `/metrics`. They are read on the operator thread.
+    pub fn register_metrics<T>(&self, register: impl FnOnce(&mut Registry) -> T) -> T {
+        register(&mut self.port.app_metrics())
     }
 
     /// Makes `/readyz` fail from now on. Call it before [`Server::shutdown`].

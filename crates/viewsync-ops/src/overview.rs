@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use viewsync::{GroupStatus, Name, Origin, Phase, View, ViewChange, Wait, Why};
+use viewsync::{AppState, GroupStatus, Name, Origin, Phase, View, ViewChange, Wait, Why};
 
 /// Every group that was asked about, worst first.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -50,13 +50,15 @@ pub struct GroupOverview {
 pub enum Health {
     /// No server is in a primary view. Sends are refused.
     NoPrimary,
+    /// There is a primary, but a member's application refuses to serve.
+    Halted,
     /// Too few servers answered to tell.
     Unknown,
     /// There is a primary, but its sends are waiting for somebody.
     HeldUp,
     /// A view change is under way.
     Flushing,
-    /// Working, without some of its roster.
+    /// Working, but without some of its roster, or with an application that reports trouble.
     Degraded,
     /// Working, with all of its roster.
     Ok,
@@ -95,6 +97,8 @@ pub struct ServerInGroup {
     pub role: Role,
     /// Whether the newest view lists it.
     pub in_view: bool,
+    /// What its application says of itself.
+    pub app: AppState,
     /// How far behind its application is.
     pub lag_ms: u64,
     /// What the protocol holds there for this group.
@@ -194,6 +198,21 @@ impl GroupOverview {
             recent_views: history(&all),
         }
     }
+
+    /// Adds what each server's application has reported for this group. Only the primary's members
+    /// affect its health, since a server that is out of it may have an old state.
+    pub(crate) fn add_app_states(&mut self, at: impl Fn(&Name) -> Option<AppState>) {
+        for server in &mut self.servers {
+            server.app = at(&server.server).unwrap_or_default();
+            if server.in_view && matches!(server.role, Role::Joined(phase) if in_primary(phase)) {
+                self.health = self.health.min(match server.app {
+                    AppState::Serving => Health::Ok,
+                    AppState::Degraded(_) => Health::Degraded,
+                    AppState::Halted(_) => Health::Halted,
+                });
+            }
+        }
+    }
 }
 
 impl ServerInGroup {
@@ -213,6 +232,7 @@ impl ServerInGroup {
                 Some(Some(status)) => Role::Joined(status.phase),
             },
             in_view,
+            app: AppState::Serving,
             lag_ms: status.map_or(0, |status| status.lag_ms),
             memory_bytes: status.map_or(0, |status| status.memory_bytes),
             state_as_of: status.and_then(|status| status.state_as_of).map(|id| id.to_string()),

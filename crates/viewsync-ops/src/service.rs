@@ -78,6 +78,11 @@ impl Service {
         &self.server
     }
 
+    /// The operator port, to which the application can add its own metrics.
+    pub fn operations(&self) -> &Operations {
+        &self.operations
+    }
+
     /// Runs until SIGTERM or SIGINT, and then [shuts down](Service::shutdown).
     pub async fn run(mut self) {
         self.terminated().await;

@@ -8,6 +8,7 @@ use tokio::task::coop;
 use viewsync_proto::{GroupId, Name, Refusal, SendError, ViewId};
 
 use crate::answer::Answer;
+use crate::app_state::AppState;
 use crate::pace;
 use crate::receipt::{Barrier, Receipt};
 use crate::state::{Hold, Signals};
@@ -125,6 +126,16 @@ impl Group {
         {
             let before = self.0.acknowledged.fetch_max(mark.events, Relaxed);
             state.node.acknowledge(self.0.id, mark.events.max(before));
+        }
+    }
+
+    /// Tells operators how the application is doing in this group, until the next call or until the
+    /// group is left. It shows in [`Server::status`](crate::Server::status), and changes nothing in
+    /// the protocol. A reason is cut to one line of 200 characters.
+    pub fn report(&self, app_state: AppState) {
+        let app_state = app_state.tidied();
+        if let Some(mut state) = self.0.server.lock() {
+            state.set_app_state(self.0.id, app_state);
         }
     }
 

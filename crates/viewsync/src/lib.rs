@@ -16,6 +16,7 @@
 //! [`evict_after_ms`](Settings::evict_after_ms) looks dead to its peers. Logs are `tracing` events.
 
 mod answer;
+mod app_state;
 mod config;
 mod data_dir;
 mod driver;
@@ -30,6 +31,7 @@ mod snapshot;
 mod state;
 pub mod tls;
 
+pub use app_state::AppState;
 pub use bytes::Bytes;
 pub use config::{
     Auth, ConfigError, Fleet, FleetBuilder, GroupSpec, Plaintext, ServerSpec, Settings, Token,

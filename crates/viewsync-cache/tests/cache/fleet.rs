@@ -1,6 +1,8 @@
 //! Cache processes that a test can signal, kill and restart.
 
-use std::fmt::Write;
+use std::fmt::Write as _;
+use std::io::Write as _;
+use std::net::TcpStream;
 use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
@@ -42,8 +44,8 @@ impl Fleet {
     }
 
     pub fn stopped(servers: u16, relays: u16, toml: &str) -> Fleet {
-        let first_port = viewsync_ops::free_ports(3 * servers).unwrap();
-        let ports = (0..relays).map(|server| first_port + 3 * server);
+        let first_port = viewsync_ops::free_ports(4 * servers).unwrap();
+        let ports = (0..relays).map(|server| first_port + 4 * server);
         let relays = ports.map(|port| Relay::start(port + 2, port)).collect();
         let processes = (0..servers).map(|_| None).collect();
         let fleet =
@@ -62,6 +64,8 @@ impl Fleet {
             let port = self.port(server) + if self.relays.is_empty() { 0 } else { 2 };
             writeln!(text, "servers.s{server}.client = '127.0.0.1:{port}'").unwrap();
             writeln!(text, "servers.s{server}.address = '127.0.0.1:{peer_port}'").unwrap();
+            writeln!(text, "servers.s{server}.http = '127.0.0.1:{}'", self.port(server) + 3)
+                .unwrap();
         }
         let path = self.dir.path().join("fleet.toml");
         std::fs::write(&path, text).unwrap();
@@ -72,7 +76,7 @@ impl Fleet {
     }
 
     fn port(&self, server: usize) -> u16 {
-        self.first_port + 3 * server as u16
+        self.first_port + 4 * server as u16
     }
 
     pub fn restart(&mut self, server: usize) {
@@ -133,6 +137,13 @@ impl Fleet {
         let connection = redis::Client::open(url)?.get_connection_with_timeout(GENEROUS)?;
         connection.set_read_timeout(Some(GENEROUS))?;
         Ok(Client(connection))
+    }
+
+    /// The whole response to a request at the operator port.
+    pub fn get(&self, server: usize, path: &str) -> String {
+        let mut socket = TcpStream::connect(("127.0.0.1", self.port(server) + 3)).unwrap();
+        socket.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes()).unwrap();
+        std::io::read_to_string(socket).unwrap()
     }
 
     /// Waits until `INFO` says this on each of the servers.

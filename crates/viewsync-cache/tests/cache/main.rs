@@ -6,6 +6,7 @@ mod failures;
 mod fleet;
 mod links;
 mod misconfigured;
+mod operator_port;
 mod overload;
 mod ports;
 mod relay;

@@ -8,9 +8,10 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::{Bytes, Incoming};
 use hyper::header::{self, HeaderValue};
 use hyper::{Request, StatusCode};
+use prometheus_client::registry::Registry;
 use serde::Serialize;
 use tokio::runtime::Handle;
-use viewsync::{GroupStatus, Name, Server};
+use viewsync::{AppState, GroupStatus, Name, Server, ServerStatus};
 
 use super::access;
 use crate::client::{Client, Forced};
@@ -42,6 +43,7 @@ pub(crate) struct Port {
     home: Handle,
     reloader: Mutex<Reloader>,
     waited: Mutex<Waited>,
+    app_metrics: Mutex<Registry>,
     leaving: AtomicBool,
     /// The latest overview as JSON, and when it goes stale. Locked while a new one is gathered.
     survey: tokio::sync::Mutex<Option<(Bytes, Instant)>>,
@@ -54,6 +56,7 @@ impl Port {
             home,
             reloader: Mutex::new(reloader),
             waited: Mutex::default(),
+            app_metrics: Mutex::default(),
             leaving: AtomicBool::new(false),
             survey: tokio::sync::Mutex::default(),
         }
@@ -61,6 +64,10 @@ impl Port {
 
     pub(crate) fn server(&self) -> &Server {
         &self.server
+    }
+
+    pub(crate) fn app_metrics(&self) -> MutexGuard<'_, Registry> {
+        lock(&self.app_metrics)
     }
 
     pub(crate) fn begin_leaving(&self) {
@@ -119,11 +126,14 @@ impl Port {
     }
 
     fn readiness(&self, may_see_why: bool) -> Response {
-        let groups = self.server.status().groups;
+        let ServerStatus { groups, app_states, .. } = self.server.status();
         let fleet = self.server.fleet();
         let mut problems: Vec<_> = (fleet.groups_of(self.server.name()))
             .filter_map(|spec| match groups.iter().find(|status| status.group == spec.name) {
-                Some(status) if in_primary(status.phase) => None,
+                Some(status) if in_primary(status.phase) => match app_states.get(&spec.name) {
+                    Some(AppState::Halted(why)) => Some(format!("{}: halted: {why}", spec.name)),
+                    _ => None,
+                },
                 Some(status) => Some(format!("{}: {}", spec.name, word(status.phase))),
                 None => Some(format!("{}: not_joined", spec.name)),
             })
@@ -153,7 +163,7 @@ impl Port {
             reload_refused: lock(&self.reloader).refused(),
             certificate_expires: self.server.credentials().map(|ours| ours.expires()),
         };
-        match scrape.encode() {
+        match scrape.encode(&self.app_metrics()) {
             Ok(body) => reply(StatusCode::OK, metrics::CONTENT_TYPE, body),
             Err(error) => say(StatusCode::INTERNAL_SERVER_ERROR, error),
         }

@@ -89,3 +89,16 @@ fn history_is_pieced_together_with_each_views_longest_flush() {
     let history = group.recent_views.iter().map(|view| (view.id.number, view.flush_micros));
     assert!(history.eq([(1, 0), (2, 40), (3, 90)]));
 }
+
+#[test]
+fn only_a_member_of_the_primary_can_show_a_group_as_halted() {
+    let health_if_halted_at = |halted: &str| {
+        let mut group = merge(&[
+            ("abcd", status(Phase::Primary, 5, "abcd", &[])),
+            ("e", status(Phase::Minority, 4, "abcde", &[])),
+        ]);
+        group.add_app_states(|at| (**at == *halted).then(|| AppState::Halted("why".into())));
+        group.health
+    };
+    assert_eq!(["d", "e"].map(health_if_halted_at), [Health::Halted, Health::Degraded]);
+}

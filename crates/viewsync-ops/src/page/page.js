@@ -12,9 +12,10 @@ const WHY = {
 };
 const ADVICE = {
   no_primary: "Sends are refused. Bring back the servers it is waiting for. If they are gone for good, use viewsync force.",
+  halted: "The application refuses to serve, though the group has a primary. Its reason is beside each server below.",
   unknown: "None of its servers answered on the operator port. The group itself may be working.",
   held_up: "Sends are not becoming stable. The member is evicted unless it recovers, or the group cannot do without it.",
-  degraded: "Working, with less room for failures. Absent servers join by themselves once they are running and can be reached.",
+  degraded: "Working, but a server is absent or its application reports trouble. Absent servers join by themselves once they are running and can be reached.",
 };
 
 let overview = null;
@@ -86,14 +87,17 @@ function culprits() {
   return [...found.values()].sort((a, b) => b.groups.length - a.groups.length);
 }
 
+const appIn = (group, state) => group.servers.find(({ app }) => app.state === state)?.app;
+
 function drawVerdict() {
   const { groups } = overview;
   const headline = [
     ["no_primary", "without a primary"],
+    ["halted", "halted"],
     ["unknown", "not heard from"],
     ["held_up", "held up"],
     ["flushing", "changing view"],
-    ["degraded", "short of members"],
+    ["degraded", groups.some((group) => appIn(group, "degraded")) ? "degraded" : "short of members"],
   ].flatMap(([health, text]) => {
     const n = groups.filter((group) => group.health === health).length;
     return n ? [`${count(n, "group")} ${text}`] : [];
@@ -105,6 +109,8 @@ function drawVerdict() {
     few(groups.map((group) => el("a", { href: link(group) }, group.group)), 6),
   ]);
   if (blamed.length > 4) lines.push(["Also waiting for ", few(blamed.slice(4).map(({ server }) => server), 10)]);
+  const halted = groups.filter((group) => group.health === "halted").slice(0, 4);
+  lines.unshift(...halted.map((group) => [el("a", { href: link(group) }, group.group), ` is halted: ${appIn(group, "halted").reason}`]));
   const unreachable = Object.keys(overview.unreachable);
   if (unreachable.length) lines.push(quiet("No status from ", few(unreachable, 10)));
 
@@ -140,6 +146,7 @@ function serverRow(group, server) {
   const waits = server.role === "primary" ? [] : server.waiting_for.map((wait) => wait.server);
   const notes = [
     overview.unreachable[server.server],
+    server.app.state !== "serving" && `${server.app.state}: ${server.app.reason}`,
     waits.length && `waiting for ${few(waits, 3).join("")}`,
     server.roster_differs && "runs another roster",
     ...problems.slice(0, 1).map(([peer, problem]) => `link to ${peer}: ${problem}`),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use viewsync::{Name, Origin, Phase};
+use viewsync::{AppState, Name, Origin, Phase};
 use viewsync_ops::{GroupOverview, Health, Overview, Role, ServerInGroup, word};
 
 use super::target::{self, RunningFleet, TROUBLE};
@@ -38,8 +38,8 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         // Last, because that is what is still on the screen after 150 groups.
         say_summary(&overview);
     }
-    let all_primary = overview.groups.iter().all(|group| group.has_primary);
-    Ok(if all_primary { ExitCode::SUCCESS } else { TROUBLE.into() })
+    let serves = |group: &GroupOverview| group.has_primary && group.health != Health::Halted;
+    Ok(if overview.groups.iter().all(serves) { ExitCode::SUCCESS } else { TROUBLE.into() })
 }
 
 fn groups_table(overview: &Overview) -> Table<6> {
@@ -86,6 +86,11 @@ pub fn say_servers(overview: &Overview, group: &GroupOverview) {
 
 fn notes(overview: &Overview, group: &GroupOverview, server: &ServerInGroup) -> String {
     let mut notes = Vec::new();
+    match &server.app {
+        AppState::Serving => {}
+        AppState::Degraded(reason) => notes.push(format!("degraded: {reason}")),
+        AppState::Halted(reason) => notes.push(format!("halted: {reason}")),
+    }
     if !server.waiting_for.is_empty() {
         let waits = server.waiting_for.iter().map(|w| format!("{} ({})", w.server, word(w.why)));
         notes.push(format!("waiting for {}", few(waits, 3)));
@@ -107,9 +112,21 @@ fn notes(overview: &Overview, group: &GroupOverview, server: &ServerInGroup) -> 
     notes.join("; ")
 }
 
+fn say_halts(overview: &Overview) {
+    let halted = overview.groups.iter().filter(|group| group.health == Health::Halted);
+    let reasons = halted.filter_map(|group| {
+        group.servers.iter().find_map(|server| match &server.app {
+            AppState::Halted(reason) if server.in_view => Some((&group.group, reason)),
+            _ => None,
+        })
+    });
+    say_problems("halted", reasons);
+}
+
 fn say_summary(overview: &Overview) {
     say("");
     say_problems("no status from", &overview.unreachable);
+    say_halts(overview);
     let mut healths = BTreeMap::<Health, usize>::new();
     let mut held = BTreeMap::<_, Vec<_>>::new();
     for group in &overview.groups {

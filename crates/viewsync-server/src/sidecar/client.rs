@@ -60,6 +60,7 @@ impl Client {
                 let answer = async { barrier.await.map_or_else(replies::refused, |()| Value::OK) };
                 return Ok(Reply::later(answer));
             }
+            Request::Report(state) => self.membership(&group)?.group.report(state),
             Request::Join => self.join(group).await?,
             Request::Leave => self.stream(&group)?.leave(),
             Request::Ack(position) => self.stream(&group)?.acknowledge(position)?,

@@ -4,7 +4,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use viewsync::{Epoch, Name, ViewId};
+use viewsync::{AppState, Epoch, Name, ViewId};
 use viewsync_resp::{Command, CommandSpec, Value};
 
 const READING: &str = "group [COUNT n] [TIMEOUT ms]";
@@ -19,6 +19,12 @@ pub const COMMANDS: &[CommandSpec] = &[
     CommandSpec::new("submit", -3, "group payload [VIEW id]", "Sends; the outcome is an event"),
     CommandSpec::new("barrier", 3, "group view", "Confirms that a view is still current"),
     CommandSpec::new("snapshot", -4, "group id PART bytes|END parts|ABORT", "Gives a snapshot"),
+    CommandSpec::new(
+        "report",
+        -3,
+        "group SERVING|DEGRADED reason|HALTED reason",
+        "Tells operators the member's state",
+    ),
     CommandSpec::new("groups", 1, "", "Lists this server's groups"),
     CommandSpec::new("info", -1, "", "Describes this server"),
 ];
@@ -34,6 +40,7 @@ pub enum Request {
     Submit(Message),
     Barrier(ViewId),
     Snapshot(u64, SnapshotStep),
+    Report(AppState),
 }
 
 pub struct Message {
@@ -85,6 +92,7 @@ pub fn parse(command: Command) -> Result<(Name, Request), Value> {
         "ack" => Request::Ack(args.parse("the position must be a number")?),
         "barrier" => Request::Barrier(args.view()?),
         "snapshot" => Request::Snapshot(args.parse("the id must be a number")?, args.step()?),
+        "report" => Request::Report(args.app_state()?),
         "send" => args.message().map(|(message, resolve)| Request::Send { message, resolve })?,
         "submit" => match args.message()? {
             (message, false) => Request::Submit(message),
@@ -147,6 +155,15 @@ impl Args {
             }
         }
         Ok((message, resolve))
+    }
+
+    fn app_state(&mut self) -> Result<AppState, Value> {
+        match self.keyword().as_deref() {
+            Some(b"serving") => Ok(AppState::Serving),
+            Some(b"degraded") => Ok(AppState::Degraded(self.parse("the reason must be text")?)),
+            Some(b"halted") => Ok(AppState::Halted(self.parse("the reason must be text")?)),
+            _ => Err(syntax("expected SERVING, DEGRADED or HALTED")),
+        }
     }
 
     fn step(&mut self) -> Result<SnapshotStep, Value> {

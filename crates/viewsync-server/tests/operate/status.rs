@@ -66,6 +66,29 @@ fn a_server_is_not_ready_until_its_application_has_joined() {
 }
 
 #[test]
+fn what_an_application_reports_shows_in_status_readiness_and_metrics() {
+    let cluster = Cluster::formed("abc", &[NO_EVICTION, &channel("g", "abc")]);
+    let report = |state: &[&str]| {
+        redis::cmd("REPORT").arg("g").arg(state).exec(&mut cluster.client('b')).unwrap();
+    };
+    report(&["HALTED", "the books\ndo not balance"]);
+    cluster.run("status").expect(3, &["g halted", "halted g: the books do not balance"]);
+    let why = "g: halted: the books do not balance\n";
+    assert_eq!(cluster.get('b', "/readyz"), Some((503, why.into())));
+    assert_eq!(cluster.get('b', "/healthz").unwrap().0, 200);
+    assert!(cluster.has_metric('b', "viewsync_group_halted{group=\"g\"} 1"));
+
+    report(&["DEGRADED", "nearly full"]);
+    cluster.run("status").expect(0, &["g degraded", "degraded: nearly full"]);
+    assert_eq!(cluster.get('b', "/readyz").unwrap().0, 200);
+    assert!(cluster.has_metric('b', "viewsync_group_halted{group=\"g\"} 0"));
+    assert!(cluster.has_metric('b', "viewsync_group_app_degraded{group=\"g\"} 1"));
+
+    report(&["SERVING"]);
+    cluster.run("status").expect(0, &["g ok"]);
+}
+
+#[test]
 fn logs_have_a_line_for_each_view_and_are_otherwise_silent() {
     let mut cluster = Cluster::formed("abc", &[NO_EVICTION, &channel("g", "abc")]);
     let before = cluster.log('a');

@@ -3,6 +3,7 @@
 mod reload;
 mod start;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use tokio::time::Instant;
 use viewsync_proto::{ForceError, GroupConfig, GroupStatus, Name, PeerStatus, Phase};
 
 use crate::answer::Answer;
+use crate::app_state::AppState;
 use crate::config::Fleet;
 use crate::data_dir::DataDir;
 use crate::error::Error;
@@ -55,6 +57,9 @@ pub struct ServerStatus {
     pub groups: Vec<GroupStatus>,
     /// The servers that it shares them with.
     pub peers: Vec<PeerStatus>,
+    /// What the application has [reported](Group::report), for each group where it is not just serving.
+    #[serde(default)]
+    pub app_states: BTreeMap<Name, AppState>,
 }
 
 impl Server {
@@ -104,15 +109,16 @@ impl Server {
 
     /// How each group is doing, and whom it is waiting for.
     pub fn status(&self) -> ServerStatus {
-        let (groups, mut peers) = self.0.hold.lock().map_or_else(Default::default, |mut state| {
-            let now = self.0.hold.now();
-            (state.node.status(now), state.node.peers(now))
-        });
+        let (groups, mut peers, app_states) =
+            self.0.hold.lock().map_or_else(Default::default, |mut state| {
+                let now = self.0.hold.now();
+                (state.node.status(now), state.node.peers(now), state.app_states())
+            });
         for peer in peers.iter_mut().filter(|peer| !peer.connected) {
             peer.problem = self.0.network.problems.of(&peer.server).or(peer.problem.take());
         }
         let cluster = self.fleet().cluster().clone();
-        ServerStatus { cluster, server: self.0.name.clone(), groups, peers }
+        ServerStatus { cluster, server: self.0.name.clone(), groups, peers, app_states }
     }
 
     /// Forms a group anew without servers that are gone for good, and waits until this server is

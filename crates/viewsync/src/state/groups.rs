@@ -12,6 +12,7 @@ use viewsync_proto::{
 
 use super::State;
 use crate::answer::Answer;
+use crate::app_state::AppState;
 use crate::error::Error;
 
 /// How long a leave may take before the group is simply dropped, as in a crash.
@@ -38,6 +39,7 @@ pub(super) struct GroupSlot {
     leaving: bool,
     /// The application has dropped its `Events`.
     abandoned: bool,
+    app_state: AppState,
 }
 
 impl State {
@@ -63,6 +65,7 @@ impl State {
             held_view: None,
             leaving: false,
             abandoned: false,
+            app_state: AppState::Serving,
         };
         self.groups.insert(id, slot);
         Ok((id, signals))
@@ -72,6 +75,18 @@ impl State {
     pub fn joined(&self) -> Vec<(GroupId, Name)> {
         let staying = self.groups.iter().filter(|(_, slot)| !slot.leaving);
         staying.map(|(&id, slot)| (id, slot.name.clone())).collect()
+    }
+
+    pub fn set_app_state(&mut self, id: GroupId, app_state: AppState) {
+        if let Some(slot) = self.groups.get_mut(&id) {
+            slot.app_state = app_state;
+        }
+    }
+
+    /// By group, for the applications that have something to report.
+    pub fn app_states(&self) -> BTreeMap<Name, AppState> {
+        let reporting = self.groups.values().filter(|slot| slot.app_state != AppState::Serving);
+        reporting.map(|slot| (slot.name.clone(), slot.app_state.clone())).collect()
     }
 
     #[inline]
