@@ -8,7 +8,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use viewsync::tls::{self, tokio_rustls::TlsConnector};
-use viewsync::{Fleet, MAX_MESSAGE_BYTES, Name};
+use viewsync::{Fleet, MAX_MESSAGE_BYTES, Name, Plaintext};
 use viewsync_resp::{Value, encode_command};
 
 const READ_BYTES: usize = 16 << 10;
@@ -55,7 +55,11 @@ async fn connect(fleet: &Fleet, peer: &Name) -> anyhow::Result<Box<dyn Socket>> 
     let (host, _port) = address.rsplit_once(':').context("no port")?;
     let host = host.trim_matches(['[', ']']).to_owned().try_into()?;
     let connector = TlsConnector::from(tls::client_config(dir)?);
-    Ok(Box::new(connector.connect(host, dial().await?).await?))
+    let may_fall_back = fleet.allow_plaintext() == Plaintext::Everyone;
+    match connector.connect(host, dial().await?).await {
+        Err(error) if may_fall_back && tls::met_plaintext(&error) => Ok(Box::new(dial().await?)),
+        secured => Ok(Box::new(secured?)),
+    }
 }
 
 /// Cancel-safe.

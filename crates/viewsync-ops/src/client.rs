@@ -17,7 +17,8 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use viewsync::tls::rustls::pki_types::ServerName;
 use viewsync::tls::tokio_rustls::TlsConnector;
-use viewsync::{Fleet, GroupSpec, Name, ServerStatus, Token};
+use viewsync::tls::{HOW_TO_TURN_ON, met_plaintext};
+use viewsync::{Fleet, GroupSpec, Name, Plaintext, ServerStatus, Token};
 
 use crate::error::Error;
 use crate::overview::{Answers, GroupOverview, Overview};
@@ -107,7 +108,7 @@ impl Client {
         let cluster = self.fleet.cluster().clone();
         let (mut answers, mut unreachable) = (Answers::new(), BTreeMap::new());
         let (servers, mut peer_problems) = (replies.len(), BTreeMap::<_, BTreeMap<_, _>>::new());
-        let mut app_states = BTreeMap::new();
+        let (mut app_states, mut warnings) = (BTreeMap::new(), BTreeMap::new());
         for (server, reply) in replies {
             let problem = match reply {
                 Ok(status) if status.server == server && status.cluster == cluster => {
@@ -118,6 +119,8 @@ impl Client {
                             .or_default()
                             .insert(peer.server, problem);
                     }
+                    let warning = self.tls_warning(status.tls);
+                    warnings.extend(warning.map(|warning| (server.clone(), warning.into())));
                     app_states.insert(server.clone(), status.app_states);
                     answers.insert(server, status.groups);
                     continue;
@@ -136,7 +139,18 @@ impl Client {
         };
         let mut groups: Vec<_> = groups.iter().map(merge).collect();
         groups.sort_by(|a, b| (a.health, &a.group).cmp(&(b.health, &b.group)));
-        Overview { cluster, servers, unreachable, peer_problems, groups }
+        Overview { cluster, servers, unreachable, peer_problems, warnings, groups }
+    }
+
+    fn tls_warning(&self, at_server: Option<Plaintext>) -> Option<&'static str> {
+        match at_server {
+            None => self.tls.as_ref().map(|_| "running without TLS until restarted"),
+            Some(Plaintext::Everyone) => Some(
+                "plain text is allowed from everyone: once every server has TLS, remove \
+                 `tls.allow_plaintext` and restart each again",
+            ),
+            Some(Plaintext::Clients | Plaintext::Loopback) => None,
+        }
     }
 
     /// Tells each of these servers to read its own copy of the fleet file again.
@@ -197,23 +211,37 @@ impl Client {
         }
         let request = request.body(Full::new(body)).map_err(unreachable)?;
 
-        let stream = TcpStream::connect(address).await.map_err(|error| match error.kind() {
-            kind @ std::io::ErrorKind::ConnectionRefused => unreachable(kind),
-            _ => unreachable(error),
-        })?;
-        let _ = stream.set_nodelay(true);
+        let stream = connect(address).await?;
         let answer = match &self.tls {
             None => exchange(stream, request).await?,
             Some(tls) => {
                 let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
                 let host = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
-                let stream = tls.connect(host.map_err(unreachable)?, stream).await;
-                exchange(stream.map_err(unreachable)?, request).await?
+                match tls.connect(host.map_err(unreachable)?, stream).await {
+                    Ok(stream) => exchange(stream, request).await?,
+                    Err(error) if !met_plaintext(&error) => return Err(unreachable(error)),
+                    Err(_) if self.fleet.allow_plaintext() == Plaintext::Everyone => {
+                        exchange(connect(address).await?, request).await?
+                    }
+                    Err(_) => {
+                        let problem = format!("it does not answer in TLS: {HOW_TO_TURN_ON}");
+                        return Err(unreachable(problem));
+                    }
+                }
             }
         };
         serde_json::from_slice(&answer)
             .map_err(|error| unreachable(format_args!("its answer cannot be read: {error}")))
     }
+}
+
+async fn connect(address: &str) -> Result<TcpStream, RequestError> {
+    let stream = TcpStream::connect(address).await.map_err(|error| match error.kind() {
+        kind @ std::io::ErrorKind::ConnectionRefused => unreachable(kind),
+        _ => unreachable(error),
+    })?;
+    let _ = stream.set_nodelay(true);
+    Ok(stream)
 }
 
 async fn exchange(

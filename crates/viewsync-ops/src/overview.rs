@@ -17,6 +17,8 @@ pub struct Overview {
     pub unreachable: BTreeMap<Name, String>,
     /// For each server, the peers that it cannot talk to, and why.
     pub peer_problems: BTreeMap<Name, BTreeMap<Name, String>>,
+    /// For each server that is less protected than `[tls]` suggests, what it allows.
+    pub warnings: BTreeMap<Name, String>,
     /// The groups, worst first and then by name.
     pub groups: Vec<GroupOverview>,
 }

@@ -40,6 +40,9 @@ pub enum Error {
     /// A reload would change this key, which is fixed while a server runs.
     #[error("{0} cannot change while a server runs: restart the server, or put it back")]
     NeedsRestart(String),
+    /// A reload would turn TLS on, and a plain restart would part this server from its peers.
+    #[error("a reload cannot add [tls]: {}", crate::tls::HOW_TO_TURN_ON)]
+    TlsNeedsRestarts,
     /// The group cannot be forced to form anew.
     #[error(transparent)]
     Force(#[from] ForceError),

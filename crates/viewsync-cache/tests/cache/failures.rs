@@ -8,7 +8,7 @@ use crate::fleet::{Fleet, eventually};
 const THREE: &str = "groups.g.roster = ['s0', 's1', 's2']";
 const ALL_THREE: &str = "members=3";
 
-struct StopOnDrop<'a>(&'a AtomicBool);
+pub struct StopOnDrop<'a>(pub &'a AtomicBool);
 
 impl Drop for StopOnDrop<'_> {
     fn drop(&mut self) {

@@ -10,3 +10,4 @@ mod operator_port;
 mod overload;
 mod ports;
 mod relay;
+mod turning_tls_on;

@@ -6,7 +6,7 @@ use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
 use hyper::http::request::Parts;
 use hyper::http::uri::Authority;
 use hyper::{Method, StatusCode};
-use viewsync::{Fleet, ServerSpec, Token};
+use viewsync::{Fleet, Plaintext, ServerSpec, Token};
 
 /// Decides on a request for anything but the probes and the page's own files.
 pub(super) fn check(
@@ -16,7 +16,7 @@ pub(super) fn check(
     fleet: &Fleet,
 ) -> Result<(), (StatusCode, &'static str)> {
     let header = |name| request.headers.get(name).and_then(|value| value.to_str().ok());
-    if !private && !fleet.insecure() {
+    if !private && !fleet.insecure() && fleet.allow_plaintext() != Plaintext::Everyone {
         return Err((StatusCode::FORBIDDEN, "use https"));
     }
     if let Some(token) = token {

@@ -113,6 +113,10 @@ function drawVerdict() {
   lines.unshift(...halted.map((group) => [el("a", { href: link(group) }, group.group), ` is halted: ${appIn(group, "halted").reason}`]));
   const unreachable = Object.keys(overview.unreachable);
   if (unreachable.length) lines.push(quiet("No status from ", few(unreachable, 10)));
+  for (const warning of new Set(Object.values(overview.warnings))) {
+    const servers = Object.keys(overview.warnings).filter((server) => overview.warnings[server] === warning);
+    lines.push([el("b", {}, "Warning"), " at ", few(servers, 10), `: ${warning}`]);
+  }
 
   byId("verdict").className = `card ${groups[0]?.health ?? "ok"}`;
   byId("verdict").replaceChildren(

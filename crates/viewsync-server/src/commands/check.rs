@@ -86,6 +86,10 @@ fn plaintext(fleet: &Fleet) -> Option<String> {
     let risk = match fleet.allow_plaintext() {
         Plaintext::Loopback => return None,
         Plaintext::Clients => "clients may send their token and their data in plain text",
+        Plaintext::Everyone => {
+            "whoever can reach a peer port can read and change data, so remove it once every \
+             server has been restarted with [tls]"
+        }
     };
     Some(format!("`tls.allow_plaintext` is set: {risk}"))
 }

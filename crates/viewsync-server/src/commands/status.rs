@@ -126,6 +126,7 @@ fn say_halts(overview: &Overview) {
 fn say_summary(overview: &Overview) {
     say("");
     say_problems("no status from", &overview.unreachable);
+    say_problems("warning at", &overview.warnings);
     say_halts(overview);
     let mut healths = BTreeMap::<Health, usize>::new();
     let mut held = BTreeMap::<_, Vec<_>>::new();

@@ -8,3 +8,4 @@ mod port;
 mod reload;
 mod rolling_restart;
 mod status;
+mod turning_tls_on;

@@ -34,6 +34,9 @@ pub enum Plaintext {
     Loopback,
     /// Clients on any machine too. Their token and their data can be read on the way.
     Clients,
+    /// Peers and operators too, and servers fall back to plain text for a peer that has no TLS. It
+    /// is for turning TLS on by a rolling restart, and until then is no safer than having none.
+    Everyone,
 }
 
 /// Where the tokens of clients and operators are kept: `[auth]` in a fleet file.

@@ -16,9 +16,9 @@ use tokio::sync::watch;
 use tracing::debug;
 use viewsync_proto::{ConnectionId, LONGEST_HANDSHAKE, Name};
 
-use crate::config::Fleet;
+use crate::config::{Fleet, Plaintext};
 use crate::state::Shared;
-use crate::tls::Credentials;
+use crate::tls::{self, Credentials};
 use link::Link;
 use lobby::{Lobby, Place};
 use problems::Problems;
@@ -86,7 +86,8 @@ impl Network {
         // The caller speaks first. Until it does, it costs nothing but its place.
         tokio::time::timeout_at(deadline, stream.readable()).await??;
         socket::tune(&stream)?;
-        let Some(credentials) = &self.credentials else {
+        let is_plaintext = self.allows_plaintext() && !starts_with_tls(&stream).await?;
+        let Some(credentials) = self.credentials.as_ref().filter(|_| !is_plaintext) else {
             return Link::accepted(&self.shared, None, place)?.carry(stream).await;
         };
         // Boxed, so that connections without TLS do not pay for its state.
@@ -116,11 +117,30 @@ impl Network {
             return link.carry(stream).await;
         };
         Box::pin(async {
-            let stream = link.unless_closed(credentials.connect(stream, server)).await?;
-            self.problems.clear(server);
-            link.carry(stream).await
+            match link.unless_closed(credentials.connect(stream, server)).await {
+                Ok(stream) => {
+                    self.problems.clear(server);
+                    link.carry(stream).await
+                }
+                Err(error) if !tls::met_plaintext(&error) => Err(error),
+                // Nothing of the node's has been written yet, so to the node this is the same dial.
+                Err(_) if self.allows_plaintext() => {
+                    let stream = link.unless_closed(self.connect(server)).await?;
+                    self.problems.clear(server);
+                    link.carry(stream).await
+                }
+                Err(_) => Err(io::Error::other(format!(
+                    "it hung up on the TLS handshake, as a server without [tls] does: {}",
+                    tls::HOW_TO_TURN_ON
+                ))),
+            }
         })
         .await
+    }
+
+    /// Whether TLS is being turned on, so that some peers may not have it yet.
+    fn allows_plaintext(&self) -> bool {
+        self.fleet.borrow().allow_plaintext() == Plaintext::Everyone
     }
 
     async fn connect(&self, server: &Name) -> io::Result<TcpStream> {
@@ -140,4 +160,11 @@ impl Network {
         };
         self.resolver.try_each(server, &spec.address, connect).await
     }
+}
+
+/// A hello starts with its length, and is far too short for that to look like a TLS record's header.
+async fn starts_with_tls(stream: &TcpStream) -> io::Result<bool> {
+    let mut start = [0; 2];
+    let bytes = stream.peek(&mut start).await?;
+    Ok([0x16, 0x03].starts_with(&start[..bytes]))
 }

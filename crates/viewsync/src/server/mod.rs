@@ -16,7 +16,7 @@ use viewsync_proto::{ForceError, GroupConfig, GroupStatus, Name, PeerStatus, Pha
 
 use crate::answer::Answer;
 use crate::app_state::AppState;
-use crate::config::Fleet;
+use crate::config::{Fleet, Plaintext};
 use crate::data_dir::DataDir;
 use crate::error::Error;
 use crate::events::Events;
@@ -57,6 +57,8 @@ pub struct ServerStatus {
     pub groups: Vec<GroupStatus>,
     /// The servers that it shares them with.
     pub peers: Vec<PeerStatus>,
+    /// Who may use plain text at its ports, or `None` if it has no TLS.
+    pub tls: Option<Plaintext>,
     /// What the application has [reported](Group::report), for each group where it is not just serving.
     #[serde(default)]
     pub app_states: BTreeMap<Name, AppState>,
@@ -117,8 +119,10 @@ impl Server {
         for peer in peers.iter_mut().filter(|peer| !peer.connected) {
             peer.problem = self.0.network.problems.of(&peer.server).or(peer.problem.take());
         }
-        let cluster = self.fleet().cluster().clone();
-        ServerStatus { cluster, server: self.0.name.clone(), groups, peers, app_states }
+        let fleet = self.fleet();
+        let (cluster, tls) =
+            (fleet.cluster().clone(), fleet.tls_dir().map(|_| fleet.allow_plaintext()));
+        ServerStatus { cluster, server: self.0.name.clone(), groups, peers, tls, app_states }
     }
 
     /// Forms a group anew without servers that are gone for good, and waits until this server is

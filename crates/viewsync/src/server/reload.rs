@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Server;
-use crate::config::{Fleet, ServerSpec};
+use crate::config::{Fleet, Plaintext, ServerSpec};
 use crate::error::Error;
 use crate::net;
 
@@ -16,6 +16,9 @@ impl Server {
     /// before it can be admitted, and should stay there until it has left.
     pub fn reload(&self, fleet: impl Into<Arc<Fleet>>) -> Result<(), Error> {
         let new: Arc<Fleet> = fleet.into();
+        if self.credentials().is_none() && new.tls_dir().is_some() {
+            return Err(Error::TlsNeedsRestarts);
+        }
         if let Some(key) = fixed_key_that_differs(&self.fleet(), &new, self.name()) {
             return Err(Error::NeedsRestart(key));
         }
@@ -48,6 +51,11 @@ fn fixed_key_that_differs(old: &Fleet, new: &Fleet, me: &str) -> Option<String> 
         Some("[settings]".to_owned())
     } else if old.tls_dir().is_some() != new.tls_dir().is_some() {
         Some("whether there is a [tls] table".to_owned())
+    } else if old.allow_plaintext() == Plaintext::Everyone
+        && new.allow_plaintext() != Plaintext::Everyone
+    {
+        // Only a restart ends every connection that was let in without a certificate.
+        Some("`tls.allow_plaintext = \"everyone\"`".to_owned())
     } else if matches!(listens, [Some(old), Some(new)] if old != new) {
         Some(format!("the address that server {me} listens on"))
     } else {

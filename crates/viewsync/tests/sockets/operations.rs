@@ -46,7 +46,8 @@ async fn a_reload_that_needs_a_restart_is_refused_whole() {
     ] {
         let error = cluster.server("a").reload(changed.build().unwrap()).unwrap_err();
         assert!(
-            matches!(error, Error::NeedsRestart(_)) && error.to_string().contains(key),
+            matches!(error, Error::NeedsRestart(_) | Error::TlsNeedsRestarts)
+                && error.to_string().contains(key),
             "{error}"
         );
         assert_eq!(*cluster.server("a").fleet(), cluster.fleet_of("a"));
