@@ -18,6 +18,20 @@ use crate::agenda::{Micros, SECOND};
 /// The constant message of one of the protocol's log events.
 pub type Mark = &'static str;
 
+/// Branches that few runs reach. One that does should make the most of it, and strike there.
+pub(crate) const RARE_BRANCHES: &[Mark] = &[
+    "fetching chunks of a cut",
+    "searching for another holder of a cut",
+    "abandoned a ballot whose cut no majority could fetch",
+    "took up a value that an earlier ballot may have decided",
+    "gave way to a rival coordinator",
+    "kept a member only to make up a majority",
+    "a ready learner has lost its donor, and asks how the view ends",
+    "the first round showed that the group is not to be formed anew",
+    "the group has gone on without this server",
+    "the group has been formed anew without this server",
+];
+
 /// How much of a run to print.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verbosity {

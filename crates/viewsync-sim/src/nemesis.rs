@@ -1,14 +1,14 @@
 //! Does harm: at random times, and at the worst ones.
 //!
-//! Each run allows only some kinds of fault and watches only some marks, because a run that has a
-//! little of everything gets deep into nothing.
+//! Each run allows only some kinds of fault, in proportions of its own, and watches only some marks.
+//! A run that has a little of everything gets deep into nothing (this is swarm testing).
 
 use std::collections::BTreeMap;
 
 use crate::agenda::{Agenda, MS, Micros, NEVER, SECOND};
 use crate::dice::Dice;
 use crate::disk::Disk;
-use crate::marks::Mark;
+use crate::marks::{Mark, RARE_BRANCHES};
 use crate::network::Path;
 use crate::operator::Operator;
 use crate::violation::Checked;
@@ -86,7 +86,10 @@ pub(crate) struct Nemesis<'a> {
 
 impl<'a> Nemesis<'a> {
     pub fn new(world: &'a mut World, operators: &'a mut [Operator], mut dice: Dice) -> Nemesis<'a> {
-        let mut faults: Vec<_> = FAULTS.into_iter().filter(|_| dice.one_in(2)).collect();
+        let odds = dice.pick(&[2, 2, 4]);
+        let allow =
+            |(weight, fault)| dice.one_in(odds).then(|| (weight * dice.spread(1, 7), fault));
+        let mut faults: Vec<_> = FAULTS.into_iter().filter_map(allow).collect();
         faults.push(dice.pick(&FAULTS[..4]));
         let mut plots = Agenda::new();
         plots.set_now(world.now());
@@ -149,10 +152,11 @@ impl<'a> Nemesis<'a> {
     }
 
     fn on_mark(&mut self, server: usize, mark: Mark) {
-        let (dice, rarity) = (&mut self.dice, self.trap_rarity);
+        let is_rare = RARE_BRANCHES.contains(&mark);
+        let (dice, rarity) = (&mut self.dice, if is_rare { 1 } else { self.trap_rarity });
         let arm = || if dice.one_in(rarity) { dice.between(1, 3) } else { 0 };
         let springs = self.traps.entry(mark).or_insert_with(arm);
-        if *springs > 0 && self.strikes_left > 0 && self.dice.one_in(3) {
+        if *springs > 0 && self.strikes_left > 0 && (is_rare || self.dice.one_in(3)) {
             (*springs, self.strikes_left) = (*springs - 1, self.strikes_left - 1);
             // At once, or while the answer to what it has just said is on its way.
             let round_trips = 4 * self.world.layout().wiring.latency;
@@ -238,7 +242,8 @@ impl<'a> Nemesis<'a> {
             }
             Fault::Reset => {
                 let other = self.anyone();
-                self.some_with(other).into_iter().for_each(|other| self.world.reset(victim, other));
+                let how = if self.dice.one_in(2) { World::sever } else { World::reset };
+                self.some_with(other).into_iter().for_each(|other| how(self.world, victim, other));
             }
             Fault::Leave => {
                 let how = if self.dice.one_in(5) { World::abandon } else { World::leave };
@@ -268,6 +273,9 @@ impl<'a> Nemesis<'a> {
     }
 
     fn kill(&mut self, victim: usize, how: fn(&mut World, usize)) {
+        if self.dice.one_in(3) {
+            self.world.lose_last_words(victim);
+        }
         how(self.world, victim);
         self.undo_later(Plot::Restart(victim));
     }

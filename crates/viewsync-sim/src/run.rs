@@ -103,6 +103,47 @@ enum Opening {
     Unformed,
 }
 
+/// The kinds of bout from which a group has to recover.
+#[derive(Clone, Copy)]
+enum Trouble {
+    Rage,
+    Ambush,
+    Hunt,
+    /// A rage in whatever corner a hunt has driven the group into.
+    HuntAndRage,
+}
+
+/// With their weights.
+const TROUBLES: [(u64, Trouble); 4] =
+    [(4, Trouble::Rage), (2, Trouble::Ambush), (12, Trouble::Hunt), (2, Trouble::HuntAndRage)];
+
+impl Trouble {
+    fn cause(
+        self,
+        world: &mut World,
+        operators: &mut [Operator],
+        group: usize,
+        dice: &mut Dice,
+        duration: Micros,
+    ) -> Checked {
+        match self {
+            Trouble::Rage => Nemesis::new(world, operators, dice.fork()).rage(duration),
+            Trouble::Ambush => Nemesis::new(world, operators, dice.fork()).ambush(duration),
+            Trouble::Hunt => {
+                // Most of a run's time goes on its load, and a hunt makes its own sends.
+                if !dice.one_in(4) {
+                    world.set_load(Some(Load::LIGHT));
+                }
+                hunt(world, group, dice.fork())
+            }
+            Trouble::HuntAndRage => {
+                hunt(world, group, dice.fork())?;
+                Trouble::Rage.cause(world, operators, group, dice, duration / 2)
+            }
+        }
+    }
+}
+
 /// One spell of trouble, and the healing of it. Returns how long recovery took.
 fn bout(
     world: &mut World,
@@ -119,17 +160,9 @@ fn bout(
         dice.pick(&Calm::ALL).visit(world, dice)?;
     } else {
         let group = dice.below(operators.len());
-        if opening == Opening::Unformed || dice.one_in(5) {
-            Nemesis::new(world, operators, dice.fork()).rage(duration)?;
-        } else if dice.one_in(6) {
-            Nemesis::new(world, operators, dice.fork()).ambush(duration)?;
-        } else {
-            // Most of a run's time goes on its load, and a hunt makes its own sends.
-            if !dice.one_in(4) {
-                world.set_load(Some(Load::LIGHT));
-            }
-            hunt(world, group, dice.fork())?;
-        }
+        let trouble =
+            if opening == Opening::Unformed { Trouble::Rage } else { dice.weighted(&TROUBLES) };
+        trouble.cause(world, operators, group, dice, duration)?;
         world.set_load(dice.one_in(2).then_some(Load::LIGHT));
         let operator = &mut operators[group];
         recovery = Recovery { world, operator, group, dice: dice.fork() }.demand()?;

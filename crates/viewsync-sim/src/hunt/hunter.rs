@@ -23,10 +23,11 @@ struct Hunter<'a> {
 }
 
 /// Makes a few moves against one group, and leaves the world as the last one did.
-pub(crate) fn hunt(world: &mut World, group: usize, mut dice: Dice) -> Checked {
-    let (plan, chatters) = (plans::draw(&mut dice), !dice.one_in(6));
+pub(crate) fn hunt(world: &mut World, group: usize, dice: Dice) -> Checked {
     let mut field = Field::new(world, group, dice);
-    let eldest = field.members().first().copied().unwrap_or_else(|| field.anyone());
+    let members = field.members();
+    let (plan, chatters) = (plans::draw(&mut field.dice, members.len()), !field.dice.one_in(6));
+    let eldest = members.first().copied().unwrap_or_else(|| field.anyone());
     let mut hunter = Hunter { field, actor: eldest, leader: eldest, chatters, moved_at: None };
     hunter.linger()?;
     for (when, moves, target) in plan {

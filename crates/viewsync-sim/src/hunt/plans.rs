@@ -1,8 +1,10 @@
 //! What a hunt sets out to do: a theme with variations, or something improvised.
 
+use self::Target::*;
+use self::When::*;
 use super::moves::Move::{self, *};
 use crate::dice::Dice;
-use crate::marks::Mark;
+use crate::marks::{Mark, RARE_BRANCHES};
 
 /// When a step's move is made. If a mark does not come, it is made all the same.
 #[derive(Debug, Clone, Copy)]
@@ -50,20 +52,6 @@ const FOLLOWED: Mark = "a learner followed its donor into another view";
 const SECOND_ROUND: Mark = "began the second round of forming anew";
 const GAVE_UP: Mark = "gave up the old chain for a new epoch";
 
-/// Branches that few runs reach. One that does should make the most of it.
-const RARE: &[Mark] = &[
-    "fetching chunks of a cut",
-    "searching for another holder of a cut",
-    "abandoned a ballot whose cut no majority could fetch",
-    "took up a value that an earlier ballot may have decided",
-    "gave way to a rival coordinator",
-    "kept a member only to make up a majority",
-    "a ready learner has lost its donor, and asks how the view ends",
-    "the first round showed that the group is not to be formed anew",
-    "the group has gone on without this server",
-    "the group has been formed anew without this server",
-];
-
 /// Each of these starts a view change, or makes the group form anew.
 const OPENINGS: &[Move] = &[Fray, Fray, Leave, Exile, Split, Kill, Restart, Outage, BreakLink];
 
@@ -77,7 +65,7 @@ const CUES: [(u64, &[Mark]); 9] = [
     (6, &[FEEDS, READY]),
     (4, &[ADMITTED, FOLLOWED]),
     (5, &[CANVASS, SECOND_ROUND, GAVE_UP]),
-    (2, RARE),
+    (2, RARE_BRANCHES),
 ];
 
 /// What an improvised step may do. One hunt in so many uses each.
@@ -93,104 +81,118 @@ const MOVES: [(u64, &[Move]); 9] = [
     (8, &[Leave, SlowApp]),
 ];
 
-use Target::*;
-use When::*;
+/// One of the protocol's hard cases, in outline.
+struct Theme {
+    weight: u64,
+    /// In a smaller view, the case cannot arise.
+    least_members: usize,
+    steps: &'static [Step],
+}
 
-/// The hard cases of the protocol, in outline, with their weights.
-const THEMES: [(u64, &[Step]); 11] = [
+const THEMES: [Theme; 11] = [
     // Rival coordinators, each of which is cut off with its votes on the wire and then comes back.
-    (
-        2,
-        &[
+    Theme {
+        weight: 2,
+        least_members: 3,
+        steps: &[
             (Now, &[Fray, Leave, Exile], Anyone),
             (At(&[PROPOSED]), &[Exile, Exile, Split, Invert], Actor),
             (At(&[PROPOSED, DECIDED]), &[Exile, Pass], Actor),
             (At(&[DECIDED]), &[Exile], Actor),
             (Later, &[Pass], Actor),
         ],
-    ),
+    },
     // A proposal that reaches only a minority.
-    (
-        2,
-        &[
+    Theme {
+        weight: 3,
+        least_members: 5,
+        steps: &[
             (Now, &[Leave, Leave, Restart], Anyone),
             (At(&[PROPOSED]), &[Maroon, Maroon, Split], Actor),
             (Later, &[Pass, Invert], Actor),
         ],
-    ),
+    },
     // A member that sleeps through its eviction, and wakes to the answers to its old questions.
-    (
-        2,
-        &[
+    Theme {
+        weight: 2,
+        least_members: 3,
+        steps: &[
             (Now, &[Suspend], Anyone),
             (After(&[INSTALLED]), &[Pass], Actor),
             (Soon, &[Exile, Invert], Leader),
             (Soon, &[Pass], Actor),
         ],
-    ),
+    },
     // A cut that few hold, and their end.
-    (
-        3,
-        &[
+    Theme {
+        weight: 3,
+        least_members: 3,
+        steps: &[
             (Now, &[Fray], Follower),
             (At(&[PROPOSED]), &[Kill, Exile], Holder),
             (At(&[DECIDED]), &[Pass, Behead], Actor),
         ],
-    ),
+    },
     // A decision that only some hear of. They go on alone, and may then be lost with all they did.
-    (
-        4,
-        &[
+    Theme {
+        weight: 4,
+        least_members: 2,
+        steps: &[
             (Now, &[Exile, Maroon, Maroon, Restart], Follower),
             (At(&[DECIDED]), &[Secede], Actor),
             (Later, &[Wipe, Wipe, Invert], Leader),
         ],
-    ),
+    },
     // A vote or a decision that reaches only those who are to be dropped.
-    (
-        3,
-        &[
+    Theme {
+        weight: 3,
+        least_members: 3,
+        steps: &[
             (Now, &[Exile, Maroon], Follower),
             (At(&[PROPOSED, DECIDED]), &[Invert, Pass], Actor),
             (At(&[DECIDED, DROPPED]), &[Invert, Kill], Leader),
             (At(&[DROPPED]), &[Kill], Leader),
         ],
-    ),
+    },
     // A donor that is on its way out as its learner is admitted.
-    (
-        2,
-        &[
+    Theme {
+        weight: 3,
+        least_members: 4,
+        steps: &[
             (Now, &[BreakLink], Follower),
             (Now, &[Restart], Anyone),
             (At(&[READY]), &[Pass, Pass, Leave, SlowApp], Holder),
             (After(&[ADMITTED]), &[Pass, Kill, Behead], Holder),
         ],
-    ),
+    },
     // Joiners that must stand in for the old members at once.
-    (
-        5,
-        &[
+    Theme {
+        weight: 12,
+        least_members: 5,
+        steps: &[
             (Now, &[Cull], Anyone),
             (At(&[READY]), &[Pass], Actor),
             (At(&[PROPOSED]), &[Shed], Follower),
             (After(&[ADMITTED]), &[Pass], Actor),
             (Soon, &[Behead], Actor),
         ],
-    ),
+    },
     // A majority that dies while applications are a view apart.
-    (
-        3,
-        &[
+    Theme {
+        weight: 4,
+        least_members: 2,
+        steps: &[
             (Now, &[SlowApp, SlowApp, Pass], Follower),
             (Soon, &[Restart, Leave, Fray, Cull], Follower),
             (After(&[DECIDED]), &[Outage], Leader),
             (At(&[SECOND_ROUND, GAVE_UP]), &[Pass, Exile, Restart], Actor),
         ],
-    ),
+    },
     // A majority that dies in the middle of a join, and a founder that does not last.
-    (
-        3,
-        &[
+    Theme {
+        weight: 4,
+        least_members: 4,
+        steps: &[
             (Now, &[Restart], Anyone),
             (At(&[READY]), &[Restart], Follower),
             (At(&[FOLLOWED]), &[Outage], Leader),
@@ -198,20 +200,21 @@ const THEMES: [(u64, &[Step]); 11] = [
             (At(&[INSTALLED]), &[Secede], Actor),
             (Soon, &[Wipe], Leader),
         ],
-    ),
+    },
     // A founder that is cut off between its rounds, while the others forget or found.
-    (
-        1,
-        &[
+    Theme {
+        weight: 1,
+        least_members: 1,
+        steps: &[
             (Now, &[Outage], Anyone),
             (At(&[CANVASS, SECOND_ROUND, GAVE_UP]), &[Exile, Split], Leader),
             (Soon, &[Restart, Wipe, Invert], Anyone),
             (At(&[SECOND_ROUND, INSTALLED]), &[Exile, Invert, Wipe], Actor),
         ],
-    ),
+    },
 ];
 
-pub(super) fn draw(dice: &mut Dice) -> Vec<Step> {
+pub(super) fn draw(dice: &mut Dice, members: usize) -> Vec<Step> {
     // A hunt that knows only a few cues and moves repeats them, and so gets deeper (swarm testing).
     let (cues, moves) = (dice.some_of(&CUES), dice.some_of(&MOVES));
     let improvise = |dice: &mut Dice| {
@@ -223,7 +226,9 @@ pub(super) fn draw(dice: &mut Dice) -> Vec<Step> {
     let (mut plan, more) = if dice.one_in(4) {
         (vec![(Now, OPENINGS, Anyone)], dice.between(2, 6))
     } else {
-        (dice.weighted(&THEMES).to_vec(), dice.pick(&[0, 0, 0, 1, 2]))
+        let fitting = THEMES.iter().filter(|theme| theme.least_members <= members.max(1));
+        let themes: Vec<_> = fitting.map(|theme| (theme.weight, theme.steps)).collect();
+        (dice.weighted(&themes).to_vec(), dice.pick(&[0, 0, 0, 1, 2]))
     };
     if dice.one_in(4) {
         let place = dice.below(plan.len());
