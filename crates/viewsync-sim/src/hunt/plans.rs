@@ -29,7 +29,8 @@ pub(super) enum Target {
     Leader,
     /// A member of the newest view other than the leader and, if possible, the holder.
     Follower,
-    /// The latest donor, or the one server that heard a dying member's last message.
+    /// The latest donor, or the one server that heard a dying member's last message. Until there
+    /// is either, one server picked at random.
     Holder,
     Anyone,
 }
@@ -159,8 +160,8 @@ const THEMES: [Theme; 11] = [
         weight: 3,
         least_members: 4,
         steps: &[
-            (Now, &[BreakLink], Follower),
-            (Now, &[Restart], Anyone),
+            (Now, &[Restart], Follower),
+            (At(&[FEEDS]), &[BreakLink], Holder),
             (At(&[READY]), &[Pass, Pass, Leave, SlowApp], Holder),
             (After(&[ADMITTED]), &[Pass, Kill, Behead], Holder),
         ],
@@ -182,9 +183,10 @@ const THEMES: [Theme; 11] = [
         weight: 4,
         least_members: 2,
         steps: &[
-            (Now, &[SlowApp, SlowApp, Pass], Follower),
+            (Now, &[SlowApp], Holder),
             (Soon, &[Restart, Leave, Fray, Cull], Follower),
-            (After(&[DECIDED]), &[Outage], Leader),
+            (After(&[DECIDED]), &[Pass], Actor),
+            (Soon, &[Outage], Leader),
             (At(&[SECOND_ROUND, GAVE_UP]), &[Pass, Exile, Restart], Actor),
         ],
     },
