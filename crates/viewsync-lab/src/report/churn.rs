@@ -2,13 +2,17 @@
 
 use viewsync::Member;
 
-use crate::clock::{Micros, NEVER};
+use crate::clock::{MILLISECOND, Micros, NEVER};
 use crate::judge::story::{Chapter, Story};
 use crate::plan::layout::server_of;
 use crate::plan::scenario::Kind;
 use crate::record::life::{Ending, Life};
 use crate::record::part::Stall;
 use crate::record::timeline::{DEADLINE, Fault, Hold};
+
+/// A group has to ride out a pause of 150 ms, so one that short excuses no eviction. The rest is for
+/// the lab's being late to end it.
+const HARMLESS_PAUSE: Micros = (150 + 50) * MILLISECOND;
 
 /// The members that a view dropped though no fault had touched them.
 pub fn healthy_evicted<'a>(
@@ -43,6 +47,9 @@ fn cause<'s>(
             return fault.hits(server) && fault.at == killed_at;
         }
         let undone = fault.undone_by();
+        if fault.kind == Kind::Pause && undone - fault.at < HARMLESS_PAUSE {
+            return false;
+        }
         let is_recent = undone + DEADLINE >= dropped_at && undone >= listed_at;
         let is_other_end = fault.far.as_deref() == Some(&[server]);
         let is_stranded =
@@ -157,6 +164,18 @@ mod tests {
         ] {
             run.timeline.0 = vec![fault];
             assert_eq!(evicted(&run), healthy, "{:?}", run.timeline);
+        }
+    }
+
+    #[test]
+    fn a_pause_of_150_ms_excuses_no_eviction() {
+        let mut run = Run::good();
+        run.cut_instead();
+        // The lab never ends a pause exactly on time.
+        for (length_ms, healthy) in [(1, 1), (150, 1), (153, 1), (200, 0)] {
+            let pause = Fault::new(0, Kind::Pause, vec![2], KILL - SECOND);
+            run.timeline.0 = vec![Fault { until: pause.at + length_ms * MILLISECOND, ..pause }];
+            assert_eq!(evicted(&run), healthy, "{length_ms} ms");
         }
     }
 
