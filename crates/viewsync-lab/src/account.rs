@@ -125,7 +125,10 @@ fn number_outcomes(stay: &mut Stay, tape: &[Entry]) {
         made = made.max(seqs.end);
         match entry.step {
             Step::Issued => {}
-            Step::Stable => sends.stable.insert(seqs),
+            Step::Stable => {
+                sends.stable_at.push((seqs.end - 1, entry.at));
+                sends.stable.insert(seqs);
+            }
             Step::InDoubt => sends.in_doubt.insert(seqs),
             Step::Refused => {
                 sends.refused.insert(seqs);
@@ -135,6 +138,7 @@ fn number_outcomes(stay: &mut Stay, tape: &[Entry]) {
             }
         }
     }
+    sends.stable_at.sort_unstable();
     if places.end != u64::MAX {
         made = places.end - places.start + 1;
     }

@@ -42,6 +42,7 @@ fn report_of(folder: &TempDir, verb: &str, arguments: &str) -> Value {
     let report: Value =
         serde_json::from_slice(&std::fs::read(folder.path().join("report.json")).unwrap()).unwrap();
     assert!(count(&report, "/sends/stable") > 0);
+    assert!(count(&report, "/machines") > 1 || count(&report, "/stable_checked") > 0);
     for zero in ["/sends/unanswered", "/views/healthy_evicted", "/views/missing_at_end"] {
         assert_eq!(count(&report, zero), 0, "{zero}");
     }
@@ -85,6 +86,15 @@ fn a_server_leaves_and_another_is_slow_with_safe_delivery() {
     let report = report_of(&scenario(5, 5, faults), "run", "--set fleet.groups.0.delivery=safe");
     assert!(report["faults"][1]["stall_ms"].is_number());
     assert!(report["stable_ms"]["max"].as_f64().unwrap() > 300.0);
+}
+
+#[test]
+fn an_application_that_blocks_its_thread_is_evicted_and_the_others_go_on() {
+    // It would never catch up, and the fault is never undone: only an eviction ends the wait.
+    let fault = r#"{ at_s = 0.5, do = "slow", group = 0, deliveries_per_s = 60, blocking = true }"#;
+    let report = report_of(&scenario(3, 10, fault), "run", "--set load.sender_skew=8");
+    assert!(report["faults"][0]["recovery_ms"].is_number(), "it was never evicted");
+    assert_eq!(count(&report, "/sends/stable"), count(&report, "/sends/offered"));
 }
 
 #[test]

@@ -35,19 +35,6 @@ fn after_calm(story: &Story<'_>, calm: Micros, deadline: Micros, findings: &mut 
     let awake: Vec<&Actor<'_>> = story.actors.iter().filter(is_awake).collect();
     let since = story.when(calm);
 
-    for actor in &awake {
-        let (me, views) = (&actor.stay.me, [calm, deadline].map(|time| actor.view_at(time)));
-        if let [Some(then), Some(now)] = views
-            && then.id == now.id
-            && !story.has_majority(actor.life.server, &now.members, calm)
-            && actor.stay.spell_at(deadline).is_none()
-        {
-            let evidence =
-                format!("{me} had no majority from {since}, and 5 s later did not say so");
-            findings.broken("minority-detected", evidence);
-        }
-    }
-
     // The promise is made to a majority in which everyone can talk to everyone.
     let listed = awake.iter().filter(|actor| newest.view.members.contains(&actor.stay.me));
     let mut talkers: Vec<&Actor<'_>> = listed.copied().collect();

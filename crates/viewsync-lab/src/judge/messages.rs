@@ -4,15 +4,12 @@ use std::collections::HashMap;
 
 use viewsync::Member;
 
-use super::Findings;
 use super::story::{Actor, Chapter, Story};
-use crate::clock::{NEVER, SECOND};
+use super::{Findings, GRACE};
+use crate::clock::NEVER;
 use crate::plan::scenario::Kind;
 use crate::record::life::Spell;
 use crate::record::ranges::Ranges;
-
-/// How far news of a minority may lag behind the refusals, or the sends behind its end.
-const GRACE: i64 = SECOND;
 
 pub(super) fn check(story: &Story<'_>, safe: bool, findings: &mut Findings) {
     // What of each sender's anybody has delivered, and what the survivors of a view have.

@@ -3,18 +3,23 @@
 
 mod deadlines;
 mod messages;
+mod minority;
+pub mod stability;
 pub mod story;
 #[cfg(test)]
 pub mod tests;
 mod views;
 
 use self::story::{Story, Times};
+use crate::clock::{Micros, SECOND};
 use crate::plan::scenario::Kind;
 use crate::record::life::{Ending, Life, Violation};
 use crate::record::timeline::Timeline;
 
 /// No more than this many breaches of one promise are listed for a group.
 const MOST_LISTED: usize = 3;
+/// How far the news of a minority, or of its end, may lag behind what the library does.
+const GRACE: Micros = SECOND;
 
 struct Findings {
     group: String,
@@ -36,6 +41,8 @@ pub fn judge_group(story: &Story<'_>, safe: bool) -> Vec<Violation> {
     let mut findings = Findings { group, violations: Vec::new() };
     views::check(story, &mut findings);
     messages::check(story, safe, &mut findings);
+    stability::check(story, &mut findings);
+    minority::check(story, &mut findings);
     deadlines::check(story, &mut findings);
     findings.violations
 }

@@ -9,7 +9,7 @@ use crate::clock::{Micros, NEVER, Window};
 use crate::plan::layout::server_of;
 use crate::plan::scenario::Kind;
 use crate::record::life::{Ending, Installed, Life, Stay, Tally};
-use crate::record::timeline::Timeline;
+use crate::record::timeline::{Fault, Timeline};
 
 /// The times of a run.
 #[derive(Clone, Copy)]
@@ -153,9 +153,19 @@ impl<'a> Story<'a> {
 
     /// When a fault ended a member's process.
     pub fn killed_at(&self, member: &Member) -> Micros {
-        let death =
-            self.alive_at.get(member).and_then(|&at| self.timeline.death(server_of(member), at));
-        death.map_or(NEVER, |fault| fault.at)
+        self.death_of(member).map_or(NEVER, |fault| fault.at)
+    }
+
+    /// From when a fault had certainly silenced it. One that is told to stop talks until it has left.
+    pub fn silent_from(&self, member: &Member) -> Micros {
+        let Some(death) = self.death_of(member) else { return NEVER };
+        let leaver = (death.kind == Kind::Stop)
+            .then(|| self.actors.iter().find(|actor| actor.stay.me == *member));
+        leaver.flatten().map_or(Micros::MIN, |actor| actor.life.died).max(death.at + death.slack)
+    }
+
+    fn death_of(&self, member: &Member) -> Option<&Fault> {
+        self.timeline.death(server_of(member), *self.alive_at.get(member)?)
     }
 
     /// Whether a member is dead or paused.

@@ -6,7 +6,9 @@ use super::story::{Story, Times};
 use super::{judge_group, judge_life};
 use crate::clock::{MILLISECOND, Micros, NEVER, SECOND, Window};
 use crate::plan::scenario::Kind;
-use crate::record::life::{Digest, Ending, Installed, Life, Outcomes, Spell, Stay, Tally};
+use crate::record::life::{
+    DeliveryTime, Digest, Ending, Installed, Life, Outcomes, Spell, Stay, Tally,
+};
 use crate::record::timeline::{Fault, Timeline};
 
 pub const KILL: Micros = 10 * SECOND;
@@ -29,7 +31,8 @@ fn member(server: usize) -> Member {
 
 /// A view in which each member has ten messages delivered.
 fn view(number: u64, at: Micros, servers: &[usize], count: u64) -> Installed {
-    let tally = Tally { seqs: (number * 10 - 9..number * 10 + 1).into(), hash: 7 };
+    let tally =
+        Tally { seqs: (number * 10 - 9..number * 10 + 1).into(), hash: 7, samples: Vec::new() };
     Installed {
         at,
         id: ViewId { epoch: Epoch::default(), number },
@@ -199,6 +202,81 @@ fn each_check_of_outcomes_can_fail() {
     assert_breaks("minority-refuses", |run| {
         run.cut_instead();
         run.stay(2).spells[0].taken_in = Some((KILL + SECOND, 10));
+    });
+}
+
+/// The first server's sends 1 to 5 were reported stable at 2 s and the rest of that view's at 3 s.
+/// A server had not finished with one of them at this time.
+fn sampled(server: usize, seq: u64, at: Micros) -> impl FnOnce(&mut Run) {
+    move |run| {
+        run.cut_instead();
+        run.stay(0).sends.stable_at = vec![(5, 2 * SECOND), (10, 3 * SECOND)];
+        run.tally(server, 0, 0).samples.push(DeliveryTime { seq, at, waited: 0 });
+    }
+}
+
+#[test]
+fn a_survivor_must_have_delivered_a_message_by_the_time_that_it_is_reported_stable() {
+    assert_eq!(broken_by(sampled(1, 5, 2 * SECOND)), [""; 0]);
+    assert_eq!(broken_by(sampled(1, 5, 2 * SECOND + 1)), ["stable-not-early"]);
+    assert_eq!(broken_by(sampled(1, 6, 2 * SECOND + 1)), [""; 0]);
+    assert_eq!(broken_by(sampled(0, 6, 3 * SECOND + 1)), ["stable-not-early"]);
+}
+
+#[test]
+fn stable_does_not_wait_for_a_member_that_is_dropped() {
+    assert_eq!(broken_by(sampled(2, 5, 20 * SECOND)), [""; 0]);
+}
+
+/// The last server is cut off from 10 to 18 s, and the other two are frozen from 17 to 28 s. It
+/// reports a minority from 11 s on, but for a moment at `primary_at`.
+fn stale_majority(primary_at: Micros) -> impl FnOnce(&mut Run) {
+    move |run| {
+        run.cut_instead();
+        run.timeline.0[0].until = 18 * SECOND;
+        let pause = Fault::new(1, Kind::Pause, vec![0, 1], 17 * SECOND);
+        run.timeline.0.push(Fault { until: 28 * SECOND, ..pause });
+        run.stay(2).spells[0].until = primary_at;
+        run.stay(2).spells.push(Spell { from: primary_at + 1, until: NEVER, taken_in: None });
+    }
+}
+
+#[test]
+fn a_minority_must_not_claim_a_majority_at_any_moment() {
+    for at in [12 * SECOND, 18 * SECOND + 1, 26 * SECOND] {
+        assert_eq!(broken_by(stale_majority(at)), ["no-false-primary"], "at {at}");
+    }
+    assert_eq!(broken_by(stale_majority(28 * SECOND - MILLISECOND)), [""; 0]);
+    let nobody_is_frozen = |run: &mut Run| {
+        stale_majority(18 * SECOND + 1)(run);
+        run.timeline.0.pop();
+    };
+    assert_eq!(broken_by(nobody_is_frozen), [""; 0]);
+}
+
+#[test]
+fn a_minority_must_not_accept_a_send_even_if_nobody_delivers_it() {
+    let taken_in = |run: &mut Run| {
+        run.cut_instead();
+        run.stay(2).spells[0].taken_in = Some((20 * SECOND, 11));
+    };
+    assert_eq!(broken_by(taken_in), ["minority-refuses"]);
+    let and_refused = |run: &mut Run| {
+        taken_in(run);
+        run.stay(2).sends.refused = (11..12).into();
+    };
+    assert_eq!(broken_by(and_refused), [""; 0]);
+}
+
+#[test]
+fn faults_that_keep_changing_do_not_put_off_the_report_of_a_minority() {
+    assert_breaks("minority-detected", |run| {
+        run.cut_instead();
+        run.stay(2).spells.clear();
+        for at in (12..30).map(|second| second * SECOND) {
+            let hiccup = Fault::new(run.timeline.0.len(), Kind::Pause, vec![0], at);
+            run.timeline.0.push(Fault { until: at + MILLISECOND, ..hiccup });
+        }
     });
 }
 

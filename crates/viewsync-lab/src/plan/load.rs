@@ -145,6 +145,7 @@ fn check_fault(scenario: &Scenario, fault: &FaultSpec) -> Result<(), Bad> {
     for (key, given, fits) in [
         ("disk", fault.disk.is_some(), fault.kind.is_deadly()),
         ("deliveries_per_s", fault.deliveries_per_s.is_some(), fault.kind == Kind::Slow),
+        ("blocking", fault.blocking.is_some(), fault.kind == Kind::Slow),
         ("direction", fault.direction.is_some(), fault.kind == Kind::Cut),
         ("from_count", fault.from_count.is_some(), fault.kind == Kind::Cut),
     ] {
@@ -152,7 +153,9 @@ fn check_fault(scenario: &Scenario, fault: &FaultSpec) -> Result<(), Bad> {
     }
     if fault.kind == Kind::Slow {
         require(fault.deliveries_per_s.is_some(), "deliveries_per_s", "is needed")?;
-        between(fault.deliveries_per_s.unwrap_or_default(), 0.0, 1e9, "deliveries_per_s")?;
+        // A process that never gets its thread back could not write its last notes. That is a pause.
+        let least = if fault.blocking == Some(true) { 1.0 } else { 0.0 };
+        between(fault.deliveries_per_s.unwrap_or_default(), least, 1e9, "deliveries_per_s")?;
     }
     let peers = (among - fault.count) as f64;
     fault.from_count.map_or(Ok(()), |count| between(count as f64, 1.0, peers, "from_count"))
@@ -182,6 +185,7 @@ payload = [{ bytes = 64, share = 1.0 }]
             (format!("{SMALL}[settings]\nevict = 1"), "evict", 10),
             (fault("do = \"kill\"\ngroup = 1"), "fault.0.group", 12),
             (fault("do = \"pause\"\ndisk = \"old\""), "fault.0.disk", 12),
+            (fault("do = \"pause\"\nblocking = true"), "fault.0.blocking", 12),
             (fault("do = \"slow\""), "fault.0.deliveries_per_s", 9),
         ] {
             let error = parse(&text).unwrap_err().to_string();

@@ -2,6 +2,7 @@
 
 pub mod arrivals;
 pub mod faults;
+pub mod holdups;
 pub mod layout;
 pub mod load;
 pub mod scenario;

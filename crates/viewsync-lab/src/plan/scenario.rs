@@ -111,6 +111,7 @@ pub struct FaultSpec {
     pub for_s: Option<f64>,
     pub disk: Option<Disk>,
     pub deliveries_per_s: Option<f64>,
+    pub blocking: Option<bool>,
     pub direction: Option<Direction>,
     pub from_count: Option<usize>,
 }

@@ -26,6 +26,8 @@ pub enum Gauge {
     HeldUntil,
     /// The application takes this long over each delivery, in nanoseconds.
     DeliveryNanos,
+    /// 1 if it blocks its thread for that time, and 0 if it lets the library run.
+    Blocking,
     /// The server is to stop itself in the next flush of the group numbered one less than this,
     /// or in that of [`ANY_GROUP`].
     Trap,

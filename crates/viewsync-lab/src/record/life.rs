@@ -70,6 +70,18 @@ pub struct Tally {
     pub seqs: Ranges,
     /// Of the checksums, in order.
     pub hash: u32,
+    /// A few of these deliveries, and the last.
+    pub samples: Vec<DeliveryTime>,
+}
+
+/// A delivery that was timed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeliveryTime {
+    pub seq: u64,
+    /// The application had not finished with the message at this time.
+    pub at: Micros,
+    /// How long after the send was due that was.
+    pub waited: Micros,
 }
 
 /// A view, as one member saw it.
@@ -103,6 +115,17 @@ pub struct Outcomes {
     pub open: Ranges,
     /// When refusals came; no more than one a second is listed.
     pub refused_at: Vec<Micros>,
+    /// The last number of each run of sends that was reported stable, and when. In rising order.
+    pub stable_at: Vec<(u64, Micros)>,
+}
+
+impl Outcomes {
+    /// A time by which this send had been reported stable, if one is known.
+    pub fn stable_by(&self, seq: u64) -> Option<Micros> {
+        let (_, at) =
+            self.stable_at.get(self.stable_at.partition_point(|&(last, _)| last < seq))?;
+        self.stable.contains(seq).then_some(*at)
+    }
 }
 
 /// One member, from its first view on.

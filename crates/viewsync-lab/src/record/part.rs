@@ -5,13 +5,15 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Serialize};
 
-use super::life::Life;
+use super::life::{Life, Stay};
 use super::timeline::Fault;
-use crate::clock::{Micros, Window};
+use crate::clock::{MILLISECOND, Micros, Window};
 use crate::histogram::Histogram;
 
 /// A part's file keeps this many stalls for each seat.
 const STALLS_KEPT: usize = 24;
+/// It keeps the times of stable reports to within this, and the deliveries that took twice as long.
+const RESOLUTION: Micros = 50 * MILLISECOND;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Part {
@@ -98,6 +100,8 @@ impl Part {
             seat.stalls.sort_by_key(|stall| -stall.length);
             seat.stalls.truncate(STALLS_KEPT);
         }
+        let stays = self.lives.iter_mut().flat_map(|life| &mut life.stays);
+        stays.for_each(|stay| thin_times(stay, self.window));
         let bytes = miniz_oxide::deflate::compress_to_vec_zlib(&postcard::to_stdvec(&self)?, 9);
         std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
     }
@@ -108,5 +112,22 @@ impl Part {
             Ok(postcard::from_bytes(&bytes.map_err(|error| anyhow!("{error}"))?)?)
         };
         read().with_context(|| format!("cannot read the part {}", path.display()))
+    }
+}
+
+/// Two machines' clocks can show only a report that is very early, as those of the warm-up's
+/// hold-ups would be. The other times would make a part a hundred times as large.
+fn thin_times(stay: &mut Stay, window: Window) {
+    let reports = &mut stay.sends.stable_at;
+    reports.retain(|&(_, at)| at < window.start);
+    reports.dedup_by(|later, kept| {
+        let is_near = later.1 / RESOLUTION == kept.1 / RESOLUTION;
+        if is_near {
+            *kept = *later;
+        }
+        is_near
+    });
+    for tally in stay.views.iter_mut().flat_map(|view| view.delivered.iter_mut().flatten()) {
+        tally.samples.retain(|sample| sample.at < window.start && sample.waited >= 2 * RESOLUTION);
     }
 }

@@ -42,6 +42,10 @@ impl Ranges {
         self.without(&self.without(other))
     }
 
+    pub fn contains(&self, number: u64) -> bool {
+        self.0.iter().any(|run| run.contains(&number))
+    }
+
     /// One more than the highest number, or 0.
     pub fn end(&self) -> u64 {
         self.0.last().map_or(0, |run| run.end)

@@ -92,6 +92,17 @@ impl Timeline {
         Timeline(self.0.iter().filter(hits_any).cloned().collect())
     }
 
+    /// Each fault, cut down to the time in which it was certainly in force.
+    pub fn certain(&self) -> Timeline {
+        let narrow = |fault: &Fault| Fault {
+            at: fault.at + fault.slack,
+            slack: 0,
+            undo_slack: 0,
+            ..fault.clone()
+        };
+        Timeline(self.0.iter().map(narrow).collect())
+    }
+
     pub fn on(&self, server: usize) -> impl Iterator<Item = &Fault> {
         self.0.iter().filter(move |fault| fault.hits(server))
     }

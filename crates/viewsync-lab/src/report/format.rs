@@ -31,6 +31,8 @@ pub struct Report {
     pub rss_mib: Memory,
     pub faults: Vec<FaultLine>,
     pub outages: Vec<OutageLine>,
+    /// How many deliveries were held against the time at which their message was reported stable.
+    pub stable_checked: usize,
     pub violations: Vec<Violation>,
     /// Faults that missed their coordinator. Any one makes the run void.
     pub misfires: Vec<String>,

@@ -16,7 +16,7 @@ use self::format::{FaultLine, Memory, Quantiles, Report, SecondLine, ViewLine, V
 use crate::clock::{Micros, NEVER, SECOND, Window, to_millis, to_seconds};
 use crate::histogram::Histogram;
 use crate::judge::story::{Story, Times};
-use crate::judge::{judge_group, judge_life};
+use crate::judge::{judge_group, judge_life, stability};
 use crate::plan::faults::firings;
 use crate::plan::layout::{Layout, group_name};
 use crate::plan::scenario::Pick;
@@ -76,6 +76,7 @@ pub fn build(
             plan.roster.iter().flat_map(|&server| &lives[server]).copied().collect();
         let story = Story::new(group, &own, timeline.among(&plan.roster), times);
         report.violations.extend(judge_group(&story, plan.delivery == Delivery::Safe));
+        report.stable_checked += stability::cases(&story).len();
         for firing in guessed.iter().filter(|firing| firing.group == Some(group)) {
             let fired = story.timeline.0.iter().find(|fault| fault.id == firing.id);
             report.misfires.extend(fired.and_then(|fault| aim::miss(&story, fault)));
@@ -152,6 +153,7 @@ fn traffic(layout: &Layout, parts: &[Part], window: Window) -> Report {
         rss_mib: Memory::default(),
         faults: Vec::new(),
         outages: Vec::new(),
+        stable_checked: 0,
         violations: Vec::new(),
         misfires: Vec::new(),
         remarks: parts.iter().flat_map(|part| part.remarks.clone()).collect(),

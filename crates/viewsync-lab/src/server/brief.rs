@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::{Clock, Window};
 use crate::plan::arrivals::Traffic;
+use crate::plan::holdups::Holdup;
 
 #[derive(Serialize, Deserialize)]
 pub struct Brief {
@@ -29,6 +30,7 @@ pub struct SeatBrief {
     /// Gives the group's initial state.
     pub state_seed: u64,
     pub traffic: Traffic,
+    pub holdup: Option<Holdup>,
 }
 
 impl Brief {

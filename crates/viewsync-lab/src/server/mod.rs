@@ -2,7 +2,7 @@
 //! saw. It uses nothing but the library's public interface.
 //!
 //! It is part of what is measured, so its steady state makes no system call of its own but to set
-//! a timer, and allocates nothing.
+//! a timer, and allocates nothing but room for twenty samples a second.
 
 mod alarm;
 pub mod brief;
@@ -10,6 +10,7 @@ mod logging;
 mod payload;
 mod recorder;
 mod replica;
+mod sampler;
 mod seat;
 mod sender;
 mod state;

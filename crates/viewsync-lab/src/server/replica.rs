@@ -6,10 +6,11 @@ use viewsync::{Member, Origin, ViewId};
 
 use super::payload::{self, Stamp};
 use super::recorder::Recorder;
+use super::sampler::{Pick, Sampler};
 use super::state::State;
 use crate::clock::{Micros, Window};
 use crate::record::board::Gauge;
-use crate::record::life::{Installed, News, Tally};
+use crate::record::life::{DeliveryTime, Installed, News, Tally};
 
 pub struct Replica {
     pub state: State,
@@ -18,6 +19,7 @@ pub struct Replica {
     membership: Option<Membership>,
     /// When the messages delivered since the clock was last read were due, and how many were.
     untimed: Vec<(Stamp, i64)>,
+    sampler: Sampler,
 }
 
 struct Membership {
@@ -36,6 +38,8 @@ struct Source {
     /// The unbroken run of numbers that its latest message ended, not yet in the tally.
     run: std::ops::Range<u64>,
     tally: Tally,
+    /// Its last message in a view is always sampled, since a view change is what that one waits for.
+    latest: Option<DeliveryTime>,
 }
 
 impl Source {
@@ -46,11 +50,40 @@ impl Source {
 
 impl Replica {
     pub fn new(group: usize, state: State, recorder: Arc<Recorder>) -> Replica {
-        Replica { state, group, recorder, membership: None, untimed: Vec::new() }
+        let (untimed, sampler) = Default::default();
+        Replica { state, group, recorder, membership: None, untimed, sampler }
+    }
+
+    /// Takes a reading of the clock, which the samples among the next deliveries will bear.
+    pub fn set_time(&mut self, now: Micros) {
+        let pick = self.sampler.advance(now);
+        self.keep(pick);
+    }
+
+    /// Delivers a message that is to be sampled, whatever comes before and after it.
+    pub fn deliver_sampled(&mut self, from: &Member, payload: &[u8]) {
+        self.end_sampling_period();
+        self.deliver(from, payload);
+        self.end_sampling_period();
+    }
+
+    fn end_sampling_period(&mut self) {
+        let pick = self.sampler.end_period();
+        self.keep(pick);
+    }
+
+    fn keep(&mut self, pick: Option<Pick>) {
+        if let (Some((sender, sample)), Some(membership)) = (pick, &mut self.membership) {
+            membership.sources[sender].tally.samples.push(sample);
+        }
     }
 
     pub fn me(&self) -> Option<&str> {
         self.membership.as_ref().map(|membership| membership.name.as_str())
+    }
+
+    pub fn is_me(&self, member: &Member) -> bool {
+        self.membership.as_ref().is_some_and(|membership| membership.me == *member)
     }
 
     /// The number of the last of this member's own sends that it has delivered.
@@ -78,7 +111,12 @@ impl Replica {
         let source = |member: &Member| {
             let mut known = old.iter().flat_map(|old| &old.sources);
             let next = known.find(|source| source.member == *member).map_or(0, |s| s.run.end);
-            Source { member: member.clone(), run: next..next, tally: Tally::default() }
+            Source {
+                member: member.clone(),
+                run: next..next,
+                tally: Tally::default(),
+                latest: None,
+            }
         };
         let new = self.membership.insert(Membership {
             me: me.clone(),
@@ -113,9 +151,12 @@ impl Replica {
     }
 
     fn close_view(&mut self, at: Micros) -> Option<Membership> {
+        self.end_sampling_period();
         let mut membership = self.membership.take()?;
         let tallies = membership.sources.iter_mut().map(|source| {
             source.close_run(source.run.end);
+            source.tally.samples.extend(source.latest);
+            source.tally.samples.dedup();
             std::mem::take(&mut source.tally)
         });
         self.recorder.note(at, self.group, News::Delivered(tallies.collect()));
@@ -148,7 +189,7 @@ impl Replica {
             recorder.tell(recorder.clock.now(), group, &membership.name, keys);
         }
         let view = membership.view;
-        let Some(source) = membership.source(from) else {
+        let Some((rank, source)) = membership.source(from) else {
             let what = format_args!("delivered {from}#{seq} in {view}, which does not list it");
             return recorder.broken(group, "sender-in-view", what);
         };
@@ -160,6 +201,7 @@ impl Replica {
             source.close_run(seq);
         }
         source.run.end += 1;
+        source.latest = Some(self.sampler.offer(rank, seq, due));
         source.tally.hash = (source.tally.hash.rotate_left(5) ^ sum).wrapping_mul(0x9e37_79b1);
     }
 
@@ -183,7 +225,7 @@ impl Replica {
 }
 
 impl Membership {
-    fn source(&mut self, from: &Member) -> Option<&mut Source> {
+    fn source(&mut self, from: &Member) -> Option<(usize, &mut Source)> {
         // The process is a random number, so this is as good as comparing names, and quicker.
         let is_it = |source: &Source| {
             (source.member.process, source.member.stay) == (from.process, from.stay)
@@ -191,7 +233,7 @@ impl Membership {
         if !self.sources.get(self.latest_source).is_some_and(is_it) {
             self.latest_source = self.sources.iter().position(is_it)?;
         }
-        self.sources.get_mut(self.latest_source)
+        Some((self.latest_source, &mut self.sources[self.latest_source]))
     }
 }
 

@@ -1,6 +1,7 @@
 //! One server's place in one group: the loop that takes its events and makes its sends.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use tokio::sync::watch;
@@ -13,6 +14,7 @@ use super::replica::Replica;
 use super::sender::Sender;
 use super::state::{State, donate};
 use crate::clock::{MILLISECOND, Micros, NEVER, Window};
+use crate::plan::holdups::Holdup;
 use crate::record::board::Gauge;
 use crate::record::life::News;
 
@@ -33,6 +35,8 @@ pub struct Seat {
     window: Option<Window>,
     /// A slowed application is busy with its last delivery until then, in nanoseconds.
     busy_until_nanos: i64,
+    /// Until it has been made.
+    holdup: Option<Holdup>,
     drained: bool,
 }
 
@@ -53,6 +57,7 @@ impl Seat {
             alarm: Alarm::new(brief.clock)?,
             window: brief.window,
             busy_until_nanos: 0,
+            holdup: seat.holdup,
             drained: false,
         };
         if let Some(window) = brief.window {
@@ -69,8 +74,9 @@ impl Seat {
         mut orders: watch::Receiver<Option<Order>>,
     ) -> Events {
         for turn in 1_usize.. {
-            let more_sends = self.tend_sends();
-            let more_events = self.take_events(&mut events);
+            let now = self.recorder.clock.now();
+            let more_sends = self.tend_sends(now);
+            let more_events = self.take_events(&mut events, now);
             if more_sends || more_events {
                 if !more_events || turn.is_multiple_of(TURNS_AT_ONCE) {
                     tokio::task::yield_now().await;
@@ -91,7 +97,7 @@ impl Seat {
                     _ => break,
                 },
                 event = events.next(), if busy_until.is_none() => match event {
-                    Some(event) => self.handle(event),
+                    Some(event) => self.handle_awaited(event).await,
                     None => break,
                 },
                 () = self.sender.news() => {}
@@ -106,8 +112,7 @@ impl Seat {
     }
 
     /// True if more sends are due.
-    fn tend_sends(&mut self) -> bool {
-        let now = self.recorder.clock.now();
+    fn tend_sends(&mut self, now: Micros) -> bool {
         if let Some(stable) = self.sender.collect(now)
             && self.replica.own_delivered().is_some_and(|delivered| delivered < stable)
         {
@@ -123,9 +128,14 @@ impl Seat {
     }
 
     /// True if more events may be waiting.
-    fn take_events(&mut self, events: &mut Events) -> bool {
+    fn take_events(&mut self, events: &mut Events, now: Micros) -> bool {
+        self.replica.set_time(now);
+        // A blocking application awaits each event, as a plain one would, so that it is the library
+        // that decides when the thread is given up. A hold-up needs an `await` too.
+        let awaits_each = self.is_blocking() || self.due_holdup(now).is_some();
         let mut taken = 0;
         while taken < EVENTS_AT_ONCE
+            && !awaits_each
             && self.busy_until().is_none()
             && let Some(event) = events.try_next()
         {
@@ -134,6 +144,32 @@ impl Seat {
         }
         self.replica.time_deliveries(self.window);
         taken == EVENTS_AT_ONCE
+    }
+
+    async fn handle_awaited(&mut self, event: Event<'_>) {
+        let clock = self.recorder.clock;
+        let now = clock.now();
+        match (event, self.due_holdup(now)) {
+            // Not its own message: it could not hear of the outcome while it holds that up.
+            (Event::Message { from, payload }, Some(holdup)) if !self.replica.is_me(from) => {
+                self.holdup = None;
+                tokio::time::sleep(Duration::from_micros(holdup.length as u64)).await;
+                self.replica.set_time(clock.now());
+                self.replica.deliver_sampled(from, payload);
+            }
+            (event, _) => {
+                self.replica.set_time(now);
+                self.handle(event);
+            }
+        }
+    }
+
+    fn due_holdup(&self, now: Micros) -> Option<Holdup> {
+        self.holdup.filter(|holdup| self.window.is_some_and(|window| holdup.is_due(window, now)))
+    }
+
+    fn is_blocking(&self) -> bool {
+        self.recorder.board.get(Gauge::Blocking) != 0
     }
 
     /// When a slowed application should look again, if it cannot take an event now.
@@ -152,6 +188,12 @@ impl Seat {
             // Waking late must not slow it further, so it may make up for a millisecond.
             let earliest = (self.recorder.clock.now() - MILLISECOND) * 1_000;
             self.busy_until_nanos = self.busy_until_nanos.max(earliest) + nanos;
+            while self.is_blocking()
+                && let Some(until) = self.busy_until()
+            {
+                let left = (until - self.recorder.clock.now()).max(0);
+                std::thread::sleep(Duration::from_micros(left as u64));
+            }
         }
     }
 

@@ -262,6 +262,7 @@ impl<'a> Injector<'a> {
                 }
                 Kind::Slow => {
                     let nanos = 1e9 / spec.deliveries_per_s.unwrap_or_default();
+                    process.board.set(Gauge::Blocking, i64::from(spec.blocking == Some(true)));
                     process.board.set(Gauge::DeliveryNanos, nanos.clamp(1.0, 1e15) as i64);
                 }
                 Kind::Cut | Kind::Pause => {}
@@ -294,6 +295,7 @@ impl<'a> Injector<'a> {
             } else if let Some(process) = servers.running.get(&server) {
                 process.board.set(Gauge::HeldUntil, at);
                 process.board.set(Gauge::DeliveryNanos, 0);
+                process.board.set(Gauge::Blocking, 0);
                 process.signal(Signal::SIGCONT)?;
             }
         }

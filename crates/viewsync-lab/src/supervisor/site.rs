@@ -11,6 +11,7 @@ use viewsync::Fleet;
 use super::network::Network;
 use crate::clock::{Clock, Micros, Window};
 use crate::plan::derive_seed;
+use crate::plan::holdups::Holdup;
 use crate::plan::layout::{Layout, group_name};
 use crate::plan::scenario::Disk;
 use crate::record::diary::Diary;
@@ -38,6 +39,7 @@ impl Site {
             group,
             state_seed: derive_seed(layout.scenario.seed, "state", group),
             traffic: layout.traffic(group, server),
+            holdup: Holdup::of(layout, group, server),
         };
         fs::create_dir_all(self.data_dir(server))?;
         Ok(Brief {
