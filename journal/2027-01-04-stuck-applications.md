@@ -11,7 +11,7 @@ against a window of 262,144. And views themselves were queued without being coun
 - *Have receivers stop taking chunks.* Not built. A flush has to take in the whole cut, and a connection is shared with other groups.
 - **A share grows only when the view that gives it is stable.** Chosen. It is one rule for both cases, since a joiner's share begins at nothing. A joiner's first
   sends leave one round of acknowledgements later than they did. Its one empty chunk, for the barrier at its gate, is exempt: without it a large view would wait 50 ms.
-  The first version also made an epoch's founders wait. The socket test of a minority, which sends as soon as its group has formed, then failed 11 runs of 16. A first view has nothing before it, so its shares now hold at once.
+  The first version also made an epoch's founders wait. The socket test of a minority, which sends as soon as its group has formed, then failed 12 runs of 16. A first view has nothing before it, so its shares now hold at once.
 
 ## Views
 
@@ -20,4 +20,4 @@ against a window of 262,144. And views themselves were queued without being coun
 - **Count them, and give up the stay at an eighth of the budget.** Chosen. With the default budget that is thousands of views. If a stuck majority does it, the
   group stops until its applications run again and it is formed anew, but nothing was becoming stable in it anyway.
 
-The three stories in `memory.rs` fail without these rules. The simulator's smallest budgets hold only two or three queued views, so 15 of 20,000 seeds reach the second rule. None failed.
+The three stories in `memory.rs` fail without these rules. The simulator's smallest budgets hold only two or three queued views, so 13 of 20,000 seeds reach the second rule. None failed.
