@@ -106,12 +106,15 @@ impl Client {
         replies.extend(own.map(|own| (own.server.clone(), Ok(own))));
 
         let cluster = self.fleet.cluster().clone();
+        let mut duplicated = BTreeSet::new();
         let (mut answers, mut unreachable) = (Answers::new(), BTreeMap::new());
         let (servers, mut peer_problems) = (replies.len(), BTreeMap::<_, BTreeMap<_, _>>::new());
         let (mut app_states, mut warnings) = (BTreeMap::new(), BTreeMap::new());
         for (server, reply) in replies {
             let problem = match reply {
                 Ok(status) if status.server == server && status.cluster == cluster => {
+                    let twins = status.peers.iter().filter(|peer| peer.duplicated);
+                    duplicated.extend(twins.map(|peer| peer.server.clone()));
                     for peer in status.peers.into_iter().filter(|peer| !peer.connected) {
                         let Some(problem) = peer.problem else { continue };
                         peer_problems
@@ -139,7 +142,7 @@ impl Client {
         };
         let mut groups: Vec<_> = groups.iter().map(merge).collect();
         groups.sort_by(|a, b| (a.health, &a.group).cmp(&(b.health, &b.group)));
-        Overview { cluster, servers, unreachable, peer_problems, warnings, groups }
+        Overview { cluster, servers, unreachable, peer_problems, warnings, duplicated, groups }
     }
 
     fn tls_warning(&self, at_server: Option<Plaintext>) -> Option<&'static str> {

@@ -1,7 +1,7 @@
 //! The fleet at a glance: what many servers said, merged into one account of each group.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use viewsync::{AppState, GroupStatus, Name, Origin, Phase, View, ViewChange, Wait, Why};
@@ -19,6 +19,8 @@ pub struct Overview {
     pub peer_problems: BTreeMap<Name, BTreeMap<Name, String>>,
     /// For each server that is less protected than `[tls]` suggests, what it allows.
     pub warnings: BTreeMap<Name, String>,
+    /// The names under which some server has seen two processes running at once.
+    pub duplicated: BTreeSet<Name>,
     /// The groups, worst first and then by name.
     pub groups: Vec<GroupOverview>,
 }

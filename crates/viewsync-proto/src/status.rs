@@ -138,4 +138,8 @@ pub struct PeerStatus {
     pub connected: bool,
     /// What went wrong last, if it is not connected.
     pub problem: Option<String>,
+    /// Whether two processes have run under its name at once in the last ten seconds. No promise
+    /// holds while they do.
+    #[serde(default)]
+    pub duplicated: bool,
 }

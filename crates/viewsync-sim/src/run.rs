@@ -92,6 +92,8 @@ fn play(world: &mut World, dice: &mut Dice) -> Checked<Micros> {
     // Nobody here forges frames. The reconnection would hide that a rightful one was refused.
     let refused = world.reached().contains_key("closed a connection over a malformed frame");
     require!(!refused, "no-crash", "a correct peer's frame was taken for malformed");
+    let named = world.reached().keys().any(|mark| mark.starts_with("two processes are running"));
+    require!(!named, "no-crash", "a restart was taken for two processes under one name");
     Ok(longest)
 }
 

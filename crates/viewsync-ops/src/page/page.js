@@ -102,6 +102,7 @@ function drawVerdict() {
     const n = groups.filter((group) => group.health === health).length;
     return n ? [`${count(n, "group")} ${text}`] : [];
   });
+  headline.unshift(...overview.duplicated.map((server) => `Two processes are running as ${server}`));
   const blamed = culprits();
   const lines = blamed.slice(0, 4).map(({ server, why, groups }) => [
     el("b", {}, server),

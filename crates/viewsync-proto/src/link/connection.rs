@@ -38,6 +38,8 @@ pub(super) struct Connection {
     pub process: Option<u64>,
     pub dialled: bool,
     pub generation: u64,
+    /// When our hello was sent, until the peer has shown that it has read it.
+    pub greeted_at: Option<Time>,
     /// When it is closed, unless it is open by then.
     pub deadline: Time,
     pub deframer: Deframer,

@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
-use tracing::{debug, warn};
+use tracing::{debug, error, warn};
 
 use super::connection::{Connection, Stage};
 use super::peer::Peer;
-use super::{Links, Notice};
+use super::{Links, Notice, Source};
 use crate::action::{Action, Closed, ConnectionId};
 use crate::name::Name;
 use crate::settings::LONGEST_HANDSHAKE;
@@ -68,6 +68,7 @@ impl Links {
             process: None,
             dialled: stage == Stage::Dialling,
             generation: 0,
+            greeted_at: None,
             deadline,
             deframer: Default::default(),
             output: Default::default(),
@@ -85,11 +86,12 @@ impl Links {
             connection.deadline =
                 now + *HELLO_TIMEOUTS.get(peer.late_hellos).unwrap_or(&LONGEST_HANDSHAKE);
             let generation = connection.generation;
-            self.say_hello(id, generation);
+            self.say_hello(now, id, generation);
         }
     }
 
-    fn say_hello(&mut self, id: ConnectionId, generation: u64) {
+    fn say_hello(&mut self, now: Time, id: ConnectionId, generation: u64) {
+        self.connections.entry(id).and_modify(|connection| connection.greeted_at = Some(now));
         let hello = Hello { generation, ..self.me.clone() };
         self.write(id, |output| output.push_hello(&hello));
     }
@@ -102,7 +104,7 @@ impl Links {
         let checked = hello.and_then(|hello| self.check(hello, expected.as_ref()));
         if !dialled {
             let known = checked.as_ref().ok().and_then(|hello| self.peers.get(&hello.server));
-            self.say_hello(id, known.map_or(0, |peer| peer.generation));
+            self.say_hello(now, id, known.map_or(0, |peer| peer.generation));
         }
         match checked {
             Ok(hello) => self.open(now, id, hello),
@@ -159,6 +161,7 @@ impl Links {
         connection.stage = Stage::Open;
         peer.generation = peer.generation.max(hello.generation);
         peer.dial.take_if(|dial| *dial == id);
+        peer.namesakes.note_hello(now, hello.process);
 
         // Between equal generations, the dial of the server whose name sorts first wins.
         let i_sort_first = self.me.server < hello.server;
@@ -180,6 +183,19 @@ impl Links {
         }
         self.hear(now, &hello.server);
         self.notices.push_back(Notice::Connected(hello.server));
+    }
+
+    /// The first bytes after a peer's hello have come.
+    pub(super) fn note_answer(&mut self, now: Time, id: ConnectionId, source: &Source) {
+        if let Some(greeted_at) = self.connections.get_mut(&id).and_then(|c| c.greeted_at.take())
+            && let Some(Peer { namesakes, .. }) = self.peers.get_mut(&source.server)
+        {
+            let was_known = namesakes.overlap(now);
+            namesakes.note_answer(source.process, greeted_at);
+            if namesakes.overlap(now) && !was_known {
+                error!(server = %source.server, "two processes are running under one name: stop one of them");
+            }
+        }
     }
 
     pub fn close(&mut self, now: Time, id: ConnectionId) {

@@ -8,6 +8,7 @@ mod congestion;
 mod connection;
 mod handshake;
 mod heartbeat;
+mod namesakes;
 mod peer;
 mod stopwatch;
 
@@ -158,7 +159,11 @@ impl Links {
                     }
                     (Stage::Open, Some(server), Some(process)) => {
                         let source = Source { server: server.clone(), process };
+                        let connection_is_new = connection.greeted_at.is_some();
                         self.hear(now, &source.server);
+                        if connection_is_new && !bytes.is_empty() {
+                            self.note_answer(now, id, &source);
+                        }
                         while let Some(body) = deframer.next(&mut bytes, None)? {
                             match wire::parse(body)? {
                                 (Head::Ping(theirs), _) => self.handle_ping(&source.server, theirs),
@@ -246,7 +251,12 @@ impl Links {
             let connected = peer.current.is_some() && peer.unanswered_for(now) < REDIAL_UNANSWERED;
             let problem =
                 || peer.problem.clone().unwrap_or_else(|| "it does not answer".to_owned());
-            PeerStatus { server: server.clone(), connected, problem: (!connected).then(problem) }
+            PeerStatus {
+                server: server.clone(),
+                connected,
+                problem: (!connected).then(problem),
+                duplicated: peer.namesakes.overlap(now),
+            }
         };
         self.peers.iter().map(status).collect()
     }

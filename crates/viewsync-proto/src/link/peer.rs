@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::namesakes::Namesakes;
 use super::stopwatch::Stopwatch;
 use crate::action::ConnectionId;
 use crate::time::Time;
@@ -23,6 +24,7 @@ pub(super) struct Peer {
     /// The process that last said hello.
     pub process: Option<u64>,
     ended: Vec<u64>,
+    pub namesakes: Namesakes,
     pub opened_at: Time,
     pub heard_at: Time,
     /// When the oldest unanswered ping, and the newest, were sent.

@@ -39,7 +39,8 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         say_summary(&overview);
     }
     let serves = |group: &GroupOverview| group.has_primary && group.health != Health::Halted;
-    Ok(if overview.groups.iter().all(serves) { ExitCode::SUCCESS } else { TROUBLE.into() })
+    let is_well = overview.groups.iter().all(serves) && overview.duplicated.is_empty();
+    Ok(if is_well { ExitCode::SUCCESS } else { TROUBLE.into() })
 }
 
 fn groups_table(overview: &Overview) -> Table<6> {
@@ -128,6 +129,9 @@ fn say_summary(overview: &Overview) {
     say_problems("no status from", &overview.unreachable);
     say_problems("warning at", &overview.warnings);
     say_halts(overview);
+    for server in &overview.duplicated {
+        say(format_args!("two processes are running as {server}: stop one of them"));
+    }
     let mut healths = BTreeMap::<Health, usize>::new();
     let mut held = BTreeMap::<_, Vec<_>>::new();
     for group in &overview.groups {

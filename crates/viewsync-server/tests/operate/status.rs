@@ -107,3 +107,20 @@ fn logs_have_a_line_for_each_view_and_are_otherwise_silent() {
     assert_eq!(line["group"], "g");
     assert!(line.to_string().to_lowercase().contains("left"), "{line}");
 }
+
+#[test]
+fn two_processes_under_one_name_fail_the_status() {
+    let cluster = Cluster::formed("abc", &[NO_EVICTION, &channel("g", "abc")]);
+    // A second c, on ports of its own, with the real addresses of a and b.
+    let mut twin = Cluster::new("c", &[NO_EVICTION, &channel("g", "abc")]);
+    let real = std::fs::read_to_string(cluster.path("fleet.toml")).unwrap();
+    let peers = real.lines().filter(|line| line.starts_with("servers.") && !line.contains(".c."));
+    let peers: String = peers.map(|line| format!("{line}\n")).collect();
+    twin.edit_fleet("cluster = 'test'\n", &format!("cluster = 'test'\n{peers}"));
+    twin.start('c');
+
+    eventually("c is named", || (!cluster.overview().duplicated.is_empty()).then_some(()));
+    cluster.run("status").expect(3, &["two processes are running as c"]);
+    let logs = cluster.log('a') + &cluster.log('b');
+    assert!(logs.contains("two processes are running under one name"));
+}

@@ -100,3 +100,25 @@ async fn a_malformed_frame_closes_only_its_own_connection() {
     a.send_stable(0..10, 8).await;
     assert_eq!(b.story().events, ["reset", "view", "message"]);
 }
+
+#[tokio::test]
+async fn two_processes_under_one_name_are_named_and_a_restart_is_not() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let [a, _b, _c] = cluster.form().await;
+    let watcher = cluster.server("a").clone();
+    let named = || -> Vec<String> {
+        let peers = watcher.status().peers.into_iter();
+        peers.filter(|peer| peer.duplicated).map(|peer| peer.server.to_string()).collect()
+    };
+    cluster.crash("c");
+    a.view_of(&["a", "b"]).await;
+    let c = cluster.start("c").await;
+    c.view_of(&["a", "b", "c"]).await;
+    assert!(named().is_empty());
+
+    let elsewhere = Cluster::of(&["c"]);
+    let fleet = cluster.builder_of("c").server("c", elsewhere.address("c")).build().unwrap();
+    let twin = viewsync::Server::start(fleet, "c").await.unwrap();
+    let _joined = twin.join(GROUP).unwrap();
+    eventually(|| named() == ["c"]).await;
+}
