@@ -1,5 +1,6 @@
 //! What can be configured, and every timeout and limit that follows from it.
 
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -57,7 +58,7 @@ impl Settings {
         self.group_budget_bytes as u64 / 4
     }
 
-    /// What a donor keeps for its learners, or a learner before it spills.
+    /// What a donor keeps for its learners, or a learner of what it cannot apply yet.
     pub(crate) fn feed_bytes(&self) -> usize {
         self.group_budget_bytes / 4
     }
@@ -111,11 +112,16 @@ pub struct GroupConfig {
 }
 
 /// A queue of records outside memory. It may fail at any time, which only restarts a join.
+///
+/// No call may wait for a disk, since every group of the node would wait with it.
 pub trait Spill: Send {
     /// Appends a record. False if the queue is full or broken.
     fn push(&mut self, record: &[u8]) -> bool;
     /// Removes the oldest record. `None` if the queue is empty or broken.
-    fn pop(&mut self) -> Option<Bytes>;
+    /// If it is still being read, the node asks again shortly.
+    fn pop(&mut self) -> Poll<Option<Bytes>>;
     /// Forgets every record.
     fn clear(&mut self);
+    /// What it holds in memory, on the way to the disk or back. This counts against the budget.
+    fn memory_bytes(&self) -> usize;
 }

@@ -1,6 +1,7 @@
 //! A server's data directory, which no promise may rest on.
 
 use std::collections::VecDeque;
+use std::task::Poll;
 
 use bytes::Bytes;
 use viewsync_proto::{Epoch, Spill};
@@ -32,16 +33,17 @@ impl Disk {
     }
 }
 
-/// A spill file that fills up, and may fail once.
+/// A spill file that fills up, is never ready when it is first asked for a record, and may fail once.
 pub(crate) struct SpillFile {
     records: VecDeque<Bytes>,
     capacity: usize,
     reads_until_failure: Option<u64>,
+    is_reading: bool,
 }
 
 impl SpillFile {
     pub fn new(capacity: usize, reads_until_failure: Option<u64>) -> SpillFile {
-        SpillFile { records: VecDeque::new(), capacity, reads_until_failure }
+        SpillFile { records: VecDeque::new(), capacity, reads_until_failure, is_reading: false }
     }
 }
 
@@ -54,13 +56,21 @@ impl Spill for SpillFile {
         fits
     }
 
-    fn pop(&mut self) -> Option<Bytes> {
+    fn pop(&mut self) -> Poll<Option<Bytes>> {
+        self.is_reading = !self.is_reading;
+        if self.is_reading {
+            return Poll::Pending;
+        }
         let fails = self.reads_until_failure == Some(0);
         self.reads_until_failure = self.reads_until_failure.and_then(|reads| reads.checked_sub(1));
-        self.records.pop_front().filter(|_| !fails)
+        Poll::Ready(self.records.pop_front().filter(|_| !fails))
     }
 
     fn clear(&mut self) {
         self.records.clear();
+    }
+
+    fn memory_bytes(&self) -> usize {
+        0
     }
 }

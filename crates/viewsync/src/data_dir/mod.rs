@@ -4,6 +4,7 @@
 //! the nameless files that joiners spill to.
 
 mod spill;
+mod write_behind;
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use tracing::warn;
 use viewsync_proto::{Epoch, Name, Spill};
 
 use spill::SpillFile;
+use write_behind::WriteBehind;
 
 const MAX_EPOCH_FILE_BYTES: u64 = 64;
 /// What a file that cannot be understood is taken to say: that there was some epoch.
@@ -60,7 +62,8 @@ impl DataDir {
     }
 
     pub fn spill(&self) -> Box<dyn Spill> {
-        Box::new(SpillFile::new(self.0.clone(), spill::MAX_BYTES))
+        let dir = self.0.clone();
+        Box::new(WriteBehind::new(move || Ok(Box::new(SpillFile::create(&dir, spill::MAX_BYTES)?))))
     }
 
     fn epoch_path(&self, group: &Name) -> PathBuf {

@@ -1,81 +1,28 @@
 //! A queue of records in a file, for the messages that pile up behind a joiner's snapshot.
 //!
 //! The file has no name, so a crash leaves nothing behind. It is never synced, so reads and writes
-//! normally go no further than the page cache; they are made on the runtime's thread.
+//! normally go no further than the page cache.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::Path;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use tracing::warn;
-use viewsync_proto::Spill;
+
+use super::write_behind::Store;
 
 pub(super) const MAX_BYTES: u64 = 1 << 30;
 const LENGTH_BYTES: u64 = size_of::<u64>() as u64;
 
-pub(super) struct SpillFile {
-    dir: Arc<Path>,
-    capacity: u64,
-    /// Only while there are records.
-    ring: Option<Ring>,
-}
-
 /// Records, each behind its length, that wrap round at `capacity`.
-struct Ring {
+pub(super) struct SpillFile {
     file: File,
     capacity: u64,
     read: u64,
     written: u64,
 }
 
-impl SpillFile {
-    pub fn new(dir: Arc<Path>, capacity: u64) -> SpillFile {
-        SpillFile { dir, capacity, ring: None }
-    }
-
-    fn try_push(&mut self, record: &[u8]) -> io::Result<()> {
-        let ring = match &mut self.ring {
-            Some(ring) => ring,
-            none => {
-                std::fs::create_dir_all(&self.dir)?;
-                let file = tempfile::tempfile_in(&self.dir)?;
-                none.insert(Ring { file, capacity: self.capacity, read: 0, written: 0 })
-            }
-        };
-        ring.push(record)
-    }
-
-    fn report(&self, error: &io::Error) {
-        warn!(dir = %self.dir.display(), %error, "cannot spill to disk; the join will start over");
-    }
-}
-
-impl Spill for SpillFile {
-    fn push(&mut self, record: &[u8]) -> bool {
-        self.try_push(record).inspect_err(|error| self.report(error)).is_ok()
-    }
-
-    fn pop(&mut self) -> Option<Bytes> {
-        let ring = self.ring.as_mut().filter(|ring| ring.used() > 0)?;
-        let record = ring.pop();
-        if record.is_err() || ring.used() == 0 {
-            self.clear();
-        }
-        record.inspect_err(|error| self.report(error)).ok()
-    }
-
-    fn clear(&mut self) {
-        self.ring = None;
-    }
-}
-
-impl Ring {
-    fn used(&self) -> u64 {
-        self.written - self.read
-    }
-
+impl Store for SpillFile {
     fn push(&mut self, record: &[u8]) -> io::Result<()> {
         let length = record.len() as u64;
         if self.used() + LENGTH_BYTES + length > self.capacity {
@@ -98,6 +45,18 @@ impl Ring {
         self.read_at(self.read + LENGTH_BYTES, &mut record)?;
         self.read += LENGTH_BYTES + length;
         Ok(record.into())
+    }
+}
+
+impl SpillFile {
+    pub fn create(dir: &Path, capacity: u64) -> io::Result<SpillFile> {
+        let file = std::fs::create_dir_all(dir).and_then(|()| tempfile::tempfile_in(dir));
+        let name_dir = |error| io::Error::other(format!("{}: {error}", dir.display()));
+        Ok(SpillFile { file: file.map_err(name_dir)?, capacity, read: 0, written: 0 })
+    }
+
+    fn used(&self) -> u64 {
+        self.written - self.read
     }
 
     fn write_at(&mut self, position: u64, bytes: &[u8]) -> io::Result<()> {
@@ -134,27 +93,25 @@ mod tests {
     #[test]
     fn it_behaves_like_a_bounded_queue_and_leaves_no_file() {
         let dir = tempfile::tempdir().unwrap();
-        let mut spill = SpillFile::new(dir.path().into(), 1000);
+        let mut spill = SpillFile::create(dir.path(), 1000).unwrap();
         let mut model = VecDeque::<Bytes>::new();
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..5000 {
-            if rng.u8(..100) < 45 {
-                assert_eq!(spill.pop(), model.pop_front());
+            if rng.u8(..100) < 45 && !model.is_empty() {
+                assert_eq!(spill.pop().ok(), model.pop_front());
                 continue;
             }
             let record: Bytes = (0..rng.usize(..200)).map(|_| rng.u8(..)).collect();
             let needed: usize = model.iter().chain([&record]).map(|r| 8 + r.len()).sum();
-            assert_eq!(spill.push(&record), needed <= 1000);
+            assert_eq!(spill.push(&record).is_ok(), needed <= 1000);
             model.extend((needed <= 1000).then_some(record));
         }
         assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 0);
     }
 
     #[test]
-    fn a_directory_that_cannot_be_made_refuses_records() {
+    fn a_directory_that_cannot_be_made_is_an_error() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let mut spill = SpillFile::new(file.path().join("below").into(), 1000);
-        assert!(!spill.push(b"record"));
-        assert_eq!(spill.pop(), None);
+        assert!(SpillFile::create(&file.path().join("below"), 1000).is_err());
     }
 }

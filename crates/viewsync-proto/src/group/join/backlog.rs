@@ -1,14 +1,15 @@
 //! The items that a learner cannot apply yet: in memory while they fit, and then in the spill.
 
 use std::collections::VecDeque;
+use std::task::Poll;
 
 use bytes::Bytes;
 use tracing::debug;
 
 use crate::chunk::cost_of;
-use crate::settings::Spill;
+use crate::settings::{MAX_MESSAGE_BYTES, Spill};
 
-/// The spill is full, broken or missing.
+/// The spill is full, broken, too slow or missing.
 pub(crate) struct Overflow;
 
 pub(crate) struct Backlog {
@@ -16,13 +17,25 @@ pub(crate) struct Backlog {
     memory: VecDeque<Bytes>,
     bytes: usize,
     limit_bytes: usize,
+    /// For what the spill holds in memory while its disk catches up.
+    spill_limit_bytes: usize,
     spill: Option<Box<dyn Spill>>,
     spilled: usize,
+    awaits_disk: bool,
 }
 
 impl Backlog {
     pub fn new(limit_bytes: usize, spill: Option<Box<dyn Spill>>) -> Backlog {
-        Backlog { memory: VecDeque::new(), bytes: 0, limit_bytes, spill, spilled: 0 }
+        let spill_share = if spill.is_some() { limit_bytes / 4 * 3 } else { 0 };
+        Backlog {
+            memory: VecDeque::new(),
+            bytes: 0,
+            limit_bytes: limit_bytes - spill_share,
+            spill_limit_bytes: spill_share + MAX_MESSAGE_BYTES,
+            spill,
+            spilled: 0,
+            awaits_disk: false,
+        }
     }
 
     pub fn push(&mut self, tag: u8, item: &[u8]) -> Result<(), Overflow> {
@@ -30,7 +43,10 @@ impl Backlog {
         if self.spilled == 0 && self.bytes < self.limit_bytes {
             self.bytes += cost_of(record.len());
             self.memory.push_back(record.into());
-        } else if self.spill.as_mut().is_some_and(|spill| spill.push(&record)) {
+        } else if let Some(spill) = &mut self.spill
+            && spill.memory_bytes() < self.spill_limit_bytes
+            && spill.push(&record)
+        {
             if self.spilled == 0 {
                 debug!("a learner's backlog spilled out of memory");
             }
@@ -46,8 +62,11 @@ impl Backlog {
             self.bytes -= cost_of(record.len());
             record
         } else if self.spilled > 0 {
+            let read = self.spill.as_mut().ok_or(Overflow)?.pop();
+            self.awaits_disk = read.is_pending();
+            let Poll::Ready(record) = read else { return Ok(None) };
             self.spilled -= 1;
-            self.spill.as_mut().and_then(|spill| spill.pop()).ok_or(Overflow)?
+            record.ok_or(Overflow)?
         } else {
             return Ok(None);
         };
@@ -55,8 +74,13 @@ impl Backlog {
     }
 
     pub fn clear(&mut self) {
-        (self.memory, self.bytes, self.spilled) = Default::default();
+        (self.memory, self.bytes, self.spilled, self.awaits_disk) = Default::default();
         self.spill.iter_mut().for_each(|spill| spill.clear());
+    }
+
+    /// Whether its next item is on the way from the disk.
+    pub fn awaits_disk(&self) -> bool {
+        self.awaits_disk
     }
 
     pub fn is_empty(&self) -> bool {
@@ -64,6 +88,41 @@ impl Backlog {
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.spill.as_ref().map_or(0, |spill| spill.memory_bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Takes every record, and never gets one to its disk.
+    struct Stuck(usize);
+
+    impl Spill for Stuck {
+        fn push(&mut self, record: &[u8]) -> bool {
+            self.0 += record.len();
+            true
+        }
+
+        fn pop(&mut self) -> Poll<Option<Bytes>> {
+            Poll::Pending
+        }
+
+        fn clear(&mut self) {}
+
+        fn memory_bytes(&self) -> usize {
+            self.0
+        }
+    }
+
+    #[test]
+    fn a_disk_that_cannot_keep_up_overflows_the_backlog_and_not_the_budget() {
+        let limit = 4 << 20;
+        let mut backlog = Backlog::new(limit, Some(Box::new(Stuck(0))));
+        assert!((0..10_000).any(|_| backlog.push(0, &[0; 1000]).is_err()));
+        assert!((limit..limit + 2 * MAX_MESSAGE_BYTES).contains(&backlog.bytes()));
+        while let Ok(Some(_)) = backlog.pop() {}
+        assert!(backlog.awaits_disk() && !backlog.is_empty());
     }
 }

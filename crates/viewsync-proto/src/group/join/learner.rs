@@ -227,6 +227,9 @@ impl Learner {
             }
             return (!self.committed).then_some(Lesson::Abandoned);
         }
+        if backlog.awaits_disk() {
+            cx.is_due(cx.now + cx.beat() / 100);
+        }
         let level = self.snapshot == Snapshot::Applied && backlog.is_empty();
         self.report.strained = inbox.is_strained(cx.now, cx.beat());
         // While it waits for the feed to bring the next view, it stays ready in the last, which

@@ -1,0 +1,325 @@
+//! Keeps a spill's disk away from the node's lock.
+//!
+//! The node calls its spill under the lock that every group shares, so those calls touch only two
+//! queues in memory. A thread moves records from one to the disk, and from the disk to the other.
+//! The node bounds the first, by starting the join over when it grows too long.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tracing::warn;
+use viewsync_proto::Spill;
+
+/// How much of the front of the queue is kept in memory.
+const READ_AHEAD_BYTES: usize = 64 << 10;
+/// How long the disk may take over one record before the join starts over.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// What a record's place in a queue and its allocation take.
+const OVERHEAD_BYTES: usize = 64;
+
+/// A queue on a disk. Any call may block, and so may dropping it.
+pub(super) trait Store {
+    fn push(&mut self, record: &[u8]) -> io::Result<()>;
+    /// Only called when there is a record.
+    fn pop(&mut self) -> io::Result<Bytes>;
+}
+
+/// Opens an empty store.
+type Open = dyn Fn() -> io::Result<Box<dyn Store>> + Send + Sync;
+
+pub(super) struct WriteBehind(Arc<Shared>);
+
+struct Shared {
+    open: Box<Open>,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    queue: Queue,
+    /// Rises when the queue is cleared, so that the thread can tell that its store is out of date.
+    generation: u64,
+    /// There is one thread at most, however many joins start over while it is stuck.
+    has_thread: bool,
+}
+
+/// Records are in `front`, then on the disk, then in `back`, from oldest to newest.
+#[derive(Default)]
+struct Queue {
+    front: VecDeque<Bytes>,
+    front_bytes: usize,
+    /// Includes one that the thread is reading or writing.
+    stored: usize,
+    back: VecDeque<Bytes>,
+    /// Includes one that the thread is writing.
+    back_bytes: usize,
+    awaited_since: Option<Instant>,
+    broken: bool,
+}
+
+fn cost(record: &[u8]) -> usize {
+    record.len() + OVERHEAD_BYTES
+}
+
+impl Queue {
+    fn read_ahead(&mut self, record: Bytes) {
+        self.front_bytes += cost(&record);
+        self.front.push_back(record);
+    }
+
+    /// Records skip the disk while nothing on it is ahead of them, so a reader can catch up.
+    fn bypass_disk(&mut self) {
+        while self.stored == 0
+            && self.front_bytes < READ_AHEAD_BYTES
+            && let Some(record) = self.back.pop_front()
+        {
+            self.back_bytes -= cost(&record);
+            self.read_ahead(record);
+        }
+    }
+
+    fn fail(&mut self, error: &io::Error) {
+        warn!(%error, "cannot spill to disk; the join will start over");
+        *self = Queue { broken: true, ..Queue::default() };
+    }
+}
+
+impl WriteBehind {
+    pub fn new(open: impl Fn() -> io::Result<Box<dyn Store>> + Send + Sync + 'static) -> Self {
+        let open = Box::new(open);
+        WriteBehind(Arc::new(Shared { open, state: Mutex::default(), changed: Condvar::new() }))
+    }
+}
+
+impl Spill for WriteBehind {
+    fn push(&mut self, record: &[u8]) -> bool {
+        let mut state = self.0.lock();
+        if state.queue.broken {
+            return false;
+        }
+        state.queue.back_bytes += cost(record);
+        state.queue.back.push_back(Bytes::copy_from_slice(record));
+        state.queue.bypass_disk();
+        if !state.has_thread && !state.queue.back.is_empty() {
+            let shared = self.0.clone();
+            match std::thread::Builder::new().name("spill".into()).spawn(move || shared.work()) {
+                Ok(_) => state.has_thread = true,
+                Err(error) => state.queue.fail(&error),
+            }
+        }
+        self.0.changed.notify_one();
+        !state.queue.broken
+    }
+
+    fn pop(&mut self) -> Poll<Option<Bytes>> {
+        let queue = &mut self.0.lock().queue;
+        if let Some(record) = queue.front.pop_front() {
+            queue.front_bytes -= cost(&record);
+            queue.awaited_since = None;
+            queue.bypass_disk();
+            self.0.changed.notify_one();
+            return Poll::Ready(Some(record));
+        }
+        if queue.stored > 0
+            && queue.awaited_since.get_or_insert_with(Instant::now).elapsed() > READ_TIMEOUT
+        {
+            queue.fail(&io::ErrorKind::TimedOut.into());
+        }
+        if queue.stored > 0 { Poll::Pending } else { Poll::Ready(None) }
+    }
+
+    fn clear(&mut self) {
+        let mut state = self.0.lock();
+        (state.queue, state.generation) = (Queue::default(), state.generation + 1);
+        self.0.changed.notify_one();
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let queue = &self.0.lock().queue;
+        queue.front_bytes + queue.back_bytes
+    }
+}
+
+impl Drop for WriteBehind {
+    fn drop(&mut self) {
+        self.clear();
+    }
+}
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The thread. It serves one store after another, until nothing is waiting to be written.
+    fn work(&self) {
+        loop {
+            let mut state = self.lock();
+            state.has_thread = !state.queue.back.is_empty();
+            if !state.has_thread {
+                return;
+            }
+            let generation = state.generation;
+            drop(state);
+            let served = (self.open)().and_then(|mut store| self.serve(&mut *store, generation));
+            if let (Err(error), Some(mut state)) = (served, self.lock_if_current(generation)) {
+                state.queue.fail(&error);
+            }
+        }
+    }
+
+    fn lock_if_current(&self, generation: u64) -> Option<MutexGuard<'_, State>> {
+        Some(self.lock()).filter(|state| state.generation == generation && !state.queue.broken)
+    }
+
+    /// Returns when the store is no longer needed. Reads come first, since they empty it.
+    fn serve(&self, store: &mut dyn Store, generation: u64) -> io::Result<()> {
+        while let Some(mut state) = self.lock_if_current(generation) {
+            let queue = &mut state.queue;
+            if queue.stored > 0 && queue.front_bytes < READ_AHEAD_BYTES {
+                drop(state);
+                let record = store.pop()?;
+                if let Some(mut state) = self.lock_if_current(generation) {
+                    state.queue.stored -= 1;
+                    state.queue.read_ahead(record);
+                    state.queue.bypass_disk();
+                }
+            } else if let Some(record) = queue.back.pop_front() {
+                queue.stored += 1;
+                drop(state);
+                store.push(&record)?;
+                if let Some(mut state) = self.lock_if_current(generation) {
+                    state.queue.back_bytes -= cost(&record);
+                }
+            } else if queue.stored == 0 && queue.front.is_empty() {
+                break;
+            } else {
+                drop(self.changed.wait(state));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    /// A disk that does nothing while somebody holds its lock.
+    struct Stalling(VecDeque<Bytes>, Arc<Mutex<()>>);
+
+    impl Store for Stalling {
+        fn push(&mut self, record: &[u8]) -> io::Result<()> {
+            let _turn = self.1.lock();
+            self.0.push_back(Bytes::copy_from_slice(record));
+            Ok(())
+        }
+
+        fn pop(&mut self) -> io::Result<Bytes> {
+            let _turn = self.1.lock();
+            Ok(self.0.pop_front().unwrap())
+        }
+    }
+
+    impl Drop for Stalling {
+        fn drop(&mut self) {
+            drop(self.1.lock());
+        }
+    }
+
+    fn spill_to(disk: &Arc<Mutex<()>>) -> WriteBehind {
+        let disk = disk.clone();
+        WriteBehind::new(move || Ok(Box::new(Stalling(VecDeque::new(), disk.clone()))))
+    }
+
+    fn record(number: u8) -> Bytes {
+        vec![number; READ_AHEAD_BYTES / 2].into()
+    }
+
+    fn next(spill: &mut WriteBehind) -> Option<Bytes> {
+        loop {
+            match spill.pop() {
+                Poll::Ready(record) => return record,
+                Poll::Pending => std::thread::yield_now(),
+            }
+        }
+    }
+
+    /// Pushes ten records, and waits until all but the first two are on the disk.
+    fn fill(spill: &mut WriteBehind) {
+        assert!((0..10).all(|number| spill.push(&record(number))));
+        while spill.memory_bytes() > 2 * cost(&record(0)) {
+            std::thread::yield_now();
+        }
+    }
+
+    #[test]
+    fn no_call_waits_for_a_disk_that_has_stopped() {
+        let disk = Arc::default();
+        let mut spill = spill_to(&disk);
+        fill(&mut spill);
+        let _stopped = disk.lock();
+        let (finished, calls) = mpsc::channel();
+        std::thread::spawn(move || {
+            assert!((10..20).all(|number| spill.push(&record(number))));
+            assert!(spill.memory_bytes() >= 12 * record(0).len());
+            let popped = [spill.pop(), spill.pop(), spill.pop()];
+            spill.clear();
+            drop(spill);
+            finished.send(popped).unwrap();
+        });
+        let ready = |number| Poll::Ready(Some(record(number)));
+        let popped = calls.recv_timeout(Duration::from_secs(60)).unwrap();
+        assert_eq!(popped, [ready(0), ready(1), Poll::Pending]);
+    }
+
+    #[test]
+    fn a_read_that_never_ends_fails_the_spill() {
+        let disk = Arc::default();
+        let mut spill = spill_to(&disk);
+        fill(&mut spill);
+        let _stopped = disk.lock();
+        while spill.pop().is_ready() {}
+        spill.0.lock().queue.awaited_since = Instant::now().checked_sub(2 * READ_TIMEOUT);
+        assert_eq!(spill.pop(), Poll::Ready(None));
+        assert!(!spill.push(b"record"));
+    }
+
+    #[test]
+    fn it_is_a_queue_whatever_the_thread_is_doing() {
+        let (mut spill, mut model) = (spill_to(&Arc::default()), VecDeque::<Bytes>::new());
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..20_000 {
+            match rng.u8(..200) {
+                0 => {
+                    spill.clear();
+                    model.clear();
+                }
+                1..95 => assert_eq!(next(&mut spill), model.pop_front()),
+                _ => {
+                    model.push_back(vec![rng.u8(..); rng.usize(..READ_AHEAD_BYTES / 2)].into());
+                    assert!(spill.push(&model[model.len() - 1]));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_store_that_cannot_be_opened_fails_the_spill_until_it_is_cleared() {
+        let mut spill = WriteBehind::new(|| Err(io::ErrorKind::PermissionDenied.into()));
+        while spill.push(&record(0)) {
+            std::thread::yield_now();
+        }
+        assert_eq!(spill.pop(), Poll::Ready(None));
+        spill.clear();
+        assert!(spill.push(&record(1)));
+        assert_eq!(next(&mut spill), Some(record(1)));
+    }
+}
