@@ -25,3 +25,7 @@ that it was ready, and was then stalled for the whole of its probation, so it ne
 One run each. The first version of the socket test blocked for 30 ms, and passed without the fix; at 20 ms it fails without it.
 
 A server that is stalled over and over still restarts its clocks for the *others'* silence, so it is slow to accuse anyone.
+
+**Not solved: a slow member that is also its group's busiest sender.** While it is out the load goes with it, so it keeps up as a learner, is admitted, and falls behind
+again. The first version of the `blocked-member` scenario had two such members. It installed 30 views against its limit of 12, whether their applications blocked or not.
+No send waited more than 1.7 s in three runs. The probation doubles each time, but only up to 0.8 s in a view of two.
