@@ -127,6 +127,16 @@ mod tests {
     use crate::plan::load::parse;
 
     #[test]
+    fn the_victims_of_blocked_member_send_little_of_their_groups_load() {
+        let scenario = parse(include_str!("../../../../scenarios/blocked-member.toml")).unwrap();
+        let window = scenario.window(0);
+        let layout = Layout::deal(scenario, 1);
+        for victims in forecast(&layout, &firings(&layout, window)) {
+            assert!(layout.rate_of(victims.servers[0]) < 50.0, "{victims:?}");
+        }
+    }
+
+    #[test]
     fn faults_of_one_moment_pick_different_servers_and_flush_faults_pick_last() {
         let scenario = parse(include_str!("../../../../scenarios/flush-crash.toml")).unwrap();
         let window = scenario.window(0);
