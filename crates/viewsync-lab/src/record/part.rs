@@ -116,7 +116,7 @@ impl Part {
 }
 
 /// Two machines' clocks can show only a report that is very early, as those of the warm-up's
-/// hold-ups would be. The other times would make a part a hundred times as large.
+/// hold-ups would be. The other times would make up most of a part.
 fn thin_times(stay: &mut Stay, window: Window) {
     let reports = &mut stay.sends.stable_at;
     reports.retain(|&(_, at)| at < window.start);
@@ -129,5 +129,23 @@ fn thin_times(stay: &mut Stay, window: Window) {
     });
     for tally in stay.views.iter_mut().flat_map(|view| view.delivered.iter_mut().flatten()) {
         tally.samples.retain(|sample| sample.at < window.start && sample.waited >= 2 * RESOLUTION);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clock::SECOND;
+    use crate::judge::tests::Run;
+
+    #[test]
+    fn thinning_never_makes_a_stable_report_look_earlier() {
+        let mut run = Run::good();
+        let stay = run.stay(0);
+        let times = [1, 49, 50, 99, 1000].map(|ms| ms * MILLISECOND);
+        stay.sends.stable_at = (1..).zip(times).collect();
+        thin_times(stay, Window { warmup: 0, start: SECOND, end: 2 * SECOND });
+        let ms = |seq| stay.sends.stable_by(seq).map(|at| at / MILLISECOND);
+        assert_eq!([1, 2, 3, 4, 5].map(ms), [Some(49), Some(49), Some(99), Some(99), None]);
     }
 }
