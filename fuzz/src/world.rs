@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use viewsync_proto::{
-    Action, Closed, Config, ConnectionId, Delivery, Event, GroupConfig, GroupId, MAX_MESSAGE_BYTES,
+    Action, Closed, Config, Configuration, FirstStart, ConnectionId, Delivery, Event, GroupConfig, GroupId, MAX_MESSAGE_BYTES,
     Name, Node, Settings, Time, View,
 };
 
@@ -64,14 +64,17 @@ impl World {
 
     fn boot(&mut self, index: usize) -> Server {
         self.starts += 1;
-        let settings = Settings { group_budget_bytes: BUDGET_BYTES, ..Settings::default() };
+        let settings = Settings { group_budget_bytes: BUDGET_BYTES };
         let (cluster, server) = ("c".parse().unwrap(), self.roster[index].clone());
         let mut node = Node::new(Config { cluster, server, seed: self.starts, settings }, self.now);
         let config = GroupConfig {
             name: "g".parse().unwrap(),
-            roster: self.roster.clone(),
-            delivery: self.delivery,
-            remembered: None,
+            wanted: Some(Configuration {
+                delivery: self.delivery,
+                ..Configuration::new(self.roster.clone())
+            }),
+            note: None,
+            first_start: FirstStart::ByItself { neighbours: Vec::new() },
             spill: None,
         };
         let group = node.join(self.now, config).unwrap();

@@ -164,7 +164,7 @@ impl Cluster {
 }
 
 fn fleet_file() -> Result<String, std::fmt::Error> {
-    let mut text = String::from("cluster = 'onsale'\ninsecure = true\n");
+    let mut text = String::from("cluster = 'onsale'\ninsecure = true\nauto_init = true\n");
     for host in 0..HOSTS {
         let at = address(host);
         writeln!(text, "servers.s{host} = {{ address = '{at}:7000', client = '{at}:{PORT}' }}")?;

@@ -24,7 +24,7 @@ impl Waited {
     /// Counts whoever is being waited for now as having been waited for throughout `period`.
     pub(crate) fn sample(&mut self, groups: &[GroupStatus], period: Duration) {
         self.0.retain(|(group, server, _), _| {
-            groups.iter().any(|status| status.group == *group && status.roster.contains(server))
+            groups.iter().any(|status| status.group == *group && status.roster().contains(server))
         });
         for status in groups {
             for wait in &status.waiting_for {
@@ -71,7 +71,7 @@ const PER_GROUP: &[(&str, MetricType, &str, Reading)] = &[
     ("group_members", Gauge, "Members of the view", |g| {
         g.view.as_ref().map_or(0, |view| view.members.len()) as f64
     }),
-    ("group_roster_servers", Gauge, "Servers on the roster", |g| g.roster.len() as f64),
+    ("group_roster_servers", Gauge, "Servers on the roster", |g| g.roster().len() as f64),
     ("group_may_have_lost", Gauge, "1 if data may have been lost when this epoch began", |g| {
         g.view.as_ref().is_some_and(|view| view.origin == Origin::MayHaveLost).into()
     }),

@@ -241,8 +241,8 @@ impl ServerInGroup {
             memory_bytes: status.map_or(0, |status| status.memory_bytes),
             state_as_of: status.and_then(|status| status.state_as_of).map(|id| id.to_string()),
             roster_differs: status.is_some_and(|status| {
-                status.roster.len() != roster.len()
-                    || !status.roster.iter().all(|listed| roster.contains(listed))
+                status.roster().len() != roster.len()
+                    || !status.roster().iter().all(|listed| roster.contains(listed))
             }),
             waiting_for: status.map_or_else(Vec::new, |status| status.waiting_for.clone()),
         }

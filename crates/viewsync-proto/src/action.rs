@@ -1,8 +1,9 @@
 //! What a node asks of whoever drives it, and how it answers calls.
 
+use crate::configuration::{MAX_APP_BYTES, Note};
 use crate::name::Name;
 use crate::settings::MAX_MESSAGE_BYTES;
-use crate::view::{Epoch, MAX_MEMBERS};
+use crate::view::MAX_MEMBERS;
 
 macro_rules! ids {
     ($($(#[$doc:meta])* $name:ident,)*) => {$(
@@ -64,12 +65,12 @@ pub enum Action {
         /// `Ok` if the view was still current when the barrier began.
         result: Result<(), Refusal>,
     },
-    /// Keep this on disk if possible. It only tells a first start from a loss of all data.
+    /// Put this note on disk in place of the group's last one, and keep trying if that fails.
     Remember {
         /// The group.
         group: GroupId,
-        /// The epoch that this server has taken part in.
-        epoch: Epoch,
+        /// What to pass to [`Node::join`](crate::Node::join) after a restart.
+        note: Note,
     },
 }
 
@@ -140,13 +141,13 @@ pub enum SnapshotError {
     TooLarge,
 }
 
-/// Why a group could not be joined, or its roster changed.
+/// Why a group could not be joined, or another configuration wanted for it.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum JoinError {
     /// This server takes part in it already.
     #[error("group {0} has been joined already: leave it first")]
     AlreadyJoined(Name),
-    /// The roster does not list this server.
+    /// Neither the wanted roster nor the one in its note lists this server.
     #[error("server {server} is not on the roster of group {group}: add it there")]
     NotOnRoster {
         /// This server.
@@ -154,12 +155,25 @@ pub enum JoinError {
         /// The group.
         group: Name,
     },
-    /// The roster lists more than [`MAX_MEMBERS`] servers.
-    #[error("the roster of group {0} lists more than {MAX_MEMBERS} servers: split the group")]
-    RosterTooLong(Name),
+    /// No group could run under the wanted configuration.
+    #[error(
+        "group {0} needs 1 to {MAX_MEMBERS} servers, and at most {MAX_APP_BYTES} bytes of settings for its application"
+    )]
+    BadConfiguration(Name),
     /// Two names have the same 64-bit digest, which stands for the group on the wire.
     #[error("the names of groups {0} and {1} cannot be told apart on the wire: rename one")]
     NamesCollide(Name, Name),
+}
+
+/// Why a group cannot be started for the first time.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum InitError {
+    /// This server takes no part in the group.
+    #[error("this server takes no part in the group")]
+    NotJoined,
+    /// The group has run before.
+    #[error("server {0} remembers the group, so this would not be its first start")]
+    Remembered(Name),
 }
 
 /// Why a group cannot be forced to form anew.

@@ -37,7 +37,7 @@ pub enum Event {
     SnapshotPart(Bytes),
     /// The snapshot is complete.
     SnapshotEnd,
-    /// This server has left the group. Nothing follows.
+    /// This server has left the group, or has been taken off its roster. Nothing follows.
     Left,
 }
 

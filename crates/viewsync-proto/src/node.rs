@@ -1,25 +1,27 @@
 //! One server: its links and its groups, behind the interface that a driver sees.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::action::{
-    Action, BarrierId, Closed, ConnectionId, ForceError, GroupId, JoinError, Refusal, SendError,
-    SnapshotError, SnapshotId, Ticket,
+    Action, BarrierId, Closed, ConnectionId, ForceError, GroupId, InitError, JoinError, Refusal,
+    SendError, SnapshotError, SnapshotId, Ticket,
 };
+use crate::configuration::Configuration;
 use crate::event::Event;
-use crate::group::{Charter, Context, Group, Host};
+use crate::group::{Context, Group, Host, Label};
 use crate::link::Links;
 use crate::name::Name;
 use crate::settings::{Config, GroupConfig};
 use crate::status::{GroupStatus, PeerStatus};
 use crate::time::Time;
-use crate::view::{MAX_MEMBERS, ViewId};
+use crate::view::ViewId;
 use crate::wire::{self, GroupKey};
 
 struct Slot {
-    charter: Charter,
+    label: Label,
     group: Group,
     deadline: Time,
     /// Whether anything has happened to it since it was last polled.
@@ -33,10 +35,8 @@ impl Slot {
         host: &'a mut Host,
         links: &'a mut Links,
     ) -> (&'a mut Group, Context<'a>) {
-        (
-            &mut self.group,
-            Context { now, charter: &self.charter, host, links, deadline: &mut self.deadline },
-        )
+        let timing = self.group.timing();
+        (&mut self.group, Context::new(now, &self.label, timing, host, links, &mut self.deadline))
     }
 }
 
@@ -91,7 +91,7 @@ impl Node {
     /// Does whatever the inputs so far, and the time, call for.
     pub fn poll(&mut self, now: Time) {
         let now = now.max(self.polled_at);
-        if now - self.next_deadline().max(self.polled_at) > self.host.settings.beat() {
+        if now - self.next_deadline().max(self.polled_at) > self.links.timing.beat() {
             tracing::debug!("this server was stalled, and accuses nobody for it");
             self.links.restart_clocks();
             self.groups.values_mut().for_each(|slot| slot.group.restart_clocks(now));
@@ -110,7 +110,7 @@ impl Node {
             self.deadline = Time::NEVER;
             for slot in self.groups.values_mut() {
                 if std::mem::take(&mut slot.touched) || slot.deadline <= now {
-                    slot.deadline = now.next_multiple_of(self.host.settings.beat());
+                    slot.deadline = now.next_multiple_of(slot.group.timing().beat());
                     let (group, mut cx) = slot.split(now, &mut self.host, &mut self.links);
                     group.poll(&mut cx);
                 }
@@ -125,11 +125,9 @@ impl Node {
 
     fn update_peers(&mut self, now: Time) {
         if std::mem::take(&mut self.host.peers_changed) {
-            let peers = self
-                .groups
-                .values()
-                .flat_map(|slot| slot.charter.roster.iter().chain(slot.group.peers()));
-            self.links.set_peers(now, peers.cloned().collect());
+            let groups = self.groups.values().map(|slot| &slot.group);
+            self.links.timing = groups.clone().map(Group::timing).min().unwrap_or_default();
+            self.links.set_peers(now, groups.flat_map(Group::peers).cloned().collect());
         }
     }
 
@@ -193,39 +191,52 @@ impl Node {
         self.links.poll_transmit(connection, out)
     }
 
-    /// Begins to take part in a group. The node rejoins by itself whenever it is excluded.
+    /// Begins to take part in a group. The node rejoins by itself whenever it is excluded, and
+    /// leaves when neither the agreed roster nor the wanted one lists it any more.
     pub fn join(&mut self, now: Time, config: GroupConfig) -> Result<GroupId, JoinError> {
-        let GroupConfig { name, roster, delivery, remembered, spill } = config;
+        let (name, server) = (config.name.clone(), &self.host.server);
         let key = wire::digest([&*name]);
-        match self.by_key.get(&key).map(|id| &self.groups[id].charter.name) {
+        match self.by_key.get(&key).map(|id| &self.groups[id].label.name) {
             Some(other) if *other == name => return Err(JoinError::AlreadyJoined(name)),
             Some(other) => return Err(JoinError::NamesCollide(other.clone(), name)),
             None => {}
         }
-        let roster = checked_roster(&self.host.server, &name, roster)?;
+        let noted = config.note.iter().map(|note| &*note.configuration);
+        let mut rosters = noted.chain(&config.wanted);
+        if !rosters.clone().all(Configuration::is_well_formed) {
+            return Err(JoinError::BadConfiguration(name));
+        } else if !rosters.any(|it| it.lists(server)) {
+            return Err(JoinError::NotOnRoster { server: server.clone(), group: name });
+        }
         self.last_group += 1;
-        let id = GroupId(self.last_group);
-        let group = Group::new(&self.host.settings, remembered, spill);
-        let charter = Charter { id, name, key, roster, delivery };
-        self.groups.insert(id, Slot { charter, group, deadline: now, touched: true });
+        let (id, group) = (GroupId(self.last_group), Group::new(now, &self.host.settings, config));
+        let label = Label { id, name, key };
+        self.groups.insert(id, Slot { label, group, deadline: now, touched: true });
         self.by_key.insert(key, id);
         self.change_peers(now);
         Ok(id)
     }
 
-    /// Replaces a group's roster. To take this server off it, leave the group instead.
-    pub fn set_roster(
+    /// Says what this server's file now asks of a group, or that it no longer names it. Nothing
+    /// changes until the members agree. Then the group moves there by view changes.
+    pub fn want(
         &mut self,
         now: Time,
         group: GroupId,
-        roster: Vec<Name>,
+        wanted: Option<Configuration>,
     ) -> Result<(), JoinError> {
-        if let Some(slot) = self.groups.get_mut(&group) {
-            slot.charter.roster = checked_roster(&self.host.server, &slot.charter.name, roster)?;
-            slot.touched = true;
-            self.change_peers(now);
+        let Some((group, mut cx)) = self.enter(now, group) else { return Ok(()) };
+        if !wanted.as_ref().is_none_or(Configuration::is_well_formed) {
+            return Err(JoinError::BadConfiguration(cx.group().clone()));
         }
+        group.set_wanted(&mut cx, wanted);
+        self.update_peers(now);
         Ok(())
+    }
+
+    fn enter(&mut self, now: Time, group: GroupId) -> Option<(&mut Group, Context<'_>)> {
+        self.touch(group)?;
+        Some(self.groups.get_mut(&group)?.split(now, &mut self.host, &mut self.links))
     }
 
     fn change_peers(&mut self, now: Time) {
@@ -236,32 +247,37 @@ impl Node {
     /// Leaves gracefully. Within a few seconds at worst, the events end with [`Event::Left`].
     /// New sends find no room until the stay is over, and are refused then.
     pub fn leave(&mut self, now: Time, group: GroupId) {
-        self.touch(group).into_iter().for_each(|group| group.leave(now));
+        self.touch(group).into_iter().for_each(|group| group.leave(now, false));
     }
 
     /// Like [`Node::leave`], for an application that will acknowledge nothing more. It does not wait
     /// for sends in flight, which end in doubt or refused.
     pub fn abandon(&mut self, now: Time, group: GroupId) {
-        self.touch(group).into_iter().for_each(|group| group.abandoned = true);
-        self.leave(now, group);
+        self.touch(group).into_iter().for_each(|group| group.leave(now, true));
     }
 
     /// Frees a group. Unless it has been left first, that is a crash as far as its members can tell.
     pub fn forget(&mut self, now: Time, group: GroupId) {
         if let Some(mut slot) = self.groups.remove(&group) {
-            self.by_key.remove(&slot.charter.key);
+            self.by_key.remove(&slot.label.key);
             let (group, mut cx) = slot.split(now, &mut self.host, &mut self.links);
             group.give_up(&mut cx);
             self.change_peers(now);
         }
     }
 
-    /// Lets the group be formed anew without these servers, in the next ten seconds. If any of them
-    /// ever runs again as its old self, there may be two primaries.
+    /// Lets this server start a group that has never run, with a majority of the wanted roster, at any
+    /// time `within` this long. It will not if any server that it hears from remembers the group.
+    pub fn init(&mut self, now: Time, group: GroupId, within: Duration) -> Result<(), InitError> {
+        let (group, mut cx) = self.enter(now, group).ok_or(InitError::NotJoined)?;
+        group.init(&mut cx, within)
+    }
+
+    /// Lets the group be formed anew without these servers, and however few remember it, at any time
+    /// in the next [`ORDER_LASTS`](crate::ORDER_LASTS). If the group is in fact running somewhere
+    /// out of reach, there will be two primaries.
     pub fn force(&mut self, now: Time, group: GroupId, gone: Vec<Name>) -> Result<(), ForceError> {
-        self.touch(group);
-        let slot = self.groups.get_mut(&group).ok_or(ForceError::NotJoined)?;
-        let (group, mut cx) = slot.split(now, &mut self.host, &mut self.links);
+        let (group, mut cx) = self.enter(now, group).ok_or(ForceError::NotJoined)?;
         group.force(&mut cx, gone)
     }
 
@@ -330,32 +346,16 @@ impl Node {
         snapshot: SnapshotId,
         part: Bytes,
     ) -> Result<(), SnapshotError> {
-        self.touch(group).ok_or(SnapshotError::Cancelled)?.donor.write_snapshot(snapshot, part)
+        self.touch(group).ok_or(SnapshotError::Cancelled)?.donor().write_snapshot(snapshot, part)
     }
 
     /// The snapshot has no more parts.
     pub fn finish_snapshot(&mut self, group: GroupId, snapshot: SnapshotId) {
-        self.touch(group).into_iter().for_each(|group| group.donor.finish_snapshot(snapshot));
+        self.touch(group).into_iter().for_each(|group| group.donor().finish_snapshot(snapshot));
     }
 
     /// The snapshot will not be finished. The learner asks again, perhaps elsewhere.
     pub fn abort_snapshot(&mut self, group: GroupId, snapshot: SnapshotId) {
-        self.touch(group).into_iter().for_each(|group| group.donor.abort_snapshot(snapshot));
-    }
-}
-
-fn checked_roster(
-    server: &Name,
-    group: &Name,
-    mut roster: Vec<Name>,
-) -> Result<Vec<Name>, JoinError> {
-    roster.sort();
-    roster.dedup();
-    if !roster.contains(server) {
-        Err(JoinError::NotOnRoster { server: server.clone(), group: group.clone() })
-    } else if roster.len() > MAX_MEMBERS {
-        Err(JoinError::RosterTooLong(group.clone()))
-    } else {
-        Ok(roster)
+        self.touch(group).into_iter().for_each(|group| group.donor().abort_snapshot(snapshot));
     }
 }

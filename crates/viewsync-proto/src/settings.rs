@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::configuration::{Configuration, Note};
 use crate::name::Name;
-use crate::view::Epoch;
 
 /// The largest message, and the largest part of a snapshot.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 10;
@@ -15,6 +15,9 @@ pub const MAX_MESSAGE_BYTES: usize = 256 << 10;
 /// The longest that a dialler waits between connecting and being answered. A driver should give a
 /// caller this long to finish TLS.
 pub const LONGEST_HANDSHAKE: Duration = Duration::from_secs(16);
+
+/// How long an operator's `init` or `force` stays in effect.
+pub const ORDER_LASTS: Duration = Duration::from_secs(10);
 
 /// Who a [`Node`](crate::Node) is.
 #[derive(Debug, Clone)]
@@ -26,15 +29,13 @@ pub struct Config {
     /// The only source of randomness. It must be fresh for each process: a restarted server is told
     /// from its old self by a number drawn from it.
     pub seed: u64,
-    /// Timeouts and limits.
+    /// Its limits.
     pub settings: Settings,
 }
 
-/// The two knobs. No promise rests on the first, and servers may differ in both.
+/// What each server may choose for itself. The rest is agreed, in a group's [`Configuration`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Settings {
-    /// How long a member may be silent, or behind, before it is evicted.
-    pub evict_after: Duration,
     /// The most memory that one group's messages and snapshots take in this server, apart from one
     /// message of the largest size for each member. Below 4 MiB, three more may wait in queues.
     pub group_budget_bytes: usize,
@@ -42,17 +43,31 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { evict_after: Duration::from_millis(500), group_budget_bytes: 64 << 20 }
+        Settings { group_budget_bytes: 64 << 20 }
+    }
+}
+
+/// The timeouts that follow from a group's [`Configuration::evict_after`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Timing {
+    pub evict_after: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Timing {
+        Timing { evict_after: Configuration::EVICT_AFTER }
+    }
+}
+
+impl Timing {
+    /// How often a quiet neighbour is pinged, and the unit of every retry. It has a ceiling, so that
+    /// patience with slow members does not also put off every join, and the naming of a culprit.
+    pub fn beat(self) -> Duration {
+        (self.evict_after / 5).clamp(Duration::from_millis(1), Duration::from_secs(1))
     }
 }
 
 impl Settings {
-    /// How often a quiet neighbour is pinged, and the unit of every retry. It has a ceiling, so that
-    /// patience with slow members does not also put off every join, and the naming of a culprit.
-    pub(crate) fn beat(&self) -> Duration {
-        (self.evict_after / 5).clamp(Duration::from_millis(1), Duration::from_secs(1))
-    }
-
     /// Unstable chunks of one view. A flush can leave two views' worth: half of the budget.
     pub(crate) fn window_bytes(&self) -> u64 {
         self.group_budget_bytes as u64 / 4
@@ -85,7 +100,9 @@ impl Settings {
 }
 
 /// When a group's messages are handed to the application.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Delivery {
     /// As soon as they arrive. A member that is about to crash or be cut off may see a message that
@@ -100,15 +117,28 @@ pub enum Delivery {
 pub struct GroupConfig {
     /// The group's name.
     pub name: Name,
-    /// The servers that may be in it, this one included.
-    pub roster: Vec<Name>,
-    /// When this server's application is handed messages.
-    pub delivery: Delivery,
+    /// The configuration that this server's file asks for, if it names the group.
+    pub wanted: Option<Configuration>,
     /// What [`Action::Remember`](crate::Action::Remember) last asked to be kept.
-    pub remembered: Option<Epoch>,
+    pub note: Option<Note>,
+    /// What happens if no server remembers the group.
+    pub first_start: FirstStart,
     /// Where a learner puts messages that pile up behind a snapshot. Without one, a join starts
     /// over when they outgrow the budget.
     pub spill: Option<Box<dyn Spill>>,
+}
+
+/// How a group that no server remembers comes to start.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum FirstStart {
+    /// When an operator calls [`Node::init`](crate::Node::init).
+    WhenTold,
+    /// As soon as its whole roster is running. This is for development and tests, since a group that
+    /// has lost every disk starts in the same way, and says that it is new.
+    ByItself {
+        /// Servers outside the roster to ask first, in case the group is running on them.
+        neighbours: Vec<Name>,
+    },
 }
 
 /// A queue of records outside memory. It may fail at any time, which only restarts a join.

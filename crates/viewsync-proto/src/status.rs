@@ -1,7 +1,10 @@
 //! What a group looks like from one server, for whoever has to find out why it is stuck.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
+use crate::configuration::{Configuration, Identity};
 use crate::name::Name;
 use crate::view::{Member, View, ViewId};
 
@@ -10,8 +13,12 @@ use crate::view::{Member, View, ViewId};
 pub struct GroupStatus {
     /// The group's name.
     pub group: Name,
-    /// The servers that may be in it.
-    pub roster: Vec<Name>,
+    /// Which group of that name it is. `None` if this server does not remember it.
+    pub identity: Option<Identity>,
+    /// The newest roster and settings that this server knows to have been agreed.
+    pub configuration: Option<Arc<Configuration>>,
+    /// The roster and settings that this server's file asks for, if it names the group.
+    pub wanted: Option<Arc<Configuration>>,
     /// What this server is doing in it.
     pub phase: Phase,
     /// This server's current member, if it is one.
@@ -22,6 +29,10 @@ pub struct GroupStatus {
     pub state_as_of: Option<ViewId>,
     /// The servers that are holding things up. Empty when all is well.
     pub waiting_for: Vec<Wait>,
+    /// What an operator may have to do before this server can be in a primary.
+    pub needs: Option<Need>,
+    /// The servers that keep the group from reaching `wanted`. It goes on working meanwhile.
+    pub move_waits_for: Vec<Wait>,
     /// How long the oldest event that the application has not acknowledged has been waiting.
     pub lag_ms: u64,
     /// How long this member's oldest unstable send has been out.
@@ -32,6 +43,27 @@ pub struct GroupStatus {
     pub counters: Counters,
     /// The latest views that this server installed, oldest first.
     pub recent_views: Vec<ViewChange>,
+}
+
+impl GroupStatus {
+    /// The agreed roster or, failing that, the wanted one.
+    pub fn roster(&self) -> &[Name] {
+        self.configuration.as_ref().or(self.wanted.as_ref()).map_or(&[], |it| &it.roster)
+    }
+}
+
+/// Why a server cannot be in a primary, when waiting for other servers will not be enough.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Need {
+    /// No server remembers the group. It needs `init` if it is new, or `force` if it has lost everything.
+    Init,
+    /// Too few servers remember the group to be sure that it has not moved to others. It needs `force`.
+    Force,
+    /// This server is not on the agreed roster. The members' files must ask for it.
+    Admission,
+    /// The group has had two primaries, and both have stopped. One side must be discarded.
+    Choice,
 }
 
 /// What a server is doing in a group.
@@ -71,8 +103,12 @@ pub enum Why {
     Silent,
     /// Its application is behind.
     Lagging,
-    /// It is configured with another roster, which blocks forming anew.
-    RosterDiffers,
+    /// Its file asks for another roster, or other settings.
+    FileDiffers,
+    /// It is on the wanted roster, and is not a member yet.
+    NotJoined,
+    /// It holds the state of one of two primaries.
+    Diverged,
     /// It is the donor, and the state has not all arrived.
     Donating,
 }

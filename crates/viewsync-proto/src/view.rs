@@ -1,9 +1,11 @@
 //! Members, epochs and views: the story that a group agrees on.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::configuration::{Configuration, Identity};
 use crate::name::Name;
 
 /// The most servers that a roster, and so a view, can hold.
@@ -50,7 +52,7 @@ impl ViewId {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Origin {
-    /// No server remembered an earlier epoch, in memory or on disk.
+    /// The group was told to start, and no server remembered an earlier epoch.
     FirstStart,
     /// The founder provably belonged to the old epoch's last view, and had every stable message and
     /// every message of the views before that.
@@ -71,6 +73,12 @@ pub struct View {
     pub members: Vec<Member>,
     /// How this view's epoch began.
     pub origin: Origin,
+    /// Which group this is.
+    pub identity: Identity,
+    /// The roster and settings in force. The roster lists every member.
+    pub configuration: Arc<Configuration>,
+    /// Whether an operator forced this epoch on with its founder as the only server left.
+    pub(crate) sole_survivor: bool,
     /// Unstable bytes that all senders together may have out: what the smallest member can hold.
     pub(crate) window_bytes: u64,
 }
@@ -93,6 +101,8 @@ impl View {
     /// Whether a view that came off the wire is one that the protocol could have made.
     pub(crate) fn is_well_formed(&self) -> bool {
         (1..=MAX_MEMBERS).contains(&self.members.len())
+            && self.configuration.is_well_formed()
+            && self.members.iter().all(|member| self.configuration.lists(&member.server))
             && (self.members.iter().enumerate())
                 .all(|(rank, member)| self.rank_of_server(&member.server) == Some(rank))
     }
@@ -126,3 +136,26 @@ macro_rules! debug_as_display {
     )*};
 }
 debug_as_display!(Member, Epoch, ViewId);
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// Each letter is a server.
+    pub fn configuration(roster: &str) -> Arc<Configuration> {
+        Arc::new(Configuration::new(roster.chars().map(|it| it.to_string().parse().unwrap())))
+    }
+
+    pub fn view_of(members: &str, roster: &str) -> View {
+        let member = |server: &Name| Member { server: server.clone(), process: 1, stay: 1 };
+        View {
+            id: ViewId::default(),
+            members: configuration(members).roster.iter().map(member).collect(),
+            origin: Origin::FirstStart,
+            identity: Identity(1),
+            configuration: configuration(roster),
+            sole_survivor: false,
+            window_bytes: 0,
+        }
+    }
+}

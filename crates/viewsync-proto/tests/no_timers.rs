@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use viewsync_proto::{
-    Action, Config, ConnectionId, GroupConfig, GroupId, Name, Node, Outcome, Phase, Time,
+    Action, Config, Configuration, ConnectionId, FirstStart, GroupConfig, GroupId, Name, Node,
+    Outcome, Phase, Time,
 };
 
 type End = (usize, ConnectionId);
@@ -30,8 +31,9 @@ impl Mesh {
             let (name, seed) = ("g".parse::<Name>().unwrap(), random.u64(..));
             let (cluster, server, settings) = (name.clone(), server.clone(), Default::default());
             let mut node = Node::new(Config { cluster, server, seed, settings }, now);
-            let (roster, delivery) = (names.clone(), Default::default());
-            let config = GroupConfig { name, roster, delivery, remembered: None, spill: None };
+            let wanted = Some(Configuration::new(names.clone()));
+            let first_start = FirstStart::ByItself { neighbours: Vec::new() };
+            let config = GroupConfig { name, wanted, note: None, first_start, spill: None };
             let group = node.join(now, config).unwrap();
             (node, group)
         };

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use viewsync_proto::{Action, Config, Delivery, GroupConfig, Name, Node, Settings, Time};
+use viewsync_proto::{
+    Action, Config, Configuration, FirstStart, GroupConfig, Name, Node, Settings, Time,
+};
 
 /// How many seconds each dial of a silent peer lasts, given whether it connects.
 fn patience(connects: &[bool]) -> Vec<u64> {
@@ -12,12 +14,9 @@ fn patience(connects: &[bool]) -> Vec<u64> {
         Config { cluster: name("c"), server: name("a"), seed: 1, settings: Settings::default() };
     let mut node = Node::new(config, now);
     let roster = vec![name("a"), name("b")];
-    let delivery = Delivery::OnReceipt;
-    node.join(
-        now,
-        GroupConfig { name: name("g"), roster, delivery, remembered: None, spill: None },
-    )
-    .unwrap();
+    let (wanted, first_start) = (Some(Configuration::new(roster)), FirstStart::WhenTold);
+    node.join(now, GroupConfig { name: name("g"), wanted, note: None, first_start, spill: None })
+        .unwrap();
 
     let (mut dialled_at, mut lasted) = (now, Vec::new());
     while lasted.len() < connects.len() {

@@ -56,6 +56,8 @@ pub struct App {
     /// Whether it has heard of an epoch, from its disk or otherwise.
     remembers: bool,
     pub(crate) leaving: bool,
+    /// Its file has left it off the roster at some time, so it may be taken out of the group.
+    pub(crate) may_retire: bool,
     /// The protocol has announced events that have not been taken.
     readable: bool,
     taken: u64,
@@ -82,6 +84,7 @@ impl App {
             state_from: None,
             remembers,
             leaving: false,
+            may_retire: false,
             readable: false,
             taken: 0,
             acknowledged: 0,
@@ -308,7 +311,9 @@ impl App {
                 tell!("loads a snapshot");
                 (self.state, self.stage) = (state, Stage::Replaying);
             }
-            (Event::Left, stage) if self.leaving && !matches!(stage, Stage::Member { .. }) => {
+            (Event::Left, stage)
+                if (self.leaving || self.may_retire) && !matches!(stage, Stage::Member { .. }) =>
+            {
                 tell!("has left");
                 self.stage = Stage::Left;
             }

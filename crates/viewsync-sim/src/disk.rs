@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::task::Poll;
 
 use bytes::Bytes;
-use viewsync_proto::{Epoch, Spill};
+use viewsync_proto::Spill;
 
 use crate::dice::Dice;
 
@@ -24,11 +24,12 @@ impl Disk {
         dice.pick(&[Disk::Kept, Disk::Kept, Disk::Old, Disk::Empty])
     }
 
-    pub(crate) fn restore(self, written: &mut Vec<Epoch>) {
+    /// How many are left of the notes that were written.
+    pub(crate) fn keeps(self, written: usize) -> usize {
         match self {
-            Disk::Kept => {}
-            Disk::Old => written.truncate(written.len().saturating_sub(1)),
-            Disk::Empty => written.clear(),
+            Disk::Kept => written,
+            Disk::Old => written.saturating_sub(1),
+            Disk::Empty => 0,
         }
     }
 }

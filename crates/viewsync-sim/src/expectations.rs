@@ -42,9 +42,12 @@ pub(crate) fn overdue(
             let members = status.view.map(|view| (view.id, view.members));
             let (server, waits) = (server_name(server), status.waiting_for);
             tell!(
-                "{server} is {:?} as {:?} in {members:?}, waiting for {waits:?}",
+                "{server} is {:?} as {:?} in {members:?}, waiting for {waits:?} {:?} {:?}; roster {:?}",
                 status.phase,
-                status.me
+                status.me,
+                status.needs,
+                status.move_waits_for,
+                status.configuration.map(|it| it.roster.clone()),
             );
         }
     }
@@ -59,6 +62,11 @@ pub(crate) fn await_everyone(world: &mut World, operators: &mut [Operator]) -> C
     })
 }
 
+/// Likewise, but with no help from the operators.
+pub(crate) fn await_plan(world: &mut World, operators: &[Operator]) -> Checked {
+    await_that(world, "moves", PATIENCE, |world| absentee(world, operators))
+}
+
 /// Stops the load, waits until every question has its answer, and checks the end of the run.
 pub(crate) fn come_to_rest(world: &mut World, operators: &[Operator]) -> Checked {
     world.set_load(None);
@@ -71,9 +79,11 @@ pub(crate) fn come_to_rest(world: &mut World, operators: &[Operator]) -> Checked
 
 fn absentee(world: &World, operators: &[Operator]) -> Option<String> {
     operators.iter().enumerate().find_map(|(group, operator)| {
-        let roster = operator.roster();
-        let Some(view) = world.latest_view(group).filter(|view| view.members.len() == roster.len())
-        else {
+        let roster = operator.roster(world);
+        let is_planned = |view: &View| {
+            view.members.len() == roster.len() && *view.configuration == *operator.plan()
+        };
+        let Some(view) = world.latest_view(group).filter(|view| is_planned(view)) else {
             return Some(format!("g{group} has no view of its whole roster"));
         };
         roster.iter().find_map(|&server| not_settled_in(world, server, group, view))

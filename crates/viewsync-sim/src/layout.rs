@@ -1,10 +1,14 @@
 //! What a simulated fleet is made of.
 
-use viewsync_proto::{Delivery, Settings};
+use std::time::Duration;
+
+use viewsync_proto::{Configuration, Delivery, Name, Settings};
 
 use crate::agenda::{MS, Micros};
 use crate::dice::Dice;
 use crate::network::Wiring;
+
+const EVICT_AFTER: Micros = Configuration::EVICT_AFTER.as_micros() as Micros;
 
 /// How many runs in a thousand have a first group with this many members.
 const SIZES: [(u64, (u64, u64)); 8] = [
@@ -25,6 +29,10 @@ pub struct Layout {
     pub servers: Vec<Settings>,
     /// Each group's first roster, and its kind of delivery.
     pub groups: Vec<(Vec<usize>, Delivery)>,
+    /// The eviction timeouts that files may ask for. Every group begins with the first.
+    pub timeouts: Vec<Micros>,
+    /// Whether groups start without an operator's order.
+    pub starts_by_itself: bool,
     /// The network.
     pub wiring: Wiring,
     /// The longest that a process takes to get round to its input.
@@ -41,6 +49,8 @@ impl Layout {
         Layout {
             servers: vec![Settings::default(); servers],
             groups: vec![((0..servers).collect(), delivery)],
+            timeouts: vec![EVICT_AFTER],
+            starts_by_itself: true,
             wiring: Wiring { latency: MS, jitter: 0, buffer_bytes: 256 << 10, backs_off: false },
             turn_delay: 0,
             snapshot_ballast: 0,
@@ -48,9 +58,19 @@ impl Layout {
         }
     }
 
-    /// Whether every server waits as long for a silent member as it does by default.
+    pub(crate) fn file(
+        &self,
+        group: usize,
+        names: impl Fn(&[usize]) -> Vec<Name>,
+    ) -> Configuration {
+        let (roster, delivery) = &self.groups[group];
+        let evict_after = Duration::from_micros(self.timeouts[0]);
+        Configuration { delivery: *delivery, evict_after, ..Configuration::new(names(roster)) }
+    }
+
+    /// Whether every group waits as long for a silent member as it does by default.
     pub(crate) fn is_patient(&self) -> bool {
-        self.servers.iter().all(|server| server.evict_after == Settings::default().evict_after)
+        self.timeouts == [EVICT_AFTER]
     }
 
     /// The longest that a frame takes from one protocol to another, when nothing is wrong.
@@ -62,7 +82,8 @@ impl Layout {
     pub(crate) fn draw(dice: &mut Dice, size: Option<usize>) -> Layout {
         let (least, most) = dice.weighted(&SIZES);
         let size = size.unwrap_or(dice.between(least, most) as usize);
-        let servers = size + usize::from(size < 40 && dice.one_in(4));
+        let spare = if size < 40 { dice.weighted(&[(12, 0), (4, 1), (2, 2), (2, 3)]) } else { 0 };
+        let servers = size + spare;
         let groups = (0..dice.weighted(&[(17, 1), (2, 2), (1, 3)])).map(|group| {
             let mut roster = dice.shuffled(0..servers);
             roster.truncate(if group == 0 { size } else { 1 + dice.below(size) });
@@ -71,15 +92,14 @@ impl Layout {
         let groups = groups.collect();
         let budget = dice.pick(&[2 << 10, 8 << 10, 256 << 10, 8 << 20]) * size.max(4);
         let latency = dice.spread(20, 8 * MS);
-        let some_are_hasty = latency < MS && dice.one_in(12);
-        let settings = |_| Settings {
-            group_budget_bytes: budget * dice.pick(&[1, 1, 1, 2]),
-            evict_after: Settings::default().evict_after
-                / if some_are_hasty { dice.pick(&[1, 4]) } else { 1 },
-        };
+        let hasty = (latency < MS && dice.one_in(12)).then_some(EVICT_AFTER / 4);
+        let timeouts = dice.shuffled(hasty.into_iter().chain([EVICT_AFTER]));
+        let settings = |_| Settings { group_budget_bytes: budget * dice.pick(&[1, 1, 1, 2]) };
         Layout {
             servers: (0..servers).map(settings).collect(),
             groups,
+            timeouts,
+            starts_by_itself: false,
             wiring: Wiring {
                 latency,
                 jitter: latency * dice.pick(&[0, 1, 1, 3]),

@@ -30,14 +30,18 @@ enum Fault {
     Reset,
     Leave,
     AbortSnapshots,
-    ChangeRoster,
+    /// The operator changes its plan, and hands it out.
+    Edit,
+    /// One server gets a wrong file.
+    WrongFile,
+    Init,
     Force,
     /// No fault, but what makes one count: sends and barriers are in flight.
     Flurry,
 }
 
 /// With their weights. Every run allows at least one of the first four.
-const FAULTS: [(u64, Fault); 14] = [
+const FAULTS: [(u64, Fault); 16] = [
     (10, Fault::BadPaths),
     (4, Fault::Weather),
     (6, Fault::Crash),
@@ -49,7 +53,9 @@ const FAULTS: [(u64, Fault); 14] = [
     (3, Fault::Reset),
     (3, Fault::Leave),
     (1, Fault::AbortSnapshots),
-    (2, Fault::ChangeRoster),
+    (3, Fault::Edit),
+    (2, Fault::WrongFile),
+    (1, Fault::Init),
     (1, Fault::Force),
     (3, Fault::Flurry),
 ];
@@ -63,6 +69,7 @@ enum Plot {
     Mend(Vec<(usize, usize)>),
     Rejoin { server: usize, group: usize },
     Operate(usize),
+    Init(usize),
 }
 
 pub(crate) struct Nemesis<'a> {
@@ -114,8 +121,25 @@ impl<'a> Nemesis<'a> {
         for server in self.world.servers().filter(|server| !self.world.is_alive(*server)) {
             self.plots.after(self.dice.spread(1, 200 * MS), Plot::Restart(server));
         }
+        for group in self.world.groups().filter(|group| !self.world.has_run(*group)) {
+            self.plots.after(self.dice.between(0, duration / 2), Plot::Init(group));
+        }
         self.plots.after(self.dice.between(0, duration / 4), Plot::StrikeAtRandom);
         self.pursue(duration)
+    }
+
+    /// Edits the files, and rages while the group moves. Wrong files and reboots are always among the
+    /// faults, since a roster is at most risk when the servers that knew of it forget.
+    pub fn move_house(mut self, group: usize, duration: Micros) -> Checked {
+        self.faults.extend([(4, Fault::WrongFile), (4, Fault::Edit), (6, Fault::Outage)]);
+        self.faults.push((6, Fault::Partition));
+        let victim = self.anyone();
+        if self.dice.one_in(2) {
+            let fault = self.dice.pick(&[Fault::Pause, Fault::Vanish, Fault::Partition]);
+            self.inflict(fault, victim, group)?;
+        }
+        self.inflict(Fault::Edit, victim, group)?;
+        self.rage(duration)
     }
 
     /// Provokes one view change while messages are unevenly spread, strikes a few times in the
@@ -185,8 +209,12 @@ impl<'a> Nemesis<'a> {
                 paths.into_iter().for_each(|(from, to)| self.world.set_path(from, to, Path::Open));
             }
             Plot::Rejoin { server, group } => self.world.join(server, group),
+            Plot::Init(group) => {
+                let server = self.anyone();
+                self.operators[group].init(self.world, server);
+            }
             Plot::Operate(group) => {
-                if self.operators[group].step(self.world, &mut self.dice) {
+                if self.operators[group].step(self.world) {
                     self.plots.after(self.dice.spread(MS, 100 * MS), Plot::Operate(group));
                 }
             }
@@ -251,14 +279,18 @@ impl<'a> Nemesis<'a> {
                 self.undo_later(Plot::Rejoin { server: victim, group });
             }
             Fault::AbortSnapshots => self.world.abort_snapshots(victim, group),
-            Fault::ChangeRoster => {
-                self.operators[group].toggle(self.world, &mut self.dice, victim);
+            Fault::WrongFile => self.operators[group].slip(self.world, &mut self.dice, victim),
+            Fault::Init => self.operators[group].init(self.world, victim),
+            Fault::Edit => {
+                self.operators[group].edit(self.world, &mut self.dice, victim);
                 self.plots.after(0, Plot::Operate(group));
             }
             Fault::Force => {
-                let roster = self.operators[group].roster().iter().copied();
-                let gone: Vec<_> = roster.filter(|server| !self.world.is_alive(*server)).collect();
-                if self.world.force(victim, group, &gone) {
+                let waits =
+                    self.world.status(victim, group).into_iter().flat_map(|it| it.waiting_for);
+                let awaited = waits.map(|wait| self.world.server_named(&wait.server));
+                let gone: Vec<_> = awaited.filter(|server| !self.world.is_alive(*server)).collect();
+                if self.operators[group].force(self.world, victim, &gone) {
                     self.condemned.extend(gone);
                 }
             }

@@ -1,67 +1,149 @@
-//! Changes a roster one server at a time, as the protocol's assumption demands: a server is in
-//! everyone's configuration before it joins, and stays there until it has left.
+//! Edits fleet files with no care at all, and gives the orders that a group asks for.
+//!
+//! Nothing protects the protocol from its edits: any server may get any file at any moment. Its orders
+//! are truthful, since `init` and `force` are an operator's word for what no server can know.
 
+use std::time::Duration;
+
+use viewsync_proto::{Configuration, Delivery, GroupStatus, Need, Phase};
+
+use crate::agenda::{Micros, SECOND};
 use crate::dice::Dice;
 use crate::world::World;
 
-/// The person who looks after one group's roster.
+/// The person who looks after one group.
 pub(crate) struct Operator {
     group: usize,
-    /// The roster that everyone has, or is being given.
-    roster: Vec<usize>,
-    job: Option<Job>,
+    /// The file that everyone is meant to have.
+    plan: Configuration,
+    /// Every plan before it.
+    old_plans: Vec<Configuration>,
+    /// These servers have yet to be given the plan, the last one first.
+    behind: Vec<usize>,
     /// Dead servers that it is willing to declare gone for good, and those that it has.
     given_up: Vec<usize>,
     declared: Vec<usize>,
-}
-
-enum Job {
-    /// This server has been told to leave, and nobody else has been told anything.
-    Retiring(usize),
-    /// These servers have yet to be given the roster, the last one first.
-    RollingOut(Vec<usize>),
+    /// The one server that it has told to start the group, while that process lives.
+    starter: Option<(usize, u64)>,
+    forced_at: Option<Micros>,
+    has_edited: bool,
 }
 
 impl Operator {
     pub fn new(world: &World, group: usize) -> Operator {
-        let roster = world.layout().groups[group].0.clone();
-        Operator { group, roster, job: None, given_up: Vec::new(), declared: Vec::new() }
-    }
-
-    pub fn roster(&self) -> &[usize] {
-        &self.roster
-    }
-
-    /// Begins to add the server to the roster, or to remove it if it is there.
-    pub fn toggle(&mut self, world: &mut World, dice: &mut Dice, server: usize) {
-        if self.job.is_some() || is_paused(world, server) {
-            return;
-        }
-        if !self.roster.contains(&server) {
-            let order = [vec![server], dice.shuffled(self.roster.clone())].concat();
-            self.roster.push(server);
-            self.job = Some(Job::RollingOut(order));
-        } else if self.roster.len() > 1 {
-            world.set_roster(server, self.group, &[]);
-            self.job = Some(Job::Retiring(server));
+        let (old_plans, behind, given_up, declared, starter, forced_at) = Default::default();
+        let plan = world.first_file(group);
+        Operator {
+            group,
+            plan,
+            old_plans,
+            behind,
+            given_up,
+            declared,
+            starter,
+            forced_at,
+            has_edited: false,
         }
     }
 
-    /// Takes the next step, if it can be taken. Says whether there is more to do.
-    pub fn step(&mut self, world: &mut World, dice: &mut Dice) -> bool {
-        match &mut self.job {
-            Some(Job::Retiring(server)) if world.app(*server, self.group).is_none() => {
-                self.roster.retain(|listed| listed != server);
-                self.job = Some(Job::RollingOut(dice.shuffled(self.roster.clone())));
+    pub fn plan(&self) -> &Configuration {
+        &self.plan
+    }
+
+    /// Whether any server has ever had another file than the first.
+    pub fn has_edited(&self) -> bool {
+        self.has_edited
+    }
+
+    /// The servers that it wants in the group.
+    pub fn roster(&self, world: &World) -> Vec<usize> {
+        world.servers_on(&self.plan)
+    }
+
+    /// Changes its plan, whether or not the last has been carried out, and begins to hand it out.
+    pub fn edit(&mut self, world: &mut World, dice: &mut Dice, server: usize) {
+        if world.has_run(self.group) {
+            let plan = self.draw(world, dice, server);
+            self.has_edited = true;
+            self.old_plans.push(std::mem::replace(&mut self.plan, plan));
+            self.behind = dice.shuffled(world.servers());
+            // Now and then some servers are forgotten until the end of the bout.
+            let forgotten = if dice.one_in(3) { dice.between(1, 2) as usize } else { 0 };
+            self.behind.truncate(self.behind.len().saturating_sub(forgotten));
+            if dice.one_in(2) {
+                while self.step(world) {}
             }
-            Some(Job::RollingOut(order)) => match order.pop_if(|next| !is_paused(world, *next)) {
-                Some(server) => world.set_roster(server, self.group, &self.roster),
-                None if order.is_empty() => self.job = None,
-                None => {}
-            },
-            Some(Job::Retiring(_)) | None => {}
         }
-        self.job.is_some()
+    }
+
+    /// Gives one server a file that no other has: an old one, one without the group, or a new mistake.
+    pub fn slip(&mut self, world: &mut World, dice: &mut Dice, server: usize) {
+        if world.has_run(self.group) {
+            let file = match dice.below(4) {
+                0 => None,
+                1 | 2 if !self.old_plans.is_empty() => {
+                    Some(self.old_plans[dice.below(self.old_plans.len())].clone())
+                }
+                _ => Some(self.draw(world, dice, server)),
+            };
+            self.has_edited = true;
+            world.set_file(server, self.group, file);
+        }
+    }
+
+    fn draw(&self, world: &World, dice: &mut Dice, server: usize) -> Configuration {
+        let (mut plan, mut roster) = (self.plan.clone(), self.roster(world));
+        let spare: Vec<_> = world.servers().filter(|it| !roster.contains(it)).collect();
+        match dice.weighted(&[
+            (4, "toggle"),
+            (3, "swap"),
+            (3, "others"),
+            (3, "any"),
+            (2, "undo"),
+            (2, ""),
+        ]) {
+            "toggle" if roster.contains(&server) => roster.retain(|it| *it != server),
+            "toggle" => roster.push(server),
+            "swap" if !spare.is_empty() => {
+                let replaced = dice.below(roster.len());
+                roster[replaced] = dice.pick(&spare);
+            }
+            "others" => roster = spare,
+            "any" => roster = world.servers().filter(|_| dice.one_in(2)).collect(),
+            "undo" => return self.old_plans.last().unwrap_or(&self.plan).clone(),
+            _ => {}
+        }
+        if roster.is_empty() {
+            roster.push(server);
+        }
+        if dice.one_in(3) {
+            plan.delivery = dice.pick(&[Delivery::OnReceipt, Delivery::Safe]);
+            plan.evict_after = Duration::from_micros(dice.pick(&world.layout().timeouts));
+        }
+        plan.with_roster(world.names(&roster))
+    }
+
+    /// Gives the plan to one more server. Says whether there are others to come.
+    pub fn step(&mut self, world: &mut World) -> bool {
+        if let Some(server) = self.behind.pop() {
+            world.set_file(server, self.group, Some(self.plan.clone()));
+        }
+        !self.behind.is_empty()
+    }
+
+    /// Gives every server the plan at once.
+    pub fn settle(&mut self, world: &mut World) {
+        self.behind = world.servers().collect();
+        while self.step(world) {}
+    }
+
+    /// Tells a server to start the group, if that has never run and no other may be starting it.
+    pub fn init(&mut self, world: &mut World, server: usize) {
+        let starter = self.starter.filter(|&(server, life)| world.life_of(server) == Some(life));
+        let server = starter.map_or(server, |(server, _)| server);
+        if !world.has_run(self.group) && world.init(server, self.group) {
+            self.starter = world.life_of(server).map(|life| (server, life));
+        }
     }
 
     /// These servers will not be restarted, so it may force the group on without them.
@@ -69,44 +151,66 @@ impl Operator {
         (self.given_up, self.declared) = (dead, Vec::new());
     }
 
-    /// Forces the group on if it waits only for servers that are gone.
-    ///
-    /// Servers that were taken off the roster must need no such help, unless they could be a majority
-    /// of some view or its successor: whoever knows no later one takes them for a primary, cut off.
-    pub fn look_in(&mut self, world: &mut World) {
-        let retired = |server: &usize| !self.roster.contains(server);
-        let outvoted = world.decided(self.group).any(|view| {
-            world.servers_of(view).into_iter().filter(retired).count() > view.majority() / 2
-        });
-        if self.given_up.is_empty() && !outvoted {
-            return;
+    /// Tells a server that these dead ones are gone. It first makes sure that the group is not running
+    /// on servers which that one does not know of, and that the dead cannot come back knowing better.
+    pub fn force(&mut self, world: &mut World, server: usize, gone: &[usize]) -> bool {
+        let Some(status) = world.status(server, self.group) else { return false };
+        let known: Vec<_> = status.roster().iter().map(|it| world.server_named(it)).collect();
+        let agreed = world.agreed_roster(self.group);
+        let takes_part = |it: &&usize| world.app(**it, self.group).is_some();
+        let is_elsewhere = agreed.iter().filter(takes_part).any(|it| !known.contains(it));
+        let taken = !is_elsewhere && world.force(server, self.group, gone);
+        if taken && agreed != known {
+            let dead: Vec<_> = world.servers().filter(|it| !world.is_alive(*it)).collect();
+            dead.into_iter().for_each(|it| world.scrap_disk(it, self.group));
         }
-        for &server in &self.roster {
-            let waits = world.status(server, self.group).into_iter().flat_map(|s| s.waiting_for);
-            let mut gone: Vec<usize> = waits.map(|wait| world.server_named(&wait.server)).collect();
-            if !gone.is_empty() && gone.iter().all(|s| self.given_up.contains(s) || retired(s)) {
+        taken
+    }
+
+    /// Does what `status` would tell it to. All the servers that it has not given up on are healed.
+    pub fn look_in(&mut self, world: &mut World) {
+        let running: Vec<_> = world.servers().filter(|it| world.is_running(*it)).collect();
+        let statuses = running.iter().filter_map(|&it| Some((it, world.status(it, self.group)?)));
+        let statuses: Vec<_> = statuses.collect();
+        self.lend_files(world, &statuses);
+        for (server, status) in &statuses {
+            let waits = status.waiting_for.iter().map(|wait| world.server_named(&wait.server));
+            let mut gone: Vec<_> = waits.filter(|it| !world.is_alive(*it)).collect();
+            let is_lost = match status.needs {
+                Some(Need::Init) if !world.has_run(self.group) && gone.is_empty() => {
+                    self.init(world, *server);
+                    continue;
+                }
+                Some(Need::Init | Need::Force) => world.is_mostly_forgotten(self.group, status),
+                _ => false,
+            };
+            let is_due = self.forced_at.is_none_or(|at| world.now() - at >= SECOND / 2);
+            if gone.iter().all(|it| self.given_up.contains(it))
+                && (!gone.is_empty() || is_lost && is_due)
+            {
                 gone.extend(&self.declared);
                 gone.sort();
                 gone.dedup();
-                let taken = world.force(server, self.group, &gone);
+                let taken = self.force(world, *server, &gone);
                 self.declared = if taken { gone } else { Vec::new() };
+                self.forced_at = taken.then_some(world.now()).or(self.forced_at);
             }
         }
     }
 
-    /// Makes every configuration agree at once. No server of the roster may be paused.
-    pub fn settle(&mut self, world: &mut World) {
-        let behind = match self.job.take() {
-            Some(Job::Retiring(server)) => vec![server],
-            Some(Job::RollingOut(order)) => order,
-            None => return,
-        };
-        for server in behind.into_iter().rev() {
-            world.set_roster(server, self.group, &self.roster);
+    /// A server that is still on the roster takes no part if it has lost its disk and its file no
+    /// longer lists it. If the group cannot do without it, it gets the old file until it is a member.
+    fn lend_files(&self, world: &mut World, statuses: &[(usize, GroupStatus)]) {
+        let is_member = |it: &GroupStatus| matches!(it.phase, Phase::Primary | Phase::Flushing);
+        let members: Vec<_> = statuses.iter().filter(|(_, it)| is_member(it)).collect();
+        for server in world.servers() {
+            let name = &world.names(&[server])[0];
+            let mut rosters = statuses.iter().filter_map(|(_, it)| it.configuration.as_deref());
+            let needed = rosters.find(|it| it.lists(name)).filter(|_| members.len() < 2);
+            let is_out = world.app(server, self.group).is_none()
+                || world.file(server, self.group) != Some(&self.plan);
+            let lent = needed.filter(|_| is_out && !self.plan.lists(name));
+            world.set_file(server, self.group, Some(lent.unwrap_or(&self.plan).clone()));
         }
     }
-}
-
-fn is_paused(world: &World, server: usize) -> bool {
-    world.is_alive(server) && !world.is_running(server)
 }

@@ -106,7 +106,11 @@ impl Recovery<'_> {
 
     /// Brings back the whole roster or, now and then, the living ones and an operator's word.
     fn heal_roster(&mut self) -> Vec<usize> {
-        let roster = self.operator.roster().to_vec();
+        // Any server may be on a roster that somebody still goes by.
+        let roster: Vec<_> = match self.operator.has_edited() {
+            true => self.world.servers().collect(),
+            false => self.operator.roster(self.world),
+        };
         let (living, dead): (Vec<usize>, _) = roster.iter().partition(|s| self.world.is_alive(**s));
         let forced = !living.is_empty() && !dead.is_empty() && self.dice.one_in(5);
         let chosen = if forced { living } else { roster };

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use viewsync_proto::{Origin, View};
 
 use crate::agenda::{MS, Micros, SECOND};
 use crate::calm::Calm;
 use crate::dice::Dice;
-use crate::expectations::{await_everyone, come_to_rest};
+use crate::expectations::{await_everyone, await_plan, come_to_rest};
 use crate::hunt::hunt;
 use crate::layout::{Layout, Load};
 use crate::marks::{Mark, Verbosity, tell};
@@ -22,6 +25,9 @@ use crate::world::World;
 pub struct Report {
     /// The first promise that was broken, if any was.
     pub violation: Option<Violation>,
+    /// Whether the run ended early, in the one case that the promises leave out: servers whose disks
+    /// and files had both lost a later roster formed the group anew.
+    pub excused: bool,
     /// How many servers there were.
     pub servers: usize,
     /// How long the run lasted, in simulated time.
@@ -56,12 +62,18 @@ pub fn run(seed: u64, options: Options) -> Report {
         let detail = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic").into();
         Err(Violation { promise: "no-crash", detail })
     });
+    let is_excused = |it: &Violation| world.has_forgotten_a_roster() && it.promise != "no-crash";
+    let (excused, violation) = match result.clone().err() {
+        Some(violation) if is_excused(&violation) => (true, None),
+        violation => (false, violation),
+    };
     Report {
+        excused,
         servers: world.servers().len(),
         duration: world.now(),
         steps: world.steps(),
-        recovery: result.clone().unwrap_or(0),
-        violation: result.err(),
+        recovery: result.unwrap_or(0),
+        violation,
         reached: world.reached().clone(),
     }
 }
@@ -113,11 +125,18 @@ enum Trouble {
     Hunt,
     /// A rage in whatever corner a hunt has driven the group into.
     HuntAndRage,
+    /// A rage while the group moves to another roster.
+    Move,
 }
 
 /// With their weights.
-const TROUBLES: [(u64, Trouble); 4] =
-    [(4, Trouble::Rage), (2, Trouble::Ambush), (12, Trouble::Hunt), (2, Trouble::HuntAndRage)];
+const TROUBLES: [(u64, Trouble); 5] = [
+    (5, Trouble::Move),
+    (4, Trouble::Rage),
+    (2, Trouble::Ambush),
+    (12, Trouble::Hunt),
+    (2, Trouble::HuntAndRage),
+];
 
 impl Trouble {
     fn cause(
@@ -131,6 +150,9 @@ impl Trouble {
         match self {
             Trouble::Rage => Nemesis::new(world, operators, dice.fork()).rage(duration),
             Trouble::Ambush => Nemesis::new(world, operators, dice.fork()).ambush(duration),
+            Trouble::Move => {
+                Nemesis::new(world, operators, dice.fork()).move_house(group, duration)
+            }
             Trouble::Hunt => {
                 // Most of a run's time goes on its load, and a hunt makes its own sends.
                 if !dice.one_in(4) {
@@ -160,6 +182,8 @@ fn bout(
     let mut recovery = 0;
     if opening == Opening::Formed && world.layout().is_patient() && dice.one_in(6) {
         dice.pick(&Calm::ALL).visit(world, dice)?;
+    } else if opening != Opening::Unformed && world.layout().is_patient() && dice.one_in(16) {
+        calm_move(world, operators, dice)?;
     } else {
         let group = dice.below(operators.len());
         let trouble =
@@ -172,6 +196,25 @@ fn bout(
     world.set_load(dice.one_in(2).then_some(Load::LIGHT));
     restore(world, operators, dice)?;
     Ok(recovery)
+}
+
+/// With no fault, any edit is carried out under load, and loses nothing.
+fn calm_move(world: &mut World, operators: &mut [Operator], dice: &mut Dice) -> Checked {
+    come_to_rest(world, operators)?;
+    world.set_load(Some(Load { gap: 20 * MS, burst: 2, bytes: 200 }));
+    let (group, server) = (dice.below(operators.len()), dice.below(world.servers().len()));
+    let before: Vec<_> = world.history(group).map(|view| view.id.epoch).collect();
+    operators[group].edit(world, dice, server);
+    operators[group].settle(world);
+    await_plan(world, operators)?;
+    // Only the last step to a roster of one needs a new epoch.
+    let is_harmless = |view: &&Arc<View>| {
+        before.contains(&view.id.epoch)
+            || view.origin == Origin::NothingLost && operators[group].plan().roster.len() == 1
+    };
+    let harmful = world.history(group).find(|view| !is_harmless(view));
+    require!(harmful.is_none(), "calm", "an edit alone led to {harmful:?}");
+    Ok(())
 }
 
 /// Heals everything, and waits until every server is in all its groups.

@@ -7,16 +7,17 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tokio::net::TcpListener;
-use viewsync_proto::Time;
+use viewsync_proto::{GroupId, Name, Time};
 
 use crate::answer::Answer;
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, Notes};
 use crate::net::Network;
 use crate::pace;
 use crate::state::{Chore, Shared};
 
-/// How long a view waits for its epoch to reach the disk. No promise rests on a disk.
-const EPOCH_WRITE_LIMIT: Duration = Duration::from_secs(1);
+/// How long a view waits for its note to reach the disk. No promise rests on a disk.
+const NOTE_WRITE_LIMIT: Duration = Duration::from_secs(1);
+const NOTE_RETRY: Duration = Duration::from_millis(500);
 /// Stands in for a deadline of "never".
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 /// The protocol's shortest timeout on the path of ordinary messages.
@@ -73,20 +74,27 @@ impl Driver {
             Chore::Dial { connection, server } => {
                 tokio::spawn(self.network.clone().dial(connection, server));
             }
-            Chore::Remember { id, group, epoch } => {
-                let (shared, data_dir) = (self.shared.clone(), self.data_dir.clone());
-                tokio::spawn(async move {
-                    if let Some(dir) = data_dir {
-                        let write =
-                            tokio::task::spawn_blocking(move || dir.remember(&group, epoch));
-                        let _ = tokio::time::timeout(EPOCH_WRITE_LIMIT, write).await;
-                    }
-                    if let Some(mut state) = shared.lock() {
-                        state.epoch_written(id);
-                    }
-                });
+            Chore::Remember { id, group, note } => {
+                let notes = self.data_dir.as_ref().map(|dir| dir.notes.clone());
+                notes.iter().for_each(|notes| notes.queue(&group, note.clone()));
+                tokio::spawn(write_note(self.shared.clone(), notes, id, group));
             }
         }
+    }
+}
+
+/// The group's next view waits for the first attempt. The rest go on for as long as the server runs.
+async fn write_note(shared: Arc<Shared>, notes: Option<Arc<Notes>>, id: GroupId, group: Name) {
+    let attempt = || {
+        let (notes, group) = (notes.clone(), group.clone());
+        tokio::task::spawn_blocking(move || notes.is_none_or(|notes| notes.write(&group)))
+    };
+    let first = tokio::time::timeout(NOTE_WRITE_LIMIT, attempt()).await;
+    let mut is_written = matches!(first, Ok(Ok(true)));
+    shared.lock().into_iter().for_each(|mut state| state.note_written(id));
+    while !is_written && shared.lock().is_some() {
+        tokio::time::sleep(NOTE_RETRY).await;
+        is_written = attempt().await.unwrap_or(false);
     }
 }
 

@@ -1,9 +1,9 @@
-//! Why a server could not start, join, reload or force.
+//! Why a server could not start, join or reload, or carry out an order.
 
 use std::io;
 use std::net::SocketAddr;
 
-use viewsync_proto::{ForceError, JoinError, Name, Wait};
+use viewsync_proto::{ForceError, InitError, JoinError, MAX_MEMBERS, Name, Wait, Why};
 
 use crate::tls::TlsError;
 
@@ -43,11 +43,26 @@ pub enum Error {
     /// A reload would turn TLS on, and a plain restart would part this server from its peers.
     #[error("a reload cannot add [tls]: {}", crate::tls::HOW_TO_TURN_ON)]
     TlsNeedsRestarts,
+    /// A group's old and new rosters would not fit in one view.
+    #[error(
+        "group {0} would have more than {MAX_MEMBERS} servers on the way to its new roster: \
+         take some off in one edit, and add the rest in another"
+    )]
+    MoveTooLarge(Name),
+    /// The group cannot be started.
+    #[error(transparent)]
+    Init(#[from] InitError),
+    /// The group cannot be removed, since it would only come back.
+    #[error("this server's fleet file still puts it in group {0}: take the group out, and reload")]
+    StillWanted(Name),
+    /// The group has been dropped, but a restart would bring it back.
+    #[error("cannot delete the note of group {0} from the data directory: {1}")]
+    NoteRemains(Name, io::Error),
     /// The group cannot be forced to form anew.
     #[error(transparent)]
     Force(#[from] ForceError),
-    /// The group was forced, but did not form.
-    #[error("the group has not formed anew{}", waiting_for(.0))]
+    /// The group was started or forced, but did not form.
+    #[error("the group has not formed{}", waiting_for(.0))]
     NotFormed(Vec<Wait>),
     /// The server has been shut down.
     #[error("the server has been shut down")]
@@ -55,9 +70,13 @@ pub enum Error {
 }
 
 fn waiting_for(waits: &[Wait]) -> String {
-    let servers: Vec<&str> = waits.iter().map(|wait| Name::as_ref(&wait.server)).collect();
-    if servers.is_empty() {
-        return String::new();
-    }
-    format!(": it waits for {}, which must answer or be named as gone", servers.join(", "))
+    let reason = |Wait { server, why }: &Wait| match why {
+        Why::FileDiffers => format!("{server} has another fleet file"),
+        Why::Diverged => format!("{server} holds the state of one of two primaries"),
+        Why::Lagging => format!("the application at {server} is behind"),
+        Why::Donating => format!("{server} has not handed over its state"),
+        Why::Crashed | Why::Silent | Why::NotJoined => format!("{server} does not answer"),
+    };
+    let reasons: Vec<_> = waits.iter().map(reason).collect();
+    if reasons.is_empty() { String::new() } else { format!(": {}", reasons.join(", ")) }
 }

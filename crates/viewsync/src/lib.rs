@@ -44,7 +44,8 @@ pub use server::{Server, ServerBuilder, ServerStatus};
 pub use snapshot::SnapshotWriter;
 pub use toml;
 pub use viewsync_proto::{
-    BadName, Change, Counters, Delivery, Epoch, ForceError, GroupStatus, JoinError, MAX_MEMBERS,
-    MAX_MESSAGE_BYTES, Member, Name, Origin, Outcome, PeerStatus, Phase, Refusal, SendError,
-    SnapshotError, View, ViewChange, ViewId, Wait, Why,
+    BadName, Change, Configuration, Counters, Delivery, Epoch, ForceError, GroupStatus, Identity,
+    InitError, JoinError, MAX_APP_BYTES, MAX_MEMBERS, MAX_MESSAGE_BYTES, Member, Name, Need,
+    Origin, Outcome, PeerStatus, Phase, Refusal, SendError, SnapshotError, View, ViewChange,
+    ViewId, Wait, Why,
 };

@@ -62,6 +62,7 @@ impl Site {
     fn fleet_for(&self, server: usize) -> Result<Fleet> {
         let layout = &self.layout;
         let mut fleet = Fleet::builder(CLUSTER)
+            .auto_init(true)
             .settings(layout.scenario.settings.clone())
             .listen(layout.server_name(server), self.network.listen(layout, server));
         fleet = match &self.certificates {

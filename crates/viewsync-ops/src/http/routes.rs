@@ -82,7 +82,6 @@ impl Port {
     pub(crate) fn tick(&self, period: Duration) {
         let groups = self.server.status().groups;
         lock(&self.waited).sample(&groups, period);
-        lock(&self.reloader).trim_rosters(&groups);
     }
 
     pub(super) async fn respond(&self, request: Request<Incoming>, private: bool) -> Response {

@@ -18,7 +18,11 @@ fn status(phase: Phase, number: u64, members: &str, waits: &[(char, Why)]) -> Gr
         json!({ "id": id(number), "members": members, "origin": "first_start", "window_bytes": 1 });
     GroupStatus {
         group: name("g"),
-        roster: "abcde".chars().map(name).collect(),
+        identity: None,
+        configuration: Some(viewsync::Configuration::new("abcde".chars().map(name)).into()),
+        wanted: None,
+        needs: None,
+        move_waits_for: Vec::new(),
         phase,
         me: None,
         view: Some(serde_json::from_value(view).unwrap()),

@@ -1,31 +1,26 @@
-//! What every part of a group is handed: the time, the links, and a way to be woken again.
+//! All that a part of a group can do to the world outside it.
+//!
+//! It can read the time and ask to be woken, send to a peer, ask how a peer's link is doing, and
+//! tell the driver of results. The links and the server's own state are not otherwise in reach.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::action::{Action, GroupId};
-use crate::link::{Lane, Links};
+use crate::action::{Action, BarrierId, GroupId, Outcome, Refusal, Ticket};
+use crate::configuration::{Identity, Note};
+use crate::link::{Lane, Links, Source, Stopwatch};
 use crate::name::Name;
 use crate::ranks::{Rank, Ranks};
-use crate::settings::{Delivery, Settings};
+use crate::settings::{Settings, Timing};
 use crate::time::Time;
 use crate::view::{Member, View, ViewId};
-use crate::wire::{self, Anew, Frame, GroupKey, Head, InView, Message, Transfer};
+use crate::wire::{Frame, GroupKey, Head, InView, Message, Recovery, Transfer};
 
-/// What is configured about a group, rather than agreed.
-pub(crate) struct Charter {
+/// What a group goes by: towards the driver, in logs, and on the wire.
+pub(crate) struct Label {
     pub id: GroupId,
     pub name: Name,
     pub key: GroupKey,
-    /// Sorted, and with no name twice.
-    pub roster: Vec<Name>,
-    pub delivery: Delivery,
-}
-
-impl Charter {
-    pub fn roster_digest(&self) -> u64 {
-        wire::digest(self.roster.iter().map(|name| &**name))
-    }
 }
 
 /// What all the groups of a server share.
@@ -36,26 +31,77 @@ pub(crate) struct Host {
     pub rng: fastrand::Rng,
     pub actions: VecDeque<Action>,
     pub last_stay: u32,
-    /// Whether some group has come to need other peers.
+    /// Whether some group has come to need other peers, or another timing.
     pub peers_changed: bool,
 }
 
 pub(crate) struct Context<'a> {
     pub now: Time,
-    pub charter: &'a Charter,
-    pub host: &'a mut Host,
-    pub links: &'a mut Links,
+    label: &'a Label,
+    timing: Timing,
+    host: &'a mut Host,
+    links: &'a mut Links,
     /// When the group is polled next, at the latest.
-    pub deadline: &'a mut Time,
+    deadline: &'a mut Time,
 }
 
+impl<'a> Context<'a> {
+    pub fn new(
+        now: Time,
+        label: &'a Label,
+        timing: Timing,
+        host: &'a mut Host,
+        links: &'a mut Links,
+        deadline: &'a mut Time,
+    ) -> Context<'a> {
+        Context { now, label, timing, host, links, deadline }
+    }
+
+    /// For a part that is polled only when its own timers are due.
+    pub fn with_deadline<'b>(&'b mut self, deadline: &'b mut Time) -> Context<'b> {
+        Context { deadline, host: self.host, links: self.links, ..*self }
+    }
+
+    pub fn group(&self) -> &Name {
+        &self.label.name
+    }
+
+    pub fn server(&self) -> &Name {
+        &self.host.server
+    }
+
+    /// Where a message comes from that this server sends to itself.
+    pub fn own_source(&self) -> Source {
+        Source { server: self.host.server.clone(), process: self.host.process }
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.host.settings
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.host.rng.u64(..)
+    }
+
+    /// A name that this server has never gone by.
+    pub fn new_member(&mut self) -> Member {
+        self.host.last_stay = self.host.last_stay.wrapping_add(1);
+        Member {
+            server: self.host.server.clone(),
+            process: self.host.process,
+            stay: self.host.last_stay,
+        }
+    }
+}
+
+/// Time.
 impl Context<'_> {
     pub fn beat(&self) -> Duration {
-        self.host.settings.beat()
+        self.timing.beat()
     }
 
     pub fn evict_after(&self) -> Duration {
-        self.host.settings.evict_after
+        self.timing.evict_after
     }
 
     /// Whether `moment` has come. If not, the group is polled again when it does.
@@ -80,27 +126,21 @@ impl Context<'_> {
     pub fn jitter(&mut self, most: Duration) -> Duration {
         most.mul_f64(self.host.rng.f64())
     }
+}
 
-    pub fn act(&mut self, action: Action) {
-        self.host.actions.push_back(action);
-    }
-
-    /// A name that this server has never gone by.
-    pub fn new_member(&mut self) -> Member {
-        self.host.last_stay = self.host.last_stay.wrapping_add(1);
-        Member {
-            server: self.host.server.clone(),
-            process: self.host.process,
-            stay: self.host.last_stay,
-        }
-    }
-
+/// Sending. A frame for a server that has no connection is dropped, as is one for this server.
+impl Context<'_> {
     pub fn frame(&self, message: &Message) -> Frame {
-        Frame::new(&Head::Group(self.charter.key, message))
+        Frame::new(&Head::Group(self.label.key, message))
     }
 
     pub fn send(&mut self, to: &Name, message: &Message) {
         self.links.send(to, self.frame(message));
+    }
+
+    pub fn send_to_all<'n>(&mut self, to: impl IntoIterator<Item = &'n Name>, message: &Message) {
+        let frame = self.frame(message);
+        to.into_iter().for_each(|server| self.links.send(server, frame.clone()));
     }
 
     pub fn send_in(&mut self, view: ViewId, to: &Name, body: InView) {
@@ -111,23 +151,81 @@ impl Context<'_> {
         self.send_in(view.id, &view.members[to].server, body);
     }
 
-    /// This server is skipped if it is among them.
     pub fn send_to_ranks(&mut self, view: &View, to: Ranks, body: InView) {
-        let frame = self.frame(&Message::InView(view.id, body));
-        for rank in to.iter() {
-            self.links.send(&view.members[rank].server, frame.clone());
-        }
+        let servers = to.iter().map(|rank| &view.members[rank].server);
+        self.send_to_all(servers, &Message::InView(view.id, body));
     }
 
     pub fn send_transfer(&mut self, to: &Name, transfer: u64, body: Transfer) {
         self.send(to, &Message::Transfer(transfer, body));
     }
 
-    pub fn send_anew(&mut self, to: &Name, body: Anew) {
-        self.send(to, &Message::Anew(body));
+    pub fn send_recovery(&mut self, to: &Name, identity: Option<Identity>, body: Recovery) {
+        self.send(to, &Message::Recovery(identity, body));
     }
 
-    pub fn data_lane(&self) -> Lane {
-        Lane::Data(self.charter.key)
+    /// If not, the group is polled again when there may be.
+    pub fn has_room(&mut self, to: &Name, lane: fn(GroupKey) -> Lane) -> bool {
+        self.links.has_room(to, lane(self.label.key))
+    }
+
+    pub fn send_bulk(&mut self, to: &Name, lane: fn(GroupKey) -> Lane, frame: Frame) {
+        self.links.send_bulk(to, lane(self.label.key), frame);
+    }
+}
+
+/// How the links to peers are doing.
+impl Context<'_> {
+    pub fn has_crashed(&self, member: &Member) -> bool {
+        self.links.has_crashed(member)
+    }
+
+    /// The process at the other end of the open connection, if there is one.
+    pub fn process_of(&self, server: &Name) -> Option<u64> {
+        self.links.process_of(server)
+    }
+
+    /// Call once a beat. Returns how long the server has owed us a sign of life.
+    pub fn watch(&mut self, server: &Name) -> Duration {
+        self.links.watch(self.now, server, self.timing)
+    }
+
+    /// Keeps this server's round trip known.
+    pub fn sound(&mut self, server: &Name) -> Option<&Stopwatch> {
+        self.links.sound(self.now, server, self.timing)
+    }
+
+    /// How long this server may be silent before it is accused.
+    pub fn patience(&self, server: &Name) -> Duration {
+        self.links.patience(server, self.timing)
+    }
+
+    /// The group has come to need other peers, or another timing.
+    pub fn review_peers(&mut self) {
+        self.host.peers_changed = true;
+    }
+}
+
+/// Results for the driver.
+impl Context<'_> {
+    pub fn announce_events(&mut self) {
+        self.host.actions.push_back(Action::Readable(self.label.id));
+    }
+
+    pub fn offer_room(&mut self) {
+        self.host.actions.push_back(Action::Room(self.label.id));
+    }
+
+    pub fn report_outcome(&mut self, ticket: Ticket, outcome: Outcome, last: bool) {
+        let group = self.label.id;
+        self.host.actions.push_back(Action::Outcome { group, ticket, outcome, last });
+    }
+
+    pub fn report_barrier(&mut self, barrier: BarrierId, result: Result<(), Refusal>) {
+        self.host.actions.push_back(Action::Barrier { group: self.label.id, barrier, result });
+    }
+
+    pub fn write_note(&mut self, note: Note) {
+        self.host.actions.push_back(Action::Remember { group: self.label.id, note });
     }
 }

@@ -1,11 +1,13 @@
 //! The views that this server has installed: a line in the log for each, and the latest for operators.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::context::Context;
+use crate::configuration::Configuration;
 use crate::name::Name;
-use crate::status::{Change, ViewChange};
+use crate::status::{Change, Counters, ViewChange};
 use crate::time::Time;
 use crate::view::View;
 
@@ -13,9 +15,10 @@ const RECENT_VIEWS: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Journal {
-    pub recent: VecDeque<(Time, ViewChange)>,
-    pub views: u64,
-    pub flushing: Duration,
+    recent: VecDeque<(Time, ViewChange)>,
+    views: u64,
+    flushing: Duration,
+    configuration: Option<Arc<Configuration>>,
 }
 
 impl Journal {
@@ -27,8 +30,15 @@ impl Journal {
         flush: Duration,
     ) {
         let (size, flush_micros) = (view.members.len(), flush.as_micros() as u64);
+        let before = self.configuration.replace(view.configuration.clone());
+        let reconfigured = before.is_some_and(|before| before != view.configuration);
+        if reconfigured {
+            let Configuration { roster, delivery, evict_after, .. } = &*view.configuration;
+            tracing::info!(group = %cx.group(), ?roster, ?delivery, ?evict_after, "took up another configuration");
+        }
         let cause = || match changes {
             [] if view.id.number == 1 => format!("founded: {:?}", view.origin),
+            [] if reconfigured => "reconfigured".to_owned(),
             [] => "everyone turned out to be well".to_owned(),
             _ => changes
                 .iter()
@@ -38,7 +48,7 @@ impl Journal {
         };
         tracing::info!(
             target: "viewsync::view",
-            group = %cx.charter.name, epoch = %view.id.epoch, view = view.id.number, size, cause = cause(), flush_micros,
+            group = %cx.group(), epoch = %view.id.epoch, view = view.id.number, size, cause = cause(), flush_micros,
             "installed a view"
         );
         if self.recent.len() == RECENT_VIEWS {
@@ -50,5 +60,17 @@ impl Journal {
         ));
         self.views += 1;
         self.flushing += flush;
+    }
+
+    pub fn recent(&self, now: Time) -> Vec<ViewChange> {
+        let aged = |(at, change): &(Time, ViewChange)| ViewChange {
+            age_ms: (now - *at).as_millis() as u64,
+            ..change.clone()
+        };
+        self.recent.iter().map(aged).collect()
+    }
+
+    pub fn add_to(&self, counters: Counters) -> Counters {
+        Counters { views: self.views, flush_micros: self.flushing.as_micros() as u64, ..counters }
     }
 }

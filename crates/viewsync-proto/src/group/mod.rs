@@ -1,189 +1,126 @@
 //! One server's part in one group.
 //!
 //! ```text
-//!            finds a primary             admitted              holds the cut
-//!  Seeking ------------------> Learning ----------> Installing -------------> Member
-//!   |  ^                                                ^        kept          |  |
-//!   |  |                                                +----------------------+  |
-//!   |  +------------------------------- dropped ----------------------------------+
-//!   +------------------------------ founds an epoch ----------------------> Member
+//!           finds a donor            admitted              holds the cut
+//!  Seeker ------------------> Learner ----------> Installer -------------> Membership
+//!   |  ^                                              ^        kept          |  |
+//!   |  |                                              +----------------------+  |
+//!   |  +------------------------------ dropped ---------------------------------+
+//!   +----------------------------- founds an epoch ----------------------> Membership
 //! ```
 //!
-//! This file holds the roles and the application's calls. `dispatch` routes what arrives,
-//! `succession` moves from view to view, and `seeking` is what a server does with no primary.
+//! Each role is a type of its own. This file routes what arrives to the present one, and makes the
+//! moves between them. The other parts outlive roles: what the application waits for ([`App`]), what
+//! is known of earlier views ([`History`]), and the search for a primary ([`Recovery`]).
 
-mod anew;
 mod app;
 mod context;
-mod dispatch;
+mod departure;
 mod failure;
 mod flush;
+mod history;
+mod installer;
 mod join;
 mod journal;
 mod membership;
-mod report;
-mod seeking;
+mod outreach;
+mod reconfigure;
+mod recovery;
+mod seeker;
 mod spread;
 mod stream;
-mod succession;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use self::anew::{Founding, Survey};
+use tracing::{debug, info, warn};
+
 use self::app::App;
-pub(crate) use self::context::{Charter, Context, Host};
+pub(crate) use self::context::{Context, Host, Label};
+use self::departure::Departure;
 use self::flush::{ClosedView, Repair};
-use self::join::{Backlog, Donor, Learner};
+use self::history::{History, Mismatch};
+use self::installer::Installer;
+use self::join::{Backlog, Donor, Learner, Lesson};
 use self::journal::Journal;
-use self::membership::Membership;
-use crate::action::{Action, BarrierId, Refusal, SendError, Ticket};
+use self::membership::{Ending, Membership};
+use self::recovery::{Demand, Recovery};
+use self::seeker::Seeker;
+use crate::action::{BarrierId, ForceError, InitError, Refusal, SendError, Ticket};
+use crate::configuration::{Configuration, Identity, Note};
 use crate::event::Event;
+use crate::link::{Notice, Source};
 use crate::name::Name;
 use crate::ranks::Rank;
-use crate::settings::{MAX_MESSAGE_BYTES, Settings, Spill};
+use crate::settings::{GroupConfig, Settings, Timing};
+use crate::status::{Change, GroupStatus, Phase};
 use crate::time::Time;
-use crate::view::{Epoch, View, ViewId};
+use crate::view::{Member, View, ViewId};
+use crate::wire::{
+    self, InView, Malformed, Message, Pieces, Place, Proposal, Shape, Standing, Transfer,
+};
 
 enum Role {
-    Seeking,
-    Learning(Box<Learner>),
-    /// Listed in the successor to `Group::closed`, and fetching the rest of its cut.
-    Installing(Installing),
+    Seeker(Seeker),
+    /// With the seeker that it goes back to being if this attempt fails.
+    Learner(Box<Learner>, Seeker),
+    Installer(Installer),
     Member(Box<Membership>),
     Left,
 }
 
-struct Installing {
-    /// In the new view.
-    me: Rank,
-    as_joiner: bool,
-    repair: Repair,
-    flush_began: Time,
-    /// When a fetch last had a fresh chance of succeeding.
-    hopeful_at: Time,
-}
-
 pub(crate) struct Group {
     role: Role,
+    /// What this server's file asks for, if it names the group.
+    wanted: Option<Arc<Configuration>>,
     app: App,
-    /// The newest view that this server knows to exist.
-    known: Option<Arc<View>>,
-    /// The newest view that it has installed or learnt the decision for as a member.
-    first_hand: Option<ViewId>,
-    closed: Option<ClosedView>,
-    pub donor: Donor,
+    history: History,
+    recovery: Recovery,
+    departure: Departure,
+    donor: Donor,
     backlog: Backlog,
-    survey: Survey,
-    founding: Founding,
-    /// No new attempt to learn or to found begins before this.
-    rest_until: Time,
-    leaving_since: Option<Time>,
-    /// The application has gone, so this member's sends can never become stable while it stays.
-    pub abandoned: bool,
     journal: Journal,
 }
 
+/// The calls of the application and the operator.
 impl Group {
-    pub fn new(
-        settings: &Settings,
-        remembered: Option<Epoch>,
-        spill: Option<Box<dyn Spill>>,
-    ) -> Group {
+    pub fn new(now: Time, settings: &Settings, config: GroupConfig) -> Group {
         Group {
-            role: Role::Seeking,
-            app: App::new(settings, remembered),
-            known: None,
-            first_hand: None,
-            closed: None,
+            role: Role::Seeker(Seeker::default()),
+            wanted: config.wanted.map(Arc::new),
+            app: App::new(settings),
+            history: History::new(config.note),
+            recovery: Recovery::new(now, config.first_start),
+            departure: Departure::default(),
             donor: Donor::default(),
-            backlog: Backlog::new(settings.feed_bytes(), spill),
-            survey: Survey::default(),
-            founding: Founding::default(),
-            rest_until: Time::default(),
-            leaving_since: None,
-            abandoned: false,
+            backlog: Backlog::new(settings.feed_bytes(), config.spill),
             journal: Journal::default(),
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
-        // A step that changes the role is followed by the new role's first step.
-        loop {
-            self.settle_acknowledgements(cx);
-            let changed = self.step_role(cx) || self.step_leaving(cx) || self.step_seeking(cx);
-            if !changed {
-                break;
-            }
-        }
-        self.donor.poll(cx);
-        if self.app.inbox.announce() {
-            cx.act(Action::Readable(cx.charter.id));
-        }
-    }
-
-    fn settle_acknowledgements(&mut self, cx: &Context) {
-        while let Some(done) = self.app.inbox.next_done() {
-            match &mut self.role {
-                Role::Member(member) => member.handle_done(done),
-                Role::Learning(learner) => learner.handle_done(cx.now, done),
-                Role::Seeking | Role::Installing(_) | Role::Left => {}
-            }
-        }
-    }
-
-    /// The servers that it needs connections to, besides its roster.
-    pub fn peers(&self) -> impl Iterator<Item = &Name> {
-        let serving = self.closed.iter().filter(|closed| closed.streams.is_some());
-        let views = self.known.iter().chain(serving.map(|closed| &closed.view));
-        views.flat_map(|view| &view.members).map(|member| &member.server)
-    }
-
-    pub fn restart_clocks(&mut self, now: Time) {
-        match &mut self.role {
-            Role::Member(member) => member.detector.restart_clocks(now),
-            Role::Installing(installing) => installing.hopeful_at = now,
-            Role::Learning(learner) => learner.donor_answered_at = now,
-            Role::Seeking | Role::Left => {}
-        }
-    }
-
     #[inline]
-    fn admit(&self, tie: Option<ViewId>) -> Result<(), Refusal> {
-        let is_current = |tie| matches!(&self.role, Role::Member(member) if member.view.id == tie);
-        if !self.app.inbox.is_in_stay() {
-            Err(Refusal::NotMember)
-        } else if self.app.inbox.is_in_minority() {
-            Err(Refusal::Minority)
-        } else if !tie.is_none_or(is_current) {
-            Err(Refusal::ViewEnded)
-        } else {
-            Ok(())
-        }
+    fn membership(&self) -> Option<&Membership> {
+        if let Role::Member(member) = &self.role { Some(member) } else { None }
     }
 
     #[inline]
     pub fn send(&mut self, payload: &[u8], tie: Option<ViewId>) -> Result<Ticket, SendError> {
-        if payload.len() > MAX_MESSAGE_BYTES {
-            return Err(SendError::TooLarge { bytes: payload.len() });
-        }
-        self.admit(tie).inspect_err(|_| self.app.outbox.counters.refused += 1)?;
-        if !self.has_room() {
-            return Err(SendError::Full);
-        }
-        self.app.outbox.push(payload, tie)
+        let current = self.membership().map(|member| member.view().id);
+        self.app.send(payload, tie, current, self.is_leaving())
     }
 
-    /// A leaver takes no more sends, yet must not refuse them while it may still be kept for another
-    /// view. So they wait until its stay is over.
-    #[inline]
     pub fn has_room(&self) -> bool {
-        let waits = self.leaving_since.is_some() && self.admit(None).is_ok();
-        self.app.outbox.has_room() && !waits
+        self.app.has_room(self.is_leaving())
+    }
+
+    #[inline]
+    fn is_leaving(&self) -> bool {
+        self.departure.asked_at().is_some()
+            || self.membership().is_some_and(Membership::is_retiring)
     }
 
     pub fn barrier(&mut self, view: ViewId) -> Result<BarrierId, Refusal> {
-        self.admit(Some(view))?;
-        Ok(self.app.barriers.begin_for_application())
+        self.app.barrier(view, self.membership().map(|member| member.view().id))
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -194,7 +131,585 @@ impl Group {
         self.app.inbox.acknowledge(events);
     }
 
-    pub fn leave(&mut self, now: Time) {
-        self.leaving_since.get_or_insert(now);
+    pub fn donor(&mut self) -> &mut Donor {
+        &mut self.donor
+    }
+
+    /// `abandoned` means that the application will acknowledge nothing more.
+    pub fn leave(&mut self, now: Time, abandoned: bool) {
+        self.departure.ask(now, abandoned);
+    }
+
+    pub fn set_wanted(&mut self, cx: &mut Context, wanted: Option<Configuration>) {
+        self.wanted = wanted.map(Arc::new);
+        if let Role::Member(member) = &mut self.role {
+            member.set_wanted(cx, self.wanted.as_ref());
+        }
+        self.recovery.ask_again(None);
+        cx.review_peers();
+    }
+
+    pub fn init(&mut self, cx: &mut Context, within: Duration) -> Result<(), InitError> {
+        let own = self.standing(cx);
+        self.recovery.init(cx, &own, within)
+    }
+
+    pub fn force(&mut self, cx: &mut Context, gone: Vec<Name>) -> Result<(), ForceError> {
+        if self.has_primary() { Err(ForceError::HasPrimary) } else { self.recovery.force(cx, gone) }
+    }
+}
+
+/// What follows from time passing, and from all that has arrived.
+impl Group {
+    pub fn poll(&mut self, cx: &mut Context) {
+        // A step that changes the role is followed by the new role's first step.
+        while self.step_role(cx) || self.step_departure(cx) || self.step_recovery(cx) {}
+        if self.app.take_opened_gate()
+            && let Some(view) = self.history.newest().cloned()
+        {
+            self.history.take_note(cx, &view);
+        }
+        self.donor.poll(cx);
+        if self.app.inbox.announce() {
+            cx.announce_events();
+        }
+    }
+
+    fn step_role(&mut self, cx: &mut Context) -> bool {
+        while let Some(done) = self.app.inbox.next_done() {
+            match &mut self.role {
+                Role::Member(member) => member.handle_done(done),
+                Role::Learner(learner, _) => learner.handle_done(cx.now, done),
+                Role::Seeker(_) | Role::Installer(_) | Role::Left => {}
+            }
+        }
+        match &mut self.role {
+            Role::Member(member) => {
+                match member.poll(cx, &mut self.app, &mut self.donor, &self.departure) {
+                    Some(Ending::Decided(decision)) => self.close_view(cx, decision),
+                    Some(Ending::Resigned) => self.give_up(cx),
+                    Some(Ending::Split(split)) => {
+                        self.recovery.handle_split(cx, split);
+                        self.give_up(cx);
+                    }
+                    None => {
+                        let closed = self.history.closed_mut();
+                        closed
+                            .into_iter()
+                            .filter(|_| member.is_settled())
+                            .for_each(|it| it.release(cx));
+                        return false;
+                    }
+                }
+            }
+            Role::Installer(installer) => {
+                let closed = self.history.closed_mut().expect("an installer has a decision");
+                if !installer.poll(cx, closed, &mut self.app, &mut self.donor) {
+                    return false;
+                }
+                let Proposal { next, changes, shape, .. } = closed.decision();
+                self.journal.record(cx, next, changes, cx.now - installer.flush_began());
+                let (next, me, shape) = (next.clone(), installer.rank(), *shape);
+                self.install(cx, next, me, shape);
+            }
+            Role::Learner(learner, _) => {
+                let (inbox, survey) = (&mut self.app.inbox, self.recovery.survey());
+                let lesson = learner.poll(cx, inbox, &mut self.backlog, survey);
+                self.history.hear_of(cx, learner.view());
+                let Some(lesson) = lesson else { return false };
+                self.end_learning(cx, lesson);
+            }
+            Role::Seeker(_) | Role::Left => return false,
+        }
+        true
+    }
+
+    fn step_departure(&mut self, cx: &mut Context) -> bool {
+        match &mut self.role {
+            Role::Seeker(_) => {
+                let mut rosters = self.history.configuration().into_iter().chain(&self.wanted);
+                let is_listed = rosters.any(|it| it.lists(cx.server()));
+                let closed = self.history.closed().filter(|_| !self.recovery.has_given_up());
+                if !self.departure.is_complete(cx, is_listed, closed, self.recovery.survey()) {
+                    return false;
+                }
+                self.app.inbox.push_event(cx.now, Event::Left);
+                self.role = Role::Left;
+            }
+            Role::Left => return false,
+            _ if self.departure.is_overdue(cx) => self.give_up(cx),
+            Role::Learner(learner, _) => {
+                return self.departure.asked_at().is_some() && learner.withdraw();
+            }
+            Role::Member(_) | Role::Installer(_) => return false,
+        }
+        true
+    }
+
+    fn step_recovery(&mut self, cx: &mut Context) -> bool {
+        if self.has_primary() || matches!(self.role, Role::Left) {
+            self.recovery.stand_by(cx);
+            return false;
+        }
+        let (own, is_leaving) = (self.standing(cx), self.departure.asked_at().is_some());
+        let demand = self.recovery.poll(cx, &own, self.app.inbox.is_drained(), is_leaving);
+        if self.meet(cx, demand) {
+            return true;
+        } else if let Some(message) = self.recovery.take_own_message() {
+            let (own, me) = (self.standing(cx), cx.own_source());
+            let demand = self.recovery.handle(cx, &own, &me, message);
+            self.meet(cx, demand);
+            return true;
+        }
+        let (Role::Seeker(seeker), Some(view), false) =
+            (&mut self.role, self.recovery.live_primary().cloned(), is_leaving)
+        else {
+            return false;
+        };
+        let Some(donor) = seeker.choose_donor(cx, &own, self.recovery.survey(), &view) else {
+            return false;
+        };
+        self.recovery.conclude();
+        self.history.take_note(cx, &view);
+        self.role =
+            Role::Learner(Box::new(Learner::begin(cx, view, donor)), std::mem::take(seeker));
+        true
+    }
+
+    /// Returns whether the role has changed.
+    fn meet(&mut self, cx: &mut Context, demand: Option<Demand>) -> bool {
+        match demand {
+            None => return false,
+            Some(Demand::GiveUp) if matches!(self.role, Role::Seeker(_)) => return false,
+            Some(Demand::GiveUp) => self.give_up(cx),
+            Some(Demand::Enter { view, me, as_founder }) => {
+                assert!(matches!(self.role, Role::Seeker(_)), "to confirm, it gave up its place");
+                self.recovery.conclude();
+                if self.app.inbox.state().is_none() {
+                    self.app.inbox.push_event(cx.now, Event::Reset);
+                }
+                self.journal.record(cx, &view, &[], Duration::ZERO);
+                self.install(cx, view.clone(), me, Shape::Tree);
+                if as_founder {
+                    let news = wire::Recovery::Standing(Box::new(self.standing(cx)));
+                    let news = Message::Recovery(Some(view.identity), news);
+                    cx.send_to_all(&view.configuration.roster, &news);
+                }
+            }
+        }
+        true
+    }
+}
+
+/// The moves between roles.
+impl Group {
+    fn install(&mut self, cx: &mut Context, view: Arc<View>, me: Rank, shape: Shape) {
+        self.history.know(cx, &view);
+        self.app.inbox.push_view(cx.now, view.clone(), me);
+        let mut member = Membership::new(cx, view, me, shape);
+        member.set_wanted(cx, self.wanted.as_ref());
+        self.role = Role::Member(Box::new(member));
+    }
+
+    /// This member has learnt how its view ends.
+    fn close_view(&mut self, cx: &mut Context, decision: Proposal) {
+        let Role::Member(member) = std::mem::replace(&mut self.role, Role::Left) else {
+            unreachable!("only a member has a view to close")
+        };
+        let (closed, installer) = member.close(cx, decision);
+        if let Some(installer) = installer {
+            self.role = Role::Installer(installer);
+            self.app.end_view(cx);
+        } else {
+            let mut changes = closed.decision().changes.iter();
+            match changes.find(|(server, _)| server == cx.server()).map(|(_, why)| why) {
+                Some(Change::Left) => info!(group = %cx.group(), "left the view"),
+                why => warn!(group = %cx.group(), ?why, "was dropped from the view"),
+            }
+            self.end_stay(cx, Seeker::default());
+        }
+        // Even if dropped: it may be one of the few that hold the whole cut.
+        self.history.close(cx, closed);
+    }
+
+    fn end_learning(&mut self, cx: &mut Context, lesson: Lesson) {
+        let Role::Learner(learner, seeker) = std::mem::replace(&mut self.role, Role::Left) else {
+            unreachable!("only a learner has a lesson")
+        };
+        match lesson {
+            Lesson::Admitted(decision) => {
+                debug!("a learner was admitted");
+                let me =
+                    decision.next.rank_of(learner.me()).expect("it is admitted by being listed");
+                self.backlog.clear();
+                self.role =
+                    Role::Installer(Installer::for_joiner(cx.now, me, Repair::new(&decision)));
+                let streams = learner.streams(cx, &decision);
+                self.history.close(cx, ClosedView::new(learner.view().clone(), *decision, streams));
+            }
+            Lesson::Abandoned => {
+                debug!("a learner abandoned its attempt");
+                self.recovery.ask_again(Some(learner.donor()));
+                let seeker = seeker.give_up_on(cx, learner.donor());
+                self.end_stay(cx, seeker);
+            }
+        }
+    }
+
+    /// The view after next exists, and nobody is in that without having installed the next.
+    fn supersede(&mut self, cx: &mut Context) {
+        if let Role::Learner(learner, _) = &mut self.role {
+            learner.pass_over();
+        } else {
+            warn!(group = %cx.group(), "the group has gone on without this server");
+            self.end_stay(cx, Seeker::default());
+        }
+    }
+
+    /// Stops being a member or a learner for good, without waiting for a view change.
+    pub fn give_up(&mut self, cx: &mut Context) {
+        match &self.role {
+            Role::Member(member) => member.say_gone(cx),
+            Role::Installer(_) | Role::Learner(..) => {}
+            Role::Seeker(_) | Role::Left => return,
+        }
+        self.end_stay(cx, Seeker::default());
+    }
+
+    fn end_stay(&mut self, cx: &mut Context, seeker: Seeker) {
+        self.role = Role::Seeker(seeker);
+        self.app.end_stay(cx);
+        self.donor.end_stay();
+        self.backlog.clear();
+        self.recovery.ask_again(None);
+    }
+}
+
+/// What arrives.
+impl Group {
+    pub fn handle_notice(&mut self, cx: &mut Context, notice: &Notice) {
+        match (notice, &mut self.role) {
+            (Notice::Connected(server), role) => {
+                match role {
+                    Role::Member(member) => member.handle_reconnect(cx, server),
+                    Role::Installer(installer) => installer.renew_hope(cx.now),
+                    Role::Seeker(_) | Role::Learner(..) | Role::Left => {}
+                }
+                self.donor.handle_reconnect(server);
+                self.recovery.handle_connected(cx, server);
+            }
+            (Notice::Crashed(_), Role::Member(member)) => member.review_soon(),
+            (Notice::Crashed(server), _) => self.recovery.handle_crashed(server),
+            (Notice::Drained, _) => {}
+        }
+    }
+
+    /// This server has been stalled, so the silence that it has seen proves nothing.
+    pub fn restart_clocks(&mut self, now: Time) {
+        match &mut self.role {
+            Role::Member(member) => member.restart_clocks(now),
+            Role::Installer(installer) => installer.renew_hope(now),
+            Role::Learner(learner, _) => learner.restart_clocks(now),
+            Role::Seeker(_) | Role::Left => {}
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        source: &Source,
+        message: Message,
+        pieces: Pieces,
+    ) -> Result<(), Malformed> {
+        match message {
+            Message::InView(view, body) => self.handle_in_view(cx, source, view, body, pieces),
+            Message::Transfer(id, body) => self.handle_transfer(cx, source, id, body, pieces),
+            Message::Recovery(_, body) if !body.is_well_formed() => {
+                Err(Malformed("a standing holds an impossible view or roster"))
+            }
+            Message::Recovery(identity, body) => {
+                self.handle_recovery(cx, source, identity, body);
+                Ok(())
+            }
+        }
+    }
+
+    fn handle_in_view(
+        &mut self,
+        cx: &mut Context,
+        source: &Source,
+        view: ViewId,
+        body: InView,
+        pieces: Pieces,
+    ) -> Result<(), Malformed> {
+        let from = &source.server;
+        if body.is_open_to_non_members() && !self.knows(from) {
+            debug!("ignored a server that has no part in the group");
+            return Ok(());
+        } else if self.unfinished_view() != Some(view) {
+            self.handle_other_view(cx, from, view, &body);
+            return Ok(());
+        }
+        match (body, &mut self.role) {
+            (InView::Superseded, _) => self.supersede(cx),
+            (InView::Decided(decision), Role::Member(member))
+                if decision.follows(member.view()) =>
+            {
+                self.close_view(cx, *decision)
+            }
+            (InView::Decided(decision), Role::Learner(learner, _)) => {
+                if let Some(lesson) = learner.handle_decision(decision) {
+                    self.end_learning(cx, lesson);
+                }
+            }
+            (body, Role::Member(member)) => {
+                member.handle(cx, &mut self.app, &self.donor, source, body, pieces)?
+            }
+            (InView::Repair, Role::Installer(installer)) => {
+                let closed = self.history.closed_mut().expect("an installer has a decision");
+                installer.handle_repair(cx, closed, from, pieces)?
+            }
+            (body, _) => self.handle_other_view(cx, from, view, &body),
+        }
+        Ok(())
+    }
+
+    fn handle_other_view(&mut self, cx: &mut Context, from: &Name, view: ViewId, body: &InView) {
+        let mine = self.unfinished_view();
+        match (self.history.answer_other_view(cx, from, view, body, mine), mine) {
+            (Mismatch::Superseded, _) if self.knows(from) => self.supersede(cx),
+            // News of the next view is no reason to leave this one: without its decision, this
+            // member may still be needed as an acceptor.
+            (Mismatch::NextView, Some(mine)) if !matches!(self.role, Role::Installer(_)) => {
+                debug!("heard of a view before its decision");
+                cx.send_in(mine, from, InView::Behind);
+            }
+            (Mismatch::Unknown, _) if self.recovery.awaits(view.epoch) => {
+                cx.send_recovery(from, self.history.identity(), wire::Recovery::Inquire)
+            }
+            (Mismatch::Unknown, _) if !matches!(body, InView::Fetch(_) | InView::Behind) => {
+                cx.send_in(view, from, InView::Gone)
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_transfer(
+        &mut self,
+        cx: &mut Context,
+        source: &Source,
+        transfer: u64,
+        body: Transfer,
+        pieces: Pieces,
+    ) -> Result<(), Malformed> {
+        let from = &source.server;
+        let is_willing = !self.app.is_minority() && !self.is_leaving();
+        let fed = match (body, &mut self.role) {
+            (Transfer::Feed, Role::Learner(learner, _)) if learner.is_from(source, transfer) => {
+                return learner.handle_feed(cx, &mut self.app.inbox, &mut self.backlog, pieces);
+            }
+            (Transfer::Decline(view), Role::Learner(learner, _))
+                if learner.is_from(source, transfer) =>
+            {
+                learner.handle_decline(view);
+                return Ok(());
+            }
+            (Transfer::Feed | Transfer::Decline(_), _) => return Ok(()),
+            (Transfer::Learn { member: learner, window_bytes }, Role::Member(member))
+                if source.is(&learner)
+                    && is_willing
+                    && member.admits(from)
+                    && self.donor.has_place(self.app.inbox.snapshots_untaken()) =>
+            {
+                let (view, streams) = (member.view(), member.streams());
+                let id = self.donor.begin(cx, transfer, learner, window_bytes, view, streams);
+                self.app.inbox.push_snapshot_request(cx.now, id);
+                true
+            }
+            (Transfer::Learn { .. }, _) => false,
+            (Transfer::Report(report), _) => {
+                self.donor.handle_report(cx.now, from, transfer, report)
+            }
+            (Transfer::Withdraw, _) => {
+                self.donor.handle_withdraw(from, transfer);
+                false
+            }
+        };
+        if !fed {
+            // A wedged member may have sponsored the learner in a promise already.
+            let binding_in = self.membership().filter(|it| !it.is_wedged()).map(|it| it.view().id);
+            cx.send_transfer(from, transfer, Transfer::Decline(binding_in));
+        }
+        Ok(())
+    }
+
+    /// A server listens to those that it knows, and to those that know the group's identity. One that
+    /// knows nothing of the group listens to anyone, since that is how a new server finds it.
+    fn handle_recovery(
+        &mut self,
+        cx: &mut Context,
+        source: &Source,
+        credential: Option<Identity>,
+        body: wire::Recovery,
+    ) {
+        use wire::Recovery::{Claim, Exists, Inquire, Standing};
+        let (from, identity) = (&source.server, self.history.identity());
+        if matches!(self.role, Role::Left) {
+            return;
+        } else if identity.is_some() && identity != credential && !self.knows(from) {
+            if matches!(body, Inquire) && self.history.note().is_some() {
+                cx.send_recovery(from, None, Exists);
+            }
+            return;
+        }
+        let own = self.standing(cx);
+        match (&body, &mut self.role) {
+            (Inquire, _) => {
+                self.donor.expect_learners(cx);
+                cx.send_recovery(from, identity, Standing(Box::new(own.clone())));
+            }
+            (Claim(claim), Role::Member(member)) => {
+                member.handle_claim(&mut self.app, from, *claim)
+            }
+            (Standing(theirs), _) if !own.place.primary => {
+                // Hearsay can only retire this server: a smaller roster that listed it would allow
+                // more. And after a split, the later note need not be of the side that is kept.
+                let retires = |note: &Note| !note.configuration.lists(cx.server());
+                if let Some(note) =
+                    theirs.note.clone().filter(retires).filter(|_| own.split.is_none())
+                {
+                    self.history.update_note(cx, note);
+                }
+                // The members of this server's own view may all have gone since.
+                if let Some((mine, later)) = self.unfinished_view().zip(theirs.place.view.as_ref())
+                    && later.id.epoch == mine.epoch
+                    && later.id > mine
+                {
+                    cx.send_in(mine, from, InView::Behind);
+                }
+            }
+            _ => {}
+        }
+        let demand = self.recovery.handle(cx, &own, source, body);
+        self.meet(cx, demand);
+    }
+}
+
+/// Where this server stands.
+impl Group {
+    fn has_primary(&self) -> bool {
+        matches!(self.role, Role::Member(_) | Role::Installer(_)) && !self.app.is_minority()
+    }
+
+    /// The view whose end this server is still concerned with.
+    fn unfinished_view(&self) -> Option<ViewId> {
+        match &self.role {
+            Role::Member(member) => Some(member.view().id),
+            Role::Installer(_) => self.history.closed().map(|closed| closed.view().id),
+            Role::Learner(learner, _) => learner.committed_in(),
+            Role::Seeker(_) | Role::Left => None,
+        }
+    }
+
+    /// The member that the newest view lists for this server, if it is still that member.
+    fn me(&self) -> Option<&Member> {
+        let rank = match &self.role {
+            Role::Member(member) => member.rank(),
+            Role::Installer(installer) => installer.rank(),
+            Role::Seeker(_) | Role::Learner(..) | Role::Left => return None,
+        };
+        self.history.newest().map(|view| &view.members[rank])
+    }
+
+    /// The servers that it needs connections to.
+    pub fn peers(&self) -> impl Iterator<Item = &Name> {
+        let wanted = self.wanted.iter().flat_map(|wanted| &wanted.roster);
+        self.history.servers().chain(wanted).chain(self.recovery.survey().asked())
+    }
+
+    fn knows(&self, server: &Name) -> bool {
+        self.peers().any(|peer| peer == server)
+    }
+
+    pub fn timing(&self) -> Timing {
+        let of_view = self.membership().map(|member| &member.view().configuration);
+        let configuration = of_view.or(self.history.configuration()).or(self.wanted.as_ref());
+        configuration.map_or_else(Timing::default, |it| Timing { evict_after: it.evict_after })
+    }
+
+    fn standing(&self, cx: &Context) -> Standing {
+        let me = match &self.role {
+            Role::Installer(installer) if !installer.is_hopeful(cx) => None,
+            Role::Learner(learner, _) => learner.committed_in().map(|_| learner.me()),
+            _ => self.me(),
+        };
+        let (view, state, note) =
+            (self.history.newest(), self.app.inbox.state(), self.history.note());
+        let ids = [view.map(|it| it.id), state.map(|it| it.view), note.map(|it| it.as_of)];
+        let standing = Standing {
+            place: Place {
+                view: view.cloned(),
+                hearsay: self.history.is_hearsay(),
+                me: me.cloned(),
+                primary: self.has_primary() && self.membership().is_some(),
+                witness: self.membership().and_then(|member| member.witness(&self.app.inbox)),
+            },
+            state,
+            note: note.cloned(),
+            wanted: self.wanted.clone(),
+            is_moving: self.membership().is_some_and(Membership::is_moving),
+            highest_round: ids.into_iter().flatten().map(|id| id.epoch.round).max().unwrap_or(0),
+            window_bytes: cx.settings().window_bytes(),
+            has_confirmed: false,
+            split: None,
+        };
+        self.recovery.complete(standing, matches!(self.role, Role::Seeker(_)))
+    }
+
+    pub fn status(&self, cx: &Context) -> GroupStatus {
+        let (phase, mut waiting_for) = match &self.role {
+            Role::Seeker(_) => (Phase::Seeking, Vec::new()),
+            Role::Learner(learner, _) => (Phase::Learning, learner.waiting_for()),
+            Role::Installer(_) => (self.app.phase(true), Vec::new()),
+            Role::Member(member) => (self.app.phase(member.is_wedged()), member.waiting_for(cx)),
+            Role::Left => (Phase::Left, Vec::new()),
+        };
+        let is_fed = phase == Phase::Learning && !waiting_for.is_empty();
+        let mut needs = None;
+        if !self.has_primary() && phase != Phase::Left && !is_fed {
+            let (mut more, need) = self.recovery.obstacles(cx, &self.standing(cx));
+            more.retain(|wait| waiting_for.iter().all(|known| known.server != wait.server));
+            waiting_for.append(&mut more);
+            needs = need;
+        }
+        let view = self.history.newest().filter(|_| !matches!(phase, Phase::Seeking | Phase::Left));
+        GroupStatus {
+            group: cx.group().clone(),
+            identity: self.history.note().map(|note| note.identity),
+            configuration: self.history.configuration().cloned(),
+            wanted: self.wanted.clone(),
+            phase,
+            me: self.me().cloned(),
+            view: view.map(|view| View::clone(view)),
+            state_as_of: self.app.inbox.state().map(|state| state.view),
+            waiting_for,
+            needs,
+            move_waits_for: self.membership().map_or_else(Vec::new, Membership::move_waits_for),
+            lag_ms: self.app.inbox.lag(cx.now).as_millis() as u64,
+            oldest_unstable_ms: self.app.outbox.oldest_unstable(cx.now).as_millis() as u64,
+            memory_bytes: self.memory_bytes() as u64,
+            counters: self.journal.add_to(self.app.counters()),
+            recent_views: self.journal.recent(cx.now),
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let current = self.membership().map_or(0, |member| member.streams().bytes());
+        let closed = self.history.closed().map_or(0, ClosedView::bytes);
+        // The inbox mostly refers to the same chunks as the streams.
+        (current + closed).max(self.app.inbox.bytes())
+            + self.app.outbox.waiting_bytes()
+            + self.donor.bytes()
+            + self.backlog.bytes()
     }
 }

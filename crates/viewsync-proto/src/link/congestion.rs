@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::settings::Settings;
+use crate::settings::Timing;
 use crate::wire::Congestion;
 
 /// How many usual delays a silence may last. Saturated hosts whose pings were 3 to 20 ms late went
@@ -23,8 +23,8 @@ impl Congestion {
         self.0 = ((MEMORY - 1) * self.0 + delay.min(beat / 4).as_micros() as u32) / MEMORY;
     }
 
-    pub fn patience(self, settings: &Settings) -> Duration {
+    pub fn patience(self, timing: Timing) -> Duration {
         let earned = DELAYS_BORNE * Duration::from_micros(self.0.into());
-        earned.clamp(settings.evict_after, MOST_PATIENCE * settings.evict_after)
+        earned.clamp(timing.evict_after, MOST_PATIENCE * timing.evict_after)
     }
 }

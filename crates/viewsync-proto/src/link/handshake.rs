@@ -15,6 +15,7 @@ use crate::action::{Action, Closed, ConnectionId};
 use crate::name::Name;
 use crate::settings::LONGEST_HANDSHAKE;
 use crate::time::Time;
+use crate::view::MAX_MEMBERS;
 use crate::wire::Hello;
 
 /// Short enough that a healed cut is noticed well inside the five seconds of promise 5.
@@ -24,6 +25,8 @@ pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// waits twice as long each time, and whoever is dialled always waits the longest.
 const HELLO_TIMEOUTS: [Duration; 3] =
     [Duration::from_secs(4), Duration::from_secs(8), LONGEST_HANDSHAKE];
+/// Enough for the largest group, twice over, to tell this server that it is wanted there.
+const MOST_GUESTS: usize = 2 * MAX_MEMBERS;
 const LINGER: Duration = Duration::from_millis(200);
 
 impl Links {
@@ -43,7 +46,7 @@ impl Links {
     /// A lost peer is back, so a cut may have healed. Dials that it swallowed begin again now, and
     /// not when TCP or a back-off gets round to it, so that the rest come back together.
     pub(super) fn hurry_dials(&mut self, now: Time) {
-        let long_ago = now + CONNECT_TIMEOUT - self.settings.beat();
+        let long_ago = now + CONNECT_TIMEOUT - self.timing.beat();
         for connection in self.connections.values_mut() {
             if connection.stage == Stage::Dialling && connection.deadline <= long_ago {
                 connection.deadline = now;
@@ -123,7 +126,9 @@ impl Links {
                 "it says that it is {}, not {expected}: correct the address or the certificate",
                 hello.server
             ))
-        } else if !self.peers.contains_key(&hello.server) {
+        } else if hello.server == self.me.server {
+            Err("it has this server's own name: correct the address".to_owned())
+        } else if !self.peers.contains_key(&hello.server) && !self.has_room_for_guest() {
             Err("it shares no group with this server".to_owned())
         } else {
             Ok(hello)
@@ -147,7 +152,12 @@ impl Links {
         }
     }
 
+    fn has_room_for_guest(&self) -> bool {
+        self.peers.values().filter(|peer| peer.is_guest).count() < MOST_GUESTS
+    }
+
     fn open(&mut self, now: Time, id: ConnectionId, hello: Hello) {
+        self.peers.entry(hello.server.clone()).or_insert_with(Peer::guest);
         let (Some(peer), Some(connection)) =
             (self.peers.get_mut(&hello.server), self.connections.get_mut(&id))
         else {
@@ -212,7 +222,10 @@ impl Links {
             return;
         };
         let Some(peer) = self.peers.get_mut(&server) else { return };
-        if peer.current == Some(id) {
+        if peer.current == Some(id) && peer.is_guest {
+            self.peers.remove(&server);
+            return;
+        } else if peer.current == Some(id) {
             peer.lose(now, &mut self.rng);
         } else if peer.dial.take_if(|dial| *dial == id).is_none() {
             return;

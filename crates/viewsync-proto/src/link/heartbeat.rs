@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::stopwatch::Stopwatch;
 use super::{Links, REDIAL_UNANSWERED};
 use crate::name::Name;
+use crate::settings::Timing;
 use crate::time::Time;
 use crate::wire::{Congestion, Frame, Head};
 
@@ -15,49 +16,50 @@ const SOUNDING_BEATS: u32 = 10;
 
 impl Links {
     /// Call once a beat. Returns how long the server has owed us a sign of life.
-    pub fn watch(&mut self, now: Time, server: &Name) -> Duration {
-        self.ping_if_quiet(now, server, self.settings.beat());
+    pub fn watch(&mut self, now: Time, server: &Name, timing: Timing) -> Duration {
+        self.ping_if_quiet(now, server, timing.beat());
         let Some(peer) = self.peers.get(server) else { return Duration::ZERO };
         let owed = peer.unanswered_for(now);
-        self.dial_if_in_danger(now, server, owed);
+        self.dial_if_in_danger(now, server, owed, timing);
         owed
     }
 
     /// Keeps this server's round trip known, even if it is never quiet. A long one is checked at once.
-    pub fn sound(&mut self, now: Time, server: &Name) -> Option<&Stopwatch> {
-        let (beat, stopwatch) = (self.settings.beat(), &self.peers.get(server)?.stopwatch);
+    pub fn sound(&mut self, now: Time, server: &Name, timing: Timing) -> Option<&Stopwatch> {
+        let (beat, stopwatch) = (timing.beat(), &self.peers.get(server)?.stopwatch);
         let is_doubtful = !stopwatch.is_running() && stopwatch.suspected(now) > beat;
         if is_doubtful || now - stopwatch.last_ping_at >= SOUNDING_BEATS * beat {
             self.ping(now, server);
         }
-        Some(&self.peers[server].stopwatch)
+        Some(&self.peers.get(server)?.stopwatch)
     }
 
     /// After a short cut, TCP may not retransmit until the peer has been evicted. So for the second
     /// half of its time, it is dialled again and again. A dial costs a handshake only if it connects.
-    fn dial_if_in_danger(&mut self, now: Time, server: &Name, owed: Duration) {
-        let (peer, patience) = (&self.peers[server], self.patience(server));
+    fn dial_if_in_danger(&mut self, now: Time, server: &Name, owed: Duration, timing: Timing) {
+        let (peer, patience) = (&self.peers[server], self.patience(server, timing));
         if let Some(round_trip) = peer.stopwatch.fastest
             && (patience * 3 / 10 + 2 * round_trip..patience).contains(&owed)
             && peer.current.is_some()
+            && !peer.is_guest
             && peer.dial.is_none()
         {
-            self.dial(now, server, self.settings.beat() / 2 + 2 * round_trip);
+            self.dial(now, server, timing.beat() / 2 + 2 * round_trip);
         }
     }
 
     /// How long this server may be silent before it is accused.
-    pub fn patience(&self, server: &Name) -> Duration {
+    pub fn patience(&self, server: &Name, timing: Timing) -> Duration {
         let theirs = self.peers.get(server).map(|peer| peer.congestion).unwrap_or_default();
-        theirs.max(self.congestion).patience(&self.settings)
+        theirs.max(self.congestion).patience(timing)
     }
 
     /// For every peer, watched or not: any of them may be asked for an opinion of this server.
     pub(super) fn keep_in_touch(&mut self, now: Time, server: &Name) {
         self.ping_if_quiet(now, server, KEEPALIVE);
-        let [told, due] =
-            [self.peers[server].told, self.congestion].map(|c| c.patience(&self.settings));
-        if told.abs_diff(due) >= self.settings.evict_after / 2 {
+        let Some(peer) = self.peers.get(server) else { return };
+        let [told, due] = [peer.told, self.congestion].map(|c| c.patience(self.timing));
+        if told.abs_diff(due) >= self.timing.evict_after / 2 {
             self.ping(now, server);
         }
     }
@@ -88,7 +90,7 @@ impl Links {
         let Some(peer) = self.peers.get_mut(server) else { return };
         peer.congestion = theirs;
         if let Some(delay) = peer.stopwatch.pong(now) {
-            self.congestion.record(delay, self.settings.beat());
+            self.congestion.record(delay, self.timing.beat());
         }
     }
 
@@ -123,7 +125,7 @@ mod tests {
         };
         links.set_peers(at(0), [b.clone(), c.clone()].into());
         assert!(dials_c(&mut links, at(0)));
-        links.watch(at(100), &b);
+        links.watch(at(100), &b, Timing::default());
         assert!(!dials_c(&mut links, at(1200)));
         links.hear(at(1200), &b);
         assert!(dials_c(&mut links, at(1200)));

@@ -25,7 +25,7 @@ use self::peer::Peer;
 pub(crate) use self::stopwatch::Stopwatch;
 use crate::action::{Action, ConnectionId};
 use crate::name::Name;
-use crate::settings::{Config, Settings};
+use crate::settings::{Config, Timing};
 use crate::status::PeerStatus;
 use crate::time::Time;
 use crate::view::Member;
@@ -59,7 +59,8 @@ impl Source {
 
 pub(crate) struct Links {
     me: Hello,
-    settings: Settings,
+    /// That of the least patient group.
+    pub timing: Timing,
     congestion: Congestion,
     rng: fastrand::Rng,
     peers: BTreeMap<Name, Peer>,
@@ -75,7 +76,7 @@ impl Links {
         let (cluster, server) = (config.cluster.clone(), config.server.clone());
         Links {
             me: Hello { cluster, server, process, generation: 0 },
-            settings: config.settings,
+            timing: Timing::default(),
             congestion: Congestion::default(),
             rng,
             peers: BTreeMap::new(),
@@ -87,12 +88,14 @@ impl Links {
         }
     }
 
-    /// Keeps connections to these servers, and to no others.
+    /// Keeps connections to these servers. Any others have to call, and are only guests.
     pub fn set_peers(&mut self, now: Time, mut wanted: BTreeSet<Name>) {
         wanted.remove(&self.me.server);
         let mut unwanted = Vec::new();
         self.peers.retain(|server, peer| {
-            let keep = wanted.remove(server);
+            let is_wanted = wanted.remove(server);
+            peer.is_guest &= !is_wanted;
+            let keep = is_wanted || peer.is_guest;
             unwanted.extend(peer.current.into_iter().chain(peer.dial).filter(|_| !keep));
             keep
         });
@@ -113,12 +116,14 @@ impl Links {
             self.close(now, id);
         }
         // On a whole beat, so that this shares its wake-up with the groups' own.
-        let mut next = now.next_multiple_of(5 * self.settings.beat());
+        let mut next = now.next_multiple_of(5 * self.timing.beat());
         for server in self.peers.keys().cloned().collect::<Vec<_>>() {
             self.keep_in_touch(now, &server);
-            let peer = &self.peers[&server];
+            let Some(peer) = self.peers.get(&server) else { continue };
             let stuck = peer.current.is_none() || peer.unanswered_for(now) >= REDIAL_UNANSWERED;
-            if stuck && peer.dial.is_none() {
+            if let Some(id) = peer.current.filter(|_| stuck && peer.is_guest) {
+                self.close(now, id);
+            } else if stuck && peer.dial.is_none() {
                 if peer.redial_at <= now {
                     self.dial(now, &server, CONNECT_TIMEOUT);
                 } else {
@@ -258,6 +263,6 @@ impl Links {
                 duplicated: peer.namesakes.overlap(now),
             }
         };
-        self.peers.iter().map(status).collect()
+        self.peers.iter().filter(|(_, peer)| !peer.is_guest).map(status).collect()
     }
 }

@@ -15,6 +15,9 @@ const ENDED_PROCESSES_KEPT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Peer {
+    /// No group here needs it, but it has called. It may know of a roster that this server does not.
+    /// It is never dialled, and is forgotten with its connection.
+    pub is_guest: bool,
     /// The open connection.
     pub current: Option<ConnectionId>,
     /// Our attempt at a new one.
@@ -41,6 +44,10 @@ pub(super) struct Peer {
 }
 
 impl Peer {
+    pub fn guest() -> Peer {
+        Peer { is_guest: true, ..Peer::default() }
+    }
+
     pub fn has_ended(&self, process: u64) -> bool {
         self.ended.contains(&process)
     }

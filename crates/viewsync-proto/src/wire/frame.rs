@@ -10,7 +10,7 @@ use super::message::Message;
 use crate::chunk::MAX_CHUNK_BYTES;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
-const MAX_HEAD_BYTES: usize = 64 << 10;
+const MAX_HEAD_BYTES: usize = 96 << 10;
 /// A frame takes no more pieces once it is this large, so that others get a turn on the connection.
 pub(crate) const FRAME_TARGET_BYTES: usize = 256 << 10;
 const MAX_FRAME_BYTES: usize = MAX_HEAD_BYTES + FRAME_TARGET_BYTES + MAX_CHUNK_BYTES;

@@ -1,4 +1,4 @@
-//! Every message of the group protocol.
+//! The messages of the group protocol, but for those of [`recovery`](super::recovery).
 //!
 //! Any of them may be lost or repeated. Variants are numbered by their order, so new ones go last.
 
@@ -6,17 +6,20 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::recovery::Recovery;
+use crate::configuration::{Configuration, Identity};
 use crate::name::Name;
 use crate::ranks::{Rank, Ranks};
 use crate::status::Change;
-use crate::view::{Epoch, Member, View, ViewId};
+use crate::view::{Member, View, ViewId};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Message {
     InView(ViewId, InView),
     /// About one state transfer, which goes by a number that the learner draws.
     Transfer(u64, Transfer),
-    Anew(Anew),
+    /// With the group's identity, if the author knows it, to show that it is no stranger.
+    Recovery(Option<Identity>, Recovery),
 }
 
 /// Between the members of one view.
@@ -55,9 +58,17 @@ pub(crate) enum InView {
     /// "Are you in this view now?" It holds the microseconds on its author's clock, to be echoed.
     Probe(u64),
     Echo(u64),
+    /// What the author's file asks for, if that is not the view's own configuration.
+    Wish(Option<Arc<Configuration>>),
 }
 
 impl InView {
+    /// Whether it is acted on even if its author is not a member of the view. Joiners fetch and serve
+    /// a cut, and anyone who has heard of a decision passes it on.
+    pub fn is_open_to_non_members(&self) -> bool {
+        matches!(self, InView::Decided(_) | InView::Superseded | InView::Fetch(_) | InView::Repair)
+    }
+
     /// Whether its author keeps sending it until answered. Only these are told that they are out of
     /// date, so that the stragglers of an ordinary flush cause no more traffic.
     pub fn expects_answer(&self) -> bool {
@@ -178,6 +189,8 @@ pub(crate) struct Promise {
     pub accepted: Option<(Ballot, Proposal)>,
     pub learners: Vec<Sponsored>,
     pub leaving: bool,
+    /// What the author's file asks for, if that is not the view's own configuration.
+    pub wish: Option<Arc<Configuration>>,
     pub window_bytes: u64,
     pub shape: Shape,
 }
@@ -188,6 +201,7 @@ impl Promise {
         let size = view.members.len();
         self.held.len() == size
             && self.discarded.len() == size
+            && self.wish.as_ref().is_none_or(|wish| wish.is_well_formed())
             && self.learners.iter().all(|learner| learner.position.len() == size)
             && self.accepted.as_ref().is_none_or(|(_, proposal)| proposal.follows(view))
     }
@@ -230,6 +244,7 @@ impl Proposal {
     pub fn follows(&self, view: &View) -> bool {
         let size = view.members.len();
         self.next.id == view.id.next()
+            && self.next.identity == view.identity
             && self.next.is_well_formed()
             && self.cut.len() == size
             && self.base.len() == size
@@ -279,75 +294,4 @@ pub(crate) struct Report {
     pub strained: bool,
     /// If it is ready to be admitted: in which view, and its last chunk of each sender there.
     pub ready: Option<(ViewId, Vec<u64>)>,
-}
-
-/// Between the servers of a roster, about finding a primary or founding one.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Anew {
-    Inquire,
-    Standing(Box<Standing>),
-    /// The first round. The ballot is the epoch that it would found.
-    Canvass(Epoch),
-    /// `candidate` is the name that the author would take in the new epoch.
-    Answer {
-        ballot: Epoch,
-        candidate: Member,
-        standing: Box<Standing>,
-    },
-    /// The second round.
-    Confirm {
-        ballot: Epoch,
-        candidate: Member,
-        founder: Member,
-    },
-    Confirmed(Epoch),
-    /// An operator has named these servers as gone for good.
-    Force(Vec<Name>),
-}
-
-/// Where a server stands in a group.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Standing {
-    pub roster_digest: u64,
-    pub place: Place,
-    pub state: Option<StateMark>,
-    /// Whether it has ever taken part in an epoch, as far as its memory or disk can tell.
-    pub remembers: bool,
-    /// The highest round of any epoch or ballot that it knows of.
-    pub highest_round: u64,
-    pub window_bytes: u64,
-}
-
-/// A server's place in the chain of views.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Place {
-    /// The newest view that it knows to exist.
-    pub view: Option<Arc<View>>,
-    /// Whether it knows of that view only as a learner, and so cannot tell anyone how it was decided.
-    pub hearsay: bool,
-    /// The member that it answers as, or has undertaken to become.
-    pub me: Option<Member>,
-    /// Whether it is a member, and believes that a majority is within reach.
-    pub primary: bool,
-    pub witness: Option<Witness>,
-}
-
-/// A present or former member of `Place::view` that has accepted no successor to it.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Witness {
-    pub member: Member,
-    /// Whether its application had come as far as this view. It then has every stable message, and
-    /// the state that any other application entered the view with, and may have answered from.
-    pub complete: bool,
-    /// The only founder that it has confirmed, if any.
-    pub backed: Option<Member>,
-}
-
-/// How advanced an application's state is. The greater, the better a founder.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct StateMark {
-    /// It reflects everything before this view.
-    pub view: ViewId,
-    /// Whether the application went on into that view as a member.
-    pub as_member: bool,
 }

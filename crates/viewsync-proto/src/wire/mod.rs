@@ -3,6 +3,7 @@
 mod frame;
 mod hello;
 mod message;
+mod recovery;
 
 pub(crate) use frame::{
     Congestion, Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Piece, Pieces,
@@ -10,3 +11,4 @@ pub(crate) use frame::{
 };
 pub(crate) use hello::{Hello, MAX_HELLO_BYTES};
 pub(crate) use message::*;
+pub(crate) use recovery::*;

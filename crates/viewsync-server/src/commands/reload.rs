@@ -1,6 +1,5 @@
 //! `viewsync reload`: SIGHUP for a whole fleet, with answers.
 
-use std::collections::BTreeSet;
 use std::process::ExitCode;
 
 use viewsync::Name;
@@ -22,21 +21,16 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let replies = client.reload(&target::servers(client.fleet(), &args.servers)?).await;
 
     let (mut refused, mut unreachable, mut differing) = (Vec::new(), Vec::new(), Vec::new());
-    let mut lingering = BTreeSet::new();
     for (server, reply) in &replies {
         match reply {
             Ok(reloaded) if !reloaded.agrees_with(client.fleet()) => differing.push(server),
-            Ok(reloaded) => lingering.extend(&reloaded.lingering),
+            Ok(_) => {}
             Err(RequestError::Refused(why)) => refused.push((server, why)),
             Err(RequestError::Unreachable(why)) => unreachable.push((server, why)),
         }
     }
     let reloaded = replies.len() - refused.len() - unreachable.len() - differing.len();
     say(format_args!("{reloaded} of {} reloaded", count(replies.len(), "server")));
-    for (group, servers) in lingering {
-        let servers = few(servers, 8);
-        say(format_args!("{group} keeps {servers} on its roster until they have left or stopped"));
-    }
     if !differing.is_empty() {
         let servers = few(&differing, 8);
         say(format_args!(

@@ -7,7 +7,7 @@ use crate::cluster::{Cluster, NO_EVICTION, SECURED, channel, eventually, http, m
 
 fn roster_at(cluster: &Cluster, server: char) -> String {
     let status = cluster.get(server, "/status").unwrap().1;
-    serde_json::from_str::<ServerStatus>(&status).unwrap().groups[0].roster.concat()
+    serde_json::from_str::<ServerStatus>(&status).unwrap().groups[0].roster().concat()
 }
 
 #[test]

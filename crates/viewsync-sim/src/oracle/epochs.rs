@@ -1,6 +1,6 @@
 //! Promises about forming anew.
 
-use viewsync_proto::{Member, Origin, View, ViewId};
+use viewsync_proto::{Member, Name, Origin, View, ViewId};
 
 use super::record::{EpochRecord, Oracle};
 use crate::state::MessageId;
@@ -8,6 +8,7 @@ use crate::violation::{Checked, broken, require};
 
 /// What one living process has of a group.
 pub(crate) struct Presence {
+    pub server: Name,
     /// The member that its protocol answers as.
     pub member: Option<Member>,
     /// The last view that its application installed, unless it has been reset since.
@@ -37,6 +38,8 @@ impl Oracle {
         if view.origin == Origin::FirstStart && id.number == 1 {
             let empty = *state == Default::default();
             require!(empty, "origin", "{id} is a first start, yet begins with {state:?}");
+            let is_first = self.epochs.len() == 1 || self.starts_by_itself;
+            require!(is_first, "origin", "{id} is a first start, yet the group has run before");
         }
         // The claim covers every epoch back to the last one that admitted a loss.
         for pair in self.epochs.windows(2).rev() {
@@ -88,7 +91,10 @@ impl Oracle {
             require!(dead, "epoch-justified", "{new} begins while {alive} of {} live", view.id);
         }
 
-        let holders = census.iter().filter_map(|presence| presence.state_from);
+        // A server that has been taken off the roster is not asked.
+        let roster = &self.views[&new].view.configuration;
+        let on_roster = census.iter().filter(|presence| roster.lists(&presence.server));
+        let holders = on_roster.filter_map(|presence| presence.state_from);
         let holders = holders.filter(|id| id.epoch != new.epoch);
         let Some(best) = holders.max_by_key(|id| (self.epoch_index(id.epoch), id.number)) else {
             return Ok(());

@@ -3,15 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use viewsync_proto::{Delivery, Epoch, Member, Origin, Outcome, View, ViewId};
+use viewsync_proto::{Epoch, Member, Origin, Outcome, View, ViewId};
 
 use crate::state::{MessageId, State};
 
 pub(crate) struct Oracle {
-    pub(super) delivery: Delivery,
+    pub(super) starts_by_itself: bool,
     pub(super) views: BTreeMap<ViewId, ViewRecord>,
     /// What the protocols have installed, whether or not an application has been told.
     pub decided: BTreeMap<ViewId, View>,
+    /// The one of those that was installed last, stragglers aside.
+    pub newest_decided: Option<View>,
+    /// An epoch has begun among servers whose disks and files had both lost a later roster.
+    pub founded_in_ignorance: bool,
     /// In the order in which applications first heard of them.
     pub(super) epochs: Vec<EpochRecord>,
     pub(super) stays: Vec<Stay>,
@@ -67,9 +71,11 @@ pub(super) struct SendRecord {
 }
 
 impl Oracle {
-    pub fn new(delivery: Delivery) -> Oracle {
+    pub fn new(starts_by_itself: bool) -> Oracle {
         Oracle {
-            delivery,
+            starts_by_itself,
+            newest_decided: None,
+            founded_in_ignorance: false,
             views: BTreeMap::new(),
             decided: BTreeMap::new(),
             epochs: Vec::new(),

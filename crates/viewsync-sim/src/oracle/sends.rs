@@ -66,7 +66,7 @@ impl Oracle {
         let sender = &self.stays[send.sender.0].member;
         let listed = self.views[&id].view.members.contains(sender);
         require!(listed, "sender-in-view", "{id} does not list {sender}, who sent {message:?}");
-        if self.delivery == Delivery::Safe {
+        if self.views[&id].view.configuration.delivery == Delivery::Safe {
             let kept = self.after(id).is_none_or(|next| next.state.contains(message));
             require!(kept, "uniform", "{me} delivers {message:?} in {id}; the survivors did not");
         }

@@ -11,6 +11,16 @@ use crate::violation::{Checked, broken, require};
 impl Oracle {
     /// Some server's protocol is in this view.
     pub fn decided(&mut self, view: View) -> Checked {
+        let stray = view.members.iter().find(|member| !view.configuration.lists(&member.server));
+        require!(stray.is_none(), "on-roster", "{stray:?} is in {} and not on its roster", view.id);
+        let follows = |newest: &View| match newest.id.epoch == view.id.epoch {
+            true => newest.id < view.id,
+            false => view.id.number == 1,
+        };
+        if !self.decided.contains_key(&view.id) && self.newest_decided.as_ref().is_none_or(follows)
+        {
+            self.newest_decided = Some(view.clone());
+        }
         let first = self.decided.entry(view.id).or_insert_with(|| view.clone());
         require!(*first == view, "single-successor", "both {first:?} and {view:?} were decided");
         Ok(())
@@ -117,7 +127,9 @@ impl Oracle {
         if let Some(message) = new.state.lacks(&old.stable) {
             broken!("stable", "{message:?} was stable in {from}, and {to} starts without it");
         }
-        if let (Delivery::Safe, Some(message)) = (self.delivery, new.state.lacks(&old.delivered)) {
+        if let (Delivery::Safe, Some(message)) =
+            (old.view.configuration.delivery, new.state.lacks(&old.delivered))
+        {
             broken!("uniform", "{message:?} was delivered in {from}, and {to} starts without it");
         }
         Ok(())

@@ -14,13 +14,13 @@ use crate::network::{Host, Path};
 use crate::violation::Checked;
 
 impl World {
-    fn announce(&mut self, server: usize, what: std::fmt::Arguments<'_>) {
+    pub(super) fn announce(&mut self, server: usize, what: std::fmt::Arguments<'_>) {
         self.changes += 1;
         marks::attribute(self.now(), server);
         tell!("** {what}");
     }
 
-    /// Starts a process on a dead server, which joins the groups that its configuration lists it in.
+    /// Starts a process on a dead server, which joins the groups that its file or its notes list it in.
     pub fn start(&mut self, server: usize, disk: Disk) {
         if self.is_alive(server) {
             return;
@@ -35,6 +35,7 @@ impl World {
         let clock = self.dice.pick(&[0, 1_000 * SECOND]);
         self.servers[server].process = Some(Process {
             node: Node::new(config, Time::from_micros(clock)),
+            life: self.changes,
             clock_offset: clock as i64 - self.now() as i64,
             frozen_at: None,
             apps: self.groups().map(|_| None).collect(),
@@ -45,7 +46,7 @@ impl World {
         });
         self.network.set_host(server, Host::Running);
         for group in self.groups() {
-            disk.restore(&mut self.servers[server].seats[group].disk);
+            self.servers[server].seats[group].records.restore(disk);
             self.join(server, group);
         }
     }
@@ -95,7 +96,7 @@ impl World {
             self.agenda.after(0, Task::Wake { server });
         }
         sockets.into_iter().for_each(|socket| self.transmit(socket));
-        self.groups().for_each(|group| self.open_app(server, group));
+        self.groups().for_each(|group| self.reload(server, group));
     }
 
     /// Changes the network in one direction.
@@ -189,20 +190,6 @@ impl World {
         self.operate(server, group, what, |app, at| app.abort_snapshots(at.node));
     }
 
-    /// Changes a roster in one server's configuration. The server must not be paused.
-    pub fn set_roster(&mut self, server: usize, group: usize, roster: &[usize]) {
-        self.servers[server].seats[group].roster = roster.to_vec();
-        if roster.contains(&server) {
-            let names = self.names(roster);
-            self.operate(server, group, format_args!("has the roster {roster:?}"), |app, at| {
-                at.node.set_roster(at.clock, app.group, names).expect("the roster is valid");
-            });
-            self.join(server, group);
-        } else {
-            self.leave(server, group);
-        }
-    }
-
     /// Tells a server that others are gone for good. Says whether it took the order.
     pub fn force(&mut self, server: usize, group: usize, gone: &[usize]) -> bool {
         let (names, mut taken) = (self.names(gone), false);
@@ -212,7 +199,7 @@ impl World {
         taken
     }
 
-    fn operate(
+    pub(super) fn operate(
         &mut self,
         server: usize,
         group: usize,

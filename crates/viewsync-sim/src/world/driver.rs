@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use viewsync_proto::{Action, ConnectionId, GroupConfig, GroupId, SendError, Spill};
+use viewsync_proto::{Action, ConnectionId, FirstStart, GroupConfig, GroupId, SendError, Spill};
 
 use super::state::{Handle, Process, Server, Task, World, name};
 use crate::agenda::{Micros, NEVER};
@@ -118,7 +118,8 @@ impl World {
         let servers = self.servers();
         let presence = |server| {
             let state_from = self.app(server, group)?.state_from;
-            Some(Presence { member: self.status(server, group)?.me, state_from })
+            let name = self.servers[server].name.clone();
+            Some(Presence { server: name, member: self.status(server, group)?.me, state_from })
         };
         let census: Vec<Presence> = servers.filter_map(presence).collect();
         self.oracles[group].check_founding(&census)
@@ -169,7 +170,12 @@ impl World {
         if std::mem::take(&mut self.servers[server].has_installed) {
             for group in self.groups() {
                 let view = self.status(server, group).and_then(|status| status.view);
-                view.map_or(Ok(()), |view| self.oracles[group].decided(view))?;
+                let Some(view) = view else { continue };
+                if view.id.number == 1 && !self.oracles[group].decided.contains_key(&view.id) {
+                    self.oracles[group].founded_in_ignorance |=
+                        self.is_founded_in_ignorance(group, &view);
+                }
+                self.oracles[group].decided(view)?;
             }
         }
         Ok(())
@@ -308,9 +314,9 @@ impl World {
             Action::Barrier { group, barrier, result } => {
                 self.notify(server, group, |app, _| app.on_barrier(barrier, result))?;
             }
-            Action::Remember { group, epoch } => {
+            Action::Remember { group, note } => {
                 if let Some(group) = self.group_index(server, group) {
-                    self.servers[server].seats[group].disk.push(epoch);
+                    self.servers[server].seats[group].records.disk.push(note);
                 }
             }
         }
@@ -380,29 +386,34 @@ impl World {
     /// Joins the group, if the server wants to, may, and has not.
     pub(super) fn open_app(&mut self, server: usize, group: usize) {
         let (now, seat) = (self.now(), &self.servers[server].seats[group]);
-        let due = seat.wanted && seat.roster.contains(&server) && self.is_running(server);
+        let due = seat.wanted
+            && seat.records.lists(&self.servers[server].name)
+            && self.is_running(server);
         if due && self.app(server, group).is_none() {
             let failure = self.dice.one_in(8).then(|| self.dice.between(0, 4));
             let spill = |records| Box::new(SpillFile::new(records, failure)) as Box<dyn Spill>;
             let config = GroupConfig {
                 name: name(&format!("g{group}")),
-                roster: self.names(&seat.roster),
-                delivery: self.layout.groups[group].1,
-                remembered: seat.disk.last().copied(),
+                wanted: seat.records.file.clone(),
+                note: seat.records.disk.last().cloned(),
+                first_start: match self.layout.starts_by_itself {
+                    true => FirstStart::ByItself { neighbours: Vec::new() },
+                    false => FirstStart::WhenTold,
+                },
                 spill: self.layout.spill_records.map(spill),
             };
             marks::attribute(now, server);
-            tell!("joins {}, remembering {:?}", config.name, config.remembered);
-            let (name, remembers) = (config.name.clone(), config.remembered.is_some());
+            tell!("joins {}, remembering {:?}", config.name, config.note);
+            let (name, remembers) = (config.name.clone(), config.note.is_some());
             let ballast = self.layout.snapshot_ballast;
             let process = self.process(server);
             let id = process.node.join(process.clock(now), config).expect("the roster is valid");
             process.apps[group] = Some(App::new(id, name, remembers, ballast));
-            self.touched(server);
+            self.reload(server, group);
         }
     }
 
-    pub(super) fn names(&self, servers: &[usize]) -> Vec<viewsync_proto::Name> {
+    pub(crate) fn names(&self, servers: &[usize]) -> Vec<viewsync_proto::Name> {
         servers.iter().map(|server| self.servers[*server].name.clone()).collect()
     }
 

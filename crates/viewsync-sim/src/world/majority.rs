@@ -40,10 +40,10 @@ impl World {
             return Ok(());
         }
         let (before, woke_at) = (std::mem::take(&mut watch.in_minority), watch.woke_at);
-        let lately = now.saturating_sub(self.layout.servers[server].evict_after.as_micros() as u64);
         for group in self.groups() {
             let Some(status) = self.status(server, group) else { continue };
             let Some((me, view)) = status.me.zip(status.view) else { continue };
+            let lately = now.saturating_sub(view.configuration.evict_after.as_micros() as u64);
             if status.phase == Phase::Minority {
                 self.servers[server].majority.in_minority.push(me);
             // One whose clock may have stopped cannot tell how old an answer is.

@@ -2,6 +2,7 @@
 
 mod controls;
 mod driver;
+mod files;
 mod majority;
 mod state;
 

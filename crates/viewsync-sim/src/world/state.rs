@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use viewsync_proto::{ConnectionId, Epoch, GroupStatus, Name, Node, Outcome, Time, View};
+use viewsync_proto::{ConnectionId, GroupStatus, Name, Node, Outcome, Time, View};
 
+use super::files::Records;
 use super::majority::MajorityWatch;
 use crate::agenda::{Agenda, Micros};
 use crate::app::App;
@@ -69,11 +70,9 @@ pub(super) struct Server {
 /// What outlives a server's processes, for one group.
 #[derive(Default)]
 pub(super) struct Seat {
-    /// The roster in this server's configuration.
-    pub roster: Vec<usize>,
+    pub records: Records,
     /// Whether the server means to be in the group.
     pub wanted: bool,
-    pub disk: Vec<Epoch>,
     /// How long its application takes over an event; 0 if it is prompt.
     pub pace: Micros,
     /// When its application next works.
@@ -82,6 +81,8 @@ pub(super) struct Seat {
 
 pub(super) struct Process {
     pub node: Node,
+    /// Tells it from the other processes of its server.
+    pub life: u64,
     /// How far its clock is from the world's.
     pub clock_offset: i64,
     /// When it was paused, if its clock stopped with it.
@@ -117,20 +118,23 @@ impl World {
         marks::listen(verbosity);
         let mut dice = Dice::new(seed);
         let server = |index| {
-            let rosters = layout.groups.iter().map(|(roster, _)| roster.clone());
+            let names =
+                |roster: &[usize]| roster.iter().map(|it| name(&marks::server_name(*it))).collect();
+            let files =
+                (0..layout.groups.len()).map(|group| Records::new(layout.file(group, names)));
             Server {
                 name: name(&marks::server_name(index)),
                 process: None,
                 has_installed: false,
                 majority: MajorityWatch::default(),
-                seats: rosters.map(|roster| Seat { roster, ..Seat::default() }).collect(),
+                seats: files.map(|records| Seat { records, ..Seat::default() }).collect(),
             }
         };
         World {
             agenda: Agenda::new(),
             network: Network::new(layout.servers.len(), layout.wiring, dice.fork()),
             servers: (0..layout.servers.len()).map(server).collect(),
-            oracles: layout.groups.iter().map(|(_, delivery)| Oracle::new(*delivery)).collect(),
+            oracles: layout.groups.iter().map(|_| Oracle::new(layout.starts_by_itself)).collect(),
             handles: Vec::new(),
             load: None,
             load_number: 0,
@@ -183,6 +187,11 @@ impl World {
     /// Whether the server has a process, paused or not.
     pub fn is_alive(&self, server: usize) -> bool {
         self.servers[server].process.is_some()
+    }
+
+    /// Tells the server's present process from its others.
+    pub(crate) fn life_of(&self, server: usize) -> Option<u64> {
+        self.servers[server].process.as_ref().map(|process| process.life)
     }
 
     /// Whether the server has a process that is not paused.

@@ -17,6 +17,7 @@ use super::spec::{Auth, Plaintext, Settings};
 pub struct FleetBuilder {
     cluster: String,
     insecure: bool,
+    auto_init: Option<bool>,
     settings: Settings,
     tls_dir: Option<PathBuf>,
     allow_plaintext: Plaintext,
@@ -71,6 +72,17 @@ impl FleetBuilder {
         self
     }
 
+    /// Sets how long a member of this group may be silent, in place of the fleet's default.
+    pub fn evict_after_ms(mut self, group: impl AsRef<str>, evict_after_ms: u64) -> Self {
+        self.group_entry(group).1.evict_after_ms = Some(evict_after_ms);
+        self
+    }
+
+    /// Sets whether groups start without being told to. See [`Fleet::auto_init`].
+    pub fn auto_init(self, auto_init: bool) -> Self {
+        FleetBuilder { auto_init: Some(auto_init), ..self }
+    }
+
     /// Sets a group's table for the application.
     pub fn group_app(mut self, group: impl AsRef<str>, app: toml::Table) -> Self {
         self.group_entry(group).1.app = app;
@@ -113,6 +125,7 @@ impl FleetBuilder {
         let mut file = FleetFile {
             cluster: name_at(&["cluster"], &self.cluster)?,
             insecure: self.insecure,
+            auto_init: self.auto_init,
             settings: self.settings,
             tls: self.tls_dir.map(|dir| TlsEntry { dir, allow_plaintext: self.allow_plaintext }),
             auth: self.auth,

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use viewsync_proto::MAX_MEMBERS;
+use viewsync_proto::{MAX_APP_BYTES, MAX_MEMBERS};
 
 use super::error::ConfigError;
 use super::file::FleetFile;
-use super::spec::host_of;
+use super::spec::{Settings, host_of};
 
 const EVICT_AFTER_MS: RangeInclusive<u64> = 10..=3_600_000;
 /// At the least, a few of the largest messages must fit.
@@ -21,16 +21,17 @@ pub(super) fn check(file: &FleetFile) -> Result<(), ConfigError> {
 }
 
 fn check_settings(file: &FleetFile) -> Result<(), ConfigError> {
-    for (key, value, range) in [
-        ("evict_after_ms", file.settings.evict_after_ms, EVICT_AFTER_MS),
-        ("group_budget_mib", file.settings.group_budget_mib, GROUP_BUDGET_MIB),
-    ] {
-        if !range.contains(&value) {
-            let problem = format!("must be from {} to {}, not {value}", range.start(), range.end());
-            return Err(ConfigError::at(&["settings", key], problem));
-        }
+    let Settings { evict_after_ms, group_budget_mib } = file.settings;
+    check_range(&["settings", "evict_after_ms"], evict_after_ms, EVICT_AFTER_MS)?;
+    check_range(&["settings", "group_budget_mib"], group_budget_mib, GROUP_BUDGET_MIB)
+}
+
+fn check_range(key: &[&str], value: u64, range: RangeInclusive<u64>) -> Result<(), ConfigError> {
+    if range.contains(&value) {
+        return Ok(());
     }
-    Ok(())
+    let problem = format!("must be from {} to {}, not {value}", range.start(), range.end());
+    Err(ConfigError::at(key, problem))
 }
 
 fn check_paths(file: &FleetFile) -> Result<(), ConfigError> {
@@ -80,6 +81,14 @@ fn check_servers(file: &FleetFile) -> Result<(), ConfigError> {
 
 fn check_groups(file: &FleetFile) -> Result<(), ConfigError> {
     for (name, group) in &file.groups {
+        if let Some(evict_after_ms) = group.evict_after_ms {
+            check_range(&["groups", name, "evict_after_ms"], evict_after_ms, EVICT_AFTER_MS)?;
+        }
+        if group.app.to_string().len() > MAX_APP_BYTES {
+            let problem =
+                format!("travels with every view, so keep it under {MAX_APP_BYTES} bytes");
+            return Err(ConfigError::at(&["groups", name, "app"], problem));
+        }
         let bad_roster = |problem| Err(ConfigError::at(&["groups", name, "roster"], problem));
         let size = group.roster.len();
         if !(1..=MAX_MEMBERS).contains(&size) {

@@ -14,6 +14,7 @@ pub(super) struct FleetFile {
     pub cluster: Name,
     #[serde(default, skip_serializing_if = "is_default")]
     pub insecure: bool,
+    pub auto_init: Option<bool>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Settings,
     pub tls: Option<TlsEntry>,
@@ -50,6 +51,7 @@ pub(super) struct GroupEntry {
     pub roster: Vec<Name>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub delivery: Delivery,
+    pub evict_after_ms: Option<u64>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub app: toml::Table,
 }
@@ -74,12 +76,14 @@ impl From<&ServerSpec> for ServerEntry {
 
 impl GroupEntry {
     pub fn named(self, name: Name) -> GroupSpec {
-        GroupSpec { name, roster: self.roster, delivery: self.delivery, app: self.app }
+        let GroupEntry { roster, delivery, evict_after_ms, app } = self;
+        GroupSpec { name, roster, delivery, evict_after_ms, app }
     }
 }
 
 impl From<&GroupSpec> for GroupEntry {
     fn from(spec: &GroupSpec) -> GroupEntry {
-        GroupEntry { roster: spec.roster.clone(), delivery: spec.delivery, app: spec.app.clone() }
+        let GroupSpec { name: _, roster, delivery, evict_after_ms, app } = spec.clone();
+        GroupEntry { roster, delivery, evict_after_ms, app }
     }
 }

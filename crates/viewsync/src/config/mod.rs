@@ -8,14 +8,18 @@ mod spec;
 mod token;
 
 use std::path::Path;
+use std::time::Duration;
 
-use viewsync_proto::Name;
+use viewsync_proto::{Configuration, Name};
 
 pub use builder::FleetBuilder;
 pub use error::ConfigError;
 use file::FleetFile;
 pub use spec::{Auth, GroupSpec, Plaintext, ServerSpec, Settings};
 pub use token::Token;
+
+/// Each costs a connection until the group has started.
+const MOST_NEIGHBOURS: usize = 32;
 
 /// A valid description of a cluster. Every server is given the same one.
 ///
@@ -33,6 +37,7 @@ pub use token::Token;
 pub struct Fleet {
     cluster: Name,
     insecure: bool,
+    auto_init: Option<bool>,
     settings: Settings,
     tls_dir: Option<std::path::PathBuf>,
     allow_plaintext: Plaintext,
@@ -79,6 +84,7 @@ impl Fleet {
         let file = FleetFile {
             cluster: self.cluster.clone(),
             insecure: self.insecure,
+            auto_init: self.auto_init,
             settings: self.settings.clone(),
             tls: self
                 .tls_dir
@@ -97,6 +103,7 @@ impl Fleet {
         Ok(Fleet {
             cluster: file.cluster,
             insecure: file.insecure,
+            auto_init: file.auto_init,
             settings: file.settings,
             allow_plaintext: file.tls.as_ref().map(|tls| tls.allow_plaintext).unwrap_or_default(),
             tls_dir: file.tls.map(|tls| tls.dir),
@@ -115,6 +122,22 @@ impl Fleet {
     /// Whether ports may be opened off the loopback address without TLS or tokens.
     pub fn insecure(&self) -> bool {
         self.insecure
+    }
+
+    /// Whether a group that no server remembers starts as soon as its whole roster is running, without
+    /// [`Server::init`](crate::Server::init). Unless the file says, it does if every server is on the
+    /// loopback address. A group that has lost every disk then starts empty, as if it were new.
+    pub fn auto_init(&self) -> bool {
+        self.auto_init.unwrap_or_else(|| self.servers.iter().all(ServerSpec::is_on_loopback))
+    }
+
+    /// The servers off this group's roster that might be running it under an earlier roster, those in
+    /// no group first. A file that asks for `auto_init` in so many words vouches that there are none.
+    pub(crate) fn neighbours(&self, group: &GroupSpec) -> Vec<Name> {
+        let off_roster = self.servers.iter().map(|it| &it.name).filter(|it| !group.lists(it));
+        let mut neighbours: Vec<_> = off_roster.filter(|_| self.auto_init.is_none()).collect();
+        neighbours.sort_by_cached_key(|server| self.groups_of(server).next().is_some());
+        neighbours.into_iter().take(MOST_NEIGHBOURS).cloned().collect()
     }
 
     /// The protocol's settings.
@@ -157,6 +180,18 @@ impl Fleet {
     pub fn group(&self, name: &str) -> Option<&GroupSpec> {
         let index = self.groups.binary_search_by(|spec| str::cmp(&spec.name, name)).ok()?;
         Some(&self.groups[index])
+    }
+
+    /// The roster and settings that this fleet asks of a group, in the form that views carry.
+    pub fn configuration(&self, group: &str) -> Option<Configuration> {
+        let GroupSpec { roster, delivery, evict_after_ms, app, .. } = self.group(group)?;
+        let evict_after_ms = evict_after_ms.unwrap_or(self.settings.evict_after_ms);
+        Some(Configuration {
+            delivery: *delivery,
+            evict_after: Duration::from_millis(evict_after_ms),
+            app: app.to_string().into(),
+            ..Configuration::new(roster.iter().cloned())
+        })
     }
 
     /// The groups whose rosters list this server.

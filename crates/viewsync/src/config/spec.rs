@@ -1,5 +1,6 @@
 //! The parts that a fleet is made of.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use super::token::Token;
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// How long a member may be silent, or far behind the rest, before it is evicted. A crash is
-    /// noticed at once, whatever this says.
+    /// noticed at once, whatever this says. It is the default for each group's setting of this name.
     pub evict_after_ms: u64,
     /// The most message and snapshot bytes that a server holds for one group.
     pub group_budget_mib: u64,
@@ -83,6 +84,12 @@ impl ServerSpec {
         self.listen.as_deref().unwrap_or(&self.address)
     }
 
+    /// Whether its peers reach it only from its own machine.
+    pub(super) fn is_on_loopback(&self) -> bool {
+        let is_loopback = |host: &str| host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        host_of(&self.address).is_some_and(|host| host == "localhost" || is_loopback(host))
+    }
+
     /// The hosts in its `address`, `client` and `http`, without ports or brackets.
     pub fn hosts(&self) -> impl Iterator<Item = &str> {
         let addresses = [Some(&self.address), self.client.as_ref(), self.http.as_ref()];
@@ -90,7 +97,7 @@ impl ServerSpec {
     }
 }
 
-/// One group: `[groups.NAME]` in a fleet file.
+/// What a fleet file asks of one group: `[groups.NAME]`. What is in force is in the group's view.
 #[derive(Debug, Clone, PartialEq)]
 #[non_exhaustive]
 pub struct GroupSpec {
@@ -100,7 +107,10 @@ pub struct GroupSpec {
     pub roster: Vec<Name>,
     /// When a message is handed to the application.
     pub delivery: Delivery,
-    /// The group's `app` table, which is the application's to interpret.
+    /// Overrides [`Settings::evict_after_ms`] for this group.
+    pub evict_after_ms: Option<u64>,
+    /// The group's `app` table, which is the application's to interpret. The members agree on it as
+    /// they do on the rest: it reaches them as TOML text, in [`Configuration::app`](crate::Configuration::app).
     pub app: toml::Table,
 }
 

@@ -6,9 +6,10 @@ mod problems;
 mod resolve;
 mod socket;
 
+use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
@@ -32,6 +33,8 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(10);
 pub(crate) struct Network {
     shared: Arc<Shared>,
     fleet: watch::Receiver<Arc<Fleet>>,
+    /// From every fleet so far. A server stays on a roster for a while after a file has dropped it.
+    addresses: Mutex<HashMap<Name, String>>,
     resolver: Resolver,
     pub credentials: Option<Credentials>,
     pub problems: Problems,
@@ -48,8 +51,19 @@ impl Network {
         fleet: watch::Receiver<Arc<Fleet>>,
         credentials: Option<Credentials>,
     ) -> Network {
-        let (resolver, problems) = Default::default();
-        Network { shared, fleet, resolver, credentials, problems }
+        let (addresses, resolver, problems) = Default::default();
+        let network = Network { shared, fleet, addresses, resolver, credentials, problems };
+        network.learn_addresses(&network.fleet.borrow());
+        network
+    }
+
+    pub fn learn_addresses(&self, fleet: &Fleet) {
+        let servers = fleet.servers().iter();
+        self.addresses().extend(servers.map(|spec| (spec.name.clone(), spec.address.clone())));
+    }
+
+    fn addresses(&self) -> MutexGuard<'_, HashMap<Name, String>> {
+        self.addresses.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub async fn listen(self: Arc<Self>, listener: TcpListener) {
@@ -145,8 +159,8 @@ impl Network {
 
     async fn connect(&self, server: &Name) -> io::Result<TcpStream> {
         let fleet = self.fleet.borrow().clone();
-        let spec =
-            fleet.server(server).ok_or_else(|| io::Error::other("it is not in the fleet"))?;
+        let address = self.addresses().get(server).cloned();
+        let address = address.ok_or_else(|| io::Error::other("it is not in the fleet file"))?;
         let connect = |address| {
             let allowed = is_allowed(&fleet, address);
             async move {
@@ -158,7 +172,7 @@ impl Network {
                 )))
             }
         };
-        self.resolver.try_each(server, &spec.address, connect).await
+        self.resolver.try_each(server, &address, connect).await
     }
 }
 

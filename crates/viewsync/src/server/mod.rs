@@ -1,23 +1,22 @@
 //! One process's part in a fleet.
 
+mod orders;
 mod reload;
 mod start;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::Instant;
-use viewsync_proto::{ForceError, GroupConfig, GroupStatus, Name, PeerStatus, Phase};
+use viewsync_proto::{FirstStart, GroupConfig, GroupStatus, Name, Note, PeerStatus};
 
 use crate::answer::Answer;
 use crate::app_state::AppState;
 use crate::config::{Fleet, Plaintext};
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, Illegible};
 use crate::error::Error;
 use crate::events::Events;
 use crate::group::Group;
@@ -25,10 +24,6 @@ use crate::net::Network;
 use crate::state::Hold;
 use crate::tls::Credentials;
 pub use start::ServerBuilder;
-
-/// How long the node honours a `force`.
-const FORCE_LIMIT: Duration = Duration::from_secs(10);
-const FORCE_CHECK_EVERY: Duration = Duration::from_millis(20);
 
 /// A running server, which takes part in any number of groups over one connection to each peer.
 ///
@@ -62,23 +57,54 @@ pub struct ServerStatus {
     /// What the application has [reported](Group::report), for each group where it is not just serving.
     #[serde(default)]
     pub app_states: BTreeMap<Name, AppState>,
+    /// For each group whose note cannot be written to the data directory, why not. It is being retried.
+    #[serde(default)]
+    pub disk_problems: BTreeMap<Name, String>,
 }
 
 impl Server {
-    /// Starts to take part in a group. The server finds the others, fetches the state, and joins
-    /// again whenever it is excluded; [`Events`] tells the story.
+    /// The groups that this server should take part in: those whose roster lists it, in its fleet
+    /// or as last agreed. So a group that a file leaves out by mistake is still here after a restart.
+    pub fn groups(&self) -> Vec<Name> {
+        let mut remembered: BTreeSet<Name> =
+            self.0.data_dir.iter().flat_map(|dir| dir.notes.groups()).collect();
+        remembered.extend(self.0.hold.lock().iter().flat_map(|state| state.notes.keys().cloned()));
+        remembered.retain(|group| {
+            matches!(self.recall(group), Some(Ok(note)) if note.configuration.lists(self.name()))
+        });
+        remembered.extend(self.fleet().groups_of(self.name()).map(|spec| spec.name.clone()));
+        remembered.into_iter().collect()
+    }
+
+    fn recall(&self, group: &Name) -> Option<Result<Note, Illegible>> {
+        let in_memory = self.0.hold.lock().and_then(|state| state.notes.get(group).cloned());
+        in_memory.map(Ok).or_else(|| self.0.data_dir.as_ref()?.notes.recall(group))
+    }
+
+    /// Starts to take part in one of [`Server::groups`]. The server finds the others, fetches the
+    /// state, and joins again whenever it is excluded; [`Events`] tells the story. The events end when
+    /// the group has moved to a roster without this server.
+    ///
+    /// A group that has never run waits for [`Server::init`], unless [`Fleet::auto_init`] is set.
     pub fn join(&self, group: &str) -> Result<(Group, Events), Error> {
         let unknown = || Error::UnknownGroup(group.to_owned());
-        let name = self.fleet().group(group).ok_or_else(unknown)?.name.clone();
-        let remembered = self.0.data_dir.as_ref().and_then(|dir| dir.recall(&name));
+        let name: Name = group.parse().map_err(|_| unknown())?;
+        let recalled = self.recall(&name);
         let spill = self.0.data_dir.as_ref().map(DataDir::spill);
 
         let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
-        // Read again under the lock, so that a reload cannot pass this group by.
+        // Read under the lock, so that a reload cannot pass this group by.
         let fleet = self.fleet();
-        let spec = fleet.group(group).ok_or_else(unknown)?;
-        let (roster, delivery) = (spec.roster.clone(), spec.delivery);
-        let config = GroupConfig { name: name.clone(), roster, delivery, remembered, spill };
+        let wanted = fleet.configuration(group);
+        let note = recalled.and_then(|note| note.ok().or(wanted.clone().map(Note::illegible)));
+        if wanted.is_none() && note.is_none() {
+            return Err(unknown());
+        }
+        let first_start = match fleet.group(group).filter(|_| fleet.auto_init()) {
+            Some(spec) => FirstStart::ByItself { neighbours: fleet.neighbours(spec) },
+            None => FirstStart::WhenTold,
+        };
+        let config = GroupConfig { name: name.clone(), wanted, note, first_start, spill };
         let (id, signals) = state.join(self.0.hold.now(), config)?;
         let group = Group::new(self.0.hold.clone(), id, name, signals);
         Ok((group.clone(), Events::new(group)))
@@ -122,34 +148,9 @@ impl Server {
         let fleet = self.fleet();
         let (cluster, tls) =
             (fleet.cluster().clone(), fleet.tls_dir().map(|_| fleet.allow_plaintext()));
-        ServerStatus { cluster, server: self.0.name.clone(), groups, peers, tls, app_states }
-    }
-
-    /// Forms a group anew without servers that are gone for good, and waits until this server is
-    /// in the new primary. Every other server of the roster must answer, and the group's [`Events`]
-    /// must be read meanwhile.
-    ///
-    /// Whatever only the gone servers held is lost. If one of them is in fact alive and merely cut
-    /// off, there can be two primaries.
-    pub async fn force(&self, group: &str, gone: &[Name]) -> Result<(), Error> {
-        {
-            let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
-            let joined = state.joined().into_iter().find(|(_, name)| &**name == group);
-            let (id, _) = joined.ok_or(ForceError::NotJoined)?;
-            state.node.force(self.0.hold.now(), id, gone.to_vec())?;
-        }
-        let deadline = Instant::now() + FORCE_LIMIT;
-        loop {
-            tokio::time::sleep(FORCE_CHECK_EVERY).await;
-            let status = self.status().groups.into_iter().find(|status| &*status.group == group);
-            match status.ok_or(ForceError::NotJoined)? {
-                status if status.phase == Phase::Primary => return Ok(()),
-                status if Instant::now() >= deadline => {
-                    return Err(Error::NotFormed(status.waiting_for));
-                }
-                _ => {}
-            }
-        }
+        let disk_problems = self.0.data_dir.iter().flat_map(|dir| dir.notes.problems()).collect();
+        let server = self.0.name.clone();
+        ServerStatus { cluster, server, groups, peers, tls, app_states, disk_problems }
     }
 
     /// [Leaves](Group::leave) every group, and then closes the server's sockets. Keep reading each

@@ -1,6 +1,9 @@
 //! Changing the fleet under a running server.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+
+use viewsync_proto::MAX_MEMBERS;
 
 use super::Server;
 use crate::config::{Fleet, Plaintext, ServerSpec};
@@ -8,37 +11,48 @@ use crate::error::Error;
 use crate::net;
 
 impl Server {
-    /// Takes up a new fleet: its servers, rosters and groups, and whatever certificates are now in
-    /// its TLS directory. After an error nothing has changed.
+    /// Takes up a new fleet: its servers and groups, and whatever certificates are now in its TLS
+    /// directory. After an error nothing has changed.
     ///
-    /// A group that no longer lists this server is left. A new one is not joined until the
-    /// application asks: see [`Server::watch_fleet`]. A server must be in every roster server's fleet
-    /// before it can be admitted, and should stay there until it has left.
+    /// A group's roster and settings are only asked for here. The group moves to them, by view
+    /// changes, once its members ask for the same; [`Server::status`] says whom that waits for. A group
+    /// that the fleet leaves out keeps running until it is [removed](Server::remove). A new one is not
+    /// joined until the application asks: see [`Server::watch_fleet`].
     pub fn reload(&self, fleet: impl Into<Arc<Fleet>>) -> Result<(), Error> {
         let new: Arc<Fleet> = fleet.into();
-        if self.credentials().is_none() && new.tls_dir().is_some() {
-            return Err(Error::TlsNeedsRestarts);
-        }
-        if let Some(key) = fixed_key_that_differs(&self.fleet(), &new, self.name()) {
-            return Err(Error::NeedsRestart(key));
-        }
-        if !net::is_allowed(&new, self.local_addr()) {
-            return Err(Error::Unprotected(self.local_addr()));
-        }
+        self.check_reload(&new)?;
         if let (Some(credentials), Some(dir)) = (self.credentials(), new.tls_dir()) {
             credentials.reload(dir)?;
         }
+        self.0.network.learn_addresses(&new);
 
         let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
-        let now = self.0.hold.now();
         for (id, group) in state.joined() {
-            match new.group(&group).filter(|spec| spec.lists(self.name())) {
-                // Cannot fail: the roster lists this server, and the fleet has checked its length.
-                Some(spec) => state.node.set_roster(now, id, spec.roster.clone())?,
-                None => state.leave(now, id),
-            }
+            // Cannot fail: the fleet has checked its groups.
+            state.node.want(self.0.hold.now(), id, new.configuration(&group))?;
         }
         self.0.fleet.send_replace(new);
+        Ok(())
+    }
+
+    /// Whether [`Server::reload`] would take this fleet, but for its certificates. Nothing changes.
+    pub fn check_reload(&self, new: &Fleet) -> Result<(), Error> {
+        if self.credentials().is_none() && new.tls_dir().is_some() {
+            return Err(Error::TlsNeedsRestarts);
+        }
+        if let Some(key) = fixed_key_that_differs(&self.fleet(), new, self.name()) {
+            return Err(Error::NeedsRestart(key));
+        }
+        if !net::is_allowed(new, self.local_addr()) {
+            return Err(Error::Unprotected(self.local_addr()));
+        }
+        for status in self.status().groups {
+            let wanted = new.group(&status.group).into_iter().flat_map(|spec| &spec.roster);
+            let agreed = status.configuration.iter().flat_map(|it| &it.roster);
+            if agreed.chain(wanted).collect::<BTreeSet<_>>().len() > MAX_MEMBERS {
+                return Err(Error::MoveTooLarge(status.group));
+            }
+        }
         Ok(())
     }
 }
@@ -47,8 +61,8 @@ fn fixed_key_that_differs(old: &Fleet, new: &Fleet, me: &str) -> Option<String> 
     let listens = [old, new].map(|fleet| fleet.server(me).map(ServerSpec::listen_address));
     if old.cluster() != new.cluster() {
         Some("`cluster`".to_owned())
-    } else if old.settings() != new.settings() {
-        Some("[settings]".to_owned())
+    } else if old.settings().group_budget_mib != new.settings().group_budget_mib {
+        Some("`settings.group_budget_mib`".to_owned())
     } else if old.tls_dir().is_some() != new.tls_dir().is_some() {
         Some("whether there is a [tls] table".to_owned())
     } else if old.allow_plaintext() == Plaintext::Everyone
@@ -59,11 +73,6 @@ fn fixed_key_that_differs(old: &Fleet, new: &Fleet, me: &str) -> Option<String> 
     } else if matches!(listens, [Some(old), Some(new)] if old != new) {
         Some(format!("the address that server {me} listens on"))
     } else {
-        new.groups_of(me)
-            .find(|spec| {
-                old.group(&spec.name)
-                    .is_some_and(|old| old.lists(me) && old.delivery != spec.delivery)
-            })
-            .map(|spec| format!("`groups.{}.delivery`", spec.name))
+        None
     }
 }

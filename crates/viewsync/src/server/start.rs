@@ -3,7 +3,6 @@
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::watch;
 use viewsync_proto::Config;
@@ -41,8 +40,8 @@ impl Server {
 }
 
 impl ServerBuilder {
-    /// Gives the server a directory of its own, which is made if need be. With one, a loss of all
-    /// data is told from a first start, and a joiner can spill what piles up behind its snapshot.
+    /// Gives the server a directory of its own, which is made if need be. With one, the server
+    /// remembers its groups across a restart, and a joiner can spill what piles up behind its snapshot.
     /// No promise rests on it, and nothing in it needs a backup.
     pub fn data_dir(self, dir: impl Into<PathBuf>) -> Self {
         ServerBuilder { data_dir: Some(DataDir::new(dir.into())), ..self }
@@ -95,7 +94,6 @@ impl ServerBuilder {
 
 fn protocol_settings(settings: &Settings) -> viewsync_proto::Settings {
     viewsync_proto::Settings {
-        evict_after: Duration::from_millis(settings.evict_after_ms),
         group_budget_bytes: (settings.group_budget_mib << 20).try_into().unwrap_or(usize::MAX),
     }
 }

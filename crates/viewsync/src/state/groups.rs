@@ -10,7 +10,7 @@ use viewsync_proto::{
     BarrierId, Event, GroupConfig, GroupId, Name, Outcome, Refusal, SendError, Ticket, Time, ViewId,
 };
 
-use super::State;
+use super::{Chore, State};
 use crate::answer::Answer;
 use crate::app_state::AppState;
 use crate::error::Error;
@@ -32,9 +32,9 @@ pub(super) struct GroupSlot {
     /// In the order of their tickets.
     receipts: VecDeque<(Ticket, Answer<Outcome>)>,
     barriers: BTreeMap<BarrierId, Answer<Result<(), Refusal>>>,
-    epoch_writes: usize,
-    /// A stay's first view, waiting for `epoch_writes`. An application that acted in an epoch of which the disk
-    /// has no trace could lose data, and then be told that this is a first start.
+    note_writes: usize,
+    /// A view that waits for `note_writes`. An application should not act in an epoch, or under a
+    /// roster, of which a restart would leave no trace.
     held_view: Option<Event>,
     leaving: bool,
     /// The application has dropped its `Events`.
@@ -46,13 +46,12 @@ impl State {
     pub fn join(
         &mut self,
         now: Time,
-        mut config: GroupConfig,
+        config: GroupConfig,
     ) -> Result<(GroupId, Arc<Signals>), Error> {
         if self.closing {
             return Err(Error::Stopped);
         }
         let name = config.name.clone();
-        config.remembered = config.remembered.max(self.epochs.get(&name).copied());
         let id = self.node.join(now, config)?;
         let signals = Arc::new(Signals { room: Notify::new(), left: Answer::new() });
         let slot = GroupSlot {
@@ -61,7 +60,7 @@ impl State {
             reader: None,
             receipts: VecDeque::new(),
             barriers: BTreeMap::new(),
-            epoch_writes: 0,
+            note_writes: 0,
             held_view: None,
             leaving: false,
             abandoned: false,
@@ -75,6 +74,20 @@ impl State {
     pub fn joined(&self) -> Vec<(GroupId, Name)> {
         let staying = self.groups.iter().filter(|(_, slot)| !slot.leaving);
         staying.map(|(&id, slot)| (id, slot.name.clone())).collect()
+    }
+
+    /// The group of this name, if it has been joined and is not being left.
+    pub fn find(&self, group: &str) -> Option<GroupId> {
+        self.joined().into_iter().find(|(_, name)| &**name == group).map(|(id, _)| id)
+    }
+
+    /// Drops a group at once, as in a crash, and all memory of it.
+    pub fn remove(&mut self, now: Time, group: &Name) {
+        let id = self.groups.iter().find(|(_, slot)| slot.name == *group).map(|(&id, _)| id);
+        id.into_iter().for_each(|id| self.forget(now, id));
+        self.notes.remove(group);
+        self.chores
+            .retain(|it| !matches!(it, Chore::Remember { group: name, .. } if name == group));
     }
 
     pub fn set_app_state(&mut self, id: GroupId, app_state: AppState) {
@@ -130,12 +143,12 @@ impl State {
         let event = slot.held_view.take().or_else(|| self.node.poll_event(id));
         let is_view = matches!(event, Some(Event::View { .. }));
         if is_view {
-            // The request to remember its epoch may still be among the actions.
+            // The request to write its note may still be among the actions.
             self.dispatch();
         }
         let slot = self.groups.get_mut(&id).expect("dispatching removes no group");
         match event {
-            Some(view) if is_view && slot.epoch_writes > 0 => slot.held_view = Some(view),
+            Some(view) if is_view && slot.note_writes > 0 => slot.held_view = Some(view),
             Some(event) => return Poll::Ready(event),
             None => {}
         }
@@ -146,9 +159,9 @@ impl State {
     }
 
     /// A [`Chore::Remember`](super::Chore::Remember) is done, or has been waited for long enough.
-    pub fn epoch_written(&mut self, id: GroupId) {
+    pub fn note_written(&mut self, id: GroupId) {
         if let Some(slot) = self.groups.get_mut(&id) {
-            slot.epoch_writes -= 1;
+            slot.note_writes -= 1;
             slot.wake();
         }
     }
@@ -226,8 +239,8 @@ impl GroupSlot {
     }
 
     /// Returns the group's name.
-    pub fn begin_epoch_write(&mut self) -> Name {
-        self.epoch_writes += 1;
+    pub fn begin_note_write(&mut self) -> Name {
+        self.note_writes += 1;
         self.name.clone()
     }
 }

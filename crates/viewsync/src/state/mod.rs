@@ -13,7 +13,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use viewsync_proto::{Action, Config, ConnectionId, Epoch, GroupId, Name, Node, Time};
+use viewsync_proto::{Action, Config, ConnectionId, GroupId, Name, Node, Note, Time};
 
 use groups::GroupSlot;
 pub(crate) use groups::Signals;
@@ -27,9 +27,9 @@ pub(crate) struct State {
     pub node: Node,
     pub links: BTreeMap<ConnectionId, LinkSlot>,
     groups: BTreeMap<GroupId, GroupSlot>,
-    /// Each group's latest epoch. It outlives a leave, so that even without a data directory a
+    /// Each group's latest note. It outlives a leave, so that even without a data directory a
     /// group that everybody has left and joined again is not taken for a first start.
-    epochs: BTreeMap<Name, Epoch>,
+    pub notes: BTreeMap<Name, Note>,
     /// Groups that are being left, and when to stop waiting for that. Earliest first.
     leaving: VecDeque<(Time, GroupId)>,
     /// No group may be joined, and the driver ends when none is left.
@@ -51,7 +51,7 @@ pub(crate) struct LinkSlot {
 /// An action that needs a task of its own, which the driver starts outside the lock.
 pub(crate) enum Chore {
     Dial { connection: ConnectionId, server: Name },
-    Remember { id: GroupId, group: Name, epoch: Epoch },
+    Remember { id: GroupId, group: Name, note: Note },
 }
 
 impl Shared {
@@ -60,7 +60,7 @@ impl Shared {
             node: Node::new(config, Time::default()),
             links: BTreeMap::new(),
             groups: BTreeMap::new(),
-            epochs: BTreeMap::new(),
+            notes: BTreeMap::new(),
             leaving: VecDeque::new(),
             closing: false,
             stopped: false,
@@ -131,11 +131,10 @@ impl State {
                         link.wake();
                     }
                 }
-                Action::Remember { group: id, epoch } => {
-                    if let Some(group) = self.groups.get_mut(&id).map(GroupSlot::begin_epoch_write)
-                    {
-                        self.epochs.insert(group.clone(), epoch);
-                        self.chores.push(Chore::Remember { id, group, epoch });
+                Action::Remember { group: id, note } => {
+                    if let Some(group) = self.groups.get_mut(&id).map(GroupSlot::begin_note_write) {
+                        self.notes.insert(group.clone(), note.clone());
+                        self.chores.push(Chore::Remember { id, group, note });
                     }
                 }
                 Action::Readable(group) => self.offer_events(group),

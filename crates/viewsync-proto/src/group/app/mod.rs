@@ -2,65 +2,119 @@
 
 mod barrier;
 mod inbox;
+mod minority;
 mod outbox;
 
-use self::barrier::Barriers;
+pub(crate) use self::barrier::Barriers;
 pub(crate) use self::inbox::{Done, Inbox};
+use self::minority::Minority;
 use self::outbox::Outbox;
 use super::context::Context;
-use crate::action::{Action, Refusal};
-use crate::settings::Settings;
-use crate::view::Epoch;
+use crate::action::{BarrierId, Refusal, SendError, Ticket};
+use crate::settings::{MAX_MESSAGE_BYTES, Settings};
+use crate::status::{Counters, Phase};
+use crate::view::ViewId;
 
 pub(crate) struct App {
     pub inbox: Inbox,
     pub outbox: Outbox,
     pub barriers: Barriers,
-    /// The last epoch that the application may have heard of, in this process or an earlier one.
-    pub remembered: Option<Epoch>,
-    minority: bool,
+    has_opened_gate: bool,
 }
 
 impl App {
-    pub fn new(settings: &Settings, remembered: Option<Epoch>) -> App {
-        let outbox = Outbox::new(settings);
-        App {
-            inbox: Inbox::default(),
-            outbox,
-            barriers: Barriers::default(),
-            remembered,
-            minority: false,
+    pub fn new(settings: &Settings) -> App {
+        let (inbox, barriers) = Default::default();
+        App { inbox, outbox: Outbox::new(settings), barriers, has_opened_gate: false }
+    }
+
+    /// `current` is the view that this server is a member of, if any.
+    #[inline]
+    fn admit(&self, tie: Option<ViewId>, current: Option<ViewId>) -> Result<(), Refusal> {
+        if !self.inbox.is_in_stay() {
+            Err(Refusal::NotMember)
+        } else if self.inbox.minority() != Minority::No {
+            Err(Refusal::Minority)
+        } else if tie.is_some() && tie != current {
+            Err(Refusal::ViewEnded)
+        } else {
+            Ok(())
         }
     }
 
-    pub fn remember(&mut self, cx: &mut Context, epoch: Epoch) {
-        if self.remembered.replace(epoch) != Some(epoch) {
-            cx.act(Action::Remember { group: cx.charter.id, epoch });
+    #[inline]
+    pub fn send(
+        &mut self,
+        payload: &[u8],
+        tie: Option<ViewId>,
+        current: Option<ViewId>,
+        is_leaving: bool,
+    ) -> Result<Ticket, SendError> {
+        if payload.len() > MAX_MESSAGE_BYTES {
+            return Err(SendError::TooLarge { bytes: payload.len() });
+        }
+        self.admit(tie, current).inspect_err(|_| self.outbox.counters.refused += 1)?;
+        if !self.has_room(is_leaving) {
+            return Err(SendError::Full);
+        }
+        self.outbox.push(payload, tie)
+    }
+
+    /// A leaver takes no more sends, yet must not refuse them while it may still be kept for another
+    /// view. So they wait until its stay is over.
+    #[inline]
+    pub fn has_room(&self, is_leaving: bool) -> bool {
+        self.outbox.has_room() && !(is_leaving && self.admit(None, None).is_ok())
+    }
+
+    pub fn barrier(&mut self, view: ViewId, current: Option<ViewId>) -> Result<BarrierId, Refusal> {
+        self.admit(Some(view), current)?;
+        Ok(self.barriers.begin_for_application())
+    }
+
+    pub fn work_gate(&mut self) {
+        self.has_opened_gate |= self.inbox.work_gate(&mut self.barriers).is_some();
+    }
+
+    /// Whether a view has become ready for the application since the last call.
+    pub fn take_opened_gate(&mut self) -> bool {
+        std::mem::take(&mut self.has_opened_gate)
+    }
+
+    /// The phase of a server that has a place in a view.
+    pub fn phase(&self, is_flushing: bool) -> Phase {
+        if self.is_minority() {
+            Phase::Minority
+        } else if !self.inbox.is_in_stay() {
+            // It refuses sends until its application has taken a view, so it is not ready yet.
+            Phase::Learning
+        } else if is_flushing {
+            Phase::Flushing
+        } else {
+            Phase::Primary
         }
     }
 
-    pub fn work_gate(&mut self, cx: &mut Context) {
-        if let Some(view) = self.inbox.work_gate(&mut self.barriers) {
-            self.remember(cx, view.epoch);
-        }
+    pub fn counters(&self) -> Counters {
+        Counters { delivered: self.inbox.delivered_messages, ..self.outbox.counters }
     }
 
     pub fn is_minority(&self) -> bool {
-        self.minority
+        self.inbox.minority().lasts()
     }
 
     pub fn set_minority(&mut self, cx: &mut Context, minority: bool) {
-        if std::mem::replace(&mut self.minority, minority) == minority {
+        if self.is_minority() == minority {
             return;
         }
         self.inbox.set_minority(minority);
         if minority {
-            tracing::warn!(group = %cx.charter.name, "cannot reach a majority, and refuses sends");
+            tracing::warn!(group = %cx.group(), "cannot reach a majority, and refuses sends");
             self.outbox.lose_majority(cx);
             self.barriers.refuse(cx, Refusal::Minority);
-            cx.act(Action::Room(cx.charter.id));
+            cx.offer_room();
         } else {
-            tracing::info!(group = %cx.charter.name, "the majority is back in reach");
+            tracing::info!(group = %cx.group(), "the majority is back in reach");
         }
     }
 
@@ -70,10 +124,9 @@ impl App {
     }
 
     pub fn end_stay(&mut self, cx: &mut Context) {
-        self.minority = false;
         self.inbox.cut_short(cx.now);
         self.outbox.end_stay(cx);
         self.barriers.refuse(cx, Refusal::NotMember);
-        cx.act(Action::Room(cx.charter.id));
+        cx.offer_room();
     }
 }

@@ -14,6 +14,7 @@ use super::probe::Probes;
 use super::verdict::Verdict;
 use crate::group::context::Context;
 use crate::ranks::{Rank, Ranks};
+use crate::status::{Wait, Why};
 use crate::time::Time;
 use crate::view::View;
 use crate::wire::{InView, Opinion, Pace, Tone};
@@ -36,6 +37,8 @@ pub(crate) struct Introspection {
     /// Whether it is waiting for something that should take only a round trip or two.
     pub unsettled: bool,
     pub lag: Duration,
+    /// Whether it was in a minority before this review, in this view or the last.
+    pub minority: bool,
     pub wedged: bool,
     pub wants_change: bool,
 }
@@ -66,7 +69,6 @@ pub(crate) struct Detector {
     /// ours, and would take our pace for silence.
     waiting: Ranks,
     roll_call_at: Time,
-    minority: bool,
     probes: Probes,
     /// A majority that has only just come back waits this long for the rest.
     regrouping_until: Time,
@@ -75,8 +77,7 @@ pub(crate) struct Detector {
 }
 
 impl Detector {
-    /// A minority carries over from the view before, since the decision too may be an old frame.
-    pub fn new(now: Time, view: Arc<View>, me: Rank, minority: bool) -> Detector {
+    pub fn new(now: Time, view: Arc<View>, me: Rank) -> Detector {
         Detector {
             heard_at: vec![now; view.members.len()],
             opinions: vec![None; view.members.len()],
@@ -93,7 +94,6 @@ impl Detector {
             askers: Ranks::NONE,
             waiting: Ranks::NONE,
             roll_call_at: now,
-            minority,
             regrouping_until: now,
             regrouping: false,
             verdict: Verdict::default(),
@@ -115,9 +115,7 @@ impl Detector {
 
     /// A member that had no connection, or had not yet installed the view, has missed its probe.
     pub fn probe_again(&self, cx: &mut Context, rank: Rank) {
-        if self.minority {
-            Probes::send(cx, &self.view, Ranks::only(rank));
-        }
+        Probes::send(cx, &self.view, Ranks::only(rank));
     }
 
     pub fn handle_gone(&mut self, from: Rank) {
@@ -140,7 +138,7 @@ impl Detector {
     fn raise_alert(&mut self, cx: &Context) {
         let until = cx.now + FRESH_BEATS * cx.beat();
         let begin = || {
-            debug!(group = %cx.charter.name, "went on alert");
+            debug!(group = %cx.group(), "went on alert");
             Alert { since: cx.now, until, broadcast_at: cx.now }
         };
         self.alert.get_or_insert_with(begin).until = until;
@@ -155,14 +153,15 @@ impl Detector {
     }
 
     /// Forms this member's opinion afresh, tells whom it concerns, and reaches a verdict.
-    pub fn review(&mut self, cx: &mut Context, inside: &Introspection) {
+    /// Returns whether this member is in a minority.
+    pub fn review(&mut self, cx: &mut Context, inside: &Introspection) -> bool {
         let was_first_in_line = self.first_in_line();
         let formed = self.form_opinion(cx, inside);
         let before = std::mem::replace(&mut self.mine, formed);
         self.log_accusations(cx, before);
         self.opinions[self.me] = Some((cx.now, self.mine));
-        self.judge_minority(cx);
-        let troubled = self.is_troubled(cx, inside);
+        let minority = self.judge_minority(cx, inside.minority);
+        let troubled = self.is_troubled(cx, inside) || minority;
         self.judge_others(cx, inside);
 
         if troubled {
@@ -189,12 +188,13 @@ impl Detector {
         // it would hear of that from nobody, as long as its neighbours' links stayed up.
         if cx.now - self.roll_call_at >= ROLL_CALL_BEATS * cx.beat() {
             self.roll_call_at = cx.now;
-            let chosen = cx.host.rng.usize(..inside.neighbours.len().max(1));
+            let chosen = cx.random() as usize % inside.neighbours.len().max(1);
             self.ask(cx, inside.neighbours.iter().skip(chosen).take(1).collect());
         }
         if !listeners.is_empty() {
             cx.send_to_ranks(&self.view, listeners, InView::Opinion(self.mine, tone));
         }
+        minority
     }
 
     /// A view says only that a link was broken. These say which, and how.
@@ -204,12 +204,12 @@ impl Detector {
             let names = |ranks: Ranks| -> Vec<&str> {
                 ranks.iter().map(|rank| &*self.view.members[rank].server).collect()
             };
-            info!(group = %cx.charter.name, silent = ?names(silent), far = ?names(far), "lost touch with members");
+            info!(group = %cx.group(), silent = ?names(silent), far = ?names(far), "lost touch with members");
         }
     }
 
     fn form_opinion(&mut self, cx: &mut Context, inside: &Introspection) -> Opinion {
-        let has_crashed = |&rank: &Rank| cx.links.has_crashed(&self.view.members[rank]);
+        let has_crashed = |&rank: &Rank| cx.has_crashed(&self.view.members[rank]);
         let crashed = self.gone | self.others().iter().filter(has_crashed).collect();
         let silent = self.silent(cx) - crashed;
         // The next layout may use any link, so a busy view times them all.
@@ -235,9 +235,8 @@ impl Detector {
         let unheard_for = |patience: Duration| {
             self.unheard(cx.now, patience.saturating_sub(2 * cx.beat()), patience)
         };
-        let has_had_its_time = |&rank: &Rank| {
-            unheard_for(cx.links.patience(&self.view.members[rank].server)).contains(rank)
-        };
+        let has_had_its_time =
+            |&rank: &Rank| unheard_for(cx.patience(&self.view.members[rank].server)).contains(rank);
         unheard_for(cx.evict_after()).iter().filter(has_had_its_time).collect()
     }
 
@@ -256,8 +255,8 @@ impl Detector {
         for rank in (inside.neighbours | self.mine.silent).iter() {
             // An alert is itself a load, so a congested link is slower to raise one.
             let server = &self.view.members[rank].server;
-            let stretch = cx.links.patience(server).div_duration_f64(cx.evict_after());
-            unanswered |= cx.links.watch(cx.now, server) >= beat.mul_f64(0.75 * stretch);
+            let stretch = cx.patience(server).div_duration_f64(cx.evict_after());
+            unanswered |= cx.watch(server) >= beat.mul_f64(0.75 * stretch);
         }
         let Opinion { crashed, wedged, wants_change, .. } = self.mine;
         let unsettled = inside.unsettled || wedged || wants_change || !crashed.is_empty();
@@ -265,30 +264,30 @@ impl Detector {
         let overdue = self.unsettled_since.is_some_and(|since| cx.is_due(since + beat));
         unanswered
             || overdue
-            || self.minority
             || !self.mine.far.is_empty()
             || self.mine.pace >= Pace::Behind
             || !self.unheard(cx.now, 2 * beat, 2 * beat).is_empty()
     }
 
-    fn judge_minority(&mut self, cx: &mut Context) {
+    fn judge_minority(&mut self, cx: &mut Context, was_minority: bool) -> bool {
         let hears_me =
             |&rank: &Rank| self.fresh(cx, rank).is_none_or(|o| !o.silent.contains(self.me));
         // To leave a minority takes fresh answers, not old frames or clocks that were restarted.
-        let lately = |&rank: &Rank| !self.minority || self.probes.has_answered(cx, rank);
+        let lately = |&rank: &Rank| !was_minority || self.probes.has_answered(cx, rank);
         let in_reach = (self.others() - self.suspects()).iter().filter(hears_me).filter(lately);
-        self.minority = in_reach.count() + 1 < self.view.majority();
-        if self.minority {
+        let minority = in_reach.count() + 1 < self.view.majority();
+        if minority {
             self.regrouping_until = cx.now + cx.evict_after();
             let living = self.others() - self.mine.crashed;
             self.probes.poll(cx, &self.view, living);
         }
+        self.regrouping = !minority && !cx.is_due(self.regrouping_until);
+        minority
     }
 
     fn judge_others(&mut self, cx: &mut Context, inside: &Introspection) {
         let opinions: Vec<_> = (0..self.opinions.len()).map(|rank| self.fresh(cx, rank)).collect();
         self.verdict = Verdict::reach(&opinions);
-        self.regrouping = !self.minority && !cx.is_due(self.regrouping_until);
         let held_up =
             inside.wedged || self.unsettled_since.is_some_and(|since| cx.now - since >= cx.beat());
         let beats =
@@ -339,16 +338,24 @@ impl Detector {
     }
 
     /// Those who have let an alert go unanswered, if not yet for long enough to be accused.
-    pub fn quiet(&self, cx: &Context) -> Ranks {
+    fn quiet(&self, cx: &Context) -> Ranks {
         self.unheard(cx.now, cx.beat() / 2, 2 * cx.beat())
+    }
+
+    /// The members that are holding the view up.
+    pub fn waiting_for(&self, cx: &Context) -> Vec<Wait> {
+        let blamed = [
+            (self.crashed(), Why::Crashed),
+            ((self.suspects() | self.quiet(cx)) - self.crashed(), Why::Silent),
+            (self.who(cx, |opinion| opinion.pace >= Pace::Behind), Why::Lagging),
+        ];
+        let wait = |rank: Rank, why| Wait { server: self.view.members[rank].server.clone(), why };
+        let each = |(ranks, why): (Ranks, Why)| ranks.iter().map(move |rank| wait(rank, why));
+        blamed.into_iter().flat_map(each).collect()
     }
 
     fn first_in_line(&self) -> Option<Rank> {
         (Ranks::all(self.view.members.len()) - self.suspects() - self.verdict.out()).first()
-    }
-
-    pub fn is_minority(&self) -> bool {
-        self.minority
     }
 }
 

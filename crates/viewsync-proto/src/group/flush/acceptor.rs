@@ -43,7 +43,7 @@ impl Acceptor {
         self.promised = Some((ballot, cx.now));
         if self.wedged_at.is_none() {
             self.wedged_at = Some(cx.now);
-            debug!(target: "viewsync::flush", group = %cx.charter.name, view = view.id.number, "wedged");
+            debug!(target: "viewsync::flush", group = %cx.group(), view = view.id.number, "wedged");
         }
         Ok(())
     }

@@ -12,10 +12,10 @@ use crate::wire::{InView, Proposal};
 
 /// One is enough: nobody is kept in N+2 without having installed N+1.
 pub(crate) struct ClosedView {
-    pub view: Arc<View>,
-    pub decision: Proposal,
+    view: Arc<View>,
+    decision: Proposal,
     /// Dropped once every member of the successor has installed it.
-    pub streams: Option<Streams>,
+    streams: Option<Streams>,
     release_at: Option<Time>,
 }
 
@@ -24,12 +24,35 @@ impl ClosedView {
         ClosedView { view, decision, streams: Some(streams), release_at: None }
     }
 
+    pub fn view(&self) -> &Arc<View> {
+        &self.view
+    }
+
+    pub fn decision(&self) -> &Proposal {
+        &self.decision
+    }
+
+    /// Whether it still has the chunks.
+    pub fn is_serving(&self) -> bool {
+        self.streams.is_some()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.streams.as_ref().map_or(0, Streams::bytes)
+    }
+
+    pub fn parts_mut(&mut self) -> Option<(&Arc<View>, &Proposal, &mut Streams)> {
+        Some((&self.view, &self.decision, self.streams.as_mut()?))
+    }
+
     /// Call once nobody needs the chunks. Freeing them takes long enough to hold up a wave, and this
     /// one carries the news that the flush's sends are stable. So each member waits for its own beat.
     pub fn release(&mut self, cx: &mut Context) {
         if self.streams.is_some() {
             let at = *self.release_at.get_or_insert_with(|| cx.now.next_multiple_of(cx.beat()));
-            cx.host.peers_changed |= self.streams.take_if(|_| cx.is_due(at)).is_some();
+            if self.streams.take_if(|_| cx.is_due(at)).is_some() {
+                cx.review_peers();
+            }
         }
     }
 

@@ -193,8 +193,8 @@ fn send_chunks(
             frame.push(sender as u8, number, chunk.bytes());
         }
     }
-    let lane = Lane::Repair(cx.charter.key);
-    if frame.len() > empty && cx.links.has_room(to, lane) {
-        cx.links.send_bulk(to, lane, frame);
+    let lane = Lane::Repair;
+    if frame.len() > empty && cx.has_room(to, lane) {
+        cx.send_bulk(to, lane, frame);
     }
 }

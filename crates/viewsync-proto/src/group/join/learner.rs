@@ -11,12 +11,15 @@ use super::backlog::{Backlog, Overflow};
 use super::feed::Item;
 use crate::chunk::cost_of;
 use crate::event::Event;
-use crate::group::anew::Survey;
 use crate::group::app::{Done, Inbox};
 use crate::group::context::Context;
+use crate::group::recovery::Survey;
 use crate::group::stream::Streams;
+use crate::link::Source;
+use crate::name::Name;
 use crate::ranks::Ranks;
 use crate::settings::MAX_MESSAGE_BYTES;
+use crate::status::{Wait, Why};
 use crate::time::Time;
 use crate::view::{Member, View, ViewId};
 use crate::wire::{InView, Malformed, Pieces, Proposal, Report, Transfer};
@@ -43,15 +46,15 @@ pub(crate) enum Lesson {
 }
 
 pub(crate) struct Learner {
-    pub me: Member,
-    pub donor: Member,
-    pub transfer: u64,
+    me: Member,
+    donor: Member,
+    transfer: u64,
     /// The view that the queued chunks belong to, and the last one of each sender.
-    pub view: Arc<View>,
-    pub position: Vec<u64>,
+    view: Arc<View>,
+    position: Vec<u64>,
     snapshot: Snapshot,
     snapshot_moved_at: Time,
-    pub donor_answered_at: Time,
+    donor_answered_at: Time,
     report: Report,
     reported: Report,
     report_at: Time,
@@ -66,10 +69,10 @@ pub(crate) struct Learner {
 
 impl Learner {
     pub fn begin(cx: &mut Context, view: Arc<View>, donor: Member) -> Learner {
-        let (me, transfer) = (cx.new_member(), cx.host.rng.u64(..));
-        debug!(group = %cx.charter.name, %donor, "began to learn");
+        let (me, transfer) = (cx.new_member(), cx.random());
+        debug!(group = %cx.group(), %donor, "began to learn");
         // Never repeated: if it is lost, the next report is declined and a new attempt begins.
-        let window_bytes = cx.host.settings.window_bytes();
+        let window_bytes = cx.settings().window_bytes();
         cx.send_transfer(
             &donor.server,
             transfer,
@@ -97,8 +100,36 @@ impl Learner {
         self.committed.then_some(self.view.id)
     }
 
-    pub fn is_stranded(&self) -> bool {
-        self.stranded
+    pub fn me(&self) -> &Member {
+        &self.me
+    }
+
+    pub fn donor(&self) -> &Name {
+        &self.donor.server
+    }
+
+    pub fn view(&self) -> &Arc<View> {
+        &self.view
+    }
+
+    /// Whether a frame belongs to this attempt.
+    pub fn is_from(&self, source: &Source, transfer: u64) -> bool {
+        self.transfer == transfer && source.is(&self.donor)
+    }
+
+    pub fn restart_clocks(&mut self, now: Time) {
+        self.donor_answered_at = now;
+    }
+
+    pub fn waiting_for(&self) -> Vec<Wait> {
+        let wait = Wait { server: self.donor.server.clone(), why: Why::Donating };
+        if self.stranded { Vec::new() } else { vec![wait] }
+    }
+
+    /// What it has of the view that this decision ends by admitting it.
+    pub fn streams(&self, cx: &Context, decision: &Proposal) -> Streams {
+        let limit = cx.settings().window_bytes();
+        Streams::for_joiner(&self.view, limit, &self.position, &decision.base)
     }
 
     pub fn handle_feed(
@@ -132,7 +163,7 @@ impl Learner {
     ) -> Result<(), Malformed> {
         let expected = !self.position.is_empty()
             && self.snapshot < Snapshot::Arrived
-            && inbox.bytes() <= cx.host.settings.feed_bytes() + cost_of(MAX_MESSAGE_BYTES);
+            && inbox.bytes() <= cx.settings().feed_bytes() + cost_of(MAX_MESSAGE_BYTES);
         if expected && self.snapshot == Snapshot::Awaited {
             self.snapshot = Snapshot::Arriving;
             inbox.push_event(cx.now, Event::Reset);
@@ -186,19 +217,6 @@ impl Learner {
         !std::mem::replace(&mut self.stranded, true)
     }
 
-    /// The view's own members may all have left the group since, so
-    /// those who are in a later view are asked too.
-    fn ask_how_it_ended(&self, cx: &mut Context, survey: &Survey) {
-        let id = self.view.id;
-        cx.send_to_ranks(&self.view, Ranks::all(self.view.members.len()), InView::Behind);
-        for (server, standing) in survey.standings() {
-            let is_later = |view: &Arc<View>| view.id.epoch == id.epoch && view.id > id;
-            if standing.place.primary && standing.place.view.as_ref().is_some_and(is_later) {
-                cx.send_in(id, server, InView::Behind);
-            }
-        }
-    }
-
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -206,12 +224,15 @@ impl Learner {
         backlog: &mut Backlog,
         survey: &Survey,
     ) -> Option<Lesson> {
+        if survey.has_answer_from(&self.donor.server) {
+            self.donor_answered_at = cx.now;
+        }
         let reaches_all = self.view.members.iter().all(|m| survey.has_answer_from(&m.server));
         if let Some(lesson) = self.replay(cx, inbox, backlog) {
             return Some(lesson);
         }
-        self.stranded |= cx.links.has_crashed(&self.donor)
-            || cx.links.watch(cx.now, &self.donor.server) >= cx.evict_after()
+        self.stranded |= cx.has_crashed(&self.donor)
+            || cx.watch(&self.donor.server) >= cx.evict_after()
             || cx.now - self.donor_answered_at > ABSENCE_BEATS * cx.beat()
             || self.snapshot < Snapshot::Arrived
                 && inbox.is_drained()
@@ -223,7 +244,7 @@ impl Learner {
             }
             if beat && self.committed {
                 debug!("a ready learner has lost its donor, and asks how the view ends");
-                self.ask_how_it_ended(cx, survey);
+                cx.send_to_ranks(&self.view, Ranks::all(self.view.members.len()), InView::Behind);
             }
             return (!self.committed).then_some(Lesson::Abandoned);
         }
@@ -255,7 +276,7 @@ impl Learner {
     fn replay(&mut self, cx: &Context, inbox: &mut Inbox, backlog: &mut Backlog) -> Option<Lesson> {
         while self.snapshot >= Snapshot::Arrived
             && !self.stranded
-            && inbox.bytes() <= cx.host.settings.replay_bytes()
+            && inbox.bytes() <= cx.settings().replay_bytes()
         {
             let item = match backlog.pop() {
                 Ok(None) => break,

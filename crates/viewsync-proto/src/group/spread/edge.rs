@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::group::context::Context;
 use crate::group::stream::{Changes, Streams};
+use crate::link::Lane;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
 use crate::view::View;
@@ -121,7 +122,7 @@ impl Edge {
     ) {
         let server = &view.members[self.rank].server;
         self.owed = true;
-        while self.owed && self.is_resumed() && cx.links.has_room(server, cx.data_lane()) {
+        while self.owed && self.is_resumed() && cx.has_room(server, Lane::Data) {
             let mut data =
                 Data { layout: self.layout, wave, counters: Vec::with_capacity(counters.len()) };
             for (sender, (&counter, told)) in counters.iter().zip(&mut self.told).enumerate() {
@@ -147,7 +148,7 @@ impl Edge {
                     self.unsent.remove(sender);
                 }
             }
-            cx.links.send_bulk(server, cx.data_lane(), frame);
+            cx.send_bulk(server, Lane::Data, frame);
             (self.owed, self.unsent_bytes) = (self.has_chunks(), 0);
         }
     }

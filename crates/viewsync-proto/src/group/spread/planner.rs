@@ -71,13 +71,13 @@ impl Planner {
                 let detour = self.detour.get_or_insert_with(|| Detour::new(self.size));
                 number = detour.after(layout.number);
             }
-            debug!(group = %cx.charter.name, "dealt new places, since waves had stalled");
+            debug!(group = %cx.group(), "dealt new places, since waves had stalled");
         } else if shape == layout.shape {
             return None;
         } else if shape == Shape::Grid {
-            info!(group = %cx.charter.name, "changed to a grid");
+            info!(group = %cx.group(), "changed to a grid");
         } else {
-            info!(group = %cx.charter.name, "changed to a tree");
+            info!(group = %cx.group(), "changed to a tree");
         }
         self.timed = None;
         Some(Layout { number, shape })

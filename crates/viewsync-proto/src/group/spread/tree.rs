@@ -273,7 +273,7 @@ impl Tree {
     fn transmit_down(&mut self, cx: &mut Context, view: &View, streams: &Streams) {
         // Between waves, only those who are waiting for news are woken by it.
         let between_waves = !self.wave.hold && std::mem::take(&mut self.agreed_moved);
-        let safe = cx.charter.delivery == Delivery::Safe;
+        let safe = view.configuration.delivery == Delivery::Safe;
         for Child { edge, subtree, asked, .. } in &mut self.children {
             let is_awaited = |sender: Rank| {
                 let (told, agreed) =

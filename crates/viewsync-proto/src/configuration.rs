@@ -1,0 +1,121 @@
+//! What a group agrees on besides its members, and what a server remembers of that.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::name::Name;
+use crate::settings::Delivery;
+use crate::view::{MAX_MEMBERS, View, ViewId};
+
+/// The most bytes that an application can keep in a [`Configuration`]. They travel with every view.
+pub const MAX_APP_BYTES: usize = 4 << 10;
+
+/// A group's roster and settings. Every view carries one, so they change only by a view change.
+///
+/// A server's file says only which configuration that server wants. The group moves there in safe
+/// steps once its members agree.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Configuration {
+    /// The servers that may be members, sorted by name.
+    pub roster: Vec<Name>,
+    /// When messages are handed to the application.
+    pub delivery: Delivery,
+    /// How long a member may be silent, or behind, before it is evicted. No promise rests on it.
+    pub evict_after: Duration,
+    /// Whatever the application wants its members to agree on. The protocol only compares it.
+    pub app: Bytes,
+}
+
+impl Configuration {
+    /// The default for [`Configuration::evict_after`].
+    pub const EVICT_AFTER: Duration = Duration::from_millis(500);
+    const LONGEST_EVICT_AFTER: Duration = Duration::from_secs(3600);
+
+    /// This roster, with the default settings.
+    pub fn new(roster: impl IntoIterator<Item = Name>) -> Configuration {
+        let (delivery, app) = Default::default();
+        let empty =
+            Configuration { roster: Vec::new(), delivery, evict_after: Self::EVICT_AFTER, app };
+        empty.with_roster(roster)
+    }
+
+    /// The same settings for another roster.
+    pub fn with_roster(&self, roster: impl IntoIterator<Item = Name>) -> Configuration {
+        let mut roster: Vec<Name> = roster.into_iter().collect();
+        roster.sort();
+        roster.dedup();
+        Configuration { roster, app: self.app.clone(), ..*self }
+    }
+
+    /// Whether the roster lists this server.
+    pub fn lists(&self, server: &Name) -> bool {
+        self.roster.binary_search(server).is_ok()
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        self.roster.len() / 2 + 1
+    }
+
+    /// Whether a group could run under it.
+    pub fn is_well_formed(&self) -> bool {
+        (1..=MAX_MEMBERS).contains(&self.roster.len())
+            && self.roster.is_sorted_by(|one, next| one < next)
+            && (Duration::from_millis(1)..=Self::LONGEST_EVICT_AFTER).contains(&self.evict_after)
+            && self.app.len() <= MAX_APP_BYTES
+    }
+}
+
+/// Tells a group from any other that has gone by the same name. It is drawn at random when the
+/// group first starts, and stays the same through every epoch and every change of roster.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Identity(pub(crate) u64);
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// All that a server keeps on disk about a group. A server that has no note is *blank*.
+///
+/// A note may be lost or out of date, so it never counts as a vote. It rules out a first start, an
+/// older roster, and a claim that an earlier epoch was the last.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    /// Which group this is.
+    pub identity: Identity,
+    /// A view that is known to have been decided.
+    pub as_of: ViewId,
+    /// That view's configuration.
+    pub configuration: Arc<Configuration>,
+}
+
+impl Note {
+    /// Stands in for a note that is there but cannot be read. It says only that the group has run.
+    pub fn illegible(wanted: Configuration) -> Note {
+        Note { identity: Identity(0), as_of: ViewId::default(), configuration: Arc::new(wanted) }
+    }
+
+    pub(crate) fn is_legible(&self) -> bool {
+        self.as_of != ViewId::default()
+    }
+
+    pub(crate) fn of(view: &View) -> Note {
+        Note { identity: view.identity, as_of: view.id, configuration: view.configuration.clone() }
+    }
+
+    /// Whether it tells of a later moment in the life of the same group.
+    pub(crate) fn supersedes(&self, other: &Note) -> bool {
+        self.identity == other.identity && self.as_of > other.as_of
+    }
+}

@@ -1,0 +1,161 @@
+//! What one server knows of its group's chain of views, and what it tells those who know less.
+
+use std::sync::Arc;
+
+use tracing::debug;
+
+use super::context::Context;
+use super::flush::ClosedView;
+use crate::configuration::{Configuration, Identity, Note};
+use crate::name::Name;
+use crate::view::{View, ViewId};
+use crate::wire::InView;
+
+pub(super) struct History {
+    /// The newest view that this server knows to exist.
+    newest: Option<Arc<View>>,
+    /// The newest view that it has installed, or learnt the decision for, as a member.
+    first_hand: Option<ViewId>,
+    closed: Option<ClosedView>,
+    note: Option<Note>,
+}
+
+/// What a frame of some other view means for the server that received it.
+#[derive(PartialEq)]
+pub(super) enum Mismatch {
+    /// Whatever its author needed has been sent.
+    Answered,
+    /// Its view is the one after this server's, whose decision has not come yet.
+    NextView,
+    /// Its view is later still, and nobody is in that without having installed the next.
+    Superseded,
+    /// This server has no part in that view.
+    Unknown,
+}
+
+impl History {
+    pub fn new(note: Option<Note>) -> History {
+        History { newest: None, first_hand: None, closed: None, note }
+    }
+
+    pub fn newest(&self) -> Option<&Arc<View>> {
+        self.newest.as_ref()
+    }
+
+    /// Whether it knows of the newest view only as a learner.
+    pub fn is_hearsay(&self) -> bool {
+        self.newest.as_ref().map(|view| view.id) != self.first_hand
+    }
+
+    pub fn note(&self) -> Option<&Note> {
+        self.note.as_ref()
+    }
+
+    pub fn identity(&self) -> Option<Identity> {
+        let noted = self.note.as_ref().map(|note| note.identity);
+        noted.or(self.newest.as_ref().map(|view| view.identity))
+    }
+
+    /// The newest configuration that it knows to have been agreed.
+    pub fn configuration(&self) -> Option<&Arc<Configuration>> {
+        let noted = self.note.as_ref().map(|note| &note.configuration);
+        noted.or(self.newest.as_ref().map(|view| &view.configuration))
+    }
+
+    pub fn closed(&self) -> Option<&ClosedView> {
+        self.closed.as_ref()
+    }
+
+    pub fn closed_mut(&mut self) -> Option<&mut ClosedView> {
+        self.closed.as_mut()
+    }
+
+    /// The servers of every roster that it still has dealings with.
+    pub fn servers(&self) -> impl Iterator<Item = &Name> {
+        let serving = self.closed.iter().filter(|closed| closed.is_serving());
+        let views = self.newest.iter().chain(serving.map(ClosedView::view));
+        let noted = self.note.iter().map(|note| &note.configuration);
+        views.map(|view| &view.configuration).chain(noted).flat_map(|it| &it.roster)
+    }
+
+    /// This server knows how a view ended, as one of its members or as a joiner.
+    pub fn close(&mut self, cx: &mut Context, closed: ClosedView) {
+        self.know(cx, &closed.decision().next);
+        self.closed = Some(closed);
+    }
+
+    /// This server was there when this view was made.
+    pub fn know(&mut self, cx: &mut Context, view: &Arc<View>) {
+        self.first_hand = Some(view.id);
+        self.hear_of(cx, view);
+    }
+
+    pub fn hear_of(&mut self, cx: &mut Context, view: &Arc<View>) {
+        if self.newest.as_ref().is_none_or(|newest| newest.id != view.id) {
+            self.newest = Some(view.clone());
+            self.update_note(cx, Note::of(view));
+            cx.review_peers();
+        }
+    }
+
+    /// A blank server stays blank. If it copied a stale note, that would pass for a second memory.
+    pub fn update_note(&mut self, cx: &mut Context, note: Note) {
+        if self.note.as_ref().is_some_and(|own| note.supersedes(own) || !own.is_legible()) {
+            self.replace_note(cx, note);
+        }
+    }
+
+    /// This view is live, and the application is about to be given some of its state. From here on
+    /// the group has run, and to find it empty is a loss.
+    pub fn take_note(&mut self, cx: &mut Context, view: &View) {
+        let is_known = |own: &Note| own.as_of.epoch == view.id.epoch && own.as_of >= view.id;
+        if !self.note.as_ref().is_some_and(is_known) {
+            self.replace_note(cx, Note::of(view));
+        }
+    }
+
+    /// Most views change neither the epoch nor the configuration, and those cost no write.
+    fn replace_note(&mut self, cx: &mut Context, note: Note) {
+        let is_on_disk = |own: Note| {
+            own.as_of.epoch == note.as_of.epoch && own.configuration == note.configuration
+        };
+        if !self.note.replace(note.clone()).is_some_and(is_on_disk) {
+            cx.write_note(note);
+            cx.review_peers();
+        }
+    }
+
+    /// `unfinished` is the view whose end this server is still concerned with.
+    pub fn answer_other_view(
+        &self,
+        cx: &mut Context,
+        from: &Name,
+        view: ViewId,
+        body: &InView,
+        unfinished: Option<ViewId>,
+    ) -> Mismatch {
+        let views_ahead_of = |other: ViewId| {
+            (view.epoch == other.epoch).then(|| i128::from(view.number) - i128::from(other.number))
+        };
+        if let Some(closed) = self.closed.as_ref().filter(|closed| closed.view().id == view) {
+            closed.answer(cx, from, body);
+        } else if !body.expects_answer() {
+        } else if let Some(ahead @ 1..) = unfinished.and_then(views_ahead_of) {
+            return if ahead > 1 { Mismatch::Superseded } else { Mismatch::NextView };
+        } else if let Some(ahead @ ..-1) =
+            self.newest.as_ref().and_then(|newest| views_ahead_of(newest.id))
+        {
+            // Until the view after next has been installed all round, the straggler may yet be
+            // needed to decide it again. Meanwhile those who still are in the next will answer it.
+            let is_settled =
+                |closed: &ClosedView| !closed.is_serving() && closed.view().id == view.next();
+            if ahead < -2 || self.closed.as_ref().is_some_and(is_settled) {
+                debug!("told a straggler that it is out");
+                cx.send_in(view, from, InView::Superseded);
+            }
+        } else {
+            return Mismatch::Unknown;
+        }
+        Mismatch::Answered
+    }
+}

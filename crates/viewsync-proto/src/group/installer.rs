@@ -1,0 +1,95 @@
+//! A server that is listed in a decided view, and fetches the rest of the cut before it installs it.
+
+use super::app::App;
+use super::context::Context;
+use super::flush::{ClosedView, Repair};
+use super::join::Donor;
+use crate::name::Name;
+use crate::ranks::Rank;
+use crate::time::Time;
+use crate::wire::{Malformed, Pieces};
+
+/// In beats: how long a fetch may get nowhere before the majority counts as out of reach.
+const FETCH_PATIENCE_BEATS: u32 = 10;
+/// In beats: a member that has been able to fetch nothing for this long no longer counts as alive.
+const HOPELESS_BEATS: u32 = 20;
+
+pub(super) struct Installer {
+    /// In the new view.
+    me: Rank,
+    as_joiner: bool,
+    repair: Repair,
+    flush_began: Time,
+    /// When a fetch last had a fresh chance of succeeding.
+    hopeful_at: Time,
+}
+
+impl Installer {
+    pub fn for_survivor(now: Time, me: Rank, repair: Repair, flush_began: Time) -> Installer {
+        Installer { me, as_joiner: false, repair, flush_began, hopeful_at: now }
+    }
+
+    pub fn for_joiner(now: Time, me: Rank, repair: Repair) -> Installer {
+        Installer { me, as_joiner: true, repair, flush_began: now, hopeful_at: now }
+    }
+
+    pub fn rank(&self) -> Rank {
+        self.me
+    }
+
+    pub fn flush_began(&self) -> Time {
+        self.flush_began
+    }
+
+    /// A connection has opened, or this server has been stalled.
+    pub fn renew_hope(&mut self, now: Time) {
+        self.hopeful_at = now;
+    }
+
+    pub fn is_hopeful(&self, cx: &Context) -> bool {
+        cx.now - self.hopeful_at < HOPELESS_BEATS * cx.beat()
+    }
+
+    pub fn handle_repair(
+        &mut self,
+        cx: &Context,
+        closed: &mut ClosedView,
+        from: &Name,
+        pieces: Pieces,
+    ) -> Result<(), Malformed> {
+        let Some((_, _, streams)) = closed.parts_mut() else { return Ok(()) };
+        self.repair.handle_repair(cx, streams, from, pieces)
+    }
+
+    /// Returns true once it holds the whole cut, and has queued it for the application.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        closed: &mut ClosedView,
+        app: &mut App,
+        donor: &mut Donor,
+    ) -> bool {
+        let (view, decision, streams) =
+            closed.parts_mut().expect("a cut is kept until its successor has been installed");
+        if !self.repair.poll(cx, view, streams) {
+            let progressed_at = self.repair.progressed_at().unwrap_or(cx.now);
+            self.hopeful_at = self.hopeful_at.max(progressed_at);
+            if cx.is_due(progressed_at + FETCH_PATIENCE_BEATS * cx.beat()) {
+                app.set_minority(cx, true);
+            }
+            return false;
+        }
+        for (sender, &last) in decision.cut.iter().enumerate() {
+            while let Some((number, chunk)) = streams.next_to_queue(sender, last) {
+                if self.as_joiner {
+                    app.inbox.push_replay(cx.now, view, sender, chunk);
+                } else {
+                    app.inbox.push_chunk(cx.now, view, sender, number, chunk);
+                    donor.record_chunk(sender, chunk);
+                }
+            }
+        }
+        donor.record_decision(cx, decision);
+        true
+    }
+}

@@ -1,0 +1,102 @@
+//! What a member says to servers outside its view: "the group is here, in this epoch".
+//!
+//! That is how a new server finds a group whose present servers its file does not name. It is also
+//! how two primaries find each other, after an operator has forced or started a group by mistake.
+//!
+//! A claim alone proves nothing, since its author may be about to learn that its epoch is over. But
+//! an epoch begins only when the one before can pass no more barriers. So if each of two epochs
+//! passes a barrier after hearing of the other, both are live.
+
+use std::collections::BTreeMap;
+
+use super::app::Barriers;
+use super::context::Context;
+use crate::action::BarrierId;
+use crate::configuration::Configuration;
+use crate::name::Name;
+use crate::time::Time;
+use crate::view::{Epoch, View};
+use crate::wire::{Claim, Recovery, Split};
+
+/// In beats: how often the claim is repeated.
+const CLAIM_BEATS: u32 = 10;
+/// So that made-up claims cannot fill memory.
+const MOST_RIVALS: usize = 4;
+
+struct Rival {
+    server: Name,
+    /// Begun when its claim was first heard.
+    barrier: BarrierId,
+    /// Whether it has passed a barrier since it heard of this epoch.
+    has_outlived: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Outreach {
+    claim_at: Time,
+    rivals: BTreeMap<Epoch, Rival>,
+}
+
+impl Outreach {
+    /// Somebody may be listening who was not before.
+    pub fn hurry(&mut self) {
+        self.claim_at = Time::default();
+    }
+
+    pub fn handle_claim(
+        &mut self,
+        view: &View,
+        barriers: &mut Barriers,
+        from: &Name,
+        claim: Claim,
+    ) {
+        if claim.epoch == view.id.epoch {
+            return;
+        }
+        if self.rivals.len() == MOST_RIVALS && !self.rivals.contains_key(&claim.epoch) {
+            self.rivals.pop_first();
+        }
+        let rival = self.rivals.entry(claim.epoch).or_insert_with(|| Rival {
+            server: from.clone(),
+            barrier: barriers.begin(),
+            has_outlived: false,
+        });
+        rival.server = from.clone();
+        rival.has_outlived |= claim.outlived == Some(view.id.epoch);
+    }
+
+    /// Only for a member that has a majority. Call it once a beat. Returns the proof of a split.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        wish: Option<&Configuration>,
+        barriers: &Barriers,
+    ) -> Option<Split> {
+        let (epoch, identity) = (view.id.epoch, Some(view.identity));
+        if self.claim_at <= cx.now {
+            self.claim_at = cx.now + CLAIM_BEATS * cx.beat();
+            let roster = &view.configuration;
+            let newcomers =
+                wish.iter().flat_map(|wish| &wish.roster).filter(|it| !roster.lists(it));
+            for server in roster.roster.iter().chain(newcomers) {
+                if view.rank_of_server(server).is_none() {
+                    let claim = Claim { epoch, outlived: None };
+                    cx.send_recovery(server, identity, Recovery::Claim(claim));
+                }
+            }
+        }
+        for (&theirs, rival) in &self.rivals {
+            if !barriers.has_passed(rival.barrier) {
+            } else if rival.has_outlived {
+                return Some(Split([epoch, theirs]));
+            } else {
+                let claim = Claim { epoch, outlived: Some(theirs) };
+                cx.send_recovery(&rival.server, identity, Recovery::Claim(claim));
+            }
+        }
+        // A rival that is real claims again, and is then answered again.
+        self.rivals.retain(|_, rival| !barriers.has_passed(rival.barrier));
+        None
+    }
+}

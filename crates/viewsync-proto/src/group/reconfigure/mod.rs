@@ -1,0 +1,10 @@
+//! Moving a group to the roster and settings that its servers' files ask for.
+//!
+//! There is no protocol of its own for this. The configuration is part of the value that a view
+//! change decides, and the coordinator works out the next step from the members' promises.
+
+mod step;
+mod wishes;
+
+pub(crate) use step::Move;
+pub(crate) use wishes::Wishes;

@@ -1,0 +1,121 @@
+//! What each member of a view is known to want, so that a flush starts only if it has a step to take.
+//!
+//! Members that are content say nothing, so this costs nothing until somebody's file changes.
+
+use std::sync::Arc;
+
+use tracing::debug;
+
+use super::step::Move;
+use crate::configuration::Configuration;
+use crate::group::context::Context;
+use crate::name::Name;
+use crate::ranks::{Rank, Ranks};
+use crate::status::{Wait, Why};
+use crate::time::Time;
+use crate::view::View;
+use crate::wire::InView;
+
+pub(crate) struct Wishes {
+    view: Arc<View>,
+    me: Rank,
+    /// By rank. `None` for a member that is content, has no wish, or has not been heard.
+    wishes: Vec<Option<Arc<Configuration>>>,
+    /// Whether this member has had a wish in this view. If so, the others may still believe it.
+    has_spoken: bool,
+    approved: Option<Move>,
+    has_step: bool,
+    retiring_since: Option<Time>,
+}
+
+impl Wishes {
+    pub fn new(view: Arc<View>, me: Rank) -> Wishes {
+        let wishes = vec![None; view.members.len()];
+        let (has_spoken, approved, has_step, retiring_since) = Default::default();
+        Wishes { view, me, wishes, has_spoken, approved, has_step, retiring_since }
+    }
+
+    /// What this member's own file asks for.
+    pub fn set_own(&mut self, cx: &mut Context, wanted: Option<&Arc<Configuration>>) {
+        let wish = wanted.filter(|wanted| **wanted != self.view.configuration);
+        if self.record(cx, self.me, wish.cloned()) {
+            self.has_spoken = true;
+            self.tell(cx, Ranks::all(self.wishes.len()));
+        }
+    }
+
+    /// A member that had not yet installed the view has missed what this one said. It speaks when
+    /// it has, so news is answered.
+    pub fn handle_wish(&mut self, cx: &mut Context, from: Rank, wish: Option<Arc<Configuration>>) {
+        if self.record(cx, from, wish) {
+            self.tell(cx, Ranks::only(from));
+        }
+    }
+
+    /// Repeats this member's wish to those who may have missed it.
+    pub fn tell(&self, cx: &mut Context, ranks: Ranks) {
+        if self.has_spoken {
+            cx.send_to_ranks(&self.view, ranks, InView::Wish(self.own().cloned()));
+        }
+    }
+
+    /// Returns whether it is news.
+    fn record(&mut self, cx: &mut Context, rank: Rank, wish: Option<Arc<Configuration>>) -> bool {
+        if self.wishes[rank] == wish {
+            return false;
+        }
+        self.wishes[rank] = wish;
+        let approved = Move::approved(&self.view, |rank| self.wishes[rank].as_ref());
+        if approved.is_some() && self.approved.is_none() {
+            debug!("the members have approved another configuration");
+        }
+        self.has_step = approved.as_ref().is_some_and(|it| it.has_step(&self.view));
+        if approved.as_ref().is_some_and(|it| it.retires(&self.view, self.me)) {
+            self.retiring_since.get_or_insert(cx.now);
+        } else if self.retiring_since.take().is_some() {
+            cx.offer_room();
+        }
+        self.approved = approved;
+        true
+    }
+
+    pub fn own(&self) -> Option<&Arc<Configuration>> {
+        self.wishes[self.me].as_ref()
+    }
+
+    /// Whether what this member wants has been approved.
+    pub fn is_moving(&self) -> bool {
+        self.approved.as_ref().is_some_and(|it| Some(it.target()) == self.own())
+    }
+
+    pub fn has_step(&self) -> bool {
+        self.has_step
+    }
+
+    /// Since when it has been this member's turn to leave.
+    pub fn retiring_since(&self) -> Option<Time> {
+        self.retiring_since
+    }
+
+    /// Whether this server may join.
+    pub fn admits(&self, server: &Name) -> bool {
+        self.view.configuration.lists(server)
+            || self.approved.as_ref().is_some_and(|it| it.admits(&self.view, server))
+    }
+
+    /// Who keeps the group from reaching what this member wants.
+    pub fn waiting_for(&self) -> Vec<Wait> {
+        let Some(target) = self.own() else { return Vec::new() };
+        let wait = |why| move |server: &Name| Wait { server: server.clone(), why };
+        let members = self.view.members.iter().zip(&self.wishes);
+        let dissenting = members.filter(|(_, wish)| wish.as_ref() != Some(target));
+        let dissenting = dissenting.map(|(member, _)| &member.server);
+        let absent = target.roster.iter().filter(|it| self.view.rank_of_server(it).is_none());
+        match self.is_moving() {
+            true => absent.map(wait(Why::NotJoined)).collect(),
+            false => (dissenting.map(wait(Why::FileDiffers)))
+                .chain(absent.map(wait(Why::NotJoined)))
+                .collect(),
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Founding an epoch, by asking everyone twice.
+//!
+//! One round is not enough: a server can answer, restart, forget, and found an epoch of its own.
+//! The second round begins only when the first is complete, and a server confirms only if it has
+//! been the same, and in the same place, in between. So there was one moment at which all the
+//! answers were true together.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tracing::debug;
+
+use super::plan::{Finding, Plan, Standings};
+use crate::configuration::Identity;
+use crate::group::context::Context;
+use crate::name::Name;
+use crate::time::Time;
+use crate::view::{Epoch, Member, View, ViewId};
+use crate::wire::{self, Recovery as Message, Standing};
+
+/// In beats: how long each round may take.
+const PATIENCE_BEATS: u32 = 10;
+
+pub(super) enum Progress {
+    /// With the messages that are due, perhaps for this very server.
+    Asking(Vec<(Name, Message)>),
+    /// Everyone has confirmed. The founder has yet to check itself.
+    Confirmed(Arc<View>),
+    Failed,
+}
+
+pub(super) struct Founder {
+    ballot: Epoch,
+    plan: Plan,
+    answers: BTreeMap<Name, (Member, Standing)>,
+    /// `None` in the first round.
+    confirmed: Option<BTreeSet<Name>>,
+    round_began: Time,
+    repeat_at: Time,
+}
+
+impl Founder {
+    pub fn begin(cx: &mut Context, plan: Plan, highest_round: u64) -> Founder {
+        let ballot = Epoch { round: highest_round.saturating_add(1), nonce: cx.random() };
+        debug!(group = %cx.group(), %ballot, "began to canvass for a new epoch");
+        let (answers, confirmed) = Default::default();
+        Founder { ballot, plan, answers, confirmed, round_began: cx.now, repeat_at: cx.now }
+    }
+
+    pub fn handle_promise(
+        &mut self,
+        from: &Name,
+        ballot: Epoch,
+        candidate: Member,
+        standing: Standing,
+    ) {
+        if ballot == self.ballot
+            && self.confirmed.is_none()
+            && candidate.server == *from
+            && self.plan.participants.contains(from)
+        {
+            self.answers.insert(from.clone(), (candidate, standing));
+        }
+    }
+
+    pub fn handle_confirmed(&mut self, from: &Name, ballot: Epoch) {
+        if let Some(confirmed) = &mut self.confirmed
+            && ballot == self.ballot
+            && self.answers.contains_key(from)
+        {
+            confirmed.insert(from.clone());
+        }
+    }
+
+    /// Those who have not answered the present round.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = &Name> {
+        self.plan.participants.iter().filter(|server| match &self.confirmed {
+            None => !self.answers.contains_key(*server),
+            Some(confirmed) => !confirmed.contains(*server),
+        })
+    }
+
+    /// `judge` is asked again when the first round is complete, since only those answers are binding.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        judge: impl FnOnce(&Context, &Standings) -> Finding,
+    ) -> Progress {
+        if self.confirmed.is_none() && self.unconfirmed().next().is_none() {
+            let answers = self.answers.iter().map(|(server, (_, standing))| (server, standing));
+            match judge(cx, &answers.collect()) {
+                Finding::Found(plan)
+                    if plan.founder == self.plan.founder
+                        && plan.participants == self.plan.participants =>
+                {
+                    self.plan = plan
+                }
+                _ => {
+                    debug!("the first round showed that the group is not to be formed anew");
+                    return Progress::Failed;
+                }
+            }
+            debug!("began the second round of forming anew");
+            (self.confirmed, self.round_began, self.repeat_at) =
+                (Some(BTreeSet::new()), cx.now, cx.now);
+        }
+        if self.unconfirmed().next().is_none() {
+            return Progress::Confirmed(self.first_view(cx));
+        } else if cx.is_due(self.round_began + PATIENCE_BEATS * cx.beat()) {
+            debug!("an attempt to form anew timed out");
+            return Progress::Failed;
+        }
+        let is_due = cx.every(cx.beat(), &mut self.repeat_at);
+        let asked = self.unconfirmed().filter(|_| is_due);
+        Progress::Asking(asked.map(|server| (server.clone(), self.question_for(server))).collect())
+    }
+
+    fn question_for(&self, server: &Name) -> Message {
+        if self.confirmed.is_none() {
+            return Message::Prepare(self.ballot);
+        }
+        let (own_candidate, own) = &self.answers[&self.plan.founder];
+        let founder =
+            own.place.witness.as_ref().map_or(own_candidate, |witness| &witness.member).clone();
+        Message::Confirm { ballot: self.ballot, candidate: self.answers[server].0.clone(), founder }
+    }
+
+    fn first_view(&self, cx: &mut Context) -> Arc<View> {
+        let Plan { founder, participants, origin, identity, configuration, stateless, forced } =
+            &self.plan;
+        let starts =
+            |server: &Name| configuration.lists(server) && (*stateless || server == founder);
+        let mut starters: Vec<_> =
+            participants.iter().filter(|it| starts(it)).map(|it| &self.answers[it]).collect();
+        // Shuffled by group, so that the work of being first in rank is spread over the servers.
+        starters.sort_by_key(|(member, _)| {
+            fastrand::Rng::with_seed(wire::digest([&**cx.group(), &*member.server])).u64(..)
+        });
+        let view = View {
+            id: ViewId { epoch: self.ballot, number: 1 },
+            members: starters.iter().map(|(member, _)| member.clone()).collect(),
+            origin: *origin,
+            identity: identity.unwrap_or_else(|| Identity(cx.random())),
+            configuration: configuration.clone(),
+            sole_survivor: *forced
+                && participants.iter().filter(|it| configuration.lists(it)).count() == 1,
+            window_bytes: starters.iter().map(|(_, it)| it.window_bytes).min().unwrap_or(0),
+        };
+        assert!(view.is_well_formed() && view.rank_of_server(founder).is_some(), "{view:?}");
+        Arc::new(view)
+    }
+}

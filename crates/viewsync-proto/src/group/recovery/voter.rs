@@ -1,0 +1,153 @@
+//! One server's answers to founders: a promise in the first round, and a confirmation in the second.
+
+use tracing::debug;
+
+use crate::group::context::Context;
+use crate::name::Name;
+use crate::ranks::Rank;
+use crate::time::Time;
+use crate::view::{Epoch, Member, View, ViewId};
+use crate::wire::{Recovery as Message, Standing, Witness};
+
+/// In beats: how long a server that has given up its view waits for its application to hear so.
+/// That keeps events in a natural order, but nothing rests on it, and the application may be hung.
+const HEARING_BEATS: u32 = 5;
+
+/// This server's answer to a founder's first round.
+struct Pledge {
+    ballot: Epoch,
+    founder: Name,
+    /// The name that this server would take in the new epoch.
+    candidate: Member,
+    answered: Standing,
+    stage: Stage,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Promised,
+    /// It gave up the old chain at this time, and is about to confirm.
+    GivenUp(Time),
+    Confirmed {
+        /// Whether the founder has asked again since it was told.
+        is_owed: bool,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Voter {
+    /// The highest ballot answered.
+    promised: Epoch,
+    pledge: Option<Pledge>,
+    /// What this server can still swear to about a view that it has given up.
+    witness: Option<(ViewId, Witness)>,
+    has_confirmed: bool,
+}
+
+impl Voter {
+    pub fn complete(&self, standing: &mut Standing, is_seeker: bool) {
+        let place = &mut standing.place;
+        if is_seeker {
+            place.me = self.confirmed().map(|pledge| pledge.candidate.clone());
+        }
+        if let Some((view, witness)) = &self.witness
+            && place.view.as_ref().is_some_and(|newest| newest.id == *view)
+        {
+            place.witness = Some(witness.clone());
+        }
+        standing.highest_round = standing.highest_round.max(self.promised.round);
+        standing.has_confirmed = self.has_confirmed;
+    }
+
+    fn confirmed(&self) -> Option<&Pledge> {
+        self.pledge.as_ref().filter(|pledge| matches!(pledge.stage, Stage::Confirmed { .. }))
+    }
+
+    pub fn awaits(&self, epoch: Epoch) -> bool {
+        self.confirmed().is_some_and(|pledge| pledge.ballot == epoch)
+    }
+
+    pub fn has_given_up(&self) -> bool {
+        self.pledge.as_ref().is_some_and(|pledge| pledge.stage != Stage::Promised)
+    }
+
+    /// Where this server is in an epoch's first view, if it is still pledged to it and listed in it.
+    pub fn rank_in_first_view(&self, view: &View) -> Option<Rank> {
+        let pledge = self.confirmed().filter(|pledge| pledge.ballot == view.id.epoch)?;
+        view.rank_of(&pledge.candidate).filter(|_| view.id.number == 1)
+    }
+
+    /// This server has joined a chain of views, or begun to.
+    pub fn release(&mut self) {
+        (self.pledge, self.witness) = (None, None);
+    }
+
+    /// Returns the answer, if there is one.
+    pub fn handle_prepare(
+        &mut self,
+        cx: &mut Context,
+        own: &Standing,
+        from: &Name,
+        ballot: Epoch,
+    ) -> Option<Message> {
+        let known = own.place.view.as_ref().map(|view| view.id.epoch);
+        let latest = known.max(own.state.map(|state| state.view.epoch));
+        if ballot > self.promised && Some(ballot) > latest {
+            debug!(%ballot, "answered a founder's first round");
+            // Whatever it had confirmed is void from here on, and must not show in the answer.
+            let mut answered = own.clone();
+            let void = self.pledge.take().map(|pledge| pledge.candidate);
+            answered.place.me.take_if(|me| Some(&*me) == void.as_ref());
+            let (founder, candidate, stage) = (from.clone(), cx.new_member(), Stage::Promised);
+            self.promised = ballot;
+            self.pledge = Some(Pledge { ballot, founder, candidate, answered, stage });
+        }
+        let pledge = self.pledge.as_ref().filter(|pledge| pledge.ballot == ballot)?;
+        let (candidate, standing) = (pledge.candidate.clone(), Box::new(pledge.answered.clone()));
+        Some(Message::Promise { ballot, candidate, standing })
+    }
+
+    /// Returns whether this server must now give up its place in the old chain.
+    pub fn handle_confirm(
+        &mut self,
+        cx: &Context,
+        own: &Standing,
+        ballot: Epoch,
+        candidate: &Member,
+        founder: Member,
+    ) -> bool {
+        let ours = |pledge: &&mut Pledge| pledge.ballot == ballot && pledge.candidate == *candidate;
+        let Some(pledge) = self.pledge.as_mut().filter(ours) else { return false };
+        match &mut pledge.stage {
+            Stage::Confirmed { is_owed } => *is_owed = true,
+            Stage::GivenUp(_) => {}
+            _ if (&own.place, own.state) != (&pledge.answered.place, pledge.answered.state) => {
+                debug!("would not confirm, having moved since the first round");
+            }
+            Stage::Promised => {
+                debug!(group = %cx.group(), "gave up the old chain for a new epoch");
+                (pledge.stage, self.has_confirmed) = (Stage::GivenUp(cx.now), true);
+                let witness = (own.place.witness.clone())
+                    .filter(|it| it.backed.as_ref().is_none_or(|backed| *backed == founder))
+                    .map(|witness| Witness { backed: Some(founder), ..witness });
+                self.witness = own.place.view.as_ref().map(|view| view.id).zip(witness);
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Returns a confirmation that is due, and the founder that it is for.
+    pub fn poll(&mut self, cx: &mut Context, has_heard: bool) -> Option<(Name, Message)> {
+        let pledge = self.pledge.as_mut()?;
+        let is_due = match pledge.stage {
+            Stage::Promised => false,
+            Stage::GivenUp(at) => has_heard || cx.is_due(at + HEARING_BEATS * cx.beat()),
+            Stage::Confirmed { is_owed } => is_owed,
+        };
+        is_due.then(|| {
+            pledge.stage = Stage::Confirmed { is_owed: false };
+            (pledge.founder.clone(), Message::Confirmed(pledge.ballot))
+        })
+    }
+}

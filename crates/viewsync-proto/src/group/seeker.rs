@@ -1,0 +1,61 @@
+//! A server that is neither a member nor a learner, and looks for a donor to catch up from.
+
+use std::sync::Arc;
+
+use super::context::Context;
+use super::recovery::Survey;
+use crate::configuration::Configuration;
+use crate::name::Name;
+use crate::time::Time;
+use crate::view::{MAX_MEMBERS, Member, View};
+use crate::wire::Standing;
+
+#[derive(Default)]
+pub(super) struct Seeker {
+    /// The donors of the attempts that have failed since it was last a member, the latest last.
+    tried: Vec<Name>,
+    rest_until: Time,
+}
+
+impl Seeker {
+    /// An attempt to learn from this donor has failed.
+    pub fn give_up_on(mut self, cx: &mut Context, donor: &Name) -> Seeker {
+        self.tried.retain(|tried| tried != donor);
+        self.tried.push(donor.clone());
+        self.tried.drain(..self.tried.len().saturating_sub(MAX_MEMBERS));
+        Seeker { rest_until: cx.now + cx.beat() / 2 + cx.jitter(cx.beat()), ..self }
+    }
+
+    /// Chooses a member of `view`, a live primary, to learn from.
+    pub fn choose_donor(
+        &self,
+        cx: &mut Context,
+        own: &Standing,
+        survey: &Survey,
+        view: &Arc<View>,
+    ) -> Option<Member> {
+        let knows_better = (own.place.view.as_ref())
+            .is_some_and(|known| known.id.epoch == view.id.epoch && known.id > view.id);
+        // There is no point in giving up a state for a snapshot that cannot lead to admission. This
+        // also rules out a view that still lists this server, whose state may be the best there is.
+        let reaches_all = view.members.iter().all(|member| survey.has_answer_from(&member.server));
+        if !cx.is_due(self.rest_until) || knows_better || !reaches_all {
+            return None;
+        }
+        let on_roster = view.configuration.lists(cx.server());
+        let wanted: Option<&Arc<Configuration>> =
+            own.wanted.as_ref().filter(|wanted| wanted.lists(cx.server()));
+        // A newcomer that wanted anything else would, once a member, hold up the rest of the move.
+        let welcomes = |theirs: &Standing| {
+            on_roster || theirs.is_moving && wanted.is_some() && theirs.wanted.as_ref() == wanted
+        };
+        let willing = survey.answers().filter(|(_, it)| it.place.primary && welcomes(it));
+        let ranks = willing.filter_map(|(_, it)| view.rank_of(it.place.me.as_ref()?));
+        // Each donor gets a turn before any gets a second. The younger half has the least other work.
+        let donor = ranks.min_by_key(|&rank| {
+            let tried = self.tried.iter().position(|tried| *tried == view.members[rank].server);
+            (tried, rank < view.members.len() / 2, cx.random())
+        })?;
+        Some(view.members[donor].clone())
+    }
+}

@@ -1,0 +1,135 @@
+//! Each server's fleet file and its note on disk: the two records of a roster that outlive a process.
+
+use std::time::Duration;
+
+use viewsync_proto::{Configuration, GroupStatus, Name, Note, View};
+
+use super::state::World;
+use crate::disk::Disk;
+
+/// What one server has of one group, and what it has had and lost.
+#[derive(Default)]
+pub(super) struct Records {
+    pub file: Option<Configuration>,
+    /// Every note that it has written and not lost, oldest first.
+    pub disk: Vec<Note>,
+    /// Servers that a lost note listed.
+    lost_from_disk: Vec<Name>,
+    /// Servers that an earlier file listed, and the file after it did not.
+    dropped_from_file: Vec<Name>,
+}
+
+impl Records {
+    pub fn new(file: Configuration) -> Records {
+        Records { file: Some(file), ..Records::default() }
+    }
+
+    pub fn restore(&mut self, disk: Disk) {
+        let lost = self.disk.drain(disk.keeps(self.disk.len())..);
+        self.lost_from_disk.extend(lost.flat_map(|note| note.configuration.roster.clone()));
+    }
+
+    /// Whether the server would join the group.
+    pub fn lists(&self, server: &Name) -> bool {
+        let noted = self.disk.last().map(|note| &*note.configuration);
+        noted.into_iter().chain(&self.file).any(|it| it.lists(server))
+    }
+}
+
+impl World {
+    /// What every server's file says of a group when the run begins.
+    pub fn first_file(&self, group: usize) -> Configuration {
+        self.layout.file(group, |roster| self.names(roster))
+    }
+
+    /// What a server's file says of a group.
+    pub fn file(&self, server: usize, group: usize) -> Option<&Configuration> {
+        self.servers[server].seats[group].records.file.as_ref()
+    }
+
+    /// The servers on a roster.
+    pub fn servers_on(&self, configuration: &Configuration) -> Vec<usize> {
+        configuration.roster.iter().map(|server| self.server_named(server)).collect()
+    }
+
+    /// Gives a server a file with this roster, and otherwise the one that it has.
+    pub fn set_roster(&mut self, server: usize, group: usize, roster: &[usize]) {
+        let file = self.file(server, group).cloned().unwrap_or_else(|| self.first_file(group));
+        self.set_file(server, group, Some(file.with_roster(self.names(roster))));
+    }
+
+    /// Changes what a server's file says of a group. A paused server reloads it when it wakes.
+    pub fn set_file(&mut self, server: usize, group: usize, file: Option<Configuration>) {
+        if self.file(server, group) == file.as_ref() {
+            return;
+        }
+        self.announce(server, format_args!("has for g{group} the file {file:?}"));
+        let records = &mut self.servers[server].seats[group].records;
+        let old = std::mem::replace(&mut records.file, file).into_iter().flat_map(|it| it.roster);
+        let dropped = old.filter(|it| records.file.as_ref().is_none_or(|file| !file.lists(it)));
+        records.dropped_from_file.extend(dropped);
+        self.reload(server, group);
+    }
+
+    pub(super) fn reload(&mut self, server: usize, group: usize) {
+        let (file, name) = (self.file(server, group).cloned(), self.servers[server].name.clone());
+        let unchecked = self.with_app(server, group, |app, at| {
+            app.may_retire |= file.as_ref().is_none_or(|file| !file.lists(&name));
+            at.node.want(at.clock, app.group, file).expect("the file is valid");
+            Ok(())
+        });
+        debug_assert!(unchecked.is_ok());
+        self.open_app(server, group);
+    }
+
+    /// Tells a server to start a group. Says whether it took the order.
+    pub fn init(&mut self, server: usize, group: usize) -> bool {
+        let mut taken = false;
+        self.operate(server, group, format_args!("is told to start it"), |app, at| {
+            taken = at.node.init(at.clock, app.group, Duration::from_secs(1)).is_ok();
+        });
+        taken
+    }
+
+    /// A dead server's disk is destroyed, so that it can never come back as its old self.
+    pub(crate) fn scrap_disk(&mut self, server: usize, group: usize) {
+        self.servers[server].seats[group].records.restore(Disk::Empty);
+    }
+
+    /// Whether any server has ever had a note of the group.
+    pub(crate) fn has_run(&self, group: usize) -> bool {
+        let mut records = self.servers.iter().map(|server| &server.seats[group].records);
+        records.any(|it| !it.disk.is_empty() || !it.lost_from_disk.is_empty())
+    }
+
+    /// Whether the roster in this status has no majority of notes, which is when an order is due.
+    pub(crate) fn is_mostly_forgotten(&self, group: usize, status: &GroupStatus) -> bool {
+        let seats =
+            status.roster().iter().map(|it| &self.servers[self.server_named(it)].seats[group]);
+        2 * seats.filter(|seat| !seat.records.disk.is_empty()).count() <= status.roster().len()
+    }
+
+    /// The roster of the newest view that any server has installed.
+    pub(crate) fn agreed_roster(&self, group: usize) -> Vec<usize> {
+        let newest = self.oracles[group].newest_decided.as_ref();
+        newest.map_or_else(Vec::new, |view| self.servers_on(&view.configuration))
+    }
+
+    /// Whether an epoch that begins with this view is the case that no protocol can rule out: its
+    /// servers have lost a later roster both from their disks and from their files.
+    pub(super) fn is_founded_in_ignorance(&self, group: usize, first: &View) -> bool {
+        let founders = self.servers_on(&first.configuration);
+        let records = || founders.iter().map(|&it| &self.servers[it].seats[group].records);
+        let was_agreed = |server: &&Name| {
+            !first.configuration.lists(server)
+                && self.decided(group).any(|view| view.configuration.lists(server))
+        };
+        records().flat_map(|it| &it.lost_from_disk).any(|it| was_agreed(&it))
+            && records().flat_map(|it| &it.dropped_from_file).any(|it| was_agreed(&it))
+    }
+
+    /// Whether some epoch of this run began in that way.
+    pub(crate) fn has_forgotten_a_roster(&self) -> bool {
+        self.oracles.iter().any(|oracle| oracle.founded_in_ignorance)
+    }
+}

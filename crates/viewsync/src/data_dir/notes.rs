@@ -1,0 +1,197 @@
+//! Each group's note on disk: its identity, its last epoch, and its roster and settings.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use tracing::{info, warn};
+use viewsync_proto::{Name, Note};
+
+const EXTENSION: &str = "note";
+/// Several times what the longest roster takes.
+const MAX_FILE_BYTES: u64 = 128 << 10;
+
+/// There is a note, but what it says is lost.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Illegible;
+
+#[derive(Debug)]
+pub(crate) struct Notes {
+    dir: Arc<Path>,
+    unwritten: Mutex<BTreeMap<Name, Unwritten>>,
+    /// Held while the disk is written, so that an older note never lands on top of a newer one.
+    writing: Mutex<()>,
+}
+
+#[derive(Debug)]
+struct Unwritten {
+    note: Note,
+    /// Why the last attempt failed.
+    problem: Option<String>,
+}
+
+impl Notes {
+    pub(super) fn new(dir: Arc<Path>) -> Notes {
+        Notes { dir, unwritten: Mutex::default(), writing: Mutex::default() }
+    }
+
+    /// The groups that have a note.
+    pub fn groups(&self) -> Vec<Name> {
+        let paths =
+            std::fs::read_dir(&self.dir).into_iter().flatten().flatten().map(|it| it.path());
+        let notes = paths.filter(|path| path.extension().is_some_and(|it| it == EXTENSION));
+        notes.filter_map(|path| path.file_stem()?.to_str()?.parse().ok()).collect()
+    }
+
+    pub fn recall(&self, group: &Name) -> Option<Result<Note, Illegible>> {
+        let path = self.path(group);
+        match read(&path) {
+            Ok(note) => Some(Ok(note)),
+            Err(error) if is_absent(&error) => None,
+            Err(error) => {
+                warn!(path = %path.display(), %error, "cannot read a note; it shows only that the group has run");
+                Some(Err(Illegible))
+            }
+        }
+    }
+
+    /// Makes this the note that [`Notes::write`] writes next.
+    pub fn queue(&self, group: &Name, note: Note) {
+        let mut unwritten = lock(&self.unwritten);
+        let problem = unwritten.remove(group).and_then(|earlier| earlier.problem);
+        unwritten.insert(group.clone(), Unwritten { note, problem });
+    }
+
+    /// Blocks on the disk. Returns false if the group's latest note must be tried again.
+    pub fn write(&self, group: &Name) -> bool {
+        let _writing = lock(&self.writing);
+        let Some(note) = lock(&self.unwritten).get(group).map(|it| it.note.clone()) else {
+            return true;
+        };
+        let (path, written) = (self.path(group), self.replace(group, &note));
+        let mut unwritten = lock(&self.unwritten);
+        let Some(entry) = unwritten.get_mut(group) else { return true };
+        let problem =
+            written.as_ref().err().map(|it| format!("cannot write {}: {it}", path.display()));
+        match (std::mem::replace(&mut entry.problem, problem), &entry.problem) {
+            (None, Some(problem)) => warn!(%group, "{problem}; this is tried again until it works"),
+            (Some(_), None) => info!(%group, "the group's note has now been written"),
+            _ => {}
+        }
+        if written.is_ok() && entry.note == note {
+            unwritten.remove(group);
+        }
+        written.is_ok()
+    }
+
+    fn replace(&self, group: &Name, note: &Note) -> io::Result<()> {
+        let path = self.path(group);
+        let write = || {
+            std::fs::create_dir_all(&self.dir)?;
+            let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
+            file.write_all(encode(note).as_bytes())?;
+            // Named before it is synced: even an empty file says that the group has run.
+            file.persist(&path)?.sync_all()?;
+            File::open(&self.dir)?.sync_all()
+        };
+        // An empty file fits on a full disk, and is truer than no note or an old one.
+        write().inspect_err(|_| drop(File::create(&path)))
+    }
+
+    /// Blocks on the disk.
+    pub fn delete(&self, group: &Name) -> io::Result<()> {
+        let _writing = lock(&self.writing);
+        lock(&self.unwritten).remove(group);
+        std::fs::remove_file(self.path(group))
+            .or_else(|it| if is_absent(&it) { Ok(()) } else { Err(it) })
+    }
+
+    /// For each group whose note has yet to reach the disk, why it has not.
+    pub fn problems(&self) -> BTreeMap<Name, String> {
+        let unwritten = lock(&self.unwritten);
+        unwritten
+            .iter()
+            .filter_map(|(group, it)| Some((group.clone(), it.problem.clone()?)))
+            .collect()
+    }
+
+    fn path(&self, group: &Name) -> PathBuf {
+        self.dir.join(format!("{group}.{EXTENSION}"))
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn is_absent(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
+/// A line of JSON and a line with its checksum, so that damage cannot pass for another roster.
+fn encode(note: &Note) -> String {
+    let json = serde_json::to_string(note).expect("a note has no maps");
+    format!("{json}\n{:08x}\n", crc32fast::hash(json.as_bytes()))
+}
+
+fn read(path: &Path) -> io::Result<Note> {
+    let mut text = String::new();
+    File::open(path)?.take(MAX_FILE_BYTES).read_to_string(&mut text)?;
+    let note = serde_json::from_str::<Note>(text.lines().next().unwrap_or_default()).ok();
+    (note.filter(|note| note.configuration.is_well_formed() && encode(note) == text))
+        .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "the file is empty or corrupt"))
+}
+
+#[cfg(test)]
+mod tests {
+    use viewsync_proto::Configuration;
+
+    use super::*;
+
+    fn note(server: &str) -> Note {
+        Note::illegible(Configuration::new([server.parse().unwrap()]))
+    }
+
+    #[test]
+    fn any_damage_to_a_note_leaves_it_illegible_but_still_there() {
+        let temp = tempfile::tempdir().unwrap();
+        let (notes, group) =
+            (Notes::new(temp.path().join("made/later").into()), "g.h".parse().unwrap());
+        assert_eq!(notes.recall(&group), None);
+
+        notes.queue(&group, note("a"));
+        assert!(notes.write(&group));
+        assert_eq!(notes.recall(&group), Some(Ok(note("a"))));
+        assert_eq!(notes.groups(), std::slice::from_ref(&group));
+
+        let good = encode(&note("a")).into_bytes();
+        for at in 0..good.len() {
+            let mut flipped = good.clone();
+            flipped[at] ^= 1;
+            for damaged in [&flipped[..], &good[..at]] {
+                std::fs::write(notes.path(&group), damaged).unwrap();
+                assert_eq!(notes.recall(&group), Some(Err(Illegible)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_note_that_cannot_be_written_is_reported_until_the_latest_one_has_been() {
+        let temp = tempfile::tempdir().unwrap();
+        let obstacle = temp.path().join("data");
+        std::fs::write(&obstacle, "a file where the directory should be").unwrap();
+        let (notes, group) = (Notes::new(obstacle.clone().into()), "g".parse().unwrap());
+
+        notes.queue(&group, note("a"));
+        assert!(!notes.write(&group));
+        notes.queue(&group, note("b"));
+        assert!(notes.problems()[&group].contains("g.note"));
+
+        std::fs::remove_file(obstacle).unwrap();
+        assert!(notes.write(&group));
+        assert_eq!(notes.recall(&group), Some(Ok(note("b"))));
+        assert!(notes.problems().is_empty());
+    }
+}
