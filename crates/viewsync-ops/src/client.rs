@@ -9,8 +9,8 @@ use hyper::body::Bytes;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
 use hyper::{Method, Request};
 use hyper_util::rt::TokioIo;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -22,15 +22,19 @@ use viewsync::{Fleet, GroupSpec, Name, Plaintext, ServerStatus, Token};
 
 use crate::error::Error;
 use crate::overview::{Answers, GroupOverview, Overview};
-use crate::reload::Reloaded;
+use crate::reload::{Preview, Reloaded};
+use crate::requests::{DryRun, Forced, Order};
+use crate::survey::Survey;
 
 /// Few enough to fit a limit of 1,024 open files, and enough that 600 dead servers take five
 /// timeouts.
 const AT_ONCE: usize = 128;
 /// Room for the status of a server in hundreds of the largest groups.
 const MAX_ANSWER_BYTES: usize = 16 << 20;
-/// The longest that [`viewsync::Server::force`] waits for a group to form.
-const FORCING_TAKES: Duration = Duration::from_secs(10);
+/// Orders for different groups may all go to one server, which takes only so many connections.
+const ORDERS_AT_ONCE: usize = 32;
+/// The longest that [`viewsync::Server::init`] and [`viewsync::Server::force`] wait for a group to form.
+const FORMING_TAKES: Duration = Duration::from_secs(10);
 
 /// Why a server gave no answer, or the answer with which it refused.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -45,16 +49,6 @@ pub enum RequestError {
 
 fn unreachable(problem: impl ToString) -> RequestError {
     RequestError::Unreachable(problem.to_string())
-}
-
-/// An operator's word that servers are gone for good, so that a group may form anew without them.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Forced {
-    /// The group.
-    pub group: Name,
-    /// The servers that will never come back with their state.
-    pub gone: Vec<Name>,
 }
 
 /// Talks to the operator ports that a fleet lists, with the fleet's authority and token.
@@ -87,6 +81,38 @@ impl Client {
     /// The fleet whose servers it talks to.
     pub fn fleet(&self) -> &Fleet {
         &self.fleet
+    }
+
+    /// Asks every server of the fleet for its status. A group may be running on any of them,
+    /// whatever this fleet says of its roster.
+    pub async fn survey(&self) -> Survey {
+        self.survey_knowing(None).await
+    }
+
+    /// As [`Client::survey`], for a server that need not ask itself.
+    pub(crate) async fn survey_knowing(&self, own: Option<ServerStatus>) -> Survey {
+        let servers = self.fleet.servers().iter().map(|spec| &spec.name);
+        let others = servers.filter(|it| own.as_ref().is_none_or(|own| own.server != **it));
+        let mut replies = self.ask_each(others, Method::GET, "/status", Bytes::new()).await;
+        replies.extend(own.map(|own| (own.server.clone(), Ok(own))));
+
+        let mut survey = Survey::default();
+        for (server, reply) in replies {
+            let problem = match reply {
+                Ok(status)
+                    if status.server == server && status.cluster == *self.fleet.cluster() =>
+                {
+                    survey.answers.insert(server, status);
+                    continue;
+                }
+                Ok(other) => {
+                    format!("{} of cluster {} is at its address", other.server, other.cluster)
+                }
+                Err(error) => error.to_string(),
+            };
+            survey.unreachable.insert(server, problem);
+        }
+        survey
     }
 
     /// Asks the rosters of these groups for their status, and merges the answers.
@@ -168,9 +194,43 @@ impl Client {
         servers: &[Name],
         forced: &Forced,
     ) -> BTreeMap<Name, Result<(), RequestError>> {
-        let body = serde_json::to_vec(forced).expect("names are strings");
-        let patient = Client { timeout: self.timeout + FORCING_TAKES, ..self.clone() };
-        patient.ask_each(servers, Method::POST, "/force", body.into()).await
+        self.patient().ask_each(servers, Method::POST, "/force", to_body(forced)).await
+    }
+
+    /// Asks each of these servers what it would make of this client's fleet. Nothing changes. A
+    /// refusal is its application's.
+    pub async fn preview(
+        &self,
+        servers: impl IntoIterator<Item = &Name>,
+    ) -> BTreeMap<Name, Result<Preview, RequestError>> {
+        let body = to_body(&DryRun { fleet: self.fleet.to_toml() });
+        self.ask_each(servers, Method::POST, "/check", body).await
+    }
+
+    /// Tells one server for each group to start it. The answers are by group: false if it was
+    /// running already.
+    pub async fn init(
+        &self,
+        founders: &BTreeMap<Name, Name>,
+    ) -> BTreeMap<Name, Result<bool, RequestError>> {
+        let requests = founders.iter().map(|(group, founder)| {
+            (group.clone(), founder.clone(), to_body(&Order { group: group.clone() }))
+        });
+        self.patient().ask_all(ORDERS_AT_ONCE, Method::POST, "/init", requests).await
+    }
+
+    /// Tells each of these servers to drop a group and forget it.
+    pub async fn remove(
+        &self,
+        servers: &[Name],
+        group: &Name,
+    ) -> BTreeMap<Name, Result<(), RequestError>> {
+        let body = to_body(&Order { group: group.clone() });
+        self.ask_each(servers, Method::POST, "/remove", body).await
+    }
+
+    fn patient(&self) -> Client {
+        Client { timeout: self.timeout + FORMING_TAKES, ..self.clone() }
     }
 
     async fn ask_each<T: DeserializeOwned + Send + 'static>(
@@ -180,18 +240,31 @@ impl Client {
         path: &'static str,
         body: Bytes,
     ) -> BTreeMap<Name, Result<T, RequestError>> {
-        let turns = Arc::new(Semaphore::new(AT_ONCE));
+        let requests: Vec<_> = servers
+            .into_iter()
+            .map(|server| (server.clone(), server.clone(), body.clone()))
+            .collect();
+        self.ask_all(AT_ONCE, method, path, requests).await
+    }
+
+    /// Each request is the name to file its answer under, a server, and a body.
+    async fn ask_all<T: DeserializeOwned + Send + 'static>(
+        &self,
+        at_once: usize,
+        method: Method,
+        path: &'static str,
+        requests: impl IntoIterator<Item = (Name, Name, Bytes)>,
+    ) -> BTreeMap<Name, Result<T, RequestError>> {
+        let turns = Arc::new(Semaphore::new(at_once));
         let mut asking = JoinSet::new();
-        for server in servers.into_iter().cloned() {
-            let (client, turns, method, body) =
-                (self.clone(), turns.clone(), method.clone(), body.clone());
+        for (key, server, body) in requests {
+            let (client, turns, method) = (self.clone(), turns.clone(), method.clone());
             asking.spawn(async move {
                 let _turn = turns.acquire().await;
                 let timeout = client.timeout;
                 let reply = tokio::time::timeout(timeout, client.ask(&server, method, path, body));
                 let late = |_| Err(unreachable(format_args!("no answer in {timeout:?}")));
-                let reply = reply.await.unwrap_or_else(late);
-                (server, reply)
+                (key, reply.await.unwrap_or_else(late))
             });
         }
         asking.join_all().await.into_iter().collect()
@@ -236,6 +309,10 @@ impl Client {
         serde_json::from_slice(&answer)
             .map_err(|error| unreachable(format_args!("its answer cannot be read: {error}")))
     }
+}
+
+fn to_body(request: &impl Serialize) -> Bytes {
+    serde_json::to_vec(request).expect("a request has no maps").into()
 }
 
 async fn connect(address: &str) -> Result<TcpStream, RequestError> {

@@ -16,6 +16,9 @@ pub enum Error {
     /// The server would not start with the fleet, or would not change to it.
     #[error(transparent)]
     Server(#[from] viewsync::Error),
+    /// The [`Application`](crate::Application) refuses the fleet.
+    #[error("{0}")]
+    Vetoed(String),
     /// The operator port would be open to anybody who can reach it.
     #[error(
         "the operator port {0} is not on the loopback address, so the fleet file needs [tls] and \

@@ -16,6 +16,7 @@
 //! [`DevArgs`]. [`Client`] is the other end of the operator port, which `viewsync status` uses.
 //! `docs/operations.md` describes it all for the person on call.
 
+mod application;
 mod client;
 mod dev;
 mod error;
@@ -26,11 +27,14 @@ mod open_files;
 mod operations;
 mod overview;
 mod reload;
+mod requests;
 mod service;
 mod signals;
+mod survey;
 mod words;
 
-pub use client::{Client, Forced, RequestError};
+pub use application::Application;
+pub use client::{Client, RequestError};
 pub use dev::{DevArgs, free_ports};
 pub use error::Error;
 pub use logging::{LogFormat, init_logging};
@@ -38,7 +42,9 @@ pub use open_files::room_for_clients;
 pub use operations::{Operations, OperationsBuilder};
 pub use overview::{Blame, GroupOverview, Health, Overview, Role, ServerInGroup, ViewSummary};
 pub use prometheus_client;
-pub use reload::Reloaded;
+pub use reload::{Preview, Reloaded};
+pub use requests::Forced;
 pub use service::{ServeArgs, Service};
 pub use signals::Termination;
+pub use survey::Survey;
 pub use words::word;

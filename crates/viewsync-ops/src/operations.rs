@@ -11,11 +11,12 @@ use tokio::sync::oneshot;
 use tokio::time::MissedTickBehavior;
 use viewsync::Server;
 
+use crate::application::Application;
 use crate::error::Error;
 use crate::http::{self, Port};
 use crate::reload::Reloader;
 
-/// How often waits are sampled and rosters are trimmed: well inside the default `evict_after`.
+/// How often waits are sampled: well inside the default `evict_after`.
 const TICK: Duration = Duration::from_millis(200);
 
 /// Describes [`Operations`] before they start.
@@ -25,6 +26,7 @@ pub struct OperationsBuilder {
     server: Server,
     fleet_file: Option<PathBuf>,
     listen: Option<String>,
+    application: Arc<dyn Application>,
 }
 
 impl OperationsBuilder {
@@ -38,6 +40,12 @@ impl OperationsBuilder {
         OperationsBuilder { listen: Some(address.into()), ..self }
     }
 
+    /// Gives the application a say in reloads and in `init`. The fleet that the server was started
+    /// with should have been through [`Application::prepare`] too.
+    pub fn application(self, application: Arc<dyn Application>) -> Self {
+        OperationsBuilder { application, ..self }
+    }
+
     /// Opens the operator port, if there is an address for it. Off the loopback address that takes
     /// TLS and an operator token, unless the fleet is `insecure`.
     ///
@@ -45,7 +53,7 @@ impl OperationsBuilder {
     ///
     /// Unless it is called on the tokio runtime that the server runs on.
     pub fn start(self) -> Result<Operations, Error> {
-        let OperationsBuilder { server, fleet_file, listen } = self;
+        let OperationsBuilder { server, fleet_file, listen, application } = self;
         let fleet = server.fleet();
         let configured = fleet.server(server.name()).and_then(|spec| spec.http.as_ref());
         let bind = |address: &String| {
@@ -60,7 +68,8 @@ impl OperationsBuilder {
         // turns from the protocol, and an application that hogs its runtime can still be looked at.
         let home = tokio::runtime::Handle::current();
         let catches_hangup = fleet_file.is_some();
-        let reloader = Reloader::new(&server, &home, fleet_file, address, listen.is_none())?;
+        let reloader =
+            Reloader::new(&server, &home, application, fleet_file, address, listen.is_none())?;
         let port = Arc::new(Port::new(server, home, reloader));
         let (stop, stopped) = oneshot::channel();
         let (report, started) = std::sync::mpsc::channel();
@@ -100,7 +109,12 @@ pub struct Operations {
 impl Operations {
     /// Starts describing the operations of this server.
     pub fn builder(server: &Server) -> OperationsBuilder {
-        OperationsBuilder { server: server.clone(), fleet_file: None, listen: None }
+        OperationsBuilder {
+            server: server.clone(),
+            fleet_file: None,
+            listen: None,
+            application: Arc::new(()),
+        }
     }
 
     /// Where the operator port is, if there is one.

@@ -1,35 +1,52 @@
 //! Reading a running server's fleet file again.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use viewsync::{Fleet, Server, Token};
+use viewsync::{Configuration, Fleet, Name, Server, Token};
 
+use crate::application::Application;
 use crate::error::Error;
 
 /// What came of a reload that was not refused.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reloaded {
-    /// Of the servers and rosters in the file that was read.
+    /// Of the servers and groups in the file that was read, before the application prepared it.
     fingerprint: u32,
 }
 
 impl Reloaded {
-    /// Whether the file that the server read has the same servers and rosters as this fleet. If
+    /// Whether the file that the server read has the same servers, groups and settings as this fleet. If
     /// not, the usual reason is that the new file has not reached its machine.
     pub fn agrees_with(&self, fleet: &Fleet) -> bool {
         self.fingerprint == fingerprint(fleet)
     }
 }
 
+/// What a server would make of a fleet file that its application does not refuse.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Preview {
+    /// Why the server itself would refuse to reload it, if it would.
+    pub refusal: Option<String>,
+    /// What it would ask of each group that it has joined or would be in, with whatever its
+    /// application adds.
+    pub configurations: BTreeMap<Name, Configuration>,
+    /// The groups whose first start its application would refuse, and why.
+    pub init_vetoes: BTreeMap<Name, String>,
+}
+
 /// FNV-1a, because unlike the standard library's hash it is the same in every build.
 fn fingerprint(fleet: &Fleet) -> u32 {
     let servers = fleet.servers().iter().map(|spec| format!("{} {};", spec.name, spec.address));
-    let groups =
-        fleet.groups().iter().map(|spec| format!("{} {};", spec.name, spec.roster.join(" ")));
-    (servers.chain(groups).flat_map(String::into_bytes))
+    let groups = fleet.groups().iter().map(|spec| {
+        let configuration = serde_json::to_string(&fleet.configuration(&spec.name));
+        format!("{} {};", spec.name, configuration.expect("a configuration has no maps"))
+    });
+    (servers.chain(groups).chain([fleet.app().to_string()]).flat_map(String::into_bytes))
         .fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
 }
 
@@ -38,6 +55,7 @@ fn fingerprint(fleet: &Fleet) -> u32 {
 pub(crate) struct Reloader {
     server: Server,
     home: Handle,
+    application: Arc<dyn Application>,
     file: Option<PathBuf>,
     port: Option<SocketAddr>,
     port_is_from_fleet: bool,
@@ -49,6 +67,7 @@ impl Reloader {
     pub(crate) fn new(
         server: &Server,
         home: &Handle,
+        application: Arc<dyn Application>,
         file: Option<PathBuf>,
         port: Option<SocketAddr>,
         port_is_from_fleet: bool,
@@ -57,6 +76,7 @@ impl Reloader {
             token: operator_token(&server.fleet(), port)?,
             server: server.clone(),
             home: home.clone(),
+            application,
             file,
             port,
             port_is_from_fleet,
@@ -86,29 +106,62 @@ impl Reloader {
     }
 
     fn try_reload(&mut self) -> Result<Reloaded, Error> {
-        let wanted = Fleet::load(self.file.as_ref().ok_or(Error::NoFleetFile)?)?;
-        let http = |fleet: &Fleet| fleet.server(self.server.name()).map(|spec| spec.http.clone());
-        let moved = http(&wanted).is_some_and(|new| Some(new) != http(&self.server.fleet()));
-        if moved && self.port_is_from_fleet {
-            return Err(Error::PortMoved);
-        }
+        let file = Fleet::load(self.file.as_ref().ok_or(Error::NoFleetFile)?)?;
+        let reloaded = Reloaded { fingerprint: fingerprint(&file) };
+        let wanted = self.prepare(file)?;
+        self.check(&wanted)?;
         let token = operator_token(&wanted, self.port)?;
         wanted.auth().client_token()?;
-        let reloaded = Reloaded { fingerprint: fingerprint(&wanted) };
         let _home = self.home.enter();
         self.server.reload(wanted)?;
         self.token = token;
         Ok(reloaded)
     }
+
+    /// A dry run. The file comes from another machine, so none of the paths in it is opened.
+    pub(crate) fn preview(&self, text: &str) -> Result<Preview, Error> {
+        let fleet = self.prepare(Fleet::from_toml(text)?)?;
+        let joined = self.server.status().groups.into_iter().map(|status| status.group);
+        let listed = fleet.groups_of(self.server.name()).map(|spec| spec.name.clone());
+        let configuration = |group: Name| Some((group.clone(), fleet.configuration(&group)?));
+        let veto = |group: &Name| Some((group.clone(), self.allow_init(group, &fleet).err()?));
+        Ok(Preview {
+            refusal: self.check(&fleet).err().map(|error| error.to_string()),
+            configurations: joined.chain(listed).filter_map(configuration).collect(),
+            init_vetoes: fleet.groups().iter().filter_map(|spec| veto(&spec.name)).collect(),
+        })
+    }
+
+    pub(crate) fn allow_init(&self, group: &Name, fleet: &Fleet) -> Result<(), String> {
+        self.application.allow_init(group, fleet, &self.server)
+    }
+
+    fn prepare(&self, file: Fleet) -> Result<Fleet, Error> {
+        self.application.prepare(file, Some(&self.server)).map_err(Error::Vetoed)
+    }
+
+    fn check(&self, wanted: &Fleet) -> Result<(), Error> {
+        let http = |fleet: &Fleet| fleet.server(self.server.name()).map(|spec| spec.http.clone());
+        let moved = http(wanted).is_some_and(|new| Some(new) != http(&self.server.fleet()));
+        if moved && self.port_is_from_fleet {
+            return Err(Error::PortMoved);
+        }
+        self.server.check_reload(wanted)?;
+        self.port.map_or(Ok(()), |port| check_guarded(wanted, port))
+    }
 }
 
-/// Reads the operators' token, and checks that the fleet guards a port at this address well enough.
+/// Reads the operators' token, if there is a port for it to guard.
 fn operator_token(fleet: &Fleet, port: Option<SocketAddr>) -> Result<Option<Token>, Error> {
     let Some(port) = port else { return Ok(None) };
-    let token = fleet.auth().operator_token()?;
-    let guarded = token.is_some() && fleet.tls_dir().is_some();
+    check_guarded(fleet, port)?;
+    Ok(fleet.auth().operator_token()?)
+}
+
+fn check_guarded(fleet: &Fleet, port: SocketAddr) -> Result<(), Error> {
+    let guarded = fleet.auth().operator_token_file.is_some() && fleet.tls_dir().is_some();
     if guarded || fleet.insecure() || port.ip().to_canonical().is_loopback() {
-        Ok(token)
+        Ok(())
     } else {
         Err(Error::Exposed(port))
     }

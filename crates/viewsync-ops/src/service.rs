@@ -1,9 +1,11 @@
 //! A whole server process, from its flags to its last log line.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use viewsync::{Fleet, Server};
 
+use crate::application::Application;
 use crate::error::Error;
 use crate::logging::{LogFormat, init_logging};
 use crate::open_files;
@@ -19,7 +21,7 @@ pub struct ServeArgs {
     /// Which of the fleet's servers this is
     #[arg(long)]
     pub name: String,
-    /// Where to remember epochs, and to spill messages while catching up
+    /// Where to remember groups, and to spill messages while catching up
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
     /// Bind the operator port here instead of at this server's `http` address
@@ -36,6 +38,11 @@ pub struct ServeArgs {
 impl ServeArgs {
     /// Sets up logs and signals, raises the limit on open files, and starts the server and its [`Operations`].
     pub async fn start(&self) -> Result<Service, Error> {
+        self.start_with(Arc::new(())).await
+    }
+
+    /// Like [`ServeArgs::start`], for an application that has a say in fleet files and in `init`.
+    pub async fn start_with(&self, application: Arc<dyn Application>) -> Result<Service, Error> {
         if self.supervised {
             end_with_parent();
         }
@@ -43,12 +50,14 @@ impl ServeArgs {
         open_files::raise_limit();
         let termination = Termination::catch().map_err(Error::io("catch signals"))?;
 
-        let mut server = Server::builder(Fleet::load(&self.fleet)?, &self.name);
+        let fleet = application.prepare(Fleet::load(&self.fleet)?, None).map_err(Error::Vetoed)?;
+        let mut server = Server::builder(fleet, &self.name);
         if let Some(dir) = &self.data_dir {
             server = server.data_dir(dir);
         }
         let server = server.start().await?;
-        let mut operations = Operations::builder(&server).fleet_file(&self.fleet);
+        let mut operations =
+            Operations::builder(&server).fleet_file(&self.fleet).application(application);
         if let Some(address) = &self.http_listen {
             operations = operations.listen(address);
         }

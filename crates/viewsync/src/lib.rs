@@ -45,7 +45,7 @@ pub use snapshot::SnapshotWriter;
 pub use toml;
 pub use viewsync_proto::{
     BadName, Change, Configuration, Counters, Delivery, Epoch, ForceError, GroupStatus, Identity,
-    InitError, JoinError, MAX_APP_BYTES, MAX_MEMBERS, MAX_MESSAGE_BYTES, Member, Name, Need,
+    InitError, JoinError, MAX_APP_BYTES, MAX_MEMBERS, MAX_MESSAGE_BYTES, Member, Name, Need, Note,
     Origin, Outcome, PeerStatus, Phase, Refusal, SendError, SnapshotError, View, ViewChange,
     ViewId, Wait, Why,
 };

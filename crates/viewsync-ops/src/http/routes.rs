@@ -10,22 +10,25 @@ use hyper::header::{self, HeaderValue};
 use hyper::{Request, StatusCode};
 use prometheus_client::registry::Registry;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use viewsync::{AppState, GroupStatus, Name, Server, ServerStatus};
 
 use super::access;
-use crate::client::{Client, Forced};
+use crate::client::Client;
 use crate::error::Error;
 use crate::metrics::{self, Scrape, Waited};
 use crate::overview::in_primary;
 use crate::reload::{Reloaded, Reloader};
+use crate::requests::{DryRun, Forced, Order};
 use crate::words::word;
 
 const JSON: &str = "application/json";
 const TEXT: &str = "text/plain; charset=utf-8";
 const POLICY: &str =
     "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
-const MAX_BODY_BYTES: usize = 16 << 10;
+/// Room for the largest fleet file.
+const MAX_BODY_BYTES: usize = 4 << 20;
 /// How long the server's runtime may take to run a task before it counts as stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -108,10 +111,14 @@ impl Port {
                 Ok(reloaded) => json(&reloaded),
                 Err(error) => say(StatusCode::CONFLICT, error),
             },
-            (("POST", "/force"), _) => self.force(body).await,
+            (("POST", "/check"), _) => with_body(body, async |it| self.check(it)).await,
+            (("POST", "/init"), _) => with_body(body, |it| self.init(it)).await,
+            (("POST", "/force"), _) => with_body(body, |it| self.force(it)).await,
+            (("POST", "/remove"), _) => with_body(body, |it| self.remove(it)).await,
             _ => say(
                 StatusCode::NOT_FOUND,
-                "GET /, /healthz, /readyz, /metrics, /status or /fleet; POST /reload or /force",
+                "GET /, /healthz, /readyz, /metrics, /status or /fleet; \
+                 POST /check, /reload, /init, /force or /remove",
             ),
         }
     }
@@ -184,22 +191,57 @@ impl Port {
         reply(StatusCode::OK, JSON, body.clone())
     }
 
-    async fn force(&self, body: Incoming) -> Response {
-        let body = match Limited::new(body, MAX_BODY_BYTES).collect().await {
-            Ok(body) => body.to_bytes(),
-            Err(error) => return say(StatusCode::BAD_REQUEST, error),
-        };
-        let Forced { group, gone } = match serde_json::from_slice(&body) {
-            Ok(forced) => forced,
-            Err(error) => return say(StatusCode::BAD_REQUEST, error),
-        };
-        tracing::warn!(%group, ?gone, "an operator says that servers are gone for good");
+    fn check(&self, DryRun { fleet }: DryRun) -> Response {
+        match lock(&self.reloader).preview(&fleet) {
+            Ok(preview) => json(&preview),
+            Err(error) => say(StatusCode::CONFLICT, error),
+        }
+    }
+
+    async fn init(&self, Order { group }: Order) -> Response {
+        if let Err(veto) = lock(&self.reloader).allow_init(&group, &self.server.fleet()) {
+            return say(StatusCode::CONFLICT, veto);
+        }
+        tracing::info!(%group, "an operator says that the group has never run");
         let server = self.server.clone();
-        match self.home.spawn(async move { server.force(&group, &gone).await }).await {
-            Ok(Ok(())) => json(&()),
+        self.carry_out(async move { server.init(&group).await }).await
+    }
+
+    async fn force(&self, Forced { group, gone }: Forced) -> Response {
+        tracing::warn!(%group, ?gone, "an operator forces the group to form anew");
+        let server = self.server.clone();
+        self.carry_out(async move { server.force(&group, &gone).await }).await
+    }
+
+    async fn remove(&self, Order { group }: Order) -> Response {
+        tracing::warn!(%group, "an operator removes the group");
+        let server = self.server.clone();
+        self.carry_out(async move { server.remove(&group).await }).await
+    }
+
+    async fn carry_out<T: Serialize + Send + 'static>(
+        &self,
+        order: impl Future<Output = Result<T, viewsync::Error>> + Send + 'static,
+    ) -> Response {
+        match self.home.spawn(order).await {
+            Ok(Ok(outcome)) => json(&outcome),
             Ok(Err(error)) => say(StatusCode::CONFLICT, error),
             Err(error) => say(StatusCode::SERVICE_UNAVAILABLE, error),
         }
+    }
+}
+
+async fn with_body<T: DeserializeOwned, F: Future<Output = Response>>(
+    body: Incoming,
+    answer: impl FnOnce(T) -> F,
+) -> Response {
+    let body = match Limited::new(body, MAX_BODY_BYTES).collect().await {
+        Ok(body) => body.to_bytes(),
+        Err(error) => return say(StatusCode::BAD_REQUEST, error),
+    };
+    match serde_json::from_slice(&body) {
+        Ok(request) => answer(request).await,
+        Err(error) => say(StatusCode::BAD_REQUEST, error),
     }
 }
 

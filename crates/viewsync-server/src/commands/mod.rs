@@ -3,6 +3,7 @@
 mod certs;
 mod check;
 mod force;
+mod init;
 mod reload;
 mod status;
 mod target;
@@ -23,6 +24,10 @@ pub enum Command {
     Check(check::Args),
     /// Make the authority, certificates and tokens that a fleet lacks
     Certs(certs::Args),
+    /// Start groups that have never run. It is safe to repeat
+    ///
+    /// Exits with 1 unless every group asked for is running afterwards.
+    Init(init::Args),
     /// Tell servers to read their fleet file, certificates and tokens again
     ///
     /// Exits with 1 if a server refuses its file or has another one, and otherwise with 3 if a
@@ -39,6 +44,7 @@ impl Command {
             Command::Views(args) => views::run(args).await,
             Command::Check(args) => check::run(args),
             Command::Certs(args) => certs::run(args),
+            Command::Init(args) => init::run(args).await,
             Command::Reload(args) => reload::run(args).await,
             Command::Force(args) => force::run(args).await,
         }

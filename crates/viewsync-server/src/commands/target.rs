@@ -10,6 +10,8 @@ use viewsync_ops::{Client, Overview};
 /// The exit code for a command that worked and found trouble. 1 is for a command that failed, and
 /// 2 for one that was mistyped.
 pub const TROUBLE: u8 = 3;
+/// How often a command that is waiting asks again.
+pub const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub struct FleetFile {
@@ -56,4 +58,13 @@ pub fn servers(fleet: &Fleet, named: &[Name]) -> anyhow::Result<Vec<Name>> {
         None if named.is_empty() => Ok(fleet.servers().iter().map(|s| s.name.clone()).collect()),
         None => Ok(named.to_vec()),
     }
+}
+
+/// These groups, or all if none is named.
+pub fn groups(fleet: &Fleet, named: &[Name]) -> anyhow::Result<Vec<Name>> {
+    if let Some(name) = named.iter().find(|name| fleet.group(name).is_none()) {
+        anyhow::bail!("the fleet file has no group {name}");
+    }
+    let all = fleet.groups().iter().map(|spec| spec.name.clone());
+    Ok(all.filter(|group| named.is_empty() || named.contains(group)).collect())
 }

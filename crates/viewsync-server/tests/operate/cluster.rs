@@ -15,6 +15,8 @@ use viewsync_ops::{GroupOverview, Health, Overview};
 pub const PATIENCE: Duration = Duration::from_secs(30);
 /// So that a busy test machine evicts nobody, and a test that stalls a member can look at it.
 pub const NO_EVICTION: &str = "settings.evict_after_ms = 120000\n";
+/// As on real machines. On the loopback address, groups otherwise start by themselves.
+pub const TOLD_TO_START: &str = "auto_init = false\n";
 pub const SECURED: &str = "tls.dir = 'certs'\nauth.operator_token_file = 'operator.token'\n";
 const MOST_SERVERS: u16 = 6;
 
@@ -97,6 +99,9 @@ impl Cluster {
     pub fn formed(servers: &str, rest: &[&str]) -> Cluster {
         let mut cluster = Cluster::new(servers, rest);
         servers.chars().for_each(|server| cluster.start(server));
+        if rest.contains(&TOLD_TO_START) {
+            cluster.run("init").expect(0, &["started"]);
+        }
         cluster.wait_until_whole();
         cluster
     }

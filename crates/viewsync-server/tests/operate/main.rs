@@ -4,6 +4,7 @@ mod check;
 mod cluster;
 mod dev;
 mod force;
+mod init;
 mod port;
 mod reload;
 mod rolling_restart;

@@ -81,7 +81,23 @@ impl Fleet {
 
     /// The text of a fleet file that describes this fleet.
     pub fn to_toml(&self) -> String {
-        let file = FleetFile {
+        toml::to_string(&self.to_file())
+            .expect("a fleet's numbers fit TOML and its paths are UTF-8")
+    }
+
+    /// The same fleet, once `edit` has seen each group's name and changed its `app` table. An
+    /// application can add in this way whatever else the group's members must agree on.
+    pub fn with_group_apps(
+        &self,
+        mut edit: impl FnMut(&Name, &mut toml::Table),
+    ) -> Result<Fleet, ConfigError> {
+        let mut file = self.to_file();
+        file.groups.iter_mut().for_each(|(name, entry)| edit(name, &mut entry.app));
+        Fleet::checked(file)
+    }
+
+    fn to_file(&self) -> FleetFile {
+        FleetFile {
             cluster: self.cluster.clone(),
             insecure: self.insecure,
             auto_init: self.auto_init,
@@ -94,8 +110,7 @@ impl Fleet {
             servers: self.servers.iter().map(|spec| (spec.name.clone(), spec.into())).collect(),
             groups: self.groups.iter().map(|spec| (spec.name.clone(), spec.into())).collect(),
             app: self.app.clone(),
-        };
-        toml::to_string(&file).expect("a fleet's numbers fit TOML and its paths are UTF-8")
+        }
     }
 
     fn checked(file: FleetFile) -> Result<Fleet, ConfigError> {

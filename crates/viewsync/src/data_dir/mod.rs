@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use viewsync_proto::Spill;
 
-pub(crate) use notes::{Illegible, Notes};
+pub(crate) use notes::Notes;
 use spill::SpillFile;
 use write_behind::WriteBehind;
 

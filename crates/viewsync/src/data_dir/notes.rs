@@ -15,7 +15,7 @@ const MAX_FILE_BYTES: u64 = 128 << 10;
 
 /// There is a note, but what it says is lost.
 #[derive(Debug, PartialEq)]
-pub(crate) struct Illegible;
+struct Illegible;
 
 #[derive(Debug)]
 pub(crate) struct Notes {
@@ -37,15 +37,20 @@ impl Notes {
         Notes { dir, unwritten: Mutex::default(), writing: Mutex::default() }
     }
 
+    /// Every group's note, or `None` for one that is illegible.
+    pub fn all(&self) -> impl Iterator<Item = (Name, Option<Note>)> {
+        self.groups().into_iter().filter_map(|it| Some((it.clone(), self.recall(&it)?.ok())))
+    }
+
     /// The groups that have a note.
-    pub fn groups(&self) -> Vec<Name> {
+    fn groups(&self) -> Vec<Name> {
         let paths =
             std::fs::read_dir(&self.dir).into_iter().flatten().flatten().map(|it| it.path());
         let notes = paths.filter(|path| path.extension().is_some_and(|it| it == EXTENSION));
         notes.filter_map(|path| path.file_stem()?.to_str()?.parse().ok()).collect()
     }
 
-    pub fn recall(&self, group: &Name) -> Option<Result<Note, Illegible>> {
+    fn recall(&self, group: &Name) -> Option<Result<Note, Illegible>> {
         let path = self.path(group);
         match read(&path) {
             Ok(note) => Some(Ok(note)),

@@ -7,7 +7,7 @@ mod start;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -16,7 +16,7 @@ use viewsync_proto::{FirstStart, GroupConfig, GroupStatus, Name, Note, PeerStatu
 use crate::answer::Answer;
 use crate::app_state::AppState;
 use crate::config::{Fleet, Plaintext};
-use crate::data_dir::{DataDir, Illegible};
+use crate::data_dir::DataDir;
 use crate::error::Error;
 use crate::events::Events;
 use crate::group::Group;
@@ -38,6 +38,8 @@ struct Inner {
     fleet: watch::Sender<Arc<Fleet>>,
     network: Arc<Network>,
     data_dir: Option<DataDir>,
+    /// Read once, so that looking at a server never waits for its disk. `None` if illegible.
+    notes_at_start: Mutex<BTreeMap<Name, Option<Note>>>,
     stopped: Answer<()>,
 }
 
@@ -60,25 +62,35 @@ pub struct ServerStatus {
     /// For each group whose note cannot be written to the data directory, why not. It is being retried.
     #[serde(default)]
     pub disk_problems: BTreeMap<Name, String>,
+    /// What it remembers of groups that it has not joined, or has left. `None` stands for a note
+    /// that cannot be read, which says only that the group has run.
+    #[serde(default)]
+    pub notes: BTreeMap<Name, Option<Note>>,
 }
 
 impl Server {
     /// The groups that this server should take part in: those whose roster lists it, in its fleet
     /// or as last agreed. So a group that a file leaves out by mistake is still here after a restart.
     pub fn groups(&self) -> Vec<Name> {
-        let mut remembered: BTreeSet<Name> =
-            self.0.data_dir.iter().flat_map(|dir| dir.notes.groups()).collect();
-        remembered.extend(self.0.hold.lock().iter().flat_map(|state| state.notes.keys().cloned()));
-        remembered.retain(|group| {
-            matches!(self.recall(group), Some(Ok(note)) if note.configuration.lists(self.name()))
-        });
-        remembered.extend(self.fleet().groups_of(self.name()).map(|spec| spec.name.clone()));
-        remembered.into_iter().collect()
+        let lists_me = |note: &Note| note.configuration.lists(self.name());
+        let noted =
+            self.notes().into_iter().filter(|(_, note)| note.as_ref().is_some_and(lists_me));
+        let mut groups: BTreeSet<Name> = noted.map(|(group, _)| group).collect();
+        groups.extend(self.fleet().groups_of(self.name()).map(|spec| spec.name.clone()));
+        groups.into_iter().collect()
     }
 
-    fn recall(&self, group: &Name) -> Option<Result<Note, Illegible>> {
-        let in_memory = self.0.hold.lock().and_then(|state| state.notes.get(group).cloned());
-        in_memory.map(Ok).or_else(|| self.0.data_dir.as_ref()?.notes.recall(group))
+    /// The newest note of each group that this server remembers, or `None` if it is illegible.
+    fn notes(&self) -> BTreeMap<Name, Option<Note>> {
+        let mut notes = self.notes_at_start().clone();
+        if let Some(state) = self.0.hold.lock() {
+            notes.extend(state.notes.iter().map(|(it, note)| (it.clone(), Some(note.clone()))));
+        }
+        notes
+    }
+
+    fn notes_at_start(&self) -> MutexGuard<'_, BTreeMap<Name, Option<Note>>> {
+        self.0.notes_at_start.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Starts to take part in one of [`Server::groups`]. The server finds the others, fetches the
@@ -89,14 +101,14 @@ impl Server {
     pub fn join(&self, group: &str) -> Result<(Group, Events), Error> {
         let unknown = || Error::UnknownGroup(group.to_owned());
         let name: Name = group.parse().map_err(|_| unknown())?;
-        let recalled = self.recall(&name);
+        let recalled = self.notes().remove(&name);
         let spill = self.0.data_dir.as_ref().map(DataDir::spill);
 
         let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
         // Read under the lock, so that a reload cannot pass this group by.
         let fleet = self.fleet();
         let wanted = fleet.configuration(group);
-        let note = recalled.and_then(|note| note.ok().or(wanted.clone().map(Note::illegible)));
+        let note = recalled.and_then(|note| note.or(wanted.clone().map(Note::illegible)));
         if wanted.is_none() && note.is_none() {
             return Err(unknown());
         }
@@ -150,7 +162,9 @@ impl Server {
             (fleet.cluster().clone(), fleet.tls_dir().map(|_| fleet.allow_plaintext()));
         let disk_problems = self.0.data_dir.iter().flat_map(|dir| dir.notes.problems()).collect();
         let server = self.0.name.clone();
-        ServerStatus { cluster, server, groups, peers, tls, app_states, disk_problems }
+        let mut notes = self.notes();
+        notes.retain(|group, _| groups.iter().all(|joined| joined.group != *group));
+        ServerStatus { cluster, server, groups, peers, tls, app_states, disk_problems, notes }
     }
 
     /// [Leaves](Group::leave) every group, and then closes the server's sockets. Keep reading each

@@ -74,6 +74,7 @@ impl Server {
             return Err(Error::StillWanted(group.clone()));
         }
         self.0.hold.lock().ok_or(Error::Stopped)?.remove(self.0.hold.now(), group);
+        self.notes_at_start().remove(group);
         let Some(notes) = self.0.data_dir.as_ref().map(|dir| dir.notes.clone()) else {
             return Ok(());
         };

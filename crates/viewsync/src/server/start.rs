@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use tokio::sync::watch;
 use viewsync_proto::Config;
@@ -88,7 +88,17 @@ impl ServerBuilder {
         };
         tokio::spawn(driver.run(listener));
         let hold = Hold::new(shared);
-        Ok(Server(Arc::new(Inner { name, local_addr, hold, fleet, network, data_dir, stopped })))
+        let notes_at_start = Mutex::new(data_dir.iter().flat_map(|it| it.notes.all()).collect());
+        Ok(Server(Arc::new(Inner {
+            name,
+            local_addr,
+            hold,
+            fleet,
+            network,
+            data_dir,
+            notes_at_start,
+            stopped,
+        })))
     }
 }
 
