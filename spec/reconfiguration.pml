@@ -1,0 +1,398 @@
+/* Rosters that are part of the decided view, under arbitrary files and unreliable disks.
+ *
+ * A view change is one step, on the strength of flush.pml, and so are both rounds of forming anew, on the strength of
+ * forming.pml. As there, anybody may try to form anew at any time, with any servers that answer. A server that takes
+ * no steps is paused or cut off, and keeps whatever it knew.
+ *
+ * Views are numbered in the order in which they come to exist, across epochs, and a note is the number of a view.
+ * Only `tip`, the newest, can have a live majority: founding an epoch checks that the last one has none.
+ *
+ * A restart, or hearing a note, enables no view change, so each is put off until the epoch has made its last one.
+ * To make up for that, any note of the running epoch may be heard, whether or not anybody still holds it.
+ */
+#ifndef SERVERS
+#define SERVERS 4
+#endif
+#ifndef START       /* the roster and members of view 0, as a mask; 0 if the group has never run */
+#define START 3
+#endif
+#ifndef CHANGES     /* ordinary view changes */
+#define CHANGES 2
+#endif
+#ifndef EPOCHS      /* times that the group is formed anew; the last is checked, and not run */
+#define EPOCHS 2
+#endif
+#ifndef EDITS       /* 0: any file may say anything at any moment. 1, 2: so many edits, which reach each server in order */
+#define EDITS 0
+#endif
+#ifndef FIRST       /* the rosters that those edits want, as masks; 0 tries every one */
+#define FIRST 0
+#endif
+#ifndef SECOND
+#define SECOND 0
+#endif
+#define kept     0  /* a note is on disk before anybody else hears of it, and stays there */
+#define lossy    1  /* a restart may find no note, or an earlier one */
+#define restored 2  /* or any note at all, even one that everybody had lost; and a frame may bring one at any time */
+#ifndef DISKS
+#define DISKS kept
+#endif
+#ifndef REMEMBERED  /* 1: assume that no earlier roster forms anew while a server of a later one is absent */
+#define REMEMBERED 0
+#endif
+#ifndef FORCE       /* 1: an operator may name servers as gone */
+#define FORCE 0
+#endif
+#ifndef ONLY        /* check one property, and overlook the others */
+#define ONLY 0
+#endif
+#ifndef PROBE       /* fail on getting somewhere, to show that the search does */
+#define PROBE 0
+#endif
+#include "common.h"
+
+mtype = {
+    majority_approves, kept_members_approve, two_approve, enter_when_admitted, few_joiners, drop_after_growing,
+    drop_needs_majority, members_stay_on_roster, newcomer_wants_it, listed_to_answer, blank_takes_no_gossip,
+    notes_forbid, leavers_only_forbid, blank_file_forbids, two_files_forbid, lone_file_forbids,
+    one_file_forbids_force, memory_or_majority, only_two_shrink_anew,
+    note_forbids_half, note_forbids_nothing_lost, founder_on_roster, first_view_on_roster, init_needs_blank,
+    /* Assumptions, which only the operator can keep. */
+    gone_means_gone, force_asks_everyone, init_only_once
+};
+#define primaries 1
+#define origins   2
+bit one_epoch = ONLY == origins, nothing_lost_is_true = ONLY == primaries, first_start_is_true = ONLY == primaries;
+bit founder_keeps_state = ONLY != 0, edit_keeps_state = ONLY != 0;
+bit half_is_unused, roster_is_never_replaced, roster_never_shrinks_to_one;     /* PROBE=1, 2, 3 */
+
+#define VIEWS (CHANGES + EPOCHS)
+
+typedef View {
+    byte members, roster;
+    byte identity, epoch;
+    byte before         /* the view that it took its roster from, or NONE */
+};
+View views[VIEWS];
+byte used, changes, epochs;
+#define tip (used - 1)
+byte stay;              /* servers that are, or may yet become, members of the tip */
+byte saved;             /* the newest view that all its members installed: only older state can lack a stable message */
+#define NEWER(v, w)  (v != NONE && (w == NONE || views[v].epoch > views[w].epoch || views[v].epoch == views[w].epoch && v > w))
+#define CURRENT(v)   (views[v].epoch == views[tip].epoch)
+
+byte note[SERVERS];     /* or NONE, for a blank server */
+byte last[SERVERS];     /* the view whose state it holds, or NONE; a restart clears it */
+byte witnesses;         /* installed `last`, and have neither accepted a successor nor confirmed a founder */
+byte edition[SERVERS], editions[3];
+#define FILE(i)      editions[edition[i]]
+#define MEMBER(i)    (IN(i, stay) && last[i] == tip)
+#define ON_OWN_ROSTER(i)  IN(i, views[note[i]].roster)
+
+byte gone;
+bool crashed, founded_alone, started;
+bool ending;            /* this epoch makes no more view changes */
+
+byte v, i, set, keep, joiners, wanted, acceptors;   /* scratch */
+hidden byte members, roster, wanting, needed, named, namers, noted, newest, best, latest[2], allowed, nothing_lost, top;
+inline tidy() { v = 0; i = 0; set = 0; keep = 0; joiners = 0; wanted = 0; acceptors = 0 }
+
+/* Forming anew borrows the scratch variables of a view change. */
+#define by_half   0
+#define by_roster 1
+#define by_force  2
+#define by_init   3
+#define way       keep      /* which of them this attempt takes */
+#define ballot    acceptors
+#define lost      joiners   /* the servers that the operator names as gone */
+
+inline forget(server) { last[server] = NONE; REMOVE(server, witnesses); REMOVE(server, stay); crashed = true }
+
+inline list_members() {
+    members = 0;
+    for (i : 0 .. SERVERS - 1) { members = members | (MEMBER(i) -> BIT(i) : 0) }
+}
+
+inline list_wanting(which) {
+    wanting = 0;
+    for (i : 0 .. SERVERS - 1) { wanting = wanting | (!EDITS || FILE(i) == which -> BIT(i) : 0) }
+}
+
+/* Decides a successor that has `keep` and `joiners`, with a step towards `wanted` unless that is 0. */
+inline decide() {
+    list_members();
+    list_wanting(wanted);
+    allowed = SUBSET(joiners, views[tip].roster | wanting) || !RULE(newcomer_wants_it);
+    wanting = wanting & members;
+    allowed = allowed && SUBSET(keep | acceptors, members) && !(joiners & gone) &&
+        (COUNT(joiners) < COUNT(keep) || COUNT(joiners) == 1 || !RULE(few_joiners)) &&
+        SUBSET(joiners, views[tip].roster | wanted) &&
+        (!wanted || wanting &&
+            (MAJORITY(wanting, views[tip].members) || !RULE(majority_approves)) &&
+            (SUBSET(keep & wanted, wanting) || !RULE(kept_members_approve)) &&
+            (COUNT(wanting) >= 2 || COUNT(views[tip].roster) == 1 || founded_alone || !RULE(two_approve)));
+    members = keep | joiners;
+    roster = views[tip].roster | (RULE(enter_when_admitted) -> joiners : wanted);
+    if
+    :: wanted && (SUBSET(wanted, roster) || !RULE(drop_after_growing)) &&
+       (MAJORITY(members, wanted) || !RULE(drop_needs_majority)) ->
+        roster = wanted | (RULE(members_stay_on_roster) -> members : 0)
+    :: else
+    fi;
+    if
+    :: allowed ->
+        for (i : 0 .. SERVERS - 1) {
+            if /* A ready learner has its donor's state, and its note. */
+            :: IN(i, joiners) -> last[i] = tip; note[i] = tip
+            :: else
+            fi
+        }
+        witnesses = witnesses & ~acceptors & ~joiners;
+        views[used].members = members; views[used].roster = roster;
+        views[used].identity = views[tip].identity; views[used].epoch = views[tip].epoch; views[used].before = tip;
+        used++; changes++;
+        stay = members; founded_alone = false;
+        note[me] = tip      /* Only the coordinator is sure to hear of the decision. */
+    :: else
+    fi
+}
+
+inline install() {
+    last[me] = tip; note[me] = tip; ADD(me, witnesses);
+    list_members();
+    saved = (members == views[tip].members -> tip : saved)
+}
+
+/* Folds the standings of `set`. Leaves in `needed` the servers that the notes say must answer. */
+inline gather() {
+    newest = NONE; best = NONE; latest[0] = NONE; latest[1] = NONE; noted = 0; needed = 0; top = 0; allowed = true;
+    for (i : 0 .. SERVERS - 1) {
+        if
+        :: IN(i, set) ->
+            allowed = allowed && (!EDITS || !RULE(listed_to_answer) || IN(i, FILE(i)) || last[i] != NONE ||
+                                  note[i] != NONE && ON_OWN_ROSTER(i));
+            /* States of two identities are a split, which waits for an operator. */
+            allowed = allowed && (last[i] == NONE || newest == NONE || views[last[i]].identity == views[newest].identity);
+            newest = (NEWER(last[i], newest) -> last[i] : newest);
+            if
+            :: note[i] != NONE ->
+                ADD(i, noted);
+                top = (views[note[i]].epoch > top -> views[note[i]].epoch : top);
+                v = (ON_OWN_ROSTER(i) || !RULE(leavers_only_forbid) -> note[i] : NONE);
+                if
+                :: NEWER(v, latest[views[note[i]].identity]) && (RULE(notes_forbid) || i == me) -> latest[views[v].identity] = v
+                :: else
+                fi
+            :: else
+            fi
+        :: else
+        fi
+    }
+    for (i : 0 .. SERVERS - 1) {
+        if
+        :: IN(i, noted) && !NEWER(latest[views[note[i]].identity], note[i]) && (RULE(notes_forbid) || i == me) ->
+            needed = needed | views[note[i]].roster
+        :: else
+        fi
+    }
+}
+
+/* Adds to `needed` the servers outside `roster` that files name. */
+inline let_files_forbid() {
+    named = 0; namers = 0;
+    for (i : 0 .. SERVERS - 1) {
+        if
+        :: EDITS && IN(i, set) && !SUBSET(FILE(i), roster) ->
+            namers++; named = named | FILE(i);
+            needed = needed | (note[i] == NONE && RULE(blank_file_forbids) -> FILE(i) : 0)
+        :: else
+        fi
+    }
+    if
+    :: namers >= 2 && RULE(two_files_forbid) || COUNT(roster) == 1 && RULE(lone_file_forbids) ||
+       way == by_force && RULE(one_file_forbids_force) -> needed = needed | named
+    :: else
+    fi
+}
+
+/* Whether the founder and half of the newest view are witnesses, and whether anybody has a newer note. */
+inline weigh_witnesses() {
+    members = 0; named = false;
+    for (i : 0 .. SERVERS - 1) {
+        members = members | (IN(i, set & witnesses) && last[i] == newest -> BIT(i) : 0);
+        named = named || IN(i, noted) && newest != NONE &&
+                         (NEWER(note[i], newest) || views[note[i]].identity != views[newest].identity)
+    }
+    nothing_lost = IN(me, members) && 2 * COUNT(members) >= COUNT(views[newest].members)
+}
+
+#define HOLDS_STATE(i)  (last[i] != NONE && last[i] >= saved)
+
+/* Sets `allowed`, and `v` to the view whose roster the epoch keeps, or to NONE for a new identity. */
+inline judge() {
+    gather();
+    weigh_witnesses();
+    if
+    :: way == by_half ->
+        v = newest;
+        allowed = allowed && nothing_lost && SUBSET(views[v].members, set) && (!named || !RULE(note_forbids_half));
+        roster = (allowed -> views[v].roster : 0)
+    :: way == by_init ->
+        v = NONE; roster = wanted;
+        allowed = allowed && (!noted || !RULE(init_needs_blank)) && SUBSET(set, wanted) && MAJORITY(set, wanted) &&
+                  (!used || noted || !RULE(init_only_once));
+        list_wanting(wanted);
+        allowed = allowed && SUBSET(set, wanting)
+    :: way == by_force && !noted ->
+        v = NONE; roster = wanted;
+        allowed = allowed && SUBSET(wanted, set | lost) && (!EDITS || FILE(me) == wanted)
+    :: else ->
+        v = (latest[1] != NONE -> latest[1] : latest[0]);
+        roster = (v != NONE -> views[v].roster : 0);
+        let_files_forbid();
+        allowed = allowed && v != NONE && SUBSET(needed, set | lost) &&
+                  (newest != NONE || MAJORITY(noted, roster) || way == by_force || !RULE(memory_or_majority));
+        for (i : 0 .. VIEWS - 1) { allowed = allowed && (!REMEMBERED || i <= v || SUBSET(views[i].roster, set | lost)) }
+        if /* A view change cannot shrink two members to one, so the two form anew. */
+        :: wanted ->
+            list_wanting(wanted);
+            allowed = allowed && SUBSET(wanted, roster) && SUBSET(roster, wanting) && (COUNT(roster) == 2 || !RULE(only_two_shrink_anew));
+            roster = wanted
+        :: else
+        fi
+    fi;
+    nothing_lost = nothing_lost && (!named || !RULE(note_forbids_nothing_lost));
+    allowed = allowed && (way != by_force || SUBSET(views[tip].roster, set | lost | gone) || !RULE(force_asks_everyone));
+    allowed = allowed && (IN(me, roster) || roster && !RULE(founder_on_roster));
+    for (i : 0 .. SERVERS - 1) {
+        allowed = allowed && !(IN(i, set & (v == NONE -> roster : views[v].roster)) && NEWER(last[i], last[me]))
+    }
+
+    /* A ballot is above every epoch that the answers name, but need not be above one that they have forgotten. */
+    allowed = allowed && (ballot > top || epochs + 1 == EPOCHS);
+    for (i : 0 .. VIEWS - 1) { allowed = allowed && views[i].epoch != ballot }
+}
+
+inline found() {
+    for (i : 0 .. SERVERS - 1) {
+        if
+        :: IN(i, lost) && RULE(gone_means_gone) -> forget(i); note[i] = NONE; edition[i] = 0; ADD(i, gone)
+        :: else
+        fi
+    }
+    if
+    :: used ->
+        CHECK(one_epoch, !MAJORITY(stay & ~set, views[tip].members));
+        CHECK(first_start_is_true, way != by_init);
+        CHECK(nothing_lost_is_true, !nothing_lost || last[me] == tip);
+        CHECK(edit_keeps_state, crashed || HOLDS_STATE(me));
+        for (i : 0 .. SERVERS - 1) {
+            CHECK(founder_keeps_state, HOLDS_STATE(me) || !HOLDS_STATE(i) || !IN(i, views[last[i]].members & views[tip].roster))
+        }
+        CHECK(half_is_unused, PROBE != 1 || way != by_half || SUBSET(roster, set));
+        CHECK(roster_is_never_replaced, PROBE != 2 || roster & START || crashed || !nothing_lost);
+        CHECK(roster_never_shrinks_to_one, PROBE != 3 || roster != BIT(me) || !nothing_lost)
+    :: else
+    fi;
+    if
+    :: epochs + 1 < EPOCHS ->
+        epochs++; ending = false;
+        views[used].members = (last[me] != NONE -> BIT(me) : set & (RULE(first_view_on_roster) -> roster | BIT(me) : EVERYONE));
+        views[used].roster = roster; views[used].epoch = ballot; views[used].before = v;
+        views[used].identity = (v == NONE -> used > 0 : views[v].identity);
+        used++;
+        stay = views[tip].members; saved = tip; founded_alone = set == BIT(me);
+        witnesses = witnesses & ~set;
+        install()
+    :: else
+    fi
+}
+
+active [SERVERS] proctype Server() provided (started && !IN(me, gone)) {
+end:
+    do
+    :: d_step { /* restart */
+        last[me] != NONE || IN(me, stay) -> forget(me); ending = true }
+    :: d_step { /* lose the newest note too; repeated, this reaches every earlier one, and an empty disk */
+        DISKS != kept && note[me] != NONE -> forget(me); note[me] = views[note[me]].before; ending = true }
+    :: d_step { /* load the next file */
+        edition[me] < EDITS -> edition[me]++ }
+    :: atomic { /* hear of a note */
+        used ->
+        select(v : 0 .. tip);
+        skip; d_step {
+            allowed = CURRENT(v) || DISKS == restored;
+            for (i : 0 .. SERVERS - 1) {
+                allowed = allowed || note[i] == v && (ON_OWN_ROSTER(i) || !IN(me, views[v].roster) || !RULE(leavers_only_forbid))
+            }
+            if /* A blank server takes one only as a learner, from a live primary. */
+            :: allowed && (note[me] == NONE -> CURRENT(v) || DISKS == restored || !RULE(blank_takes_no_gossip) :
+                           NEWER(v, note[me]) && views[v].identity == views[note[me]].identity) ->
+                note[me] = v; ending = ending || CURRENT(v)
+            :: else
+            fi;
+            tidy() } }
+
+    :: d_step { IN(me, stay) && last[me] != tip -> install(); tidy() }
+    :: atomic { /* coordinate a view change */
+        changes < CHANGES && !ending && MEMBER(me) && MAJORITY(stay, views[tip].members) ->
+        choose_majority(keep, stay, views[tip].members);
+        choose_majority(acceptors, stay, views[tip].members);
+        if
+        :: COUNT(acceptors) == COUNT(views[tip].members) / 2 + 1 ->    /* More would only mean fewer witnesses. */
+            choose(joiners, EVERYONE & ~views[tip].members);
+            if
+            :: EDITS -> select(i : 0 .. EDITS); wanted = editions[i]
+            :: EDITS -> wanted = 0
+            :: else -> choose(wanted, EVERYONE)
+            fi;
+            skip; d_step { decide() }
+        :: else
+        fi;
+        tidy() }
+
+    :: atomic { /* form anew */
+        choose(set, EVERYONE & ~gone & ~BIT(me));
+        ADD(me, set);
+        if
+        :: IN(me, witnesses) -> way = by_half
+        :: used -> way = by_roster
+        :: used && FORCE -> way = by_force; choose(lost, EVERYONE & ~set)
+        :: !START -> way = by_init
+        fi;
+        if
+        :: way == by_init || way == by_force && note[me] == NONE -> choose(wanted, EVERYONE)
+        :: way == by_roster && (!EDITS || FILE(me) == BIT(me)) -> wanted = BIT(me)
+        :: way == by_roster
+        :: else
+        fi;
+        if
+        :: epochs + 1 < EPOCHS -> select(ballot : 1 .. EPOCHS - 1)
+        :: else -> ballot = EPOCHS
+        fi;
+        skip; d_step {
+            judge();
+            if
+            :: allowed -> found()
+            :: else
+            fi;
+            tidy() } }
+    od
+}
+
+init {
+    atomic {
+        editions[0] = START; editions[1] = FIRST; editions[2] = SECOND;
+        for (v : 1 .. 2) {
+            if
+            :: v <= EDITS && !editions[v] -> select(set : 1 .. EVERYONE); editions[v] = set
+            :: else
+            fi
+        }
+        for (i : 0 .. SERVERS - 1) { last[i] = (IN(i, START) -> 0 : NONE); note[i] = last[i] }
+        views[0].members = START; views[0].roster = START; views[0].before = NONE;
+        stay = START; witnesses = START; used = START != 0;
+        tidy();
+        started = true
+    }
+}
