@@ -7,8 +7,8 @@
  * Views are numbered in the order in which they come to exist, across epochs, and a note is the number of a view.
  * Only `tip`, the newest, can have a live majority: founding an epoch checks that the last one has none.
  *
- * A restart, or hearing a note, enables no view change, so each is put off until the epoch has made its last one.
- * To make up for that, any note of the running epoch may be heard, whether or not anybody still holds it.
+ * A restart, or hearing a note, enables no view change, so each is put off until the servers of the next attempt have
+ * been picked. To make up for that, any note of the running epoch may be heard, whether or not anybody holds it.
  */
 #ifndef SERVERS
 #define SERVERS 4
@@ -43,7 +43,9 @@
 #ifndef FORCE       /* 1: an operator may name servers as gone */
 #define FORCE 0
 #endif
-#ifndef ONLY        /* check one property, and overlook the others */
+#define primaries 1 /* overlook lost data, and go on looking for two live epochs */
+#define warning   2 /* allow those too, but only if the second says that data may have been lost */
+#ifndef ONLY
 #define ONLY 0
 #endif
 #ifndef PROBE       /* fail on getting somewhere, to show that the search does */
@@ -52,7 +54,7 @@
 #include "common.h"
 
 mtype = {
-    majority_approves, kept_members_approve, two_approve, enter_when_admitted, few_joiners, drop_after_growing,
+    majority_approves, kept_members_approve, two_approve, only_force_waives_two, enter_when_admitted, few_joiners, drop_after_growing,
     drop_needs_majority, members_stay_on_roster, newcomer_wants_it, listed_to_answer, blank_takes_no_gossip,
     notes_forbid, leavers_only_forbid, blank_file_forbids, two_files_forbid, lone_file_forbids,
     one_file_forbids_force, memory_or_majority, only_two_shrink_anew,
@@ -60,24 +62,23 @@ mtype = {
     /* Assumptions, which only the operator can keep. */
     gone_means_gone, force_asks_everyone, init_only_once
 };
-#define primaries 1
-#define origins   2
-bit one_epoch = ONLY == origins, nothing_lost_is_true = ONLY == primaries, first_start_is_true = ONLY == primaries;
-bit founder_keeps_state = ONLY != 0, edit_keeps_state = ONLY != 0;
+bit one_epoch = ONLY == warning, second_primary_warns = ONLY != warning;
+bit nothing_lost_is_true = ONLY != 0, first_start_is_true = ONLY != 0, founder_keeps_state = ONLY != 0, edit_keeps_state = ONLY != 0;
 bit half_is_unused, roster_is_never_replaced, roster_never_shrinks_to_one;     /* PROBE=1, 2, 3 */
 
 #define VIEWS (CHANGES + EPOCHS)
 
 typedef View {
-    byte members, roster;
+    byte members, roster;       /* `members` is cleared once it has a successor */
     byte identity, epoch;
     byte before         /* the view that it took its roster from, or NONE */
 };
 View views[VIEWS];
 byte used, changes, epochs;
+#define LAST_ATTEMPT (epochs + 1 == EPOCHS)
 #define tip (used - 1)
 byte stay;              /* servers that are, or may yet become, members of the tip */
-byte saved;             /* the newest view that all its members installed: only older state can lack a stable message */
+byte saved, savers;     /* the newest view that all its members installed, and they: older state may lack a stable message */
 #define NEWER(v, w)  (v != NONE && (w == NONE || views[v].epoch > views[w].epoch || views[v].epoch == views[w].epoch && v > w))
 #define CURRENT(v)   (views[v].epoch == views[tip].epoch)
 
@@ -87,15 +88,16 @@ byte witnesses;         /* installed `last`, and have neither accepted a success
 byte edition[SERVERS], editions[3];
 #define FILE(i)      editions[edition[i]]
 #define MEMBER(i)    (IN(i, stay) && last[i] == tip)
+#define MAY_LEARN(i, v)   (CURRENT(v) && (!EDITS || IN(i, views[v].roster | FILE(i))))
 #define ON_OWN_ROSTER(i)  IN(i, views[note[i]].roster)
 
 byte gone;
-bool crashed, founded_alone, started;
-bool ending;            /* this epoch makes no more view changes */
+bool crashed, sole_survivor, started;
+byte asked;             /* the servers that will take part in the next attempt; 0 until the epoch's last view change */
 
-byte v, i, set, keep, joiners, wanted, acceptors;   /* scratch */
+byte v, i, set, keep, joiners, wanted, ballot;   /* scratch */
 hidden byte members, roster, wanting, needed, named, namers, noted, newest, best, latest[2], allowed, nothing_lost, top;
-inline tidy() { v = 0; i = 0; set = 0; keep = 0; joiners = 0; wanted = 0; acceptors = 0 }
+inline tidy() { v = 0; i = 0; set = 0; keep = 0; joiners = 0; wanted = 0; ballot = 0 }
 
 /* Forming anew borrows the scratch variables of a view change. */
 #define by_half   0
@@ -103,7 +105,6 @@ inline tidy() { v = 0; i = 0; set = 0; keep = 0; joiners = 0; wanted = 0; accept
 #define by_force  2
 #define by_init   3
 #define way       keep      /* which of them this attempt takes */
-#define ballot    acceptors
 #define lost      joiners   /* the servers that the operator names as gone */
 
 inline forget(server) { last[server] = NONE; REMOVE(server, witnesses); REMOVE(server, stay); crashed = true }
@@ -124,13 +125,13 @@ inline decide() {
     list_wanting(wanted);
     allowed = SUBSET(joiners, views[tip].roster | wanting) || !RULE(newcomer_wants_it);
     wanting = wanting & members;
-    allowed = allowed && SUBSET(keep | acceptors, members) && !(joiners & gone) &&
+    allowed = allowed && SUBSET(keep, members) && !(joiners & gone) &&
         (COUNT(joiners) < COUNT(keep) || COUNT(joiners) == 1 || !RULE(few_joiners)) &&
         SUBSET(joiners, views[tip].roster | wanted) &&
         (!wanted || wanting &&
             (MAJORITY(wanting, views[tip].members) || !RULE(majority_approves)) &&
             (SUBSET(keep & wanted, wanting) || !RULE(kept_members_approve)) &&
-            (COUNT(wanting) >= 2 || COUNT(views[tip].roster) == 1 || founded_alone || !RULE(two_approve)));
+            (COUNT(wanting) >= 2 || COUNT(views[tip].roster) == 1 || sole_survivor || !RULE(two_approve)));
     members = keep | joiners;
     roster = views[tip].roster | (RULE(enter_when_admitted) -> joiners : wanted);
     if
@@ -147,11 +148,13 @@ inline decide() {
             :: else
             fi
         }
-        witnesses = witnesses & ~acceptors & ~joiners;
+        /* A majority has accepted, so this view can never again have enough witnesses. */
+        for (i : 0 .. SERVERS - 1) { witnesses = witnesses & ~(last[i] == tip -> BIT(i) : 0) }
+        views[tip].members = 0;
         views[used].members = members; views[used].roster = roster;
         views[used].identity = views[tip].identity; views[used].epoch = views[tip].epoch; views[used].before = tip;
         used++; changes++;
-        stay = members; founded_alone = false;
+        stay = members; sole_survivor = false;
         note[me] = tip      /* Only the coordinator is sure to hear of the decision. */
     :: else
     fi
@@ -160,15 +163,33 @@ inline decide() {
 inline install() {
     last[me] = tip; note[me] = tip; ADD(me, witnesses);
     list_members();
-    saved = (members == views[tip].members -> tip : saved)
+    if
+    :: members == views[tip].members -> saved = tip; savers = members
+    :: else
+    fi
 }
 
-/* Folds the standings of `set`. Leaves in `needed` the servers that the notes say must answer. */
+/* Unless an operator steps in, an attempt needs a whole roster or a whole view. The last one cares about nobody else. */
+inline pick() {
+    for (i : 0 .. VIEWS - 1) {
+        asked = (FORCE || !START || i < used && (SUBSET(views[i].roster, set) || views[i].members == set) -> set : asked)
+    }
+    for (i : 0 .. SERVERS - 1) {
+        if
+        :: asked && LAST_ATTEMPT && !IN(i, asked) ->
+            edition[i] = 0; REMOVE(i, witnesses);
+            note[i] = (note[i] != NONE && CURRENT(note[i]) -> NONE : note[i])
+        :: else
+        fi
+    }
+}
+
+/* Folds the standings of `asked`. Leaves in `needed` the servers that the notes say must answer. */
 inline gather() {
     newest = NONE; best = NONE; latest[0] = NONE; latest[1] = NONE; noted = 0; needed = 0; top = 0; allowed = true;
     for (i : 0 .. SERVERS - 1) {
         if
-        :: IN(i, set) ->
+        :: IN(i, asked) ->
             allowed = allowed && (!EDITS || !RULE(listed_to_answer) || IN(i, FILE(i)) || last[i] != NONE ||
                                   note[i] != NONE && ON_OWN_ROSTER(i));
             /* States of two identities are a split, which waits for an operator. */
@@ -202,7 +223,7 @@ inline let_files_forbid() {
     named = 0; namers = 0;
     for (i : 0 .. SERVERS - 1) {
         if
-        :: EDITS && IN(i, set) && !SUBSET(FILE(i), roster) ->
+        :: EDITS && IN(i, asked) && !SUBSET(FILE(i), roster) ->
             namers++; named = named | FILE(i);
             needed = needed | (note[i] == NONE && RULE(blank_file_forbids) -> FILE(i) : 0)
         :: else
@@ -219,7 +240,7 @@ inline let_files_forbid() {
 inline weigh_witnesses() {
     members = 0; named = false;
     for (i : 0 .. SERVERS - 1) {
-        members = members | (IN(i, set & witnesses) && last[i] == newest -> BIT(i) : 0);
+        members = members | (IN(i, asked & witnesses) && last[i] == newest -> BIT(i) : 0);
         named = named || IN(i, noted) && newest != NONE &&
                          (NEWER(note[i], newest) || views[note[i]].identity != views[newest].identity)
     }
@@ -235,24 +256,24 @@ inline judge() {
     if
     :: way == by_half ->
         v = newest;
-        allowed = allowed && nothing_lost && SUBSET(views[v].members, set) && (!named || !RULE(note_forbids_half));
+        allowed = allowed && nothing_lost && SUBSET(views[v].members, asked) && (!named || !RULE(note_forbids_half));
         roster = (allowed -> views[v].roster : 0)
     :: way == by_init ->
         v = NONE; roster = wanted;
-        allowed = allowed && (!noted || !RULE(init_needs_blank)) && SUBSET(set, wanted) && MAJORITY(set, wanted) &&
+        allowed = allowed && (!noted || !RULE(init_needs_blank)) && SUBSET(asked, wanted) && MAJORITY(asked, wanted) &&
                   (!used || noted || !RULE(init_only_once));
         list_wanting(wanted);
-        allowed = allowed && SUBSET(set, wanting)
+        allowed = allowed && SUBSET(asked, wanting)
     :: way == by_force && !noted ->
         v = NONE; roster = wanted;
-        allowed = allowed && SUBSET(wanted, set | lost) && (!EDITS || FILE(me) == wanted)
+        allowed = allowed && SUBSET(wanted, asked | lost) && (!EDITS || FILE(me) == wanted)
     :: else ->
         v = (latest[1] != NONE -> latest[1] : latest[0]);
         roster = (v != NONE -> views[v].roster : 0);
         let_files_forbid();
-        allowed = allowed && v != NONE && SUBSET(needed, set | lost) &&
+        allowed = allowed && v != NONE && SUBSET(needed, asked | lost) &&
                   (newest != NONE || MAJORITY(noted, roster) || way == by_force || !RULE(memory_or_majority));
-        for (i : 0 .. VIEWS - 1) { allowed = allowed && (!REMEMBERED || i <= v || SUBSET(views[i].roster, set | lost)) }
+        for (i : 0 .. VIEWS - 1) { allowed = allowed && (!REMEMBERED || i <= v || SUBSET(views[i].roster, asked | lost)) }
         if /* A view change cannot shrink two members to one, so the two form anew. */
         :: wanted ->
             list_wanting(wanted);
@@ -262,14 +283,14 @@ inline judge() {
         fi
     fi;
     nothing_lost = nothing_lost && (!named || !RULE(note_forbids_nothing_lost));
-    allowed = allowed && (way != by_force || SUBSET(views[tip].roster, set | lost | gone) || !RULE(force_asks_everyone));
+    allowed = allowed && (way != by_force || SUBSET(views[tip].roster, asked | lost | gone) || !RULE(force_asks_everyone));
     allowed = allowed && (IN(me, roster) || roster && !RULE(founder_on_roster));
     for (i : 0 .. SERVERS - 1) {
-        allowed = allowed && !(IN(i, set & (v == NONE -> roster : views[v].roster)) && NEWER(last[i], last[me]))
+        allowed = allowed && !(IN(i, asked & (v == NONE -> roster : views[v].roster)) && NEWER(last[i], last[me]))
     }
 
     /* A ballot is above every epoch that the answers name, but need not be above one that they have forgotten. */
-    allowed = allowed && (ballot > top || epochs + 1 == EPOCHS);
+    allowed = allowed && (ballot > top || LAST_ATTEMPT);
     for (i : 0 .. VIEWS - 1) { allowed = allowed && views[i].epoch != ballot }
 }
 
@@ -282,27 +303,31 @@ inline found() {
     }
     if
     :: used ->
-        CHECK(one_epoch, !MAJORITY(stay & ~set, views[tip].members));
+        allowed = !MAJORITY(stay & ~asked, views[tip].members);
+        CHECK(one_epoch, allowed);
+        CHECK(second_primary_warns, allowed || !nothing_lost);
         CHECK(first_start_is_true, way != by_init);
         CHECK(nothing_lost_is_true, !nothing_lost || last[me] == tip);
         CHECK(edit_keeps_state, crashed || HOLDS_STATE(me));
+        /* Nobody can tell which state is the most advanced once an epoch has been numbered below a forgotten one. */
         for (i : 0 .. SERVERS - 1) {
-            CHECK(founder_keeps_state, HOLDS_STATE(me) || !HOLDS_STATE(i) || !IN(i, views[last[i]].members & views[tip].roster))
+            CHECK(founder_keeps_state, views[tip].epoch < epochs && DISKS != kept || HOLDS_STATE(me) || !HOLDS_STATE(i) ||
+                                       !IN(i, savers & views[tip].roster))
         }
-        CHECK(half_is_unused, PROBE != 1 || way != by_half || SUBSET(roster, set));
+        CHECK(half_is_unused, PROBE != 1 || way != by_half || SUBSET(roster, asked));
         CHECK(roster_is_never_replaced, PROBE != 2 || roster & START || crashed || !nothing_lost);
         CHECK(roster_never_shrinks_to_one, PROBE != 3 || roster != BIT(me) || !nothing_lost)
     :: else
     fi;
     if
-    :: epochs + 1 < EPOCHS ->
-        epochs++; ending = false;
-        views[used].members = (last[me] != NONE -> BIT(me) : set & (RULE(first_view_on_roster) -> roster | BIT(me) : EVERYONE));
+    :: allowed && !LAST_ATTEMPT ->
+        epochs++;
+        views[used].members = (last[me] != NONE -> BIT(me) : asked & (RULE(first_view_on_roster) -> roster | BIT(me) : EVERYONE));
         views[used].roster = roster; views[used].epoch = ballot; views[used].before = v;
         views[used].identity = (v == NONE -> used > 0 : views[v].identity);
         used++;
-        stay = views[tip].members; saved = tip; founded_alone = set == BIT(me);
-        witnesses = witnesses & ~set;
+        stay = views[tip].members; saved = tip; savers = stay; sole_survivor = asked == BIT(me) && (way == by_force || !RULE(only_force_waives_two));
+        witnesses = witnesses & ~asked; asked = 0;
         install()
     :: else
     fi
@@ -312,52 +337,49 @@ active [SERVERS] proctype Server() provided (started && !IN(me, gone)) {
 end:
     do
     :: d_step { /* restart */
-        last[me] != NONE || IN(me, stay) -> forget(me); ending = true }
+        IN(me, asked) && (last[me] != NONE || IN(me, stay)) -> forget(me) }
     :: d_step { /* lose the newest note too; repeated, this reaches every earlier one, and an empty disk */
-        DISKS != kept && note[me] != NONE -> forget(me); note[me] = views[note[me]].before; ending = true }
+        DISKS != kept && IN(me, asked) && note[me] != NONE -> forget(me); note[me] = views[note[me]].before }
     :: d_step { /* load the next file */
-        edition[me] < EDITS -> edition[me]++ }
+        !asked && edition[me] < EDITS -> edition[me]++ }
     :: atomic { /* hear of a note */
-        used ->
+        used && (IN(me, asked) || !LAST_ATTEMPT) ->
         select(v : 0 .. tip);
         skip; d_step {
-            allowed = CURRENT(v) || DISKS == restored;
+            allowed = CURRENT(v) || DISKS == restored && asked;
             for (i : 0 .. SERVERS - 1) {
                 allowed = allowed || note[i] == v && (ON_OWN_ROSTER(i) || !IN(me, views[v].roster) || !RULE(leavers_only_forbid))
             }
             if /* A blank server takes one only as a learner, from a live primary. */
-            :: allowed && (note[me] == NONE -> CURRENT(v) || DISKS == restored || !RULE(blank_takes_no_gossip) :
-                           NEWER(v, note[me]) && views[v].identity == views[note[me]].identity) ->
-                note[me] = v; ending = ending || CURRENT(v)
+            :: allowed && (asked || !CURRENT(v)) &&
+               (note[me] == NONE -> MAY_LEARN(me, v) || DISKS == restored || !RULE(blank_takes_no_gossip) :
+                                    NEWER(v, note[me]) && views[v].identity == views[note[me]].identity) -> note[me] = v
             :: else
             fi;
             tidy() } }
 
-    :: d_step { IN(me, stay) && last[me] != tip -> install(); tidy() }
+    :: d_step { !asked && IN(me, stay) && last[me] != tip -> install(); tidy() }
     :: atomic { /* coordinate a view change */
-        changes < CHANGES && !ending && MEMBER(me) && MAJORITY(stay, views[tip].members) ->
+        changes < CHANGES && !asked && MEMBER(me) && MAJORITY(stay, views[tip].members) ->
         choose_majority(keep, stay, views[tip].members);
-        choose_majority(acceptors, stay, views[tip].members);
+        choose(joiners, EVERYONE & ~views[tip].members);
         if
-        :: COUNT(acceptors) == COUNT(views[tip].members) / 2 + 1 ->    /* More would only mean fewer witnesses. */
-            choose(joiners, EVERYONE & ~views[tip].members);
-            if
-            :: EDITS -> select(i : 0 .. EDITS); wanted = editions[i]
-            :: EDITS -> wanted = 0
-            :: else -> choose(wanted, EVERYONE)
-            fi;
-            skip; d_step { decide() }
-        :: else
+        :: EDITS -> select(i : 0 .. EDITS); wanted = editions[i]
+        :: EDITS -> wanted = 0
+        :: else -> choose(wanted, EVERYONE)
         fi;
-        tidy() }
+        skip; d_step { decide(); tidy() } }
 
+    :: atomic { /* pick the servers of an attempt */
+        !asked ->
+        choose(set, EVERYONE & ~gone & (BIT(me) - 1));
+        skip; d_step { ADD(me, set); pick(); tidy() } }
     :: atomic { /* form anew */
-        choose(set, EVERYONE & ~gone & ~BIT(me));
-        ADD(me, set);
+        IN(me, asked) ->
         if
         :: IN(me, witnesses) -> way = by_half
         :: used -> way = by_roster
-        :: used && FORCE -> way = by_force; choose(lost, EVERYONE & ~set)
+        :: used && FORCE -> way = by_force; choose(lost, EVERYONE & ~asked)
         :: !START -> way = by_init
         fi;
         if
@@ -367,7 +389,7 @@ end:
         :: else
         fi;
         if
-        :: epochs + 1 < EPOCHS -> select(ballot : 1 .. EPOCHS - 1)
+        :: !LAST_ATTEMPT -> select(ballot : 1 .. EPOCHS - 1)
         :: else -> ballot = EPOCHS
         fi;
         skip; d_step {
@@ -391,7 +413,7 @@ init {
         }
         for (i : 0 .. SERVERS - 1) { last[i] = (IN(i, START) -> 0 : NONE); note[i] = last[i] }
         views[0].members = START; views[0].roster = START; views[0].before = NONE;
-        stay = START; witnesses = START; used = START != 0;
+        stay = START; witnesses = START; savers = START; used = START != 0;
         tidy();
         started = true
     }
