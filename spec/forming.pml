@@ -1,4 +1,4 @@
-/* Forming anew: the three cases racing each other and the old chain, with restarts that forget everything.
+/* Forming anew: all its cases racing each other and the old chain, with restarts that forget everything.
  *
  * Anybody may start an attempt at any time. Whether the old chain looks dead is deliberately not asked: that test
  * only spares a live group, and no promise may rest on it. A server answers a round at any moment after it was
@@ -6,7 +6,7 @@
  *
  * Views are numbered in the order in which they are proposed, across epochs. Each has at most one proposed
  * successor, which stands for Paxos (see flush.pml). An application is as advanced as its server's installed view
- * (see chain.pml for the difference).
+ * (see chain.pml for the difference). The roster is everybody, and never changes (see reconfiguration.pml).
  */
 #ifndef SERVERS
 #define SERVERS 3
@@ -26,26 +26,34 @@
 #ifndef LOSSES      /* servers that go for good, which an operator may then name */
 #define LOSSES 0
 #endif
-#ifndef OLD         /* the roster, as a mask, before and after an edit that reaches the servers one by one */
-#define OLD EVERYONE
+#ifndef ORDERED     /* the servers, as a mask, that an operator has told to `init`; if any, nobody else begins an attempt */
+#define ORDERED 0
 #endif
-#ifndef NEW
-#define NEW OLD
+/* Ways to form anew while a roster server is absent. The protocol has none of them; checks.txt shows why. */
+#define plain      1    /* all but one of the roster answer */
+#define paired     2    /* and a first view has two members, so that no server is a primary by itself */
+#define cautious   3    /* and a witness is believed only if there is a second one */
+#define witnessed  4    /* none of those: the half rule needs a majority of the last view to answer, not all of it */
+#ifndef ABSENT
+#define ABSENT 0
 #endif
+#define PAIRED (ABSENT == paired || ABSENT == cautious)
 #include "common.h"
 
 mtype = {
     second_round, confirm_same_process, confirm_no_higher, confirm_same_place, place_includes_accepted,
     confirming_gives_up, founder_checks_itself, ballot_above_epochs, half_are_witnesses, witness_accepted_nothing,
-    witness_has_one_founder, first_view_once, first_view_no_higher, rosters_match, donor_is_newer,
-    founder_most_advanced, origin_needs_witnesses,
+    witness_has_one_founder, first_view_once, first_view_no_higher, donor_is_newer,
+    founder_most_advanced, origin_needs_witnesses, init_needs_majority, init_needs_blank, confirm_same_note,
+    confirmers_block_init, founder_blocks_init,
     /* Assumptions, which only the operator can keep. */
-    gone_means_gone, removed_have_left, roster_never_goes_back
+    gone_means_gone
 };
-#ifndef SPLIT_ONLY  /* 1: overlook lost data, and go on looking for two live epochs */
+#ifndef SPLIT_ONLY  /* 1: overlook lost data, and go on looking for two live epochs; 2: the same, or a false "nothing lost" */
 #define SPLIT_ONLY 0
 #endif
-bit one_epoch, votes_are_remembered, nothing_lost_is_true = SPLIT_ONLY, founder_keeps_state = SPLIT_ONLY;
+bit one_epoch, votes_are_remembered, nothing_lost_is_true = SPLIT_ONLY == 1;
+bit founder_keeps_state = SPLIT_ONLY != 0, first_start_is_true = SPLIT_ONLY != 0;
 bit half_is_unused, force_is_unused, second_epoch_is_unreached;     /* see PROBE */
 #ifndef PROBE       /* 1, 2, 3: fail on founding by half, by force, a second time; shows that the search gets there */
 #define PROBE 0
@@ -71,26 +79,28 @@ byte promised[SERVERS];
 byte pledged;           /* has confirmed another server's attempt since */
 byte stateful;          /* its application has the state of `last` */
 byte learners;
-byte edited;            /* has the NEW roster; this one survives a restart */
-#define ROSTER(i)    (IN(i, edited) -> NEW : OLD)
+byte backed[SERVERS];   /* with ABSENT: whose attempts those were */
+byte confirmers;        /* with ORDERED: has ever confirmed an attempt, or founded an epoch */
+byte noted;             /* with ORDERED: its application has been handed a view */
 #define MEMBER(i)    (last[i] != NONE && IN(i, views[last[i]].stay))
 #define ACCEPTED(i)  IN(i, views[last[i]].votes)
 
 mtype:Round = { asking, confirming, over };
 typedef Attempt {
     mtype:Round round;
-    byte founder, roster;
+    byte founder;
     byte answered;      /* in this round; in the second, those who confirmed */
     byte willing;       /* answered the first round, and would confirm */
     byte newest, witnesses, best, best_holders;     /* folded from the standings */
     byte needed, waiting;                           /* who must confirm; who did, and would install the first view */
-    bool nothing_lost, by_half, by_force
+    bool remembered, contested,                     /* somebody who answered is `noted`; is among the `confirmers` */
+         nothing_lost, by_half, by_force, by_init
 };
 Attempt attempts[BALLOTS + 1];
 #define attempt attempts[b]
 
-byte restarts, gone;
-bool started;
+byte restarts, gone, orders = ORDERED;
+bool started, has_run;
 
 byte b, v, i, set;      /* scratch */
 inline tidy() { b = 0; v = 0; i = 0; set = 0 }
@@ -107,10 +117,11 @@ inline end_stay(server) {
     for (i : 1 .. BALLOTS) { REMOVE(server, attempts[i].waiting) }
 }
 inline close(a) {
-    attempts[a].round = over; attempts[a].founder = 0; attempts[a].roster = 0; attempts[a].answered = 0;
+    attempts[a].round = over; attempts[a].founder = 0; attempts[a].answered = 0;
     attempts[a].willing = 0; attempts[a].newest = 0; attempts[a].witnesses = 0; attempts[a].best = 0;
     attempts[a].best_holders = 0; attempts[a].needed = 0; attempts[a].waiting = 0;
-    attempts[a].nothing_lost = false; attempts[a].by_half = false; attempts[a].by_force = false
+    attempts[a].nothing_lost = false; attempts[a].by_half = false; attempts[a].by_force = false;
+    attempts[a].by_init = false; attempts[a].remembered = false; attempts[a].contested = false
 }
 inline crash() {
     end_stay(me);
@@ -123,7 +134,8 @@ inline crash() {
             attempt.willing = attempt.willing | (RULE(confirm_same_process) -> 0 : BIT(me) & (attempt.answered | attempt.needed))
         fi
     }
-    last[me] = NONE; promised[me] = 0; REMOVE(me, pledged); REMOVE(me, stateful); REMOVE(me, learners)
+    last[me] = NONE; promised[me] = 0; REMOVE(me, pledged); REMOVE(me, stateful); REMOVE(me, learners);
+    backed[me] = 0; REMOVE(me, confirmers); REMOVE(me, noted); REMOVE(me, orders)
 }
 inline accept() {
     ADD(me, views[last[me]].votes);
@@ -136,7 +148,7 @@ inline install(w) {
     CHECK(votes_are_remembered, last[me] != w);
     for (i : 0 .. VIEWS - 1) { views[i].stay = views[i].stay & ~(i == last[me] -> BIT(me) : 0) }
     ADD(me, views[w].stay);
-    last[me] = w; REMOVE(me, pledged); REMOVE(me, learners); ADD(me, stateful);
+    last[me] = w; REMOVE(me, pledged); backed[me] = 0; REMOVE(me, learners); ADD(me, stateful);
     tip = (tip != NONE && views[w].epoch == views[tip].epoch && w > tip -> w : tip);
     change_place(me)
 }
@@ -158,13 +170,16 @@ inline answer() {
     fi;
     promised[me] = b;
     ADD(me, attempt.answered); ADD(me, attempt.willing);
+    attempt.remembered = attempt.remembered || IN(me, noted);
+    attempt.contested = attempt.contested || IN(me, confirmers);
     if
     :: NEWER(last[me], attempt.newest) -> attempt.newest = last[me]; attempt.witnesses = 0
     :: else
     fi;
-    /* Others have the laxer test: they may have confirmed anybody. */
+    /* Others have the laxer test, except with ABSENT: they may have confirmed anybody. */
     if
     :: last[me] != NONE && last[me] == attempt.newest && (!ACCEPTED(me) || !RULE(witness_accepted_nothing)) &&
+       SUBSET(backed[me], BIT(attempt.founder)) &&
        (me != attempt.founder || !IN(me, pledged) || !RULE(witness_has_one_founder)) -> ADD(me, attempt.witnesses)
     :: else
     fi;
@@ -176,16 +191,23 @@ inline answer() {
 }
 
 #define ENOUGH_WITNESSES (attempt.newest != NONE && IN(me, attempt.witnesses) && \
-                          2 * COUNT(attempt.witnesses) >= COUNT(views[attempt.newest].members))
+                          2 * COUNT(attempt.witnesses) >= COUNT(views[attempt.newest].members) && \
+                          (ABSENT != cautious || COUNT(attempt.witnesses) >= 2))
 
 inline judge() {
     if
-    :: SUBSET(attempt.roster, attempt.answered)
+    :: attempt.answered == EVERYONE && (attempt.remembered || !ORDERED)
+    :: ABSENT && ABSENT != witnessed && COUNT(attempt.answered) == SERVERS - 1
+    :: ABSENT == witnessed && ENOUGH_WITNESSES && MAJORITY(attempt.answered, views[attempt.newest].members)
+    :: IN(me, orders) && (!attempt.remembered || !RULE(init_needs_blank)) &&
+       (MAJORITY(attempt.answered, EVERYONE) || !RULE(init_needs_majority)) &&
+       (attempt.answered == EVERYONE || !attempt.contested || !RULE(confirmers_block_init)) ->
+        attempt.by_init = true; attempt.best = NONE
     :: attempt.newest != NONE && SUBSET(views[attempt.newest].members, attempt.answered) &&
        (ENOUGH_WITNESSES || !RULE(half_are_witnesses) && IN(me, attempt.witnesses)) ->
-        attempt.by_half = PROBE == 1 && !SUBSET(attempt.roster, attempt.answered)
-    :: LOSSES && SUBSET(attempt.roster & ~attempt.answered, (RULE(gone_means_gone) -> gone : EVERYONE)) ->
-        attempt.by_force = PROBE == 2 && !SUBSET(attempt.roster, attempt.answered)
+        attempt.by_half = PROBE == 1 && attempt.answered != EVERYONE
+    :: LOSSES && SUBSET(EVERYONE & ~attempt.answered, (RULE(gone_means_gone) -> gone : EVERYONE)) ->
+        attempt.by_force = PROBE == 2 && attempt.answered != EVERYONE
     :: else -> attempt.round = over
     fi;
     if
@@ -195,7 +217,7 @@ inline judge() {
         attempt.round = confirming;
         attempt.nothing_lost = ENOUGH_WITNESSES || !RULE(origin_needs_witnesses) && last[me] != NONE;
         attempt.needed = (RULE(second_round) -> attempt.answered : BIT(me));
-        attempt.answered = 0; attempt.roster = 0; attempt.newest = 0; attempt.witnesses = 0;
+        attempt.answered = 0; attempt.newest = 0; attempt.witnesses = 0; attempt.remembered = false; attempt.contested = false;
         attempt.best = attempt.best != NONE; attempt.best_holders = 0
     :: else -> close(b)
     fi
@@ -206,14 +228,23 @@ inline found() {
     CHECK(force_is_unused, !attempt.by_force);
     CHECK(second_epoch_is_unreached, PROBE != 3 || used < 1 + (START != 0) + changes);
     CHECK(nothing_lost_is_true, !attempt.nothing_lost || last[me] == tip);
+    CHECK(first_start_is_true, !attempt.by_init || !has_run);
     for (i : 0 .. SERVERS - 1) {
-        CHECK(founder_keeps_state, tip == NONE || last[i] != tip || last[me] == tip && IN(me, stateful))
+        CHECK(founder_keeps_state, tip == NONE || attempt.by_init || last[i] != tip || last[me] == tip && IN(me, stateful))
     }
     sealed = sealed | (attempt.nothing_lost -> BIT(last[me]) : 0);
     end_stay(me);
     v = used; used++; tip = v;
     views[v].epoch = b;
     views[v].members = (attempt.best -> BIT(me) : attempt.needed);
+    if
+    :: PAIRED ->
+        choose(set, attempt.waiting);
+        views[v].members = BIT(me) | (set -> set : attempt.waiting)
+    :: else
+    fi;
+    REMOVE(me, orders);
+    confirmers = confirmers | (ORDERED && RULE(founder_blocks_init) -> BIT(me) : 0);
     views[v].stay = attempt.waiting & views[v].members;
     install(v);
     close(b)
@@ -223,25 +254,17 @@ active [SERVERS] proctype Server() provided (started && !IN(me, gone)) {
 end:
     do
     :: d_step { /* restart */
-        restarts < RESTARTS && (last[me] != NONE || promised[me] || IN(me, learners | edited)) -> restarts++; crash();
-        edited = edited & ~(RULE(roster_never_goes_back) -> 0 : BIT(me));
-        tidy() }
-    :: d_step { /* go for good: by accident, or to be taken off the roster */
-        COUNT(gone & NEW) < LOSSES || !IN(me, NEW) -> crash(); ADD(me, gone); tidy() }
-    :: d_step { /* load the new roster */
-        NEW != OLD && IN(me, NEW) && !IN(me, edited) && (SUBSET(OLD & ~NEW, gone) || !RULE(removed_have_left)) ->
-        ADD(me, edited) }
+        restarts < RESTARTS && (last[me] != NONE || promised[me] || IN(me, learners)) -> restarts++; crash(); tidy() }
+    :: d_step { /* go for good */
+        COUNT(gone) < LOSSES -> crash(); ADD(me, gone); tidy() }
 
     /* The chain goes on. */
-    :: atomic { /* propose a successor: keep a majority, and admit learners that every member has on its roster */
+    :: atomic { /* propose a successor: keep a majority, and admit learners */
         changes < CHANGES && MEMBER(me) && views[last[me]].votes == 0 ->
         v = last[me];
         choose(set, EVERYONE);
         b = IN(me, set) && MAJORITY(set & ~learners, views[v].members) && SUBSET(set & ~learners, views[v].members);
-        for (i : 0 .. SERVERS - 1) {
-            b = b && (!IN(i, set & learners) || NEWER(v, last[i]) && IN(i, ROSTER(i)));
-            b = b && (!IN(i, views[v].members) || SUBSET(set & learners, ROSTER(i)))
-        }
+        for (i : 0 .. SERVERS - 1) { b = b && (!IN(i, set & learners) || NEWER(v, last[i])) }
         if
         :: b ->
             views[used].epoch = views[v].epoch; views[used].before = v; views[used].members = set;
@@ -266,6 +289,19 @@ end:
         :: else
         fi;
         tidy() }
+    :: d_step { /* hand the application a view, for which a majority must have installed it */
+        ORDERED && MEMBER(me) && !IN(me, noted) ->
+        for (i : 0 .. SERVERS - 1) { set = set | (last[i] == last[me] && MEMBER(i) -> BIT(i) : 0) }
+        if
+        :: MAJORITY(set, views[last[me]].members) ->
+            ADD(me, noted); has_run = true;
+            if
+            :: RULE(confirm_same_note) -> disqualify(me)
+            :: else
+            fi
+        :: else
+        fi;
+        tidy() }
     :: atomic { /* end the stay, if any, and become a learner: the application is reset */
         !IN(me, learners) ->
         select(v : 0 .. SERVERS - 1);
@@ -281,12 +317,11 @@ end:
     :: atomic {
         select(b : 1 .. BALLOTS);
         if
-        :: !attempt.round && b > promised[me] && IN(me, ROSTER(me)) -> /* begin */
-            attempt.round = asking; attempt.founder = me; attempt.roster = ROSTER(me);
+        :: !attempt.round && b > promised[me] && (!ORDERED || IN(me, ORDERED)) -> /* begin */
+            attempt.round = asking; attempt.founder = me;
             attempt.newest = NONE; attempt.best = NONE;
             answer()
-        :: attempt.round == asking && !IN(me, attempt.answered) && b > promised[me] && IN(me, attempt.roster) &&
-           (ROSTER(me) == attempt.roster || !RULE(rosters_match)) -> answer()
+        :: attempt.round == asking && !IN(me, attempt.answered) && b > promised[me] -> answer()
         :: attempt.round == asking && attempt.founder == me -> judge()
         :: attempt.round == confirming && attempt.founder != me && IN(me, attempt.needed & attempt.willing) ->
             if /* confirm */
@@ -294,9 +329,12 @@ end:
             :: else
             fi;
             REMOVE(me, attempt.willing); ADD(me, attempt.answered); ADD(me, pledged);
-            attempt.waiting = attempt.waiting | (attempt.best -> 0 : BIT(me))
+            backed[me] = backed[me] | (ABSENT -> BIT(attempt.founder) : 0);
+            confirmers = confirmers | (ORDERED -> BIT(me) : 0);
+            attempt.waiting = attempt.waiting | (attempt.best && !PAIRED -> 0 : BIT(me))
         :: attempt.round == confirming && attempt.founder == me && SUBSET(attempt.needed, attempt.answered | BIT(me)) &&
-           (IN(me, attempt.willing) || !RULE(founder_checks_itself)) -> found()
+           (IN(me, attempt.willing) || !RULE(founder_checks_itself)) &&
+           (attempt.waiting || !PAIRED) -> found()  /* A pair whose second has moved on would never be a primary. */
         :: else
         fi;
         tidy() }
@@ -323,7 +361,6 @@ init {
         views[0].members = START; views[0].stay = START; stateful = START;
         used = START != 0;
         tip = (START -> 0 : NONE);
-        edited = NEW & ~OLD;
         tidy();
         started = true
     }

@@ -45,6 +45,7 @@
 #endif
 #define primaries 1 /* overlook lost data, and go on looking for two live epochs */
 #define warning   2 /* allow those too, but only if the second says that data may have been lost */
+#define edits     3 /* ask only whether state is lost when nobody has crashed */
 #ifndef ONLY
 #define ONLY 0
 #endif
@@ -54,7 +55,7 @@
 #include "common.h"
 
 mtype = {
-    majority_approves, kept_members_approve, two_approve, only_force_waives_two, enter_when_admitted, few_joiners, drop_after_growing,
+    majority_approves, kept_members_approve, two_approve, only_force_waives_two, enter_when_admitted, drop_after_growing,
     drop_needs_majority, members_stay_on_roster, newcomer_wants_it, listed_to_answer, blank_takes_no_gossip,
     notes_forbid, leavers_only_forbid, blank_file_forbids, two_files_forbid, lone_file_forbids,
     one_file_forbids_force, memory_or_majority, only_two_shrink_anew,
@@ -62,8 +63,9 @@ mtype = {
     /* Assumptions, which only the operator can keep. */
     gone_means_gone, force_asks_everyone, init_only_once
 };
-bit one_epoch = ONLY == warning, second_primary_warns = ONLY != warning;
-bit nothing_lost_is_true = ONLY != 0, first_start_is_true = ONLY != 0, founder_keeps_state = ONLY != 0, edit_keeps_state = ONLY != 0;
+bit one_epoch = ONLY > primaries, second_primary_warns = ONLY != warning;
+bit nothing_lost_is_true = ONLY != 0, first_start_is_true = ONLY != 0, founder_keeps_state = ONLY != 0;
+bit edit_keeps_state = ONLY != 0 && ONLY != edits;
 bit half_is_unused, roster_is_never_replaced, roster_never_shrinks_to_one;     /* PROBE=1, 2, 3 */
 
 #define VIEWS (CHANGES + EPOCHS)
@@ -126,7 +128,7 @@ inline decide() {
     allowed = SUBSET(joiners, views[tip].roster | wanting) || !RULE(newcomer_wants_it);
     wanting = wanting & members;
     allowed = allowed && SUBSET(keep, members) && !(joiners & gone) &&
-        (COUNT(joiners) < COUNT(keep) || COUNT(joiners) == 1 || !RULE(few_joiners)) &&
+        (COUNT(joiners) < COUNT(keep) || COUNT(joiners) == 1) &&
         SUBSET(joiners, views[tip].roster | wanted) &&
         (!wanted || wanting &&
             (MAJORITY(wanting, views[tip].members) || !RULE(majority_approves)) &&
