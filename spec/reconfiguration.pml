@@ -40,6 +40,9 @@
 #ifndef REMEMBERED  /* 1: assume that no earlier roster forms anew while a server of a later one is absent */
 #define REMEMBERED 0
 #endif
+#ifndef GUARDED     /* 1: add rules, which the protocol does not have, against a smaller roster that only a leaver remembers */
+#define GUARDED 0
+#endif
 #ifndef FORCE       /* 1: an operator may name servers as gone */
 #define FORCE 0
 #endif
@@ -55,11 +58,12 @@
 #include "common.h"
 
 mtype = {
-    majority_approves, kept_members_approve, two_approve, only_force_waives_two, enter_when_admitted, drop_after_growing,
-    drop_needs_majority, members_stay_on_roster, newcomer_wants_it, listed_to_answer, blank_takes_no_gossip,
-    notes_forbid, leavers_only_forbid, blank_file_forbids, two_files_forbid, lone_file_forbids,
-    one_file_forbids_force, memory_or_majority, only_two_shrink_anew,
-    note_forbids_half, note_forbids_nothing_lost, founder_on_roster, first_view_on_roster, init_needs_blank,
+    two_approve, only_force_waives_two, members_stay_on_roster, notes_forbid, two_files_forbid, lone_file_forbids,
+    founder_on_roster, first_view_on_roster, init_needs_blank,
+    /* No property fails without one of these. They keep a group available, or limit the harm of a broken assumption. */
+    majority_approves, kept_members_approve, enter_when_admitted, drop_after_growing, drop_needs_majority,
+    newcomer_wants_it, listed_to_answer, blank_takes_no_gossip, blank_file_forbids, one_file_forbids_force,
+    memory_or_majority, only_two_shrink_anew, note_forbids_half, note_forbids_nothing_lost,
     /* Assumptions, which only the operator can keep. */
     gone_means_gone, force_asks_everyone, init_only_once
 };
@@ -98,7 +102,7 @@ bool crashed, sole_survivor, started;
 byte asked;             /* the servers that will take part in the next attempt; 0 until the epoch's last view change */
 
 byte v, i, set, keep, joiners, wanted, ballot;   /* scratch */
-hidden byte members, roster, wanting, needed, named, namers, noted, newest, best, latest[2], allowed, nothing_lost, top;
+hidden byte members, roster, wanting, needed, named, namers, noted, newest, latest[2], vouched, allowed, nothing_lost, top;
 inline tidy() { v = 0; i = 0; set = 0; keep = 0; joiners = 0; wanted = 0; ballot = 0 }
 
 /* Forming anew borrows the scratch variables of a view change. */
@@ -186,9 +190,9 @@ inline pick() {
     }
 }
 
-/* Folds the standings of `asked`. Leaves in `needed` the servers that the notes say must answer. */
+/* Folds the standings. Leaves in `needed` the roster of each identity's newest note. */
 inline gather() {
-    newest = NONE; best = NONE; latest[0] = NONE; latest[1] = NONE; noted = 0; needed = 0; top = 0; allowed = true;
+    newest = NONE; latest[0] = NONE; latest[1] = NONE; noted = 0; needed = 0; top = 0; allowed = true;
     for (i : 0 .. SERVERS - 1) {
         if
         :: IN(i, asked) ->
@@ -201,23 +205,24 @@ inline gather() {
             :: note[i] != NONE ->
                 ADD(i, noted);
                 top = (views[note[i]].epoch > top -> views[note[i]].epoch : top);
-                v = (ON_OWN_ROSTER(i) || !RULE(leavers_only_forbid) -> note[i] : NONE);
-                if
-                :: NEWER(v, latest[views[note[i]].identity]) && (RULE(notes_forbid) || i == me) -> latest[views[v].identity] = v
-                :: else
-                fi
+                v = views[note[i]].identity;
+                latest[v] = (NEWER(note[i], latest[v]) && (RULE(notes_forbid) || i == me) -> note[i] : latest[v])
             :: else
             fi
         :: else
         fi
     }
+    for (v : 0 .. 1) { needed = needed | (latest[v] != NONE -> views[latest[v]].roster : 0) }
+}
+
+/* With GUARDED, only the servers on `roster` can vouch that it is no larger. */
+inline discount_leavers() {
+    vouched = NONE; members = 0;
     for (i : 0 .. SERVERS - 1) {
-        if
-        :: IN(i, noted) && !NEWER(latest[views[note[i]].identity], note[i]) && (RULE(notes_forbid) || i == me) ->
-            needed = needed | views[note[i]].roster
-        :: else
-        fi
+        vouched = (IN(i, noted & roster) && NEWER(note[i], vouched) -> note[i] : vouched);
+        members = members | (IN(i, asked) && last[i] != NONE && (IN(i, roster) || !GUARDED) -> BIT(i) : 0)
     }
+    needed = needed | (GUARDED && vouched != NONE -> views[vouched].roster : 0)
 }
 
 /* Adds to `needed` the servers outside `roster` that files name. */
@@ -273,8 +278,9 @@ inline judge() {
         v = (latest[1] != NONE -> latest[1] : latest[0]);
         roster = (v != NONE -> views[v].roster : 0);
         let_files_forbid();
+        discount_leavers();
         allowed = allowed && v != NONE && SUBSET(needed, asked | lost) &&
-                  (newest != NONE || MAJORITY(noted, roster) || way == by_force || !RULE(memory_or_majority));
+                  (members || MAJORITY(noted, roster) || way == by_force || !RULE(memory_or_majority));
         for (i : 0 .. VIEWS - 1) { allowed = allowed && (!REMEMBERED || i <= v || SUBSET(views[i].roster, asked | lost)) }
         if /* A view change cannot shrink two members to one, so the two form anew. */
         :: wanted ->
@@ -350,7 +356,7 @@ end:
         skip; d_step {
             allowed = CURRENT(v) || DISKS == restored && asked;
             for (i : 0 .. SERVERS - 1) {
-                allowed = allowed || note[i] == v && (ON_OWN_ROSTER(i) || !IN(me, views[v].roster) || !RULE(leavers_only_forbid))
+                allowed = allowed || note[i] == v && (ON_OWN_ROSTER(i) || !IN(me, views[v].roster) || !GUARDED)
             }
             if /* A blank server takes one only as a learner, from a live primary. */
             :: allowed && (asked || !CURRENT(v)) &&
