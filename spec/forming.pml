@@ -49,7 +49,7 @@ mtype = {
     /* Assumptions, which only the operator can keep. */
     gone_means_gone
 };
-#ifndef SPLIT_ONLY  /* 1: overlook lost data, and go on looking for two live epochs; 2: the same, or a false "nothing lost" */
+#ifndef SPLIT_ONLY  /* overlook lost data, and look for two live epochs (1), or for those or a false "nothing lost" (2) */
 #define SPLIT_ONLY 0
 #endif
 bit one_epoch, votes_are_remembered, nothing_lost_is_true = SPLIT_ONLY == 1;
@@ -81,7 +81,7 @@ byte stateful;          /* its application has the state of `last` */
 byte learners;
 byte backed[SERVERS];   /* with ABSENT: whose attempts those were */
 byte confirmers;        /* with ORDERED: has ever confirmed an attempt, or founded an epoch */
-byte noted;             /* with ORDERED: its application has been handed a view */
+byte handed;            /* with ORDERED: its application has been handed a view */
 #define MEMBER(i)    (last[i] != NONE && IN(i, views[last[i]].stay))
 #define ACCEPTED(i)  IN(i, views[last[i]].votes)
 
@@ -93,7 +93,7 @@ typedef Attempt {
     byte willing;       /* answered the first round, and would confirm */
     byte newest, witnesses, best, best_holders;     /* folded from the standings */
     byte needed, waiting;                           /* who must confirm; who did, and would install the first view */
-    bool remembered, contested,                     /* somebody who answered is `noted`; is among the `confirmers` */
+    bool remembered, contested,                     /* somebody who answered is `handed`; is among the `confirmers` */
          nothing_lost, by_half, by_force, by_init
 };
 Attempt attempts[BALLOTS + 1];
@@ -135,7 +135,7 @@ inline crash() {
         fi
     }
     last[me] = NONE; promised[me] = 0; REMOVE(me, pledged); REMOVE(me, stateful); REMOVE(me, learners);
-    backed[me] = 0; REMOVE(me, confirmers); REMOVE(me, noted); REMOVE(me, orders)
+    backed[me] = 0; REMOVE(me, confirmers); REMOVE(me, handed); REMOVE(me, orders)
 }
 inline accept() {
     ADD(me, views[last[me]].votes);
@@ -170,7 +170,7 @@ inline answer() {
     fi;
     promised[me] = b;
     ADD(me, attempt.answered); ADD(me, attempt.willing);
-    attempt.remembered = attempt.remembered || IN(me, noted);
+    attempt.remembered = attempt.remembered || IN(me, handed);
     attempt.contested = attempt.contested || IN(me, confirmers);
     if
     :: NEWER(last[me], attempt.newest) -> attempt.newest = last[me]; attempt.witnesses = 0
@@ -217,7 +217,8 @@ inline judge() {
         attempt.round = confirming;
         attempt.nothing_lost = ENOUGH_WITNESSES || !RULE(origin_needs_witnesses) && last[me] != NONE;
         attempt.needed = (RULE(second_round) -> attempt.answered : BIT(me));
-        attempt.answered = 0; attempt.newest = 0; attempt.witnesses = 0; attempt.remembered = false; attempt.contested = false;
+        attempt.answered = 0; attempt.newest = 0; attempt.witnesses = 0;
+        attempt.remembered = false; attempt.contested = false;
         attempt.best = attempt.best != NONE; attempt.best_holders = 0
     :: else -> close(b)
     fi
@@ -290,11 +291,11 @@ end:
         fi;
         tidy() }
     :: d_step { /* hand the application a view, for which a majority must have installed it */
-        ORDERED && MEMBER(me) && !IN(me, noted) ->
+        ORDERED && MEMBER(me) && !IN(me, handed) ->
         for (i : 0 .. SERVERS - 1) { set = set | (last[i] == last[me] && MEMBER(i) -> BIT(i) : 0) }
         if
         :: MAJORITY(set, views[last[me]].members) ->
-            ADD(me, noted); has_run = true;
+            ADD(me, handed); has_run = true;
             if
             :: RULE(confirm_same_note) -> disqualify(me)
             :: else

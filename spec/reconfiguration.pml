@@ -98,11 +98,13 @@ byte edition[SERVERS], editions[3];
 #define ON_OWN_ROSTER(i)  IN(i, views[note[i]].roster)
 
 byte gone;
-bool crashed, sole_survivor, started;
+bool crashed, started;
+bool sole_survivor;     /* the tip is the first view of an epoch that was forced with one participant */
 byte asked;             /* the servers that will take part in the next attempt; 0 until the epoch's last view change */
 
 byte v, i, set, keep, joiners, wanted, ballot;   /* scratch */
-hidden byte members, roster, wanting, needed, named, namers, noted, newest, latest[2], vouched, allowed, nothing_lost, top;
+hidden byte members, roster, wanting, allowed, needed, named, namers, noted, newest, latest[2], vouched, top;
+hidden byte nothing_lost, outdated;     /* none of these outlives a d_step */
 inline tidy() { v = 0; i = 0; set = 0; keep = 0; joiners = 0; wanted = 0; ballot = 0 }
 
 /* Forming anew borrows the scratch variables of a view change. */
@@ -215,8 +217,8 @@ inline gather() {
     for (v : 0 .. 1) { needed = needed | (latest[v] != NONE -> views[latest[v]].roster : 0) }
 }
 
-/* With GUARDED, only the servers on `roster` can vouch that it is no larger. */
-inline discount_leavers() {
+/* Leaves in `members` those who have the group in memory. With GUARDED, only servers on `roster` can vouch for it. */
+inline weigh_memory() {
     vouched = NONE; members = 0;
     for (i : 0 .. SERVERS - 1) {
         vouched = (IN(i, noted & roster) && NEWER(note[i], vouched) -> note[i] : vouched);
@@ -243,18 +245,16 @@ inline let_files_forbid() {
     fi
 }
 
-/* Whether the founder and half of the newest view are witnesses, and whether anybody has a newer note. */
+/* Sets `nothing_lost` if the founder and half of the newest view are witnesses, and `outdated` if a note is newer. */
 inline weigh_witnesses() {
-    members = 0; named = false;
+    members = 0; outdated = false;
     for (i : 0 .. SERVERS - 1) {
         members = members | (IN(i, asked & witnesses) && last[i] == newest -> BIT(i) : 0);
-        named = named || IN(i, noted) && newest != NONE &&
+        outdated = outdated || IN(i, noted) && newest != NONE &&
                          (NEWER(note[i], newest) || views[note[i]].identity != views[newest].identity)
     }
     nothing_lost = IN(me, members) && 2 * COUNT(members) >= COUNT(views[newest].members)
 }
-
-#define HOLDS_STATE(i)  (last[i] != NONE && last[i] >= saved)
 
 /* Sets `allowed`, and `v` to the view whose roster the epoch keeps, or to NONE for a new identity. */
 inline judge() {
@@ -263,7 +263,7 @@ inline judge() {
     if
     :: way == by_half ->
         v = newest;
-        allowed = allowed && nothing_lost && SUBSET(views[v].members, asked) && (!named || !RULE(note_forbids_half));
+        allowed = allowed && nothing_lost && SUBSET(views[v].members, asked) && (!outdated || !RULE(note_forbids_half));
         roster = (allowed -> views[v].roster : 0)
     :: way == by_init ->
         v = NONE; roster = wanted;
@@ -278,19 +278,20 @@ inline judge() {
         v = (latest[1] != NONE -> latest[1] : latest[0]);
         roster = (v != NONE -> views[v].roster : 0);
         let_files_forbid();
-        discount_leavers();
+        weigh_memory();
         allowed = allowed && v != NONE && SUBSET(needed, asked | lost) &&
                   (members || MAJORITY(noted, roster) || way == by_force || !RULE(memory_or_majority));
         for (i : 0 .. VIEWS - 1) { allowed = allowed && (!REMEMBERED || i <= v || SUBSET(views[i].roster, asked | lost)) }
         if /* A view change cannot shrink two members to one, so the two form anew. */
         :: wanted ->
             list_wanting(wanted);
-            allowed = allowed && SUBSET(wanted, roster) && SUBSET(roster, wanting) && (COUNT(roster) == 2 || !RULE(only_two_shrink_anew));
+            allowed = allowed && SUBSET(wanted, roster) && SUBSET(roster, wanting) &&
+                      (COUNT(roster) == 2 || !RULE(only_two_shrink_anew));
             roster = wanted
         :: else
         fi
     fi;
-    nothing_lost = nothing_lost && (!named || !RULE(note_forbids_nothing_lost));
+    nothing_lost = nothing_lost && (!outdated || !RULE(note_forbids_nothing_lost));
     allowed = allowed && (way != by_force || SUBSET(views[tip].roster, asked | lost | gone) || !RULE(force_asks_everyone));
     allowed = allowed && (IN(me, roster) || roster && !RULE(founder_on_roster));
     for (i : 0 .. SERVERS - 1) {
@@ -301,6 +302,8 @@ inline judge() {
     allowed = allowed && (ballot > top || LAST_ATTEMPT);
     for (i : 0 .. VIEWS - 1) { allowed = allowed && views[i].epoch != ballot }
 }
+
+#define HOLDS_STATE(i)  (last[i] != NONE && last[i] >= saved)
 
 inline found() {
     for (i : 0 .. SERVERS - 1) {
@@ -334,13 +337,15 @@ inline found() {
         views[used].roster = roster; views[used].epoch = ballot; views[used].before = v;
         views[used].identity = (v == NONE -> used > 0 : views[v].identity);
         used++;
-        stay = views[tip].members; saved = tip; savers = stay; sole_survivor = asked == BIT(me) && (way == by_force || !RULE(only_force_waives_two));
+        stay = views[tip].members; saved = tip; savers = stay;
+        sole_survivor = asked == BIT(me) && (way == by_force || !RULE(only_force_waives_two));
         witnesses = witnesses & ~asked; asked = 0;
         install()
     :: else
     fi
 }
 
+/* `skip` stands before a d_step wherever a loop's exit would otherwise jump into it, which Spin refuses. */
 active [SERVERS] proctype Server() provided (started && !IN(me, gone)) {
 end:
     do
