@@ -93,7 +93,7 @@ typedef Attempt {
     byte willing;       /* answered the first round, and would confirm */
     byte newest, witnesses, best, best_holders;     /* folded from the standings */
     byte needed, waiting;                           /* who must confirm; who did, and would install the first view */
-    bool remembered, contested,                     /* somebody who answered is `handed`; is among the `confirmers` */
+    bool remembered, contested,                     /* whether any who answered is in `handed`; in `confirmers` */
          nothing_lost, by_half, by_force, by_init
 };
 Attempt attempts[BALLOTS + 1];

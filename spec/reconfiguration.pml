@@ -40,9 +40,6 @@
 #ifndef REMEMBERED  /* 1: assume that no earlier roster forms anew while a server of a later one is absent */
 #define REMEMBERED 0
 #endif
-#ifndef GUARDED     /* 1: add rules, which the protocol does not have, against a smaller roster that only a leaver remembers */
-#define GUARDED 0
-#endif
 #ifndef FORCE       /* 1: an operator may name servers as gone */
 #define FORCE 0
 #endif
@@ -59,11 +56,12 @@
 
 mtype = {
     two_approve, only_force_waives_two, members_stay_on_roster, notes_forbid, two_files_forbid, lone_file_forbids,
-    founder_on_roster, first_view_on_roster, init_needs_blank,
+    founder_on_roster, first_view_on_roster, init_needs_blank, memory_or_majority, memory_on_roster, roster_vouches,
+    any_note_vouches, gossip_only_removes,
     /* No property fails without one of these. They keep a group available, or limit the harm of a broken assumption. */
     majority_approves, kept_members_approve, enter_when_admitted, drop_after_growing, drop_needs_majority,
     newcomer_wants_it, listed_to_answer, blank_takes_no_gossip, blank_file_forbids, one_file_forbids_force,
-    memory_or_majority, only_two_shrink_anew, note_forbids_half, note_forbids_nothing_lost,
+    only_two_shrink_anew, note_forbids_half, note_forbids_nothing_lost,
     /* Assumptions, which only the operator can keep. */
     gone_means_gone, force_asks_everyone, init_only_once
 };
@@ -217,14 +215,17 @@ inline gather() {
     for (v : 0 .. 1) { needed = needed | (latest[v] != NONE -> views[latest[v]].roster : 0) }
 }
 
-/* Leaves in `members` those who have the group in memory. With GUARDED, only servers on `roster` can vouch for it. */
+/* A server that has left may hold a smaller roster that everybody on it has forgotten, so only those on `roster` can
+ * vouch for it: the roster of their newest note is needed too. Leaves in `members` those with the group in memory.
+ */
 inline weigh_memory() {
     vouched = NONE; members = 0;
     for (i : 0 .. SERVERS - 1) {
-        vouched = (IN(i, noted & roster) && NEWER(note[i], vouched) -> note[i] : vouched);
-        members = members | (IN(i, asked) && last[i] != NONE && (IN(i, roster) || !GUARDED) -> BIT(i) : 0)
+        vouched = (IN(i, noted) && (RULE(any_note_vouches) -> IN(i, roster) : ON_OWN_ROSTER(i)) &&
+                   NEWER(note[i], vouched) -> note[i] : vouched);
+        members = members | (IN(i, asked) && last[i] != NONE && (IN(i, roster) || !RULE(memory_on_roster)) -> BIT(i) : 0)
     }
-    needed = needed | (GUARDED && vouched != NONE -> views[vouched].roster : 0)
+    needed = needed | (RULE(roster_vouches) && vouched != NONE -> views[vouched].roster : 0)
 }
 
 /* Adds to `needed` the servers outside `roster` that files name. */
@@ -361,7 +362,7 @@ end:
         skip; d_step {
             allowed = CURRENT(v) || DISKS == restored && asked;
             for (i : 0 .. SERVERS - 1) {
-                allowed = allowed || note[i] == v && (ON_OWN_ROSTER(i) || !IN(me, views[v].roster) || !GUARDED)
+                allowed = allowed || note[i] == v && (!IN(me, views[v].roster) || !RULE(gossip_only_removes))
             }
             if /* A blank server takes one only as a learner, from a live primary. */
             :: allowed && (asked || !CURRENT(v)) &&
