@@ -10,10 +10,11 @@ assumption. It was attacked before it was built: by hand, and then with [spec/re
 With three to five servers there is one live epoch, "nothing lost" and "first start" are true, and an edit with no crash loses no state, under any one of these:
 
 - Disks keep what was written, and files are arbitrary. A note that is still being written in the background counts as lost.
+- Disks may be wiped or miss their latest writes, there is one edit, and no file goes back. This needed new rules; see below.
 - Disks are arbitrary, edits only add servers, and no file goes back.
 - Disks and files are both arbitrary, but a group never forms anew under one roster while a server of a later roster is absent (`REMEMBERED=1`).
 
-The last is the assumption that the promises need. The first two are ways to know that it is met.
+The last is the assumption that the promises need. The others are ways to know that it is met.
 
 ## What did not
 
@@ -24,9 +25,15 @@ The last is the assumption that the promises need. The first two are ways to kno
   Then a is restored from a snapshot that has the note, and forms anew with b. Files cannot forbid this, since none names a server outside the roster.
 - *A forgotten shrink, kept by a server that had left*, which was absent in between. This needs only lost writes, and took three epochs with three servers.
 
-We tried to close the third. The first attempt ignored the notes of servers that are off their own roster when choosing the roster. It passed with two epochs and failed
-with three, and so did two more attempts. Three rules together pass (`GUARDED=1`, 5,809,461 and 6,380,617 states). We advised against them: the restored
-snapshot does the same harm, so the assumption is needed anyway.
+The first two are left to the assumption. The third is closed, at the fourth attempt:
+
+1. Ignore the notes of servers that are off their own roster when choosing the roster. This passed with two epochs. With three, it chose a roster older than a participant's note,
+   and that participant's disk later went back to a note in between.
+2. Keep the newest note, but also require the roster of the newest note whose holder is on it. This failed when nobody held such a note, and a leaver's memory let a blank server found an epoch.
+3. Also count only the memory of servers on the roster (`memory_on_roster`). This failed when a disk went back to a learner's note, which does not list its holder (`any_note_vouches`).
+4. *Chosen:* require the roster of the newest note held by any server on the newest roster, whatever that note says (`roster_vouches`). It holds, with 5,809,461 and 6,371,337 states in the two searches that broke the others.
+
+All four also stop a server from taking a smaller roster that lists it from a leaver (`gossip_only_removes`). The other option was to add nothing, since a restored snapshot needs the assumption anyway. But lost writes need no operator, and snapshots do.
 
 **With no assumption, the second primary does not always warn** (`ONLY=warning`). {a,b} grows to {a,b,c}, and the view becomes {a,c}. a loses its note and its file goes back.
 a and b form anew, and b runs alone, saying "may have lost". Then c, a witness of {a,c}, reaches a, which never heard of b's epoch. By the half rule it founds another, and says "nothing lost".
@@ -35,7 +42,7 @@ a and b form anew, and b runs alone, saying "may have lost". Then c, a witness o
 which is true. Letting any one participant's file forbid is not enough, since c's file is old. Every server that may be on the newest roster must answer or be named.
 
 **One approver was enough too often** (`only_force_waives_two`). Two members must want a change, so that two files record it. The design waived that for an epoch founded by one participant.
-But a founder that is still alone in its first view can form anew by the half rule, with nobody else. It then admitted a server on its own word, and one stale disk lost the group's state.
+But a founder that is still alone in its first view can form anew by the half rule, with nobody else. It then admitted a server on its own word, and a stale disk lost the group's state.
 The waiver belongs to a roster of one, and to an epoch that was forced with one survivor.
 
 **`init` by a majority raced itself** (`confirmers_block_init`; found by hand). Of five servers, a, b and c confirm a first view. a and b install it and run. c never hears of it, so it is still blank,
@@ -50,12 +57,12 @@ The model found no second primary and no false "nothing lost" from this, and `fo
 
 ## Rules that no property needs
 
-Fourteen rules can be removed, one at a time, with no violation; the model lists them. Some are about who may change a group and whether it stays available, which the model does not judge: that a majority approves,
-and that the roster grows before it shrinks. Others only narrow the ways to break the assumption: that a blank server's one file forbids, that a majority must have notes, and that a newer note forbids the half rule.
-One of those, the majority of notes, is needed once `GUARDED=1` is on.
+Thirteen rules can be removed, one at a time, with no violation among three servers; the model lists them. Some are about who may change a group and whether it stays available, which the model does not judge: that a majority approves,
+and that the roster grows before it shrinks. Others only narrow the ways to break the assumption: that a blank server's one file forbids, and that a newer note forbids the half rule.
 
 ## What we guessed wrong about modelling
 
-- Files that may say anything at any moment need no state at all: the model picks what a file says when it is read. So the more hostile case is the cheaper one, 1,918,201 states against 6,564,561 for one particular edit with lost writes.
+- Files that may say anything at any moment need no state at all: the model picks what a file says when it is read. So the more hostile case is the cheaper one.
 - Choosing an attempt's servers before their restarts was meant to save time. It took 3,034,515 states and 31 s where the plain model took 852,741 and 21 s, on a busy machine. Dropping the choice of acceptors, and what cannot matter to the last attempt, won that back.
-- Two epochs are too few. A wrong repair passed every search until there were three.
+- Five servers with two view changes and lost writes was stopped unfinished at 40 million states, with no violation.
+- Two epochs are too few. A wrong repair passed every search that finished, until there were three.
