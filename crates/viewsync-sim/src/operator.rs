@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use viewsync_proto::{Configuration, Delivery, GroupStatus, Need, Phase};
+use viewsync_proto::{Configuration, Delivery, GroupStatus, Name, Need, Phase};
 
 use crate::agenda::{Micros, SECOND};
 use crate::dice::Dice;
@@ -155,10 +155,16 @@ impl Operator {
     /// on servers which that one does not know of, and that the dead cannot come back knowing better.
     pub fn force(&mut self, world: &mut World, server: usize, gone: &[usize]) -> bool {
         let Some(status) = world.status(server, self.group) else { return false };
-        let known: Vec<_> = status.roster().iter().map(|it| world.server_named(it)).collect();
-        let agreed = world.agreed_roster(self.group);
-        let takes_part = |it: &&usize| world.app(**it, self.group).is_some();
-        let is_elsewhere = agreed.iter().filter(takes_part).any(|it| !known.contains(it));
+        let (known, agreed) = (status.roster(), world.names(&world.agreed_roster(self.group)));
+        let others: Vec<_> =
+            world.servers().filter_map(|it| world.status(it, self.group)).collect();
+        let is_living = |it: &Name| world.is_alive(world.server_named(it));
+        let is_apart = |other: &GroupStatus| {
+            let overlaps = other.roster().iter().any(|it| known.contains(it) && is_living(it));
+            other.me.as_ref().is_some_and(|me| !known.contains(&me.server))
+                || other.identity.is_some() && !overlaps
+        };
+        let is_elsewhere = agreed != known && others.iter().any(is_apart);
         let taken = !is_elsewhere && world.force(server, self.group, gone);
         if taken && agreed != known {
             let dead: Vec<_> = world.servers().filter(|it| !world.is_alive(*it)).collect();
@@ -173,6 +179,7 @@ impl Operator {
         let statuses = running.iter().filter_map(|&it| Some((it, world.status(it, self.group)?)));
         let statuses: Vec<_> = statuses.collect();
         self.lend_files(world, &statuses);
+        self.wipe_leftovers(world, &statuses);
         for (server, status) in &statuses {
             let waits = status.waiting_for.iter().map(|wait| world.server_named(&wait.server));
             let mut gone: Vec<_> = waits.filter(|it| !world.is_alive(*it)).collect();
@@ -194,6 +201,22 @@ impl Operator {
                 let taken = self.force(world, *server, &gone);
                 self.declared = if taken { gone } else { Vec::new() };
                 self.forced_at = taken.then_some(world.now()).or(self.forced_at);
+            }
+        }
+    }
+
+    /// A group that was forced back from nothing is a new one. It has no way to reach a server off its
+    /// roster that remembers the old one, so that server's data directory has to be emptied.
+    fn wipe_leftovers(&self, world: &mut World, statuses: &[(usize, GroupStatus)]) {
+        let Some((_, live)) = statuses.iter().find(|(_, it)| it.phase == Phase::Primary) else {
+            return;
+        };
+        for (server, status) in statuses {
+            let is_foreign = status.identity.is_some() && status.identity != live.identity;
+            if is_foreign && !live.roster().contains(&world.names(&[*server])[0]) {
+                world.abandon(*server, self.group);
+                world.scrap_disk(*server, self.group);
+                world.join(*server, self.group);
             }
         }
     }

@@ -112,7 +112,11 @@ impl Recovery<'_> {
             false => self.operator.roster(self.world),
         };
         let (living, dead): (Vec<usize>, _) = roster.iter().partition(|s| self.world.is_alive(**s));
-        let forced = !living.is_empty() && !dead.is_empty() && self.dice.one_in(5);
+        let (planned, agreed) =
+            (self.operator.roster(self.world), self.world.agreed_roster(self.group));
+        let can_found =
+            |it: &usize| planned.contains(it) && (agreed.is_empty() || agreed.contains(it));
+        let forced = living.iter().any(can_found) && !dead.is_empty() && self.dice.one_in(5);
         let chosen = if forced { living } else { roster };
         tell!("== no majority is left: healing {chosen:?}");
         chosen.iter().for_each(|server| self.world.resume(*server));

@@ -20,6 +20,9 @@ use crate::surge::{LARGE_VIEW, surge};
 use crate::violation::{Checked, Violation, require};
 use crate::world::World;
 
+/// The promises that a second primary breaks.
+const ABOUT_EPOCHS: [&str; 4] = ["epoch-justified", "one-epoch", "epoch-keeps-stable", "origin"];
+
 /// What one seed came to. The same seed and the same code always give the same report.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Report {
@@ -62,7 +65,8 @@ pub fn run(seed: u64, options: Options) -> Report {
         let detail = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic").into();
         Err(Violation { promise: "no-crash", detail })
     });
-    let is_excused = |it: &Violation| world.has_forgotten_a_roster() && it.promise != "no-crash";
+    let is_excused =
+        |it: &Violation| world.has_forgotten_a_roster() && ABOUT_EPOCHS.contains(&it.promise);
     let (excused, violation) = match result.clone().err() {
         Some(violation) if is_excused(&violation) => (true, None),
         violation => (false, violation),
@@ -226,5 +230,8 @@ fn restore(world: &mut World, operators: &mut [Operator], dice: &mut Dice) -> Ch
         operator.settle(world);
     }
     world.seats().for_each(|(server, group)| world.join(server, group));
-    await_everyone(world, operators)
+    await_everyone(world, operators)?;
+    // It may have lent some of them another file on the way.
+    operators.iter_mut().for_each(|operator| operator.settle(world));
+    Ok(())
 }

@@ -141,11 +141,14 @@ impl Group {
     }
 
     pub fn set_wanted(&mut self, cx: &mut Context, wanted: Option<Configuration>) {
+        if self.wanted.as_deref() == wanted.as_ref() {
+            return;
+        }
         self.wanted = wanted.map(Arc::new);
         if let Role::Member(member) = &mut self.role {
             member.set_wanted(cx, self.wanted.as_ref());
         }
-        self.recovery.ask_again(None);
+        self.recovery.handle_reload(cx.now);
         cx.review_peers();
     }
 
@@ -155,7 +158,11 @@ impl Group {
     }
 
     pub fn force(&mut self, cx: &mut Context, gone: Vec<Name>) -> Result<(), ForceError> {
-        if self.has_primary() { Err(ForceError::HasPrimary) } else { self.recovery.force(cx, gone) }
+        if self.has_primary() {
+            return Err(ForceError::HasPrimary);
+        }
+        let own = self.standing(cx);
+        self.recovery.force(cx, &own, gone)
     }
 }
 
@@ -349,7 +356,7 @@ impl Group {
             }
             Lesson::Abandoned => {
                 debug!("a learner abandoned its attempt");
-                self.recovery.ask_again(Some(learner.donor()));
+                self.recovery.forget(learner.donor());
                 let seeker = seeker.give_up_on(cx, learner.donor());
                 self.end_stay(cx, seeker);
             }
@@ -381,7 +388,7 @@ impl Group {
         self.app.end_stay(cx);
         self.donor.end_stay();
         self.backlog.clear();
-        self.recovery.ask_again(None);
+        self.recovery.ask_again();
     }
 }
 
@@ -399,7 +406,7 @@ impl Group {
                 self.recovery.handle_connected(cx, server);
             }
             (Notice::Crashed(_), Role::Member(member)) => member.review_soon(),
-            (Notice::Crashed(server), _) => self.recovery.handle_crashed(server),
+            (Notice::Crashed(server), _) => self.recovery.forget(server),
             (Notice::Drained, _) => {}
         }
     }

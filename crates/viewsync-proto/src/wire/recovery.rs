@@ -31,8 +31,7 @@ pub(crate) enum Recovery {
         founder: Member,
     },
     Confirmed(Epoch),
-    /// An operator has forced the group, naming these servers as gone for good.
-    Force(Vec<Name>),
+    Force(Force),
     Split(Split),
 }
 
@@ -54,6 +53,14 @@ pub(crate) struct Claim {
     pub epoch: Epoch,
     /// Another epoch. The author has passed a barrier since it heard of that one.
     pub outlived: Option<Epoch>,
+}
+
+/// An operator's word that the group is not running, and that some servers are gone for good.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Force {
+    /// The roster that the order was about. It says nothing of any other.
+    pub roster: Vec<Name>,
+    pub gone: Vec<Name>,
 }
 
 /// Two epochs of one group whose states cannot be reconciled.
@@ -79,6 +86,11 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
+    /// Whether anything that a founder's plan rests on is no longer as it was.
+    pub fn has_moved_since(&self, then: &Standing) -> bool {
+        (&self.place, self.state, &self.note) != (&then.place, then.state, &then.note)
+    }
+
     pub fn identity(&self) -> Option<Identity> {
         let noted = self.note.as_ref().map(|note| note.identity);
         noted.or(self.place.view.as_ref().map(|view| view.identity))

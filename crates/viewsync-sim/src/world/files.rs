@@ -124,8 +124,12 @@ impl World {
             !first.configuration.lists(server)
                 && self.decided(group).any(|view| view.configuration.lists(server))
         };
+        let is_unnamed =
+            |it: &Records, server| it.file.as_ref().is_none_or(|file| !file.lists(server));
         records().flat_map(|it| &it.lost_from_disk).any(|it| was_agreed(&it))
-            && records().flat_map(|it| &it.dropped_from_file).any(|it| was_agreed(&it))
+            && records().any(|it| {
+                it.dropped_from_file.iter().filter(was_agreed).any(|server| is_unnamed(it, server))
+            })
     }
 
     /// Whether some epoch of this run began in that way.

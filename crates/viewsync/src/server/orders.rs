@@ -22,12 +22,12 @@ impl Server {
             matches!(status.phase, Phase::Primary | Phase::Flushing | Phase::Learning)
         };
         let deadline = Instant::now() + ORDER_LASTS;
-        let mut is_ordered = false;
+        let (mut is_ordered, wanted) = (false, self.fleet().configuration(group));
         loop {
             let status = self.status_of(group).ok_or(InitError::NotJoined)?;
             if status.phase == Phase::Primary || is_running(&status) && !is_ordered {
                 return Ok(is_ordered);
-            } else if Instant::now() >= deadline {
+            } else if Instant::now() >= deadline || status.wanted.as_deref() != wanted.as_ref() {
                 return Err(Error::NotFormed(status.waiting_for));
             } else if !is_running(&status) {
                 let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;

@@ -97,6 +97,11 @@ impl Wishes {
         self.retiring_since
     }
 
+    /// Whether this server is on the roster, or on the one that this member wants.
+    pub fn expects(&self, server: &Name) -> bool {
+        self.view.configuration.lists(server) || self.own().is_some_and(|wish| wish.lists(server))
+    }
+
     /// Whether this server may join.
     pub fn admits(&self, server: &Name) -> bool {
         self.view.configuration.lists(server)

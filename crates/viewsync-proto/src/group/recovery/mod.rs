@@ -17,7 +17,7 @@ use tracing::{error, warn};
 
 use self::founder::{Founder, Progress};
 use self::orders::Orders;
-use self::plan::{Finding, Standings, judge};
+use self::plan::{Finding, Standings, judge, roster_in_question};
 pub(crate) use self::survey::Survey;
 use self::voter::Voter;
 use super::context::Context;
@@ -30,7 +30,7 @@ use crate::settings::FirstStart;
 use crate::status::{Need, Wait, Why};
 use crate::time::Time;
 use crate::view::{Epoch, View};
-use crate::wire::{Recovery as Message, Split, Standing};
+use crate::wire::{Force, Recovery as Message, Split, Standing};
 
 /// What recovery needs the rest of the group to do.
 pub(crate) enum Demand {
@@ -63,16 +63,23 @@ impl Recovery {
         &self.survey
     }
 
-    /// Something has changed, so the others are asked again, and this one's last answer is void.
-    pub fn ask_again(&mut self, doubted: Option<&Name>) {
-        self.survey.hurry(doubted);
+    /// Something has changed, so the answers are out of date.
+    pub fn ask_again(&mut self) {
+        self.survey.hurry();
+    }
+
+    /// This server's file has changed. An `init` was about the roster in the old one.
+    pub fn handle_reload(&mut self, now: Time) {
+        self.orders.init(now);
+        self.survey.hurry();
     }
 
     pub fn handle_connected(&mut self, cx: &mut Context, server: &Name) {
         self.survey.handle_connected(cx, server);
     }
 
-    pub fn handle_crashed(&mut self, server: &Name) {
+    /// Its last answer no longer counts.
+    pub fn forget(&mut self, server: &Name) {
         self.survey.forget(server);
     }
 
@@ -151,7 +158,7 @@ impl Recovery {
                 return gives_up.then_some(Demand::GiveUp);
             }
             Message::Confirmed(ballot) => self.founder.as_mut()?.handle_confirmed(from, ballot),
-            Message::Force(gone) if !own.place.primary => self.orders.hear_force(cx, gone),
+            Message::Force(force) if !own.place.primary => self.orders.hear_force(cx, force),
             Message::Force(_) => {}
             Message::Split(split) => {
                 let epoch = own.place.view.as_ref()?.id.epoch;
@@ -229,7 +236,7 @@ impl Recovery {
     }
 
     fn repeat_news(&mut self, cx: &mut Context, own: &Standing) {
-        let force = self.orders.force_to_repeat(cx.now).map(Message::Force);
+        let force = self.orders.force_to_repeat(cx.now).cloned().map(Message::Force);
         for news in self.split.map(Message::Split).into_iter().chain(force) {
             for server in self.survey.asked() {
                 cx.send_recovery(server, self.credential(own), news.clone());
@@ -252,10 +259,14 @@ impl Recovery {
 
     /// `firm` are the answers to a founder's first round, which override the survey's.
     fn finding(&self, cx: &Context, own: &Standing, firm: &Standings) -> Finding {
-        let mut standings: Standings = self.survey.answers().collect();
-        standings.insert(cx.server(), own);
+        let mut standings = self.standings(cx, own);
         standings.extend(firm);
-        judge(cx.server(), &self.orders.mandate(cx), &standings, &self.survey.strangers())
+        let mandate = self.orders.mandate(cx, &roster_in_question(cx.server(), &standings));
+        judge(cx.server(), &mandate, &standings, &self.survey.strangers())
+    }
+
+    fn standings<'a>(&'a self, cx: &'a Context, own: &'a Standing) -> Standings<'a> {
+        self.survey.answers().chain([(cx.server(), own)]).collect()
     }
 
     fn drive_founder(&mut self, cx: &mut Context, own: &Standing) -> Option<Demand> {
@@ -272,7 +283,7 @@ impl Recovery {
             Progress::Failed => None,
         };
         if entry.is_none() {
-            self.survey.hurry(None);
+            self.survey.hurry();
             self.rest(cx);
         }
         entry
@@ -307,7 +318,12 @@ impl Recovery {
         Ok(())
     }
 
-    pub fn force(&mut self, cx: &mut Context, gone: Vec<Name>) -> Result<(), ForceError> {
+    pub fn force(
+        &mut self,
+        cx: &mut Context,
+        own: &Standing,
+        gone: Vec<Name>,
+    ) -> Result<(), ForceError> {
         if self.survey.answers().any(|(_, standing)| standing.place.primary) {
             return Err(ForceError::HasPrimary);
         }
@@ -322,8 +338,9 @@ impl Recovery {
             }
         }
         warn!(group = %cx.group(), ?gone, "an operator has named servers as gone for good");
-        self.orders.force(cx.now, gone);
-        self.survey.hurry(None);
+        let roster = roster_in_question(cx.server(), &self.standings(cx, own));
+        self.orders.force(cx.now, Force { roster, gone });
+        self.survey.hurry();
         Ok(())
     }
 }

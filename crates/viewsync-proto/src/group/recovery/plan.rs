@@ -57,13 +57,52 @@ pub(super) fn judge(
     strangers: &[&Name],
 ) -> Finding {
     let case = Case { me, mandate, standings };
-    if standings.values().any(|standing| standing.note.is_some()) {
-        case.judge_recovery()
+    if let Some(note) = note_in_question(me, standings) {
+        case.judge_recovery(note)
     } else if strangers.is_empty() {
         case.judge_first_start()
     } else {
         Finding::Wait(waits(strangers.iter().copied(), Why::FileDiffers), Some(Need::Admission))
     }
+}
+
+/// The roster that a new epoch would have.
+pub(super) fn roster_in_question(me: &Name, standings: &Standings) -> Vec<Name> {
+    let noted = note_in_question(me, standings).map(|note| note.configuration);
+    noted.or(standings[me].wanted.clone()).map_or_else(Vec::new, |it| it.roster.clone())
+}
+
+/// The newest that anybody knows of the group, if anybody remembers it. Where several groups have had
+/// its name, this server's own roster says which is meant, and there a server with state knows best.
+fn note_in_question(me: &Name, standings: &Standings) -> Option<Note> {
+    let own = standings[me].note.as_ref().map(|note| &note.configuration);
+    let is_near =
+        |it| it == me || own.or(standings[me].wanted.as_ref()).is_some_and(|own| own.lists(it));
+    let best_informed = standings.iter().filter_map(|(&server, standing)| {
+        let Note { identity, as_of, .. } = standing.note.as_ref()?;
+        Some((is_near(server), standing.state, as_of, *identity))
+    });
+    let (.., identity) = best_informed.max()?;
+    newest(notes_of(identity, standings))
+}
+
+/// The newest that each server knows of the group with this identity.
+fn notes_of<'a>(
+    identity: Identity,
+    standings: &'a Standings,
+) -> impl Iterator<Item = (&'a Name, Note)> {
+    standings.iter().filter_map(move |(&server, standing)| {
+        let known =
+            standing.note.clone().into_iter().chain(standing.place.view.as_deref().map(Note::of));
+        Some((
+            server,
+            known.filter(|note| note.identity == identity).max_by_key(|note| note.as_of)?,
+        ))
+    })
+}
+
+fn newest<'a>(notes: impl Iterator<Item = (&'a Name, Note)>) -> Option<Note> {
+    notes.map(|(_, note)| note).max_by_key(|note| note.as_of)
 }
 
 struct Case<'a> {
@@ -150,26 +189,12 @@ impl<'a> Case<'a> {
         })
     }
 
-    /// All that is known of the group with this identity, and by whom.
-    fn notes(&self, identity: Identity) -> impl Iterator<Item = (&'a Name, Note)> {
-        let notes = self.standings.iter().flat_map(|(&server, standing)| {
-            let of_view = standing.place.view.as_deref().map(Note::of);
-            standing.note.clone().into_iter().chain(of_view).map(move |note| (server, note))
-        });
-        notes.filter(move |(_, note)| note.identity == identity)
-    }
-
-    fn newest_note(&self, identity: Identity) -> Note {
-        let newest = self.notes(identity).map(|(_, note)| note).max_by_key(|note| note.as_of);
-        newest.expect("every identity comes from some note or view")
-    }
-
     /// The newest note, and the newest that a server on its own roster holds. If those differ, the
     /// servers that the first lists may have forgotten it, and formed the group anew under the second.
     fn notes_in_force(&self, identity: Identity) -> impl Iterator<Item = Note> {
-        let own = self.notes(identity).filter(|(holder, note)| note.configuration.lists(holder));
-        let own = own.map(|(_, note)| note).max_by_key(|note| note.as_of);
-        own.into_iter().chain([self.newest_note(identity)])
+        let notes = || notes_of(identity, self.standings);
+        let on_roster = notes().filter(|(holder, note)| note.configuration.lists(holder));
+        newest(notes()).into_iter().chain(newest(on_roster))
     }
 
     /// Who has to answer before the group's whole roster can be said to have, and those whose files
@@ -219,21 +244,14 @@ impl<'a> Case<'a> {
     }
 
     /// Somebody remembers the group.
-    fn judge_recovery(&self) -> Finding {
+    fn judge_recovery(&self, note: Note) -> Finding {
         let (roster, files) = self.whole_roster();
         let missing = self.missing(&roster);
         let wait = |need| {
             let files = waits(files.iter().copied(), Why::FileDiffers);
             Finding::Wait([missing.clone(), files].concat(), need)
         };
-        // A server with state knows best which group this is. Failing that, any with a note does.
-        let on_roster = self.present(&roster);
-        let best_informed = self.standings.iter().filter_map(|(&server, standing)| {
-            let Note { identity, as_of, .. } = standing.note.as_ref()?;
-            Some((roster.contains(server), standing.state, as_of, *identity))
-        });
-        let (.., identity) = best_informed.max().expect("somebody has a note");
-        let note = self.newest_note(identity);
+        let (on_roster, identity) = (self.present(&roster), note.identity);
         let off_roster = (!note.configuration.lists(self.me)).then_some(Need::Admission);
         if self.is_alive() {
             return wait(off_roster);
@@ -294,7 +312,7 @@ impl<'a> Case<'a> {
         let is_noted = |standing: &Standing| standing.note.as_ref().is_some_and(Note::is_legible);
         self.mandate.gone.is_some()
             || self.mandate.starts_by_itself
-            || participants.values().any(|standing| standing.place.view.is_some())
+            || on_roster.clone().any(|(_, standing)| standing.place.view.is_some())
             || on_roster.filter(|(_, it)| is_noted(it)).count() >= note.configuration.majority()
     }
 }

@@ -78,11 +78,8 @@ impl Survey {
         was_running
     }
 
-    pub(super) fn hurry(&mut self, doubted: Option<&Name>) {
-        match doubted {
-            Some(server) => self.forget(server),
-            None => self.inquire_at = Time::default(),
-        }
+    pub(super) fn hurry(&mut self) {
+        self.inquire_at = Time::default();
     }
 
     /// A server that this one does not know of has spoken first, and may know more.

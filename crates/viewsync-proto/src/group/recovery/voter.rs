@@ -121,7 +121,7 @@ impl Voter {
         match &mut pledge.stage {
             Stage::Confirmed { is_owed } => *is_owed = true,
             Stage::GivenUp(_) => {}
-            _ if (&own.place, own.state) != (&pledge.answered.place, pledge.answered.state) => {
+            _ if own.has_moved_since(&pledge.answered) => {
                 debug!("would not confirm, having moved since the first round");
             }
             Stage::Promised => {
