@@ -11,3 +11,6 @@ In the same experiment the longest wait is now 0.3 ms, and the join starts over 
 
 The queues come out of the learner's quarter of the budget: it begins to spill at a quarter of that, and the rest, plus one largest message, is for records on their way to the disk.
 When that is full, or one read takes ten seconds, the join starts over. The cost is that a server whose directory is broken restarts a join at a smaller pile than it did.
+
+The thread first read only 64 KiB ahead, and `slow-member` took 7.3 s to rejoin on a machine with twice as many runnable threads as cores. It now reads a sixteenth of the budget ahead,
+and one run took 2.0 s. That proves little, since a run from before this change, beside it, did not rejoin in 16 s.

@@ -27,8 +27,10 @@ impl DataDir {
         DataDir { notes: Arc::new(Notes::new(path.clone())), path }
     }
 
-    pub fn spill(&self) -> Box<dyn Spill> {
+    pub fn spill(&self, budget_bytes: usize) -> Box<dyn Spill> {
         let dir = self.path.clone();
-        Box::new(WriteBehind::new(move || Ok(Box::new(SpillFile::create(&dir, spill::MAX_BYTES)?))))
+        Box::new(WriteBehind::new(budget_bytes / 16, move || {
+            Ok(Box::new(SpillFile::create(&dir, spill::MAX_BYTES)?))
+        }))
     }
 }

@@ -14,8 +14,6 @@ use bytes::Bytes;
 use tracing::warn;
 use viewsync_proto::Spill;
 
-/// How much of the front of the queue is kept in memory.
-const READ_AHEAD_BYTES: usize = 64 << 10;
 /// How long the disk may take over one record before the join starts over.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a record's place in a queue and its allocation take.
@@ -35,6 +33,9 @@ pub(super) struct WriteBehind(Arc<Shared>);
 
 struct Shared {
     open: Box<Open>,
+    /// How much of the front of the queue is kept in memory. It is all that the reader gets for each
+    /// time that the thread is scheduled, which on a busy machine is not often.
+    read_ahead_bytes: usize,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -73,9 +74,9 @@ impl Queue {
     }
 
     /// Records skip the disk while nothing on it is ahead of them, so a reader can catch up.
-    fn bypass_disk(&mut self) {
+    fn bypass_disk(&mut self, read_ahead_bytes: usize) {
         while self.stored == 0
-            && self.front_bytes < READ_AHEAD_BYTES
+            && self.front_bytes < read_ahead_bytes
             && let Some(record) = self.back.pop_front()
         {
             self.back_bytes -= cost(&record);
@@ -90,9 +91,17 @@ impl Queue {
 }
 
 impl WriteBehind {
-    pub fn new(open: impl Fn() -> io::Result<Box<dyn Store>> + Send + Sync + 'static) -> Self {
+    pub fn new(
+        read_ahead_bytes: usize,
+        open: impl Fn() -> io::Result<Box<dyn Store>> + Send + Sync + 'static,
+    ) -> Self {
         let open = Box::new(open);
-        WriteBehind(Arc::new(Shared { open, state: Mutex::default(), changed: Condvar::new() }))
+        WriteBehind(Arc::new(Shared {
+            open,
+            read_ahead_bytes,
+            state: Mutex::default(),
+            changed: Condvar::new(),
+        }))
     }
 }
 
@@ -104,7 +113,7 @@ impl Spill for WriteBehind {
         }
         state.queue.back_bytes += cost(record);
         state.queue.back.push_back(Bytes::copy_from_slice(record));
-        state.queue.bypass_disk();
+        state.queue.bypass_disk(self.0.read_ahead_bytes);
         if !state.has_thread && !state.queue.back.is_empty() {
             let shared = self.0.clone();
             match std::thread::Builder::new().name("spill".into()).spawn(move || shared.work()) {
@@ -121,7 +130,7 @@ impl Spill for WriteBehind {
         if let Some(record) = queue.front.pop_front() {
             queue.front_bytes -= cost(&record);
             queue.awaited_since = None;
-            queue.bypass_disk();
+            queue.bypass_disk(self.0.read_ahead_bytes);
             self.0.changed.notify_one();
             return Poll::Ready(Some(record));
         }
@@ -181,13 +190,13 @@ impl Shared {
     fn serve(&self, store: &mut dyn Store, generation: u64) -> io::Result<()> {
         while let Some(mut state) = self.lock_if_current(generation) {
             let queue = &mut state.queue;
-            if queue.stored > 0 && queue.front_bytes < READ_AHEAD_BYTES {
+            if queue.stored > 0 && queue.front_bytes < self.read_ahead_bytes {
                 drop(state);
                 let record = store.pop()?;
                 if let Some(mut state) = self.lock_if_current(generation) {
                     state.queue.stored -= 1;
                     state.queue.read_ahead(record);
-                    state.queue.bypass_disk();
+                    state.queue.bypass_disk(self.read_ahead_bytes);
                 }
             } else if let Some(record) = queue.back.pop_front() {
                 queue.stored += 1;
@@ -211,6 +220,8 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
+
+    const READ_AHEAD_BYTES: usize = 64 << 10;
 
     /// A disk that does nothing while somebody holds its lock.
     struct Stalling(VecDeque<Bytes>, Arc<Mutex<()>>);
@@ -236,7 +247,9 @@ mod tests {
 
     fn spill_to(disk: &Arc<Mutex<()>>) -> WriteBehind {
         let disk = disk.clone();
-        WriteBehind::new(move || Ok(Box::new(Stalling(VecDeque::new(), disk.clone()))))
+        WriteBehind::new(READ_AHEAD_BYTES, move || {
+            Ok(Box::new(Stalling(VecDeque::new(), disk.clone())))
+        })
     }
 
     fn record(number: u8) -> Bytes {
@@ -313,7 +326,8 @@ mod tests {
 
     #[test]
     fn a_store_that_cannot_be_opened_fails_the_spill_until_it_is_cleared() {
-        let mut spill = WriteBehind::new(|| Err(io::ErrorKind::PermissionDenied.into()));
+        let mut spill =
+            WriteBehind::new(READ_AHEAD_BYTES, || Err(io::ErrorKind::PermissionDenied.into()));
         while spill.push(&record(0)) {
             std::thread::yield_now();
         }

@@ -102,7 +102,8 @@ impl Server {
         let unknown = || Error::UnknownGroup(group.to_owned());
         let name: Name = group.parse().map_err(|_| unknown())?;
         let recalled = self.notes().remove(&name);
-        let spill = self.0.data_dir.as_ref().map(DataDir::spill);
+        let budget_bytes = (self.fleet().settings().group_budget_mib as usize) << 20;
+        let spill = self.0.data_dir.as_ref().map(|dir| dir.spill(budget_bytes));
 
         let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
         // Read under the lock, so that a reload cannot pass this group by.
