@@ -1,7 +1,6 @@
 //! One server: its links and its groups, behind the interface that a driver sees.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -267,10 +266,11 @@ impl Node {
     }
 
     /// Lets this server start a group that has never run, with a majority of the wanted roster, at any
-    /// time `within` this long. It will not if any server that it hears from remembers the group.
-    pub fn init(&mut self, now: Time, group: GroupId, within: Duration) -> Result<(), InitError> {
+    /// time in the next [`ORDER_LASTS`](crate::ORDER_LASTS). It will not if any server that it hears
+    /// from remembers the group. The order is good for one start, and for the present file.
+    pub fn init(&mut self, now: Time, group: GroupId) -> Result<(), InitError> {
         let (group, mut cx) = self.enter(now, group).ok_or(InitError::NotJoined)?;
-        group.init(&mut cx, within)
+        group.init(&mut cx)
     }
 
     /// Lets the group be formed anew without these servers, and however few remember it, at any time

@@ -27,6 +27,7 @@ pub(crate) struct Operator {
     starter: Option<(usize, u64)>,
     forced_at: Option<Micros>,
     has_edited: bool,
+    has_balked: bool,
 }
 
 impl Operator {
@@ -43,6 +44,7 @@ impl Operator {
             starter,
             forced_at,
             has_edited: false,
+            has_balked: false,
         }
     }
 
@@ -148,7 +150,12 @@ impl Operator {
 
     /// These servers will not be restarted, so it may force the group on without them.
     pub fn give_up_on(&mut self, dead: Vec<usize>) {
-        (self.given_up, self.declared) = (dead, Vec::new());
+        (self.given_up, self.declared, self.has_balked) = (dead, Vec::new(), false);
+    }
+
+    /// Whether it could not truthfully force the group on without those, and so needs them back.
+    pub fn has_balked(&self) -> bool {
+        self.has_balked && !self.given_up.is_empty()
     }
 
     /// Tells a server that these dead ones are gone. It first makes sure that the group is not running
@@ -165,6 +172,7 @@ impl Operator {
                 || other.identity.is_some() && !overlaps
         };
         let is_elsewhere = agreed != known && others.iter().any(is_apart);
+        self.has_balked |= is_elsewhere;
         let taken = !is_elsewhere && world.force(server, self.group, gone);
         if taken && agreed != known {
             let dead: Vec<_> = world.servers().filter(|it| !world.is_alive(*it)).collect();
@@ -228,8 +236,11 @@ impl Operator {
         let members: Vec<_> = statuses.iter().filter(|(_, it)| is_member(it)).collect();
         for server in world.servers() {
             let name = &world.names(&[server])[0];
-            let mut rosters = statuses.iter().filter_map(|(_, it)| it.configuration.as_deref());
-            let needed = rosters.find(|it| it.lists(name)).filter(|_| members.len() < 2);
+            let mut rosters =
+                statuses.iter().filter_map(|(_, it)| it.identity.and(it.configuration.as_deref()));
+            let needed = rosters.find(|it| it.lists(name)).filter(|_| {
+                members.len() < 2 && members.iter().all(|(member, _)| *member != server)
+            });
             let is_out = world.app(server, self.group).is_none()
                 || world.file(server, self.group) != Some(&self.plan);
             let lent = needed.filter(|_| is_out && !self.plan.lists(name));

@@ -39,11 +39,14 @@ impl Recovery<'_> {
                 let before = self.world.changes();
                 whole_roster = !self.heal_majority(&mut healed);
                 if whole_roster {
-                    healed = self.heal_roster();
+                    healed = self.heal_roster(true);
                 }
                 if self.world.changes() != before {
                     (since, probes) = (self.world.now(), Vec::new());
                 }
+            }
+            if whole_roster && self.operator.has_balked() {
+                (healed, since) = (self.heal_roster(false), self.world.now());
             }
             if whole_roster {
                 self.operator.look_in(self.world);
@@ -105,7 +108,7 @@ impl Recovery<'_> {
     }
 
     /// Brings back the whole roster or, now and then, the living ones and an operator's word.
-    fn heal_roster(&mut self) -> Vec<usize> {
+    fn heal_roster(&mut self, may_force: bool) -> Vec<usize> {
         // Any server may be on a roster that somebody still goes by.
         let roster: Vec<_> = match self.operator.has_edited() {
             true => self.world.servers().collect(),
@@ -114,9 +117,14 @@ impl Recovery<'_> {
         let (living, dead): (Vec<usize>, _) = roster.iter().partition(|s| self.world.is_alive(**s));
         let (planned, agreed) =
             (self.operator.roster(self.world), self.world.agreed_roster(self.group));
-        let can_found =
-            |it: &usize| planned.contains(it) && (agreed.is_empty() || agreed.contains(it));
-        let forced = living.iter().any(can_found) && !dead.is_empty() && self.dice.one_in(5);
+        let can_found = |server: &usize| {
+            let name = self.world.names(&[*server]).remove(0);
+            let status = self.world.status(*server, self.group);
+            let is_listed = status.is_some_and(|status| status.roster().contains(&name));
+            is_listed && planned.contains(server) && (agreed.is_empty() || agreed.contains(server))
+        };
+        let forced =
+            may_force && living.iter().any(can_found) && !dead.is_empty() && self.dice.one_in(5);
         let chosen = if forced { living } else { roster };
         tell!("== no majority is left: healing {chosen:?}");
         chosen.iter().for_each(|server| self.world.resume(*server));

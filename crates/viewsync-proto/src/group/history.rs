@@ -93,20 +93,16 @@ impl History {
     pub fn hear_of(&mut self, cx: &mut Context, view: &Arc<View>) {
         if self.newest.as_ref().is_none_or(|newest| newest.id != view.id) {
             self.newest = Some(view.clone());
-            self.update_note(cx, Note::of(view));
+            let note = Note::of(view);
+            if self.note.as_ref().is_some_and(|own| note.supersedes(own) || !own.is_legible()) {
+                self.replace_note(cx, note);
+            }
             cx.review_peers();
         }
     }
 
-    /// A blank server stays blank. If it copied a stale note, that would pass for a second memory.
-    pub fn update_note(&mut self, cx: &mut Context, note: Note) {
-        if self.note.as_ref().is_some_and(|own| note.supersedes(own) || !own.is_legible()) {
-            self.replace_note(cx, note);
-        }
-    }
-
-    /// This view is live, and the application is about to be given some of its state. From here on
-    /// the group has run, and to find it empty is a loss.
+    /// This view is live. It is the only way for a blank server to get a note: a first view that no
+    /// application ever heard of does not mean that the group has run.
     pub fn take_note(&mut self, cx: &mut Context, view: &View) {
         let is_known = |own: &Note| own.as_of.epoch == view.id.epoch && own.as_of >= view.id;
         if !self.note.as_ref().is_some_and(is_known) {

@@ -47,7 +47,7 @@ use self::membership::{Ending, Membership};
 use self::recovery::{Demand, Recovery};
 use self::seeker::Seeker;
 use crate::action::{BarrierId, ForceError, InitError, Refusal, SendError, Ticket};
-use crate::configuration::{Configuration, Identity, Note};
+use crate::configuration::{Configuration, Identity};
 use crate::event::Event;
 use crate::link::{Notice, Source};
 use crate::name::Name;
@@ -148,13 +148,13 @@ impl Group {
         if let Role::Member(member) = &mut self.role {
             member.set_wanted(cx, self.wanted.as_ref());
         }
-        self.recovery.handle_reload(cx.now);
+        self.recovery.handle_reload();
         cx.review_peers();
     }
 
-    pub fn init(&mut self, cx: &mut Context, within: Duration) -> Result<(), InitError> {
+    pub fn init(&mut self, cx: &mut Context) -> Result<(), InitError> {
         let own = self.standing(cx);
-        self.recovery.init(cx, &own, within)
+        self.recovery.init(cx, &own)
     }
 
     pub fn force(&mut self, cx: &mut Context, gone: Vec<Name>) -> Result<(), ForceError> {
@@ -273,6 +273,12 @@ impl Group {
         else {
             return false;
         };
+        if own.has_state_of_other_than(view.identity) {
+            return false;
+        } else if own.note.is_some() && !view.configuration.lists(cx.server()) {
+            // It was taken off the roster while it was away.
+            self.history.take_note(cx, &view);
+        }
         let Some(donor) = seeker.choose_donor(cx, &own, self.recovery.survey(), &view) else {
             return false;
         };
@@ -579,14 +585,6 @@ impl Group {
                 member.handle_claim(&mut self.app, from, *claim)
             }
             (Standing(theirs), _) if !own.place.primary => {
-                // Hearsay can only retire this server: a smaller roster that listed it would allow
-                // more. And after a split, the later note need not be of the side that is kept.
-                let retires = |note: &Note| !note.configuration.lists(cx.server());
-                if let Some(note) =
-                    theirs.note.clone().filter(retires).filter(|_| own.split.is_none())
-                {
-                    self.history.update_note(cx, note);
-                }
                 // The members of this server's own view may all have gone since.
                 if let Some((mine, later)) = self.unfinished_view().zip(theirs.place.view.as_ref())
                     && later.id.epoch == mine.epoch

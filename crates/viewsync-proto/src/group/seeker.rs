@@ -39,8 +39,7 @@ impl Seeker {
         // There is no point in giving up a state for a snapshot that cannot lead to admission. This
         // also rules out a view that still lists this server, whose state may be the best there is.
         let reaches_all = view.members.iter().all(|member| survey.has_answer_from(&member.server));
-        let has_other_state = own.state.is_some() && own.identity() != Some(view.identity);
-        if !cx.is_due(self.rest_until) || knows_better || has_other_state || !reaches_all {
+        if !cx.is_due(self.rest_until) || knows_better || !reaches_all {
             return None;
         }
         let on_roster = view.configuration.lists(cx.server());

@@ -91,6 +91,11 @@ impl Standing {
         (&self.place, self.state, &self.note) != (&then.place, then.state, &then.note)
     }
 
+    /// Whether it holds the state of another group of the same name, which may be the only copy.
+    pub fn has_state_of_other_than(&self, identity: Identity) -> bool {
+        self.state.is_some() && self.identity() != Some(identity)
+    }
+
     pub fn identity(&self) -> Option<Identity> {
         let noted = self.note.as_ref().map(|note| note.identity);
         noted.or(self.place.view.as_ref().map(|view| view.identity))

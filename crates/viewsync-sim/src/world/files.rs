@@ -1,7 +1,5 @@
 //! Each server's fleet file and its note on disk: the two records of a roster that outlive a process.
 
-use std::time::Duration;
-
 use viewsync_proto::{Configuration, GroupStatus, Name, Note, View};
 
 use super::state::World;
@@ -86,7 +84,7 @@ impl World {
     pub fn init(&mut self, server: usize, group: usize) -> bool {
         let mut taken = false;
         self.operate(server, group, format_args!("is told to start it"), |app, at| {
-            taken = at.node.init(at.clock, app.group, Duration::from_secs(1)).is_ok();
+            taken = at.node.init(at.clock, app.group).is_ok();
         });
         taken
     }

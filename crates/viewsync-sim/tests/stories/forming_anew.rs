@@ -1,7 +1,7 @@
 //! When a majority has died.
 
-use viewsync_proto::{Origin, Why};
-use viewsync_sim::{Disk, Path, SECOND};
+use viewsync_proto::{Need, Origin, Why};
+use viewsync_sim::{Disk, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -17,9 +17,7 @@ fn two_old_disks_are_not_a_majority() {
     stage.wait(30 * SECOND);
     assert_eq!(stage.views().len(), 1);
     let waits = stage.status(a, 0).unwrap().waiting_for;
-    let waits: Vec<_> =
-        waits.iter().map(|wait| (stage.server_named(&wait.server), wait.why)).collect();
-    assert_eq!(waits, [(c, Why::Silent)]);
+    assert_eq!(stage.named(&waits), [(c, Why::Silent)]);
 
     stage.heal();
     stage.until_view_of(&[a, b, c]);
@@ -93,8 +91,8 @@ fn one_disk_is_enough_to_tell_a_loss_from_a_first_start() {
 #[test]
 fn a_founder_that_slept_between_its_rounds_founds_nothing() {
     let (mut stage, [a, b, c]) = Stage::of();
-    stage.restart(a, Disk::Empty);
-    stage.restart(b, Disk::Empty);
+    stage.restart(a, Disk::Kept);
+    stage.restart(b, Disk::Kept);
 
     // The survivor has everyone's answer, and sleeps with them in its socket.
     stage.until_it(c, "began to canvass for a new epoch");
@@ -102,8 +100,8 @@ fn a_founder_that_slept_between_its_rounds_founds_nothing() {
     stage.wait(SECOND);
 
     // Those who answered forget that they did, and are told to go on without it.
-    stage.restart(a, Disk::Empty);
-    stage.restart(b, Disk::Empty);
+    stage.restart(a, Disk::Kept);
+    stage.restart(b, Disk::Kept);
     stage.wait(SECOND);
     assert!(stage.force(a, 0, &[c]));
     stage.until_view_of(&[a, b]);
@@ -134,4 +132,48 @@ fn members_that_accepted_a_successor_cannot_swear_that_their_view_was_the_last()
     stage.until_view_of(&[a, b, c, d]);
     assert!(!stage.has(c, sale));
     assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+#[test]
+fn a_group_that_has_lost_every_disk_waits_and_a_force_is_no_first_start() {
+    let (mut stage, everyone @ [a, b, c], []) = Stage::with_spares();
+    everyone.into_iter().for_each(|server| stage.restart(server, Disk::Empty));
+    stage.wait(30 * SECOND);
+    assert_eq!((stage.views().len(), stage.status(a, 0).unwrap().needs), (1, Some(Need::Init)));
+
+    [b, c].into_iter().for_each(|server| stage.vanish(server));
+    stage.wait(SECOND);
+    assert!(stage.force(a, 0, &[b, c]));
+    stage.until_view_of(&[a]);
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+#[test]
+fn a_note_of_a_later_epoch_rules_out_nothing_lost() {
+    let (mut stage, everyone @ [a, b, c]) = Stage::of();
+    stage.crash(c);
+    stage.until_view_of(&[a, b]);
+    // The first is still half of that view, and never hears that the second was forced on without it.
+    stage.isolate(a);
+    stage.wait(5 * SECOND);
+    assert!(stage.force(b, 0, &[a, c]));
+    stage.until_view_of(&[b]);
+    stage.send_until_stable(b);
+
+    stage.restart(b, Disk::Kept);
+    stage.heal();
+    stage.wait(10 * SECOND);
+    stage.start(c, Disk::Kept);
+    stage.until_view_of(&everyone);
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+#[test]
+fn a_hung_application_that_was_evicted_does_not_block_forming_anew() {
+    let (mut stage, [a, b, c, d, e]) = Stage::of();
+    stage.set_pace(e, 0, NEVER);
+    let sale = stage.send_until_stable(a);
+    [a, b, c].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+    stage.until_view_of(&[a, b, c, d]);
+    assert!(stage.has(a, sale));
 }

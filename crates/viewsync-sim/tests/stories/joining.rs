@@ -1,6 +1,6 @@
 //! Coming into a group, or back into it.
 
-use viewsync_sim::{Disk, MS, Path};
+use viewsync_sim::{Disk, MS, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -98,4 +98,20 @@ fn a_ready_learner_whose_view_has_no_member_left_hears_of_its_end_from_their_suc
     }
     stage.heal();
     stage.until_view_of(&[c, d, e]);
+}
+
+#[test]
+fn a_joiner_whose_donor_fails_it_tries_another() {
+    // It prefers the younger member, which gives up every snapshot that it is asked for.
+    let (mut stage, everyone @ [_, b, c]) = Stage::of();
+    stage.crash(c);
+    stage.until(|stage| stage.view().members.len() == 2);
+    stage.start(c, Disk::Kept);
+    let deadline = stage.now() + 2 * SECOND;
+    while stage.view().members.len() < everyone.len() {
+        assert!(stage.now() < deadline, "it never got a snapshot");
+        stage.abort_snapshots(b, 0);
+        stage.set_pace(b, 0, MS);
+        stage.wait(MS / 2);
+    }
 }

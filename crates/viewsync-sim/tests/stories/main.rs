@@ -11,4 +11,5 @@ mod grid;
 mod joining;
 mod memory;
 mod minority;
+mod rosters;
 mod stage;

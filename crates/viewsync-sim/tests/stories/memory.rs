@@ -64,7 +64,9 @@ fn a_stuck_member_gives_up_its_place_before_views_fill_its_budget() {
     let (mut stage, everyone @ [a, b, _, d]) = Stage::with_budget(BUDGET_BYTES);
     [a, b].into_iter().for_each(|server| stage.set_pace(server, 0, STUCK));
     // Two views for each restart, of at least 300 bytes each.
-    let restarts = (0..BUDGET_BYTES / 600).take_while(|_| comes_back(&mut stage, d)).count();
+    let stuck = stage.status(a, 0).unwrap().me;
+    let is_kept = |_: &usize| comes_back(&mut stage, d) && stage.status(a, 0).unwrap().me == stuck;
+    let restarts = (0..BUDGET_BYTES / 600).take_while(is_kept).count();
     assert!((100..BUDGET_BYTES / 600).contains(&restarts), "{restarts} restarts");
     assert_eq!(stage.status(a, 0).unwrap().me, None);
     recovers(&mut stage, &everyone);

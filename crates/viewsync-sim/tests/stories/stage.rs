@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use viewsync_proto::{Delivery, Outcome, SendError, View};
+use viewsync_proto::{Delivery, Outcome, SendError, View, Wait, Why};
 use viewsync_sim::{Disk, Layout, MS, Mark, MessageId, Micros, Path, SECOND, Verbosity, World};
 
 /// Promise 5, which is also all the patience that a story has.
@@ -33,15 +33,48 @@ impl Stage {
         Stage::from(layout)
     }
 
-    fn from<const N: usize>(layout: Layout) -> (Stage, [usize; N]) {
+    /// A group that waits for an operator's orders, and servers that are running but not on its roster.
+    pub fn with_spares<const N: usize, const M: usize>() -> (Stage, [usize; N], [usize; M]) {
+        let mut layout = Layout::plain(N + M, Delivery::OnReceipt);
+        (layout.groups[0].0, layout.starts_by_itself) = ((0..N).collect(), false);
+        let (stage, ranked) = Stage::from(layout);
+        (stage, ranked, std::array::from_fn(|spare| N + spare))
+    }
+
+    /// Servers that are running, and wait to be told to start their group.
+    pub fn unstarted(servers: usize) -> Stage {
+        Stage::boot(Layout {
+            starts_by_itself: false,
+            ..Layout::plain(servers, Delivery::OnReceipt)
+        })
+    }
+
+    fn boot(layout: Layout) -> Stage {
         let traced = std::env::var_os("STORY_TRACE").is_some();
         let verbosity = if traced { Verbosity::Story } else { Verbosity::Quiet };
         let mut stage = Stage(World::new(layout, 1, verbosity));
-        (0..N).for_each(|server| stage.start(server, Disk::Empty));
+        stage.servers().for_each(|server| stage.start(server, Disk::Empty));
+        stage
+    }
+
+    fn from<const N: usize>(layout: Layout) -> (Stage, [usize; N]) {
+        let mut stage = Stage::boot(layout);
+        if !stage.layout().starts_by_itself {
+            stage.init(0, 0);
+        }
         stage.until_view_of(&(0..N).collect::<Vec<_>>());
         stage.wait(SECOND);
         let ranked = stage.servers_of(&stage.view());
         (stage, ranked.try_into().unwrap())
+    }
+
+    /// Puts this roster in every server's file.
+    pub fn edit(&mut self, roster: &[usize]) {
+        self.servers().for_each(|server| self.set_roster(server, 0, roster));
+    }
+
+    pub fn named(&self, waits: &[Wait]) -> Vec<(usize, Why)> {
+        waits.iter().map(|wait| (self.server_named(&wait.server), wait.why)).collect()
     }
 
     /// The newest view that any application has installed.

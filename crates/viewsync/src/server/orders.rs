@@ -18,26 +18,16 @@ impl Server {
     /// It is safe to repeat: it returns `false`, and does nothing, if this server is in the group's
     /// primary or on its way there. It fails if the group is not running and a server remembers it.
     pub async fn init(&self, group: &str) -> Result<bool, Error> {
-        let is_running = |status: &GroupStatus| {
-            matches!(status.phase, Phase::Primary | Phase::Flushing | Phase::Learning)
-        };
-        let deadline = Instant::now() + ORDER_LASTS;
-        let (mut is_ordered, wanted) = (false, self.fleet().configuration(group));
-        loop {
-            let status = self.status_of(group).ok_or(InitError::NotJoined)?;
-            if status.phase == Phase::Primary || is_running(&status) && !is_ordered {
-                return Ok(is_ordered);
-            } else if Instant::now() >= deadline || status.wanted.as_deref() != wanted.as_ref() {
-                return Err(Error::NotFormed(status.waiting_for));
-            } else if !is_running(&status) {
-                let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
-                let id = state.find(group).ok_or(InitError::NotJoined)?;
-                // Again each time, since word of a server that remembers may come at any moment.
-                state.node.init(self.0.hold.now(), id, deadline - Instant::now())?;
-                is_ordered = true;
-            }
-            tokio::time::sleep(CHECK_EVERY).await;
+        let first = self.status_of(group).ok_or(InitError::NotJoined)?;
+        if matches!(first.phase, Phase::Primary | Phase::Flushing | Phase::Learning) {
+            return Ok(false);
         }
+        {
+            let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
+            let id = state.find(group).ok_or(InitError::NotJoined)?;
+            state.node.init(self.0.hold.now(), id)?;
+        }
+        self.until_primary(group).await.map(|()| true)
     }
 
     /// Forms a group anew without servers that are gone for good, and waits until this server is
@@ -54,16 +44,7 @@ impl Server {
             let id = state.find(group).ok_or(ForceError::NotJoined)?;
             state.node.force(self.0.hold.now(), id, gone.to_vec())?;
         }
-        let deadline = Instant::now() + ORDER_LASTS;
-        loop {
-            tokio::time::sleep(CHECK_EVERY).await;
-            let status = self.status_of(group).ok_or(ForceError::NotJoined)?;
-            if status.phase == Phase::Primary {
-                return Ok(());
-            } else if Instant::now() >= deadline {
-                return Err(Error::NotFormed(status.waiting_for));
-            }
-        }
+        self.until_primary(group).await
     }
 
     /// Drops a group for good at this server: its [`Events`](crate::Events) end, and its note is
@@ -83,6 +64,20 @@ impl Server {
         deleted
             .map_err(|_| Error::Stopped)?
             .map_err(|error| Error::NoteRemains(group.clone(), error))
+    }
+
+    /// Waits for as long as an order lasts.
+    async fn until_primary(&self, group: &str) -> Result<(), Error> {
+        let deadline = Instant::now() + ORDER_LASTS;
+        loop {
+            tokio::time::sleep(CHECK_EVERY).await;
+            let status = self.status_of(group).ok_or(ForceError::NotJoined)?;
+            if status.phase == Phase::Primary {
+                return Ok(());
+            } else if Instant::now() >= deadline {
+                return Err(Error::NotFormed(status.waiting_for));
+            }
+        }
     }
 
     fn status_of(&self, group: &str) -> Option<GroupStatus> {

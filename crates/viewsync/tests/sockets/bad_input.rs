@@ -8,6 +8,9 @@ use viewsync::{Error, Fleet, MAX_MESSAGE_BYTES, SendError, Server};
 
 use crate::harness::*;
 
+/// The version of the protocol that this build speaks.
+const VERSION: u8 = 2;
+
 pub fn frame(body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_le_bytes(), body].concat()
 }
@@ -87,16 +90,16 @@ async fn a_malformed_frame_closes_only_its_own_connection() {
     let _other = Replica::join(cluster.server("a"), "other");
 
     let mut polite = TcpStream::connect(cluster.address("a")).await.unwrap();
-    polite.write_all(&hello(1, "d")).await.unwrap();
+    polite.write_all(&hello(VERSION, "d")).await.unwrap();
     eventually(|| cluster.server("a").status().peers.iter().all(|peer| peer.connected)).await;
     drop(polite);
 
     for nonsense in [&frame(&[0xff; 40])[..], &frame(&[]), &u32::MAX.to_le_bytes()] {
         is_hung_up_on(cluster.address("a"), nonsense).await;
-        is_hung_up_on(cluster.address("a"), &[&hello(1, "d"), nonsense].concat()).await;
+        is_hung_up_on(cluster.address("a"), &[&hello(VERSION, "d"), nonsense].concat()).await;
     }
     is_hung_up_on(cluster.address("a"), b"GET / HTTP/1.1\r\n\r\n").await;
-    is_hung_up_on(cluster.address("a"), &hello(1, "stranger")).await;
+    is_hung_up_on(cluster.address("a"), &hello(VERSION, "stranger")).await;
     a.send_stable(0..10, 8).await;
     assert_eq!(b.story().events, ["reset", "view", "message"]);
 }

@@ -6,14 +6,14 @@ use viewsync::{Origin, Server};
 
 use crate::harness::*;
 
-/// Restarts the only server of a group after `meddle` has had its way with the epoch file.
+/// Restarts the only server of a group after `meddle` has had its way with its note.
 async fn origin_after(meddle: impl FnOnce(&std::path::Path)) -> Origin {
     let mut cluster = Cluster::of(&["a"]);
     let [first] = cluster.form().await;
     let first = first.story().view.unwrap();
     assert_eq!(first.origin, Origin::FirstStart);
     cluster.crash("a");
-    meddle(&cluster.path("a/g.epoch"));
+    meddle(&cluster.path("a/g.note"));
     let [second] = cluster.form().await;
     second.send_stable(0..1, 8).await;
     assert_ne!(second.story().view.unwrap().id, first.id);
@@ -26,7 +26,7 @@ async fn a_loss_of_all_data_is_told_from_a_first_start() {
 }
 
 #[tokio::test]
-async fn a_corrupt_or_unreadable_file_counts_as_an_epoch() {
+async fn a_corrupt_or_unreadable_file_still_shows_that_the_group_has_run() {
     assert_eq!(
         origin_after(|file| std::fs::write(file, [0xff; 9]).unwrap()).await,
         Origin::MayHaveLost
@@ -38,9 +38,23 @@ async fn a_corrupt_or_unreadable_file_counts_as_an_epoch() {
 }
 
 #[tokio::test]
-async fn a_wiped_directory_is_a_first_start_in_an_epoch_of_its_own() {
+async fn a_group_that_starts_by_itself_takes_a_wiped_directory_for_a_first_start() {
     let wipe = |file: &std::path::Path| std::fs::remove_dir_all(file.parent().unwrap()).unwrap();
     assert_eq!(origin_after(wipe).await, Origin::FirstStart);
+}
+
+#[tokio::test]
+async fn a_note_that_cannot_be_written_is_shown_and_written_as_soon_as_it_can_be() {
+    let mut cluster = Cluster::of(&["a"]);
+    std::fs::write(cluster.path("a"), "a file where the directory should be").unwrap();
+    let [_a] = cluster.form().await;
+    assert!(cluster.server("a").status().disk_problems[GROUP].contains("g.note"));
+
+    std::fs::remove_file(cluster.path("a")).unwrap();
+    eventually(|| cluster.server("a").status().disk_problems.is_empty()).await;
+    cluster.crash("a");
+    let [again] = cluster.form().await;
+    assert_eq!(again.story().view.unwrap().origin, Origin::MayHaveLost);
 }
 
 #[test]
@@ -56,7 +70,7 @@ fn a_disk_that_hangs_holds_the_first_view_back_but_not_for_ever() {
         let a = Replica::join(&server.start().await.unwrap(), GROUP);
         eventually(|| a.group.try_send(b"").is_ok()).await;
         assert!(a.story().saw("view") && started.elapsed() >= Duration::from_secs(1));
-        assert!(!cluster.path("a/g.epoch").exists());
+        assert!(!cluster.path("a/g.note").exists());
     });
 }
 

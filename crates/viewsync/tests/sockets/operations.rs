@@ -1,6 +1,6 @@
-//! Reloading, forcing and shutting down.
+//! Starting, reloading, forcing, removing and shutting down.
 
-use viewsync::{Delivery, Error, ForceError, Origin, Settings};
+use viewsync::{Delivery, Error, ForceError, InitError, Need, Origin, Settings};
 
 use crate::harness::*;
 
@@ -23,14 +23,119 @@ async fn reloading_adds_a_server_and_a_group_and_removes_a_server() {
     d.view_of(&["a", "b", "c", "d"]).await;
 
     cluster.change(|fleet| fleet.group(GROUP, ["a", "c", "d"]));
-    cluster.reload("b").unwrap();
-    b.until(|story| story.saw("ended")).await;
-    for name in ["a", "c", "d"] {
+    for name in ["b", "a", "c", "d"] {
         cluster.reload(name).unwrap();
     }
+    b.until(|story| story.saw("ended")).await;
     c.view_of(&["a", "c", "d"]).await;
     a.send_stable(100..200, 100).await;
     d.story().assert_has("a", 200);
+}
+
+#[tokio::test]
+async fn a_group_starts_only_when_told_to_and_then_needs_only_a_majority() {
+    let mut cluster = Cluster::of(&ALL).with(|fleet| fleet.auto_init(false));
+    let (a, _b) = (cluster.start("a").await, cluster.start("b").await);
+    assert!(still_pending(a.view_of(&["a", "b"])).await);
+    assert_eq!(cluster.status("a").needs, Some(Need::Init));
+
+    assert!(soon(cluster.server("a").init(GROUP)).await.unwrap());
+    assert_eq!(a.view_of(&["a", "b"]).await.origin, Origin::FirstStart);
+    a.send_stable(0..10, 8).await;
+    let c = cluster.start("c").await;
+    c.view_of(&ALL).await;
+    assert!(!cluster.server("c").init(GROUP).await.unwrap(), "to repeat it does nothing");
+    c.story().assert_has("a", 10);
+
+    cluster.crash("a");
+    cluster.crash("b");
+    cluster.crash("c");
+    let _a = cluster.start("a").await;
+    let again = cluster.server("a").init(GROUP).await;
+    assert!(matches!(again, Err(Error::Init(InitError::Remembered(_)))), "{again:?}");
+}
+
+#[tokio::test]
+async fn a_group_that_has_lost_every_disk_waits_and_is_never_forced_into_a_first_start() {
+    let mut cluster = Cluster::of(&["a"]).with(|fleet| fleet.auto_init(false));
+    let _first = cluster.start("a").await;
+    soon(cluster.server("a").init(GROUP)).await.unwrap();
+    cluster.crash("a");
+    std::fs::remove_dir_all(cluster.path("a")).unwrap();
+
+    let a = cluster.start("a").await;
+    assert!(still_pending(a.view_of(&["a"])).await);
+    soon(cluster.server("a").force(GROUP, &[])).await.unwrap();
+    assert_eq!(a.view_of(&["a"]).await.origin, Origin::MayHaveLost);
+}
+
+#[tokio::test]
+async fn one_edit_replaces_every_server_and_keeps_the_data() {
+    let names = ["a", "b", "c", "x", "y", "z"];
+    let mut cluster = Cluster::of(&names).with(|fleet| fleet.group(GROUP, ALL));
+    let old: [Replica; 3] = cluster.form().await;
+    old[0].send_stable(0..100, 100).await;
+    let epoch = old[0].story().view.unwrap().id.epoch;
+
+    // On loopback groups start by themselves. The new servers come first, and must not.
+    cluster.change(|fleet| fleet.group(GROUP, ["x", "y", "z"]));
+    let (x, _y, _z) =
+        (cluster.start("x").await, cluster.start("y").await, cluster.start("z").await);
+    eventually(|| cluster.status("x").needs == Some(Need::Admission)).await;
+    ALL.into_iter().for_each(|name| cluster.reload(name).unwrap());
+
+    assert_eq!(x.view_of(&["x", "y", "z"]).await.id.epoch, epoch);
+    x.story().assert_has("a", 100);
+    for (name, replica) in ALL.into_iter().zip(&old) {
+        replica.until(|story| story.saw("ended")).await;
+        assert!(cluster.server(name).groups().is_empty());
+    }
+}
+
+#[tokio::test]
+async fn delivery_and_the_eviction_timeout_change_while_the_group_runs() {
+    let mut cluster = Cluster::of(&ALL);
+    let [a, _b, c] = cluster.form().await;
+    cluster.change(|fleet| fleet.delivery(GROUP, Delivery::Safe).evict_after_ms(GROUP, 3000));
+    for (turn, name) in (0..).zip(ALL) {
+        assert_eq!(c.story().view.unwrap().configuration.delivery, Delivery::OnReceipt);
+        cluster.reload(name).unwrap();
+        a.send_stable(turn * 10..(turn + 1) * 10, 8).await;
+    }
+    let wanted = cluster.fleet_of("c").configuration(GROUP).unwrap();
+    c.until(move |story| story.view.as_ref().is_some_and(|it| *it.configuration == wanted)).await;
+    a.send_stable(30..40, 8).await;
+    c.story().assert_has("a", 40);
+}
+
+#[tokio::test]
+async fn a_group_that_the_file_leaves_out_runs_on_until_it_is_removed() {
+    let mut cluster = Cluster::of(&["a", "b"]);
+    let with_extra = |cluster: &Cluster, name| {
+        cluster.builder_of(name).group("extra", ["a", "b"]).build().unwrap()
+    };
+    let mut replicas = Vec::new();
+    for name in ["a", "b"] {
+        let server = cluster.boot(name, with_extra(&cluster, name)).await.unwrap();
+        replicas.push(Replica::join(&server, "extra"));
+    }
+    replicas[0].view_of(&["a", "b"]).await;
+    let extra = "extra".parse().unwrap();
+    let early = cluster.server("a").remove(&extra).await;
+    assert!(matches!(early, Err(Error::StillWanted(_))), "{early:?}");
+
+    cluster.reload("a").unwrap();
+    replicas[0].send_stable(0..10, 8).await;
+    cluster.crash("b");
+    let b = cluster.boot("b", cluster.fleet_of("b")).await.unwrap();
+    assert!(b.groups().contains(&extra));
+    let restarted = Replica::join(&b, "extra");
+    restarted.view_of(&["a", "b"]).await;
+    restarted.story().assert_has("a", 10);
+
+    b.remove(&extra).await.unwrap();
+    restarted.until(|story| story.saw("ended")).await;
+    assert!(!b.groups().contains(&extra) && !cluster.path("b/extra.note").exists());
 }
 
 #[tokio::test]
@@ -39,10 +144,9 @@ async fn a_reload_that_needs_a_restart_is_refused_whole() {
     let [a] = cluster.form().await;
     let fleet = || cluster.builder_of("a").group("new", ["a"]);
     for (changed, key) in [
-        (fleet().settings(Settings::default()), "[settings]"),
+        (fleet().settings(Settings { group_budget_mib: 8, ..Settings::default() }), "budget"),
         (fleet().tls_dir("certs"), "[tls]"),
         (fleet().listen("a", "127.0.0.1:1"), "listens on"),
-        (fleet().delivery(GROUP, Delivery::Safe), "groups.g.delivery"),
     ] {
         let error = cluster.server("a").reload(changed.build().unwrap()).unwrap_err();
         assert!(
@@ -75,6 +179,54 @@ async fn forcing_forms_a_group_without_the_servers_that_are_gone() {
     assert_eq!(a.view_of(&["a"]).await.origin, Origin::MayHaveLost);
     a.send_stable(100..101, 100).await;
     a.story().assert_has("a", 101);
+}
+
+#[tokio::test]
+async fn two_primaries_that_meet_both_stop_until_an_operator_discards_one() {
+    let mut cluster = Cluster::of(&ALL).with_proxies();
+    let [a, b, _c] = cluster.form().await;
+    cluster.cut_off("a");
+    a.until(|story| story.saw("minority")).await;
+    let gone = ["b", "c"].map(|name| name.parse().unwrap());
+    soon(cluster.server("a").force(GROUP, &gone)).await.unwrap();
+    b.view_of(&["b", "c"]).await;
+    a.send_stable(0..10, 8).await;
+    b.send_stable(0..10, 8).await;
+
+    cluster.heal();
+    eventually(|| ALL.iter().all(|name| cluster.status(name).needs == Some(Need::Choice))).await;
+    assert!(a.group.try_send(b"").is_err() && b.group.try_send(b"").is_err());
+    assert!(still_pending(b.view_of(&ALL)).await);
+
+    cluster.crash("a");
+    std::fs::remove_dir_all(cluster.path("a")).unwrap();
+    let a = cluster.start("a").await;
+    assert_eq!(a.view_of(&ALL).await.origin, Origin::MayHaveLost);
+    a.story().assert_has("b", 10);
+}
+
+#[tokio::test]
+async fn a_group_that_was_started_again_by_mistake_stops_when_it_meets_the_old_state() {
+    let mut cluster = Cluster::of(&ALL).with_proxies().with(|fleet| fleet.auto_init(false));
+    let (a, _b, c) = (cluster.start("a").await, cluster.start("b").await, cluster.start("c").await);
+    soon(cluster.server("a").init(GROUP)).await.unwrap();
+    c.view_of(&ALL).await;
+    a.send_stable(0..10, 8).await;
+
+    cluster.cut_off("c");
+    let rebuild = async |cluster: &mut Cluster| {
+        ["a", "b"].into_iter().for_each(|name| cluster.crash(name));
+        ["a", "b"].iter().for_each(|name| std::fs::remove_dir_all(cluster.path(name)).unwrap());
+        (cluster.start("a").await, cluster.start("b").await)
+    };
+    let _mistaken = rebuild(&mut cluster).await;
+    soon(cluster.server("a").init(GROUP)).await.unwrap();
+    cluster.heal();
+    eventually(|| ALL.iter().all(|name| cluster.status(name).needs == Some(Need::Choice))).await;
+
+    let (a, _b) = rebuild(&mut cluster).await;
+    assert_eq!(a.view_of(&ALL).await.origin, Origin::MayHaveLost);
+    a.story().assert_has("a", 10);
 }
 
 #[tokio::test]

@@ -11,7 +11,6 @@ mod voter;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tracing::{error, warn};
 
@@ -69,8 +68,8 @@ impl Recovery {
     }
 
     /// This server's file has changed. An `init` was about the roster in the old one.
-    pub fn handle_reload(&mut self, now: Time) {
-        self.orders.init(now);
+    pub fn handle_reload(&mut self) {
+        self.orders.withdraw_init();
         self.survey.hurry();
     }
 
@@ -102,6 +101,7 @@ impl Recovery {
     pub fn conclude(&mut self) {
         self.voter.release();
         (self.founder, self.split) = (None, None);
+        self.orders.withdraw_init();
         self.orders.forget_force();
     }
 
@@ -247,7 +247,7 @@ impl Recovery {
     fn meet_primary(&mut self, cx: &Context, own: &Standing, view: Arc<View>) -> Option<Demand> {
         // The group was started or forced as if this server's state did not exist. To follow it
         // would throw away what may be the only copy.
-        if let Some(state) = own.state.filter(|_| own.identity() != Some(view.identity))
+        if let Some(state) = own.state.filter(|_| own.has_state_of_other_than(view.identity))
             && view.configuration.lists(cx.server())
         {
             self.split = None;
@@ -300,21 +300,15 @@ impl Recovery {
         (waits, self.split.map(|_| Need::Choice).or(need))
     }
 
-    pub fn init(
-        &mut self,
-        cx: &mut Context,
-        own: &Standing,
-        within: Duration,
-    ) -> Result<(), InitError> {
+    pub fn init(&mut self, cx: &mut Context, own: &Standing) -> Result<(), InitError> {
         let noted = self.survey.answers().filter(|(_, it)| it.note.is_some()).map(|(it, _)| it);
         let own_note = own.note.as_ref().map(|_| cx.server());
         if let Some(server) =
             own_note.into_iter().chain(noted).chain(self.survey.strangers()).next()
         {
-            self.orders.init(cx.now);
             return Err(InitError::Remembered(server.clone()));
         }
-        self.orders.init(cx.now + within);
+        self.orders.init(cx.now);
         Ok(())
     }
 

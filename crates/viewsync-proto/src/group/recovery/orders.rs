@@ -53,9 +53,12 @@ impl Orders {
         }
     }
 
-    /// With a moment that has passed, this takes the order back.
-    pub fn init(&mut self, until: Time) {
-        self.init_until = until;
+    pub fn withdraw_init(&mut self) {
+        self.init_until = Time::default();
+    }
+
+    pub fn init(&mut self, now: Time) {
+        self.init_until = now + ORDER_LASTS;
     }
 
     pub fn force(&mut self, now: Time, force: Force) {

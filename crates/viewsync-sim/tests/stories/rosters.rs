@@ -1,0 +1,206 @@
+//! Operators edit files, well and badly, and servers come back with old ones.
+
+use viewsync_proto::{Configuration, Delivery, Need, Origin, Phase, Why};
+use viewsync_sim::{Disk, MS, Path, SECOND};
+
+use crate::stage::Stage;
+
+/// A group of three that has moved to three other servers in one edit.
+fn moved() -> (Stage, [usize; 3], [usize; 3]) {
+    let (mut stage, old, new) = Stage::with_spares();
+    stage.edit(&new);
+    stage.until_view_of(&new);
+    stage.wait(SECOND);
+    (stage, old, new)
+}
+
+#[test]
+fn one_edit_replaces_every_server_and_the_new_ones_catch_up_before_any_old_one_goes() {
+    let (mut stage, old @ [a, ..], new @ [x, ..]) = Stage::with_spares::<3, 3>();
+    let (sale, first) = (stage.send_until_stable(a), stage.view());
+    stage.edit(&new);
+    stage.until_view_of(&new);
+
+    assert!(stage.has(x, sale));
+    assert_eq!((stage.view().id.epoch, stage.view().identity), (first.id.epoch, first.identity));
+    assert!(stage.views().iter().any(|view| view.len() == 6), "{:?}", stage.views());
+    stage.until(|stage| old.iter().all(|&server| stage.app(server, 0).is_none()));
+}
+
+#[test]
+fn a_dead_server_is_replaced_without_its_help() {
+    let (mut stage, [a, b, c], [x]) = Stage::with_spares();
+    stage.vanish(c);
+    stage.edit(&[a, b, x]);
+    stage.until_view_of(&[a, b, x]);
+    stage.until(|stage| !stage.servers_on(&stage.view().configuration).contains(&c));
+
+    // It comes back with the new file and its old note, finds out, and goes.
+    stage.start(c, Disk::Kept);
+    stage.until(|stage| stage.app(c, 0).is_none());
+}
+
+#[test]
+fn a_group_shrinks_to_one_server_and_loses_nothing() {
+    let (mut stage, [a, _, c]) = Stage::of();
+    let sale = stage.send_until_stable(a);
+    stage.edit(&[c]);
+    stage.until_view_of(&[c]);
+    assert_eq!(stage.servers_on(&stage.view().configuration), [c]);
+    assert!(stage.has(c, sale) && stage.view().origin == Origin::NothingLost);
+}
+
+#[test]
+fn a_name_that_nobody_answers_to_changes_nothing() {
+    let (mut stage, [a, b, _], [typo]) = Stage::with_spares();
+    stage.vanish(typo);
+    stage.edit(&[a, b, typo]);
+    stage.wait(30 * SECOND);
+    assert_eq!(stage.views().len(), 1);
+    let waits = stage.status(a, 0).unwrap().move_waits_for;
+    assert_eq!(stage.named(&waits), [(typo, Why::NotJoined)]);
+}
+
+#[test]
+fn one_member_with_the_old_file_delays_a_change_of_settings_and_nothing_else() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    let safe = Configuration { delivery: Delivery::Safe, ..stage.first_file(0) };
+    [a, b].into_iter().for_each(|server| stage.set_file(server, 0, Some(safe.clone())));
+    stage.wait(10 * SECOND);
+    stage.send_until_stable(c);
+    assert_eq!(stage.views().len(), 1);
+    let waits = stage.status(a, 0).unwrap().move_waits_for;
+    assert_eq!(stage.named(&waits), [(c, Why::FileDiffers)]);
+
+    stage.set_file(c, 0, Some(safe));
+    stage.until(|stage| stage.view().configuration.delivery == Delivery::Safe);
+    stage.send_until_stable(c);
+}
+
+#[test]
+fn one_wrong_file_neither_makes_a_primary_nor_holds_up_recovery() {
+    let (mut stage, everyone @ [a, b, c], [absent]) = Stage::with_spares();
+    stage.vanish(absent);
+    stage.isolate(a);
+    stage.set_roster(a, 0, &[a]);
+    stage.restart(a, Disk::Kept);
+    stage.wait(10 * SECOND);
+    assert_eq!(stage.views().last().unwrap(), &[b, c]);
+
+    stage.set_roster(a, 0, &[a, absent]);
+    stage.heal();
+    everyone.into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+    stage.until_view_of(&everyone);
+}
+
+#[test]
+fn retired_servers_that_come_back_with_old_files_found_nothing() {
+    for disk in [Disk::Kept, Disk::Empty] {
+        let (mut stage, old, new) = moved();
+        stage.set_paths(&old, &new, Path::Cut);
+        for server in old {
+            stage.set_roster(server, 0, &old);
+            stage.restart(server, disk);
+        }
+        let views = stage.views().len();
+        stage.wait(30 * SECOND);
+        assert_eq!(stage.views().len(), views);
+    }
+}
+
+#[test]
+fn one_old_note_among_wiped_servers_with_old_files_founds_nothing() {
+    let (mut stage, old @ [a, b, c], new) = Stage::with_spares::<3, 3>();
+    stage.vanish(a);
+    stage.edit(&new);
+    stage.until_view_of(&new);
+    stage.set_paths(&old, &new, Path::Cut);
+    old.into_iter().for_each(|server| stage.set_roster(server, 0, &old));
+    stage.start(a, Disk::Kept);
+    [b, c].into_iter().for_each(|server| stage.restart(server, Disk::Empty));
+    stage.wait(30 * SECOND);
+    assert_eq!(stage.status(a, 0).unwrap().needs, Some(Need::Force));
+}
+
+#[test]
+fn files_that_name_new_servers_stop_an_old_roster_whose_disks_have_forgotten_them() {
+    let (mut stage, old @ [a, b, c], [x, y]) = Stage::with_spares();
+    // The first sleeps through it all, and so wakes up as the only one that remembers anything.
+    stage.isolate(a);
+    stage.until_view_of(&[b, c]);
+    stage.edit(&[a, b, c, x, y]);
+    stage.until_view_of(&[b, c, x, y]);
+    for (crashed, left) in [(b, &[c, x, y][..]), (c, &[x, y])] {
+        stage.crash(crashed);
+        stage.until_view_of(left);
+    }
+    stage.heal();
+    stage.set_paths(&old, &[x, y], Path::Cut);
+    [b, c].into_iter().for_each(|server| stage.start(server, Disk::Empty));
+    stage.wait(30 * SECOND);
+    assert_eq!(stage.views().last().unwrap().len(), 2);
+
+    stage.heal();
+    stage.until_view_of(&[a, b, c, x, y]);
+}
+
+#[test]
+fn a_member_that_slept_through_a_move_is_found_by_servers_that_it_never_knew() {
+    let (mut stage, [a, b, c], [x, y]) = Stage::with_spares();
+    stage.isolate(a);
+    stage.until_view_of(&[b, c]);
+    [b, c, x, y].into_iter().for_each(|server| stage.set_roster(server, 0, &[a, x, y]));
+    stage.until_view_of(&[x, y]);
+    [b, c].into_iter().for_each(|server| stage.vanish(server));
+    stage.heal();
+    stage.until_view_of(&[a, x, y]);
+}
+
+#[test]
+fn a_sole_survivor_that_was_forced_on_can_be_given_new_servers() {
+    let (mut stage, [a, b, c], [x, y]) = Stage::with_spares();
+    [b, c].into_iter().for_each(|server| stage.vanish(server));
+    stage.wait(5 * SECOND);
+    assert!(stage.force(a, 0, &[b, c]));
+    stage.until_view_of(&[a]);
+    stage.edit(&[a, x, y]);
+    stage.until_view_of(&[a, x, y]);
+}
+
+#[test]
+fn a_force_is_not_used_for_a_roster_that_it_was_not_given_for() {
+    let (mut stage, old @ [a, b, c], [x]) = Stage::with_spares();
+    // A new server is forced while it waits for the others, which turn out to be well.
+    stage.set_paths(&old, &[x], Path::Cut);
+    stage.set_roster(x, 0, &[a, b, c, x]);
+    stage.wait(100 * MS);
+    assert!(stage.force(x, 0, &[]));
+    stage.set_roster(x, 0, &[x]);
+    stage.wait(10 * SECOND);
+    assert_eq!(stage.status(x, 0).unwrap().phase, Phase::Seeking);
+}
+
+#[test]
+fn one_order_starts_a_group_once_whichever_majorities_form() {
+    let mut stage = Stage::unstarted(5);
+    let [a, b, c, d, e] = [0, 1, 2, 3, 4];
+    stage.set_paths(&[a, b, c], &[d, e], Path::Cut);
+    stage.wait(10 * SECOND);
+    assert!(stage.views().is_empty());
+
+    // The third confirms, and is cut off before it hears that the group has started.
+    assert!(stage.init(a, 0));
+    stage.until_it(a, "installed a view");
+    stage.set_paths(&[a, b], &[c], Path::Cut);
+    stage.until_view_of(&[a, b]);
+
+    // Even a second order does not start it again with the other two.
+    stage.set_paths(&[c], &[d, e], Path::Open);
+    stage.wait(3 * SECOND);
+    assert!(stage.init(d, 0));
+    stage.wait(10 * SECOND);
+    assert_eq!(stage.history(0).last().unwrap().members.len(), 2);
+
+    stage.heal();
+    stage.until_view_of(&[a, b, c, d, e]);
+}
