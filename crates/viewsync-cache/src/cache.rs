@@ -2,30 +2,37 @@
 
 use std::fmt::Write;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
-use futures_util::future::try_join_all;
-use tokio::sync::{mpsc, oneshot};
+use bytes::Bytes;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 use viewsync::Server;
 
+use crate::atlas::{Atlas, Holding};
 use crate::dialback::Dialback;
-use crate::layout::Layout;
+use crate::directory::Directory;
+use crate::layout::GroupSettings;
 use crate::metrics::Metrics;
-use crate::op::{Reply, error};
+use crate::opening::OpenedFiles;
 use crate::peers::Peers;
-use crate::pipeline::Traffic;
-use crate::queue::{self, Job};
+use crate::plan::Planner;
+use crate::replica::{Pending, at_once};
 use crate::shard::Shard;
-use crate::unread::{Account, Unread};
-use crate::wire::{Request, Route};
+use crate::stay;
+use crate::survey::Surveyor;
+use crate::unread::Unread;
+use crate::wire::{Answer, Question, Route};
+
+const SURVEY_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Cache {
     pub server: Server,
-    pub layout: Layout,
-    /// In the order of the layout's groups.
-    shards: Vec<Arc<Shard>>,
-    /// For each shard, and each kind of [`Traffic`]. What clients may have in flight bounds them.
-    queues: Vec<[mpsc::UnboundedSender<Job>; 2]>,
+    surveyor: Arc<Surveyor>,
+    opened: OpenedFiles,
+    directory: watch::Sender<Arc<Directory>>,
     pub metrics: Arc<Metrics>,
     pub dialback: Arc<Dialback>,
     pub unread: Arc<Unread>,
@@ -34,68 +41,128 @@ pub struct Cache {
 }
 
 impl Cache {
-    pub fn new(server: Server, metrics: Arc<Metrics>) -> anyhow::Result<Cache> {
-        let layout = Layout::of(&server.fleet())?;
-        let dialback = Arc::new(Dialback::new(server.clone()));
-        let peers = Arc::new(Peers::new(server.clone(), dialback.clone(), layout.fingerprint));
-        let shards: Vec<_> = (layout.groups.iter())
-            .map(|(name, _)| {
-                Arc::new(Shard::new(name.clone(), server.clone(), peers.clone(), metrics.clone()))
-            })
-            .collect();
-        let start_queue = |shard: &Arc<Shard>| {
-            let (shard, (jobs, inbox)) = (shard.clone(), mpsc::unbounded_channel());
-            tokio::spawn(async move { queue::run(&shard, inbox).await });
-            jobs
-        };
-        let queues = shards.iter().map(|shard| [shard; 2].map(start_queue)).collect();
-        let (unread, unread_by_servers) = Default::default();
-        Ok(Cache { server, layout, shards, queues, metrics, dialback, unread, unread_by_servers })
-    }
-
-    /// Returns only if this server cannot go on.
-    pub async fn run(&self) -> anyhow::Result<()> {
-        let shards =
-            self.shards.iter().zip(&self.layout.groups).map(|(shard, (name, settings))| {
-                let (shard, settings, layout) =
-                    (shard.clone(), settings.clone(), self.layout.fingerprint);
-                let task = tokio::spawn(async move { shard.run(settings, layout).await });
-                async move { task.await?.with_context(|| format!("in group {name}")) }
-            });
-        try_join_all(shards).await.map(drop)
-    }
-
-    pub fn shard(&self, group: &[u8]) -> Option<&Arc<Shard>> {
-        self.shards.iter().find(|shard| shard.name.as_bytes() == group)
-    }
-
-    pub fn submit(
-        &self,
-        request: Request,
-        traffic: Traffic,
-        account: Arc<Account>,
-    ) -> oneshot::Receiver<Reply> {
-        let (client, reply) = oneshot::channel();
-        match self.layout.group_of(&request.key) {
-            Some(group) => {
-                drop(self.queues[group][traffic as usize].send(Job::new(request, account, client)))
+    pub fn new(
+        server: Server,
+        atlas: Arc<Atlas>,
+        opened: OpenedFiles,
+        metrics: Arc<Metrics>,
+    ) -> anyhow::Result<Cache> {
+        for (group, note) in server.status().notes {
+            if let Some(note) = note.filter(|note| note.configuration.lists(server.name())) {
+                let share = GroupSettings::agreed(&note.configuration)?.share;
+                let is_open = opened.has(&group, note.identity);
+                let holding = Holding { share, is_open, obstacle: None };
+                atlas.record_holding(server.name(), &group, Some(holding));
             }
-            None => drop(client.send(error("ERR no group has a prefix that this key starts with"))),
         }
-        reply
+        let dialback = Arc::new(Dialback::new(server.clone(), atlas.clone()));
+        let peers = Arc::new(Peers::new(server.clone(), dialback.clone()));
+        let surveyor = Arc::new(Surveyor { server: server.clone(), peers, atlas });
+        let (directory, unread, unread_by_servers) = Default::default();
+        Ok(Cache {
+            server,
+            surveyor,
+            opened,
+            directory,
+            metrics,
+            dialback,
+            unread,
+            unread_by_servers,
+        })
+    }
+
+    /// Follows the fleet file and the other servers. Returns only if this server cannot go on.
+    pub async fn run(&self) -> anyhow::Result<()> {
+        let (mut fleets, mut atlas) = (self.server.watch_fleet(), self.surveyor.atlas.watch());
+        let (surveyed, mut has_surveyed) = watch::channel(false);
+        let mut tasks = JoinSet::new();
+        tasks.spawn(keep_surveying(self.surveyor.clone(), surveyed));
+        loop {
+            self.update(*has_surveyed.borrow_and_update(), &mut tasks)?;
+            tokio::select! {
+                _ = fleets.changed() => {}
+                _ = atlas.changed() => {}
+                _ = has_surveyed.changed() => {}
+                Some(ended) = tasks.join_next() => ended??,
+            }
+        }
+    }
+
+    /// A server's own file is believed only once the others have been asked. Until then it joins no
+    /// group, and forwards to none, that it does not know to exist.
+    fn update(
+        &self,
+        has_surveyed: bool,
+        tasks: &mut JoinSet<anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
+        let atlas = &self.surveyor.atlas;
+        if let Err(error) = Planner(atlas.clone()).revise(&self.server, has_surveyed)
+            && !matches!(error.downcast_ref(), Some(viewsync::Error::Stopped))
+        {
+            tracing::error!("cannot ask the groups for the keys that they hold: {error:#}");
+        }
+        let (known, fleet) = (atlas.groups(self.server.name()), self.server.fleet());
+        let start = |group| {
+            let shard = Arc::new(Shard::new(group, self.surveyor.clone()));
+            let (own, metrics, opened) = (shard.clone(), self.metrics.clone(), self.opened.clone());
+            tasks.spawn(async move {
+                tokio::select! {
+                    () = own.watch_from_outside() => Ok(()),
+                    ended = stay::run(&own, &metrics, &opened) => {
+                        ended.with_context(|| format!("in group {}", own.name))
+                    }
+                }
+            });
+            shard
+        };
+        let next = self.directory.borrow().updated(known, has_surveyed.then_some(&fleet), start)?;
+        self.directory.send_replace(Arc::new(next));
+        Ok(())
+    }
+
+    /// Waits only while this server is starting, and has not yet heard where these keys are.
+    pub async fn directory_for(&self, keys: &[Bytes]) -> Arc<Directory> {
+        loop {
+            let directory = self.directory.borrow().clone();
+            if directory.can_place(keys) {
+                return directory;
+            }
+            let _ = self.directory.subscribe().wait_for(|it| it.can_place(keys)).await;
+        }
+    }
+
+    pub fn shard(&self, group: &[u8]) -> Option<Arc<Shard>> {
+        self.directory.borrow().shard(str::from_utf8(group).ok()?).cloned()
+    }
+
+    /// Answers another server.
+    pub fn answer(&self, group: Option<&str>, question: Question) -> Pending {
+        match (group.and_then(|group| self.shard(group.as_bytes())), question) {
+            (_, Question::Report { addresses }) => {
+                at_once(Answer::Report(self.surveyor.report(addresses)))
+            }
+            (Some(shard), question) => shard.answer(question),
+            (None, _) => at_once(Answer::Retry),
+        }
     }
 
     /// The text of `INFO`.
     pub fn info(&self) -> String {
-        let (mut groups, mut loading, mut used) = (String::new(), false, 0);
-        for shard in &self.shards {
+        let (mut groups, mut loading, mut used) =
+            (String::new(), !self.directory.borrow().is_complete(), 0);
+        let directory = self.directory.borrow().clone();
+        for shard in directory.shards() {
             let held = shard.replica();
             let Some(replica) = held.as_ref() else { continue };
             let (state, view, members) = match replica.route() {
                 Route::Loading => ("loading", 0, 0),
                 Route::Minority => ("minority", 0, 0),
                 Route::Primary(view) => {
-                    let state = if replica.state.halted { "halted" } else { "serving" };
+                    let state = match replica.state.share {
+                        _ if replica.state.halted || replica.rivalry.is_some() => "halted",
+                        Some(_) => "serving",
+                        None => "opening",
+                    };
                     (state, view.id.number, view.members.len())
                 }
             };
@@ -118,5 +185,14 @@ impl Cache {
             std::process::id(),
             u8::from(loading),
         )
+    }
+}
+
+async fn keep_surveying(surveyor: Arc<Surveyor>, done: watch::Sender<bool>) -> anyhow::Result<()> {
+    let mut fleets = surveyor.server.watch_fleet();
+    loop {
+        surveyor.survey().await;
+        done.send_if_modified(|done| !std::mem::replace(done, true));
+        let _ = timeout(SURVEY_EVERY, fleets.changed()).await;
     }
 }

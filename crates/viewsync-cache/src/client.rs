@@ -83,10 +83,11 @@ impl Client {
     /// Pipelined commands run side by side, except that those for one key keep their order.
     async fn start(&mut self, name: &'static str, keys: &[Bytes], op: Op) -> Reply {
         let (metrics, began) = (self.cache.metrics.clone(), Instant::now());
+        let directory = self.cache.directory_for(keys).await;
         let (traffic, places) = self.pipeline.admit(keys, op.is_read()).await;
         let submit = |key: &Bytes| {
             let request = Request { key: key.clone(), op: op.clone() };
-            self.cache.submit(request, traffic, self.account.clone())
+            directory.submit(request, traffic, self.account.clone())
         };
         let replies = keys.iter().map(submit).collect();
         Reply::later(async move {
@@ -104,17 +105,12 @@ impl Client {
     }
 
     fn answer_peer(&self, question: &[u8]) -> Reply {
-        let asked = postcard::from_bytes::<(u64, u64, &str, Question)>(question).ok();
-        let Some((tag, shard, question)) = asked.and_then(|(layout, tag, group, question)| {
-            let shard = self.cache.shard(group.as_bytes())?;
-            (layout == self.cache.layout.fingerprint).then_some((tag, shard, question))
-        }) else {
-            return Value::error(
-                "ERR not from a server with the same groups, prefixes and on_loss",
-            )
-            .into();
+        let Ok((tag, group, question)) =
+            postcard::from_bytes::<(u64, Option<&str>, Question)>(question)
+        else {
+            return Value::error("ERR not a question that this version understands").into();
         };
-        let (pending, answered) = (shard.answer(question), self.answered.clone());
+        let (pending, answered) = (self.cache.answer(group, question), self.answered.clone());
         let account = self.server_account.clone();
         tokio::spawn(async move {
             let answer = timeout(PATIENCE, pending).await.unwrap_or(Answer::Lost);

@@ -1,7 +1,8 @@
 //! How a server on the client port is told from a client, with no secret to configure.
 //!
-//! A server is whoever listens at its `client` address in the fleet file, with the certificate for
-//! that host if the fleet has TLS. So a caller presents a key that it made up (`PEERAUTH`), and the
+//! A server is whoever listens at its `client` address in the fleet file (this server's, or that of
+//! a server which it lists), with the certificate for that host if the fleet has TLS.
+//! So a caller presents a key that it made up (`PEERAUTH`), and the
 //! callee dials the named server's address to ask for the hash of that key (`PEERHASH`). Anybody may
 //! know the hash, which is remembered, so that later connections need no call back.
 
@@ -15,10 +16,12 @@ use ring::{hmac, rand};
 use viewsync::{Name, Server};
 use viewsync_resp::Value;
 
+use crate::atlas::Atlas;
 use crate::peer_socket::{self, Socket};
 
 pub struct Dialback {
     server: Server,
+    atlas: Arc<Atlas>,
     /// Lives as long as this process. Each peer is shown another key, so it cannot pose as us.
     secret: hmac::Key,
     callers: Mutex<HashMap<Name, Arc<Caller>>>,
@@ -34,10 +37,10 @@ struct Caller {
 }
 
 impl Dialback {
-    pub fn new(server: Server) -> Dialback {
+    pub fn new(server: Server, atlas: Arc<Atlas>) -> Dialback {
         let secret = hmac::Key::generate(hmac::HMAC_SHA256, &rand::SystemRandom::new());
         let secret = secret.expect("the operating system has randomness");
-        Dialback { server, secret, callers: Mutex::default() }
+        Dialback { server, atlas, secret, callers: Mutex::default() }
     }
 
     /// Connects to a peer as this server. The round trip also shows that the peer is there, before a
@@ -45,7 +48,9 @@ impl Dialback {
     pub async fn connect(&self, peer: &Name) -> anyhow::Result<Box<dyn Socket>> {
         let key = hmac::sign(&self.secret, peer.as_bytes());
         let claim = [b"PEERAUTH", self.server.name().as_bytes(), key.as_ref()];
-        Ok(peer_socket::open(&self.server.fleet(), peer, &claim).await?.0)
+        let fleet = self.server.fleet();
+        let address = self.atlas.addresses(&fleet).remove(peer).context("no `client` address")?;
+        Ok(peer_socket::open(&fleet, &address, &claim).await?.0)
     }
 
     /// The hash of the key that this server presents to that one.
@@ -56,8 +61,9 @@ impl Dialback {
     /// Succeeds if `key` is what the server of this name presents to this one.
     pub async fn verify(&self, name: &[u8], key: &[u8]) -> anyhow::Result<()> {
         let (fleet, claimed_at, hash) = (self.server.fleet(), Instant::now(), hash_of(key));
-        let spec = str::from_utf8(name).ok().and_then(|name| fleet.server(name));
-        let name = &spec.context("this server's fleet file has no such server")?.name;
+        let addresses = self.atlas.addresses(&fleet);
+        let listed = str::from_utf8(name).ok().and_then(|name| addresses.get_key_value(name));
+        let (name, address) = listed.context("this server's fleet file has no such server")?;
         let caller = self.callers.lock().unwrap().entry(name.clone()).or_default().clone();
         let is_proved = || *caller.hash.lock().unwrap() == hash;
         if is_proved() {
@@ -68,7 +74,7 @@ impl Dialback {
         if !is_proved() && called_at.is_none_or(|at| at <= claimed_at) {
             let began = Instant::now();
             let question = [b"PEERHASH", self.server.name().as_bytes()];
-            let answered = peer_socket::open(&fleet, name, &question).await;
+            let answered = peer_socket::open(&fleet, address, &question).await;
             *called_at = Some(began);
             let (_, answer) = answered.context("its `client` address cannot be called back")?;
             let Value::Bulk(theirs) = answer else {

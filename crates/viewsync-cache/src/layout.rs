@@ -1,11 +1,16 @@
 //! Which group holds a key, and which member owns it.
+//!
+//! The fleet file gives each group a prefix. From all of those comes each group's [`Share`] of the
+//! keys, which is written into the group's configuration when it first starts and never changes.
 
-use anyhow::{Context, bail};
+use std::collections::BTreeMap;
+
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
-use viewsync::{Fleet, Name};
+use viewsync::{Configuration, GroupSpec, Name, toml};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// A group's `[groups.NAME.app]` table in the fleet file.
+/// A group's `app` table.
 #[derive(Clone, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct GroupSettings {
@@ -13,6 +18,8 @@ pub struct GroupSettings {
     pub prefix: String,
     pub max_memory_mib: usize,
     pub on_loss: OnLoss,
+    /// Not for operators to write: [`crate::plan`] fills it in.
+    pub share: Share,
 }
 
 /// What a group does when it is formed anew and may have lost data.
@@ -25,42 +32,70 @@ pub enum OnLoss {
 
 impl Default for GroupSettings {
     fn default() -> GroupSettings {
-        GroupSettings { prefix: String::new(), max_memory_mib: 1024, on_loss: OnLoss::Halt }
+        let (prefix, share) = Default::default();
+        GroupSettings { prefix, max_memory_mib: 1024, on_loss: OnLoss::Halt, share }
     }
 }
 
-/// The groups of a fleet. Keys never move between them, so this is fixed while the cache runs.
-pub struct Layout {
-    /// Longest prefix first, then by name.
-    pub groups: Vec<(Name, GroupSettings)>,
-    /// The same on any two servers that put every key in the same group, and halt the same groups.
-    /// Each member decides to halt by itself, so one that carried on would sell lost seats again.
-    pub fingerprint: u64,
-}
-
-impl Layout {
-    pub fn of(fleet: &Fleet) -> anyhow::Result<Layout> {
-        let mut groups: Vec<(Name, GroupSettings)> = Vec::new();
-        for group in fleet.groups() {
-            let settings = group.app.clone().try_into();
-            let settings = settings.with_context(|| format!("in [groups.{}.app]", group.name))?;
-            groups.push((group.name.clone(), settings));
-        }
-        groups.sort_by_key(|(name, settings)| (!settings.prefix.len(), name.clone()));
-        if groups.is_empty() {
-            bail!("the fleet file has no groups to keep keys in");
-        }
-        let agreed: Vec<_> =
-            groups.iter().map(|(name, it)| (name, &it.prefix, it.on_loss)).collect();
-        Ok(Layout { fingerprint: xxh3_64(&postcard::to_stdvec(&agreed)?), groups })
+impl GroupSettings {
+    /// What a fleet asks for.
+    pub fn wanted(group: &GroupSpec) -> anyhow::Result<GroupSettings> {
+        group.app.clone().try_into().with_context(|| format!("in [groups.{}.app]", group.name))
     }
 
-    /// The key's place in [`Layout::groups`].
-    pub fn group_of(&self, key: &[u8]) -> Option<usize> {
-        let prefix = |place: usize| self.groups[place].1.prefix.as_bytes();
-        let first = (0..self.groups.len()).find(|&place| key.starts_with(prefix(place)))?;
-        let rivals = || (first..self.groups.len()).filter(|&place| prefix(place) == prefix(first));
-        rivals().nth(hash(key, b"group") % rivals().count())
+    /// What a group's members have agreed on.
+    pub fn agreed(configuration: &Configuration) -> anyhow::Result<GroupSettings> {
+        toml::from_str(str::from_utf8(&configuration.app)?).context("the agreed `app` table")
+    }
+}
+
+/// The keys that one group holds. The default is all of them.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Share {
+    pub prefix: String,
+    /// Longer prefixes, whose keys other groups hold.
+    except: Vec<String>,
+    /// Groups with the same prefix divide its keys by hash. This many come before this group in
+    /// the order of their names, and this many after.
+    before: usize,
+    after: usize,
+}
+
+impl Share {
+    /// The share of one of these groups, which are given with their prefixes.
+    pub fn of(group: &Name, prefixes: &BTreeMap<Name, String>) -> Share {
+        let prefix = prefixes[group].clone();
+        let alike = prefixes.iter().filter(|(_, other)| **other == prefix).map(|(name, _)| name);
+        let longer = prefixes.values().filter(|it| it.starts_with(&prefix) && **it != prefix);
+        let mut except: Vec<String> = longer.cloned().collect();
+        except.sort();
+        except.dedup_by(|next, kept| next.starts_with(kept.as_str()));
+        let before = alike.clone().filter(|name| *name < group).count();
+        let after = alike.filter(|name| *name > group).count();
+        Share { prefix, except, before, after }
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.covers(key) && hash(key, b"group") % self.parts() == self.before
+    }
+
+    /// Whether the key belongs to this group or to another with the same prefix.
+    fn covers(&self, key: &[u8]) -> bool {
+        let has = |prefix: &String| key.starts_with(prefix.as_bytes());
+        has(&self.prefix) && !self.except.iter().any(has)
+    }
+
+    /// Whether some key may be in both.
+    pub fn overlaps(&self, other: &Share) -> bool {
+        if self.prefix == other.prefix {
+            self.parts() != other.parts() || self.before == other.before
+        } else {
+            self.covers(other.prefix.as_bytes()) || other.covers(self.prefix.as_bytes())
+        }
+    }
+
+    fn parts(&self) -> usize {
+        self.before + 1 + self.after
     }
 }
 
@@ -73,4 +108,56 @@ pub fn owner_of(key: &[u8], members: usize) -> usize {
 /// The same on every machine, and unrelated for different purposes.
 pub fn hash(key: &[u8], purpose: &[u8]) -> usize {
     xxh3_64_with_seed(key, xxh3_64(purpose)) as u32 as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PREFIXES: [&str; 5] = ["", "a", "ab", "abc", "b"];
+
+    /// Every way to give prefixes to up to three groups.
+    fn layouts() -> impl Iterator<Item = Vec<Share>> {
+        (0..6usize.pow(3)).map(|choice| {
+            let groups = ["g", "h", "i"].into_iter().zip([choice % 6, choice / 6 % 6, choice / 36]);
+            let prefixes: BTreeMap<Name, String> = groups
+                .filter_map(|(name, it)| Some((name.parse().ok()?, PREFIXES.get(it)?.to_string())))
+                .collect();
+            prefixes.keys().map(|group| Share::of(group, &prefixes)).collect()
+        })
+    }
+
+    fn keys() -> Vec<String> {
+        PREFIXES.iter().flat_map(|prefix| (0..40).map(move |it| format!("{prefix}{it}"))).collect()
+    }
+
+    #[test]
+    fn one_layout_gives_a_key_to_one_group_with_the_longest_prefix() {
+        for shares in layouts() {
+            for key in keys() {
+                let matching = shares.iter().filter(|it| key.starts_with(&it.prefix));
+                let longest = matching.map(|it| it.prefix.len()).max();
+                let holders = shares.iter().filter(|it| it.contains(key.as_bytes()));
+                assert!(holders.map(|it| it.prefix.len()).eq(longest), "{key} in {shares:?}");
+            }
+            for (place, share) in shares.iter().enumerate() {
+                assert!(!shares[..place].iter().any(|other| other.overlaps(share)), "{shares:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn shares_from_any_two_layouts_overlap_if_they_have_a_key_in_common() {
+        let (keys, mut shares) = (keys(), Vec::new());
+        for share in layouts().flatten() {
+            if !shares.contains(&share) {
+                shares.push(share);
+            }
+        }
+        for (one, other) in shares.iter().flat_map(|one| shares.iter().map(move |it| (one, it))) {
+            let is_in_both = |key: &[u8]| one.contains(key) && other.contains(key);
+            let have_a_key = keys.iter().any(|key| is_in_both(key.as_bytes()));
+            assert!(one.overlaps(other) || !have_a_key, "{one:?} and {other:?}");
+        }
+    }
 }

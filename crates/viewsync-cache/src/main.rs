@@ -3,24 +3,31 @@
 //!
 //! To see how the library is used, read [`replica`]: it is the whole recipe. [`state`] has the
 //! messages and snapshots, [`queue`] gathers requests into batches, and [`shard`] sees a batch
-//! through view changes. The rest is Redis.
+//! through view changes. [`layout`], [`plan`] and [`opening`] keep each key in one group, whatever
+//! operators do. The rest is Redis.
 
+mod atlas;
 mod cache;
 mod client;
 mod command;
 mod dialback;
+mod directory;
 mod layout;
 mod ledger;
 mod metrics;
 mod op;
+mod opening;
 mod peer_socket;
 mod peers;
 mod pipeline;
+mod plan;
 mod queue;
 mod replica;
 mod shard;
 mod state;
+mod stay;
 mod store;
+mod survey;
 mod tentative;
 mod unread;
 mod wire;
@@ -34,10 +41,12 @@ use viewsync::{Plaintext, Server};
 use viewsync_ops::{DevArgs, ServeArgs};
 use viewsync_resp::{Gate, Limits, Listener, Security};
 
+use crate::atlas::Atlas;
 use crate::cache::Cache;
 use crate::client::Client;
-use crate::layout::Layout;
 use crate::metrics::Metrics;
+use crate::opening::OpenedFiles;
+use crate::plan::Planner;
 
 /// A request makes over a dozen small allocations, which were a sixth of its cost with glibc's.
 #[global_allocator]
@@ -74,10 +83,11 @@ async fn serve(mut args: ServeArgs, client_listen: Option<String>) -> anyhow::Re
     let dir = args.data_dir.get_or_insert(args.fleet.with_file_name("data").join(&args.name));
     try_writing(dir)
         .with_context(|| format!("cannot write to {}: give a --data-dir", dir.display()))?;
-    let service = args.start().await?;
+    let (opened, atlas) = (OpenedFiles(dir.clone()), Arc::new(Atlas::default()));
+    let service = args.start_with(Arc::new(Planner(atlas.clone()))).await?;
     let server = service.server().clone();
     let metrics = Arc::new(service.operations().register_metrics(Metrics::register));
-    let cache = Arc::new(Cache::new(server.clone(), metrics.clone())?);
+    let cache = Arc::new(Cache::new(server.clone(), atlas, opened, metrics.clone())?);
 
     let address =
         client_listen.or(server.fleet().server(server.name()).and_then(|s| s.client.clone()));
@@ -119,9 +129,6 @@ async fn follow_reloads(cache: &Cache, gate: Gate) {
     while fleets.changed().await.is_ok() {
         if let Err(error) = security(&cache.server).and_then(|new| Ok(gate.replace(new)?)) {
             tracing::error!(%error, "the client port keeps its old token");
-        }
-        if !Layout::of(&cache.server.fleet()).is_ok_and(|new| new.groups == cache.layout.groups) {
-            tracing::error!("a reload cannot change the cache's groups or their `app` tables");
         }
     }
 }

@@ -79,16 +79,15 @@ impl Metrics {
         self.errors.get_or_create(&[("code", code.to_owned())]).inc_by(count as u64);
     }
 
-    pub fn group(&self, name: &Name, max_memory_mib: usize) -> GroupGauges<'_> {
-        let label = [("group", name.to_string())];
-        let limit = max_memory_mib.saturating_mul(1 << 20).try_into().unwrap_or(i64::MAX);
-        self.memory_limit.get_or_create(&label).set(limit);
-        GroupGauges { metrics: self, label }
+    pub fn group(&self, name: &Name) -> GroupGauges<'_> {
+        GroupGauges { metrics: self, label: [("group", name.to_string())] }
     }
 }
 
 impl GroupGauges<'_> {
-    pub fn measure(&self, store: &Store) {
+    pub fn measure(&self, store: &Store, max_memory_mib: usize) {
+        let limit = max_memory_mib.saturating_mul(1 << 20).try_into().unwrap_or(i64::MAX);
+        self.metrics.memory_limit.get_or_create(&self.label).set(limit);
         self.metrics.keys.get_or_create(&self.label).set(store.keys() as i64);
         self.metrics.memory.get_or_create(&self.label).set(store.bytes() as i64);
     }

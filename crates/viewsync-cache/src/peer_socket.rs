@@ -8,7 +8,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use viewsync::tls::{self, tokio_rustls::TlsConnector};
-use viewsync::{Fleet, MAX_MESSAGE_BYTES, Name, Plaintext};
+use viewsync::{Fleet, MAX_MESSAGE_BYTES, Plaintext};
 use viewsync_resp::{Value, encode_command};
 
 const READ_BYTES: usize = 16 << 10;
@@ -29,11 +29,11 @@ pub fn silence(fleet: &Fleet) -> Duration {
 /// Connects, sends one command, and returns the connection with the reply.
 pub async fn open(
     fleet: &Fleet,
-    peer: &Name,
+    address: &str,
     command: &[&[u8]],
 ) -> anyhow::Result<(Box<dyn Socket>, Value)> {
     let opened = async {
-        let mut socket = connect(fleet, peer).await?;
+        let mut socket = connect(fleet, address).await?;
         let mut buffer = BytesMut::new();
         encode_command(command, &mut buffer);
         write(&mut socket, &mut buffer).await?;
@@ -43,9 +43,7 @@ pub async fn open(
     timeout(4 * silence(fleet), opened).await?
 }
 
-async fn connect(fleet: &Fleet, peer: &Name) -> anyhow::Result<Box<dyn Socket>> {
-    let address = fleet.server(peer).and_then(|spec| spec.client.as_deref());
-    let address = address.ok_or(Refused("it has no `client` address".into()))?;
+async fn connect(fleet: &Fleet, address: &str) -> anyhow::Result<Box<dyn Socket>> {
     let dial = async || {
         let plain = timeout(silence(fleet) / 2, TcpStream::connect(address)).await??;
         plain.set_nodelay(true)?;

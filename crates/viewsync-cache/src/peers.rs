@@ -6,7 +6,7 @@
 //! After a cut, TCP can take far longer to recover than a new connection takes to make. So a link
 //! bears no more silence than a group would, and whoever was asking finds out what became of it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -31,23 +31,29 @@ const PROBE_TAG: u64 = 0;
 const QUEUED_QUESTIONS: usize = 1024;
 const BUFFER_BYTES: usize = 64 << 10;
 
-struct Call(Name, Question, oneshot::Sender<Answer>);
+/// The name is that of the group that the question is about, if it is about one.
+struct Call(Option<Name>, Question, oneshot::Sender<Answer>);
 
 pub struct Peers {
     server: Server,
     dialback: Arc<Dialback>,
-    layout: u64,
+    /// The servers that turned this one away, the last time that it called.
+    refusers: Arc<Mutex<HashSet<Name>>>,
     links: Mutex<HashMap<Name, mpsc::Sender<Call>>>,
 }
 
 impl Peers {
-    pub fn new(server: Server, dialback: Arc<Dialback>, layout: u64) -> Peers {
-        Peers { server, dialback, layout, links: Mutex::default() }
+    pub fn new(server: Server, dialback: Arc<Dialback>) -> Peers {
+        Peers { server, dialback, refusers: Arc::default(), links: Mutex::default() }
     }
 
-    pub async fn ask(&self, peer: &Name, group: &Name, question: Question) -> Answer {
+    pub fn is_refused_by(&self, peer: &Name) -> bool {
+        self.refusers.lock().unwrap().contains(peer)
+    }
+
+    pub async fn ask(&self, peer: &Name, group: Option<&Name>, question: Question) -> Answer {
         let (asker, answer) = oneshot::channel();
-        match self.link(peer).send(Call(group.clone(), question, asker)).await {
+        match self.link(peer).send(Call(group.cloned(), question, asker)).await {
             Ok(()) => answer.await.unwrap_or(Answer::Lost),
             Err(_) => Answer::Retry,
         }
@@ -60,16 +66,25 @@ impl Peers {
         }
         let (link, mut calls) = mpsc::channel(QUEUED_QUESTIONS);
         links.insert(peer.clone(), link.clone());
-        let (dialback, peer, layout) = (self.dialback.clone(), peer.clone(), self.layout);
+        let (dialback, peer, refusers) =
+            (self.dialback.clone(), peer.clone(), self.refusers.clone());
         let silence = peer_socket::silence(&self.server.fleet());
         tokio::spawn(async move {
             let served = async {
                 let socket = dialback.connect(&peer).await?;
-                converse(socket, layout, silence, &mut calls).await
+                refusers.lock().unwrap().remove(&peer);
+                converse(socket, silence, &mut calls).await
             };
             match served.await {
-                Err(error) if error.is::<Refused>() => tracing::warn!(%peer, "{error}"),
-                Err(error) => tracing::debug!(%peer, %error, "cannot forward"),
+                Err(error) if error.is::<Refused>() => {
+                    if refusers.lock().unwrap().insert(peer.clone()) {
+                        tracing::warn!(%peer, "{error}");
+                    }
+                }
+                Err(error) => {
+                    refusers.lock().unwrap().remove(&peer);
+                    tracing::debug!(%peer, %error, "cannot forward");
+                }
                 Ok(()) => {}
             }
             calls.close();
@@ -83,19 +98,18 @@ impl Peers {
 
 async fn converse(
     socket: Box<dyn Socket>,
-    layout: u64,
     silence: Duration,
     calls: &mut mpsc::Receiver<Call>,
 ) -> anyhow::Result<()> {
     let (mut input, mut output) = tokio::io::split(socket);
     let (mut inbox, mut outbox) = (BytesMut::new(), BytesMut::new());
-    let mut askers: HashMap<u64, (Name, usize, oneshot::Sender<Answer>)> = HashMap::new();
+    let mut askers: HashMap<u64, (usize, oneshot::Sender<Answer>)> = HashMap::new();
     let (mut tag, mut flushed, mut quiet_beats) = (PROBE_TAG, true, 0);
     // Counted in beats that this process was awake for, so that its own pauses blame no peer.
     let mut beats = interval(silence / SILENT_BEATS);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let put = |tag: u64, group: &Name, question: Question, outbox: &mut BytesMut| {
-        let body = encode(&(layout, tag, &**group, question));
+    let put = |tag: u64, group: Option<Name>, question: Question, outbox: &mut BytesMut| {
+        let body = encode(&(tag, group, question));
         encode_command(&[b"PEER", &body[..]], outbox);
         body.len()
     };
@@ -106,8 +120,8 @@ async fn converse(
             call = calls.recv(), if outbox.len() < BUFFER_BYTES => {
                 let Some(Call(group, question, asker)) = call else { return Ok(()) };
                 (tag, flushed) = (tag + 1, false);
-                let bytes = put(tag, &group, question, &mut outbox);
-                askers.insert(tag, (group, bytes, asker));
+                let bytes = put(tag, group, question, &mut outbox);
+                askers.insert(tag, (bytes, asker));
             }
             written = write(&mut output, &mut outbox), if !flushed => flushed = written.map(|()| true)?,
             value = read(&mut input, &mut inbox) => {
@@ -118,12 +132,12 @@ async fn converse(
             }
             _ = beats.tick(), if !askers.is_empty() => {
                 quiet_beats += 1;
-                let bytes = inbox.len() + askers.values().map(|(_, bytes, _)| bytes).sum::<usize>();
+                let bytes = inbox.len() + askers.values().map(|(bytes, _)| bytes).sum::<usize>();
                 let allowed = PROBE_AT_BEAT + SILENT_BEATS + (bytes / BYTES_PER_BEAT) as u32;
                 ensure!(quiet_beats < allowed, "no answer");
                 // A peer whose group is merely stalled answers this at once.
-                if quiet_beats == PROBE_AT_BEAT && let Some((group, ..)) = askers.values().next() {
-                    put(PROBE_TAG, group, Question::Route, &mut outbox);
+                if quiet_beats == PROBE_AT_BEAT {
+                    put(PROBE_TAG, None, Question::Route, &mut outbox);
                     flushed = false;
                 }
             }

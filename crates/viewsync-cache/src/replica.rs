@@ -7,15 +7,15 @@
 //!
 //! Requests come in batches, and each batch is one decision: one broadcast, or else one barrier.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, ready};
-use viewsync::{Event, Group, Outcome, Receipt, View, ViewId};
+use viewsync::{Event, Group, Identity, Member, Outcome, Receipt, View, ViewId};
 
-use crate::layout::{GroupSettings, owner_of};
+use crate::layout::{GroupSettings, Share, owner_of};
 use crate::ledger::{BatchId, Fate, Ledger};
 use crate::op::{Entry, Op, Replies, Reply, error, now_ms};
 use crate::state::{Message, State, encode};
@@ -42,9 +42,13 @@ struct Draft {
 
 pub struct Replica {
     group: Group,
-    settings: GroupSettings,
-    layout: u64,
+    /// As agreed in the latest view.
+    pub settings: GroupSettings,
     pub state: State,
+    /// Set while another group is known to serve some of the same keys.
+    pub rivalry: Option<String>,
+    /// The members that have voted, in this view, to open the group.
+    votes: BTreeSet<Member>,
     /// The latest view, and this member's rank in it. `None` until it has caught up.
     view: Option<(Arc<View>, usize)>,
     in_minority: bool,
@@ -55,13 +59,14 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn new(group: Group, settings: GroupSettings, layout: u64) -> Replica {
-        let (state, tentative, ledger) = Default::default();
+    pub fn new(group: Group) -> Replica {
+        let (settings, votes, state, tentative, ledger) = Default::default();
         Replica {
             group,
             settings,
-            layout,
             state,
+            rivalry: None,
+            votes,
             view: None,
             in_minority: false,
             marker: None,
@@ -79,12 +84,17 @@ impl Replica {
                 self.view = view.rank_of(me).map(|rank| (view.clone(), rank));
                 self.in_minority = false;
                 self.ledger.enter(view.id);
+                self.votes.clear();
+                self.settings = GroupSettings::agreed(&view.configuration)?;
                 self.state.enter(view, self.settings.on_loss);
                 self.marker = None;
                 self.marker(view.id);
             }
-            Event::Message { payload, .. } => {
-                if let Some((id, replies)) = self.state.apply(self.layout, payload)? {
+            Event::Message { from, payload } => {
+                let message = postcard::from_bytes(payload)?;
+                if let Message::VoteToOpen = message {
+                    self.count_vote(from);
+                } else if let Some((id, replies)) = self.state.apply(message) {
                     self.ledger.record(id, replies);
                 }
             }
@@ -92,11 +102,11 @@ impl Replica {
             Event::Primary => self.in_minority = false,
             // The state stays, since the group may have to be formed anew from it.
             Event::Excluded => (self.view, self.ledger, self.in_minority) = Default::default(),
-            Event::SnapshotWanted(writer) => self.state.donate(self.layout, writer),
+            Event::SnapshotWanted(writer) => self.state.donate(writer),
             Event::Reset => self.state.reset(),
-            Event::SnapshotPart(part) => self.state.restore(self.layout, part)?,
+            Event::SnapshotPart(part) => self.state.restore(part)?,
             Event::SnapshotEnd => {}
-            Event::Replay { payload, .. } => drop(self.state.apply(self.layout, payload)?),
+            Event::Replay { payload, .. } => drop(self.state.apply(postcard::from_bytes(payload)?)),
         }
         Ok(())
     }
@@ -109,15 +119,45 @@ impl Replica {
         }
     }
 
+    pub fn identity(&self) -> Option<Identity> {
+        self.view.as_ref().map(|(view, _)| view.identity)
+    }
+
+    /// The current view and the share that it asks for, if the group has yet to be opened.
+    pub fn unopened(&self) -> Option<(ViewId, Share)> {
+        let (view, _) = self.view.as_ref().filter(|_| self.state.share.is_none())?;
+        Some((view.id, self.settings.share.clone()))
+    }
+
+    /// Like [`Replica::open`], this is repeated until the group is open, so a refusal does no harm.
+    pub fn vote_to_open(&self, view: ViewId) {
+        let _ = self.group.try_send_in(view, &encode(&Message::VoteToOpen));
+    }
+
+    pub fn open(&self, view: ViewId) {
+        let _ = self.group.try_send_in(view, &encode(&Message::Open(self.settings.share.clone())));
+    }
+
+    fn count_vote(&mut self, from: &Member) {
+        self.votes.insert(from.clone());
+        if let Some((view, _)) = &self.view
+            && self.votes.len() >= view.majority()
+            && self.state.share.is_none()
+        {
+            self.open(view.id);
+        }
+    }
+
     pub fn answer(&mut self, question: Question) -> Pending {
         match question {
             Question::Execute(view, batch)
-                if batch.requests.iter().all(|request| self.owns(view, &request.key))
+                if (self.state.share.is_some() || self.state.halted)
+                    && batch.requests.iter().all(|request| self.owns(view, &request.key))
                     && batch.id.is_none_or(|id| self.ledger.admit(id)) =>
             {
                 self.decide(view, batch)
             }
-            Question::Execute(..) => at_once(Answer::Retry),
+            Question::Execute(..) | Question::Report { .. } => at_once(Answer::Retry),
             Question::Fate(view, id) => self.fate(view, id),
             Question::Route => at_once(Answer::Route(self.route())),
         }
@@ -160,8 +200,7 @@ impl Replica {
     /// updates, and a barrier does not show otherwise. A message that is stable in the new view does.
     fn marker(&mut self, view: ViewId) -> Option<Receipt> {
         if self.marker.as_ref().is_none_or(is_refused) {
-            let marker = Message::Marker { layout: self.layout };
-            self.marker = self.group.try_send_in(view, &encode(&marker)).ok();
+            self.marker = self.group.try_send_in(view, &encode(&Message::Marker)).ok();
         }
         self.marker.clone()
     }
@@ -241,6 +280,12 @@ impl Replica {
         let group = self.group.name();
         if self.state.halted {
             Some(error(format!("HALTED group {group} may have lost data: see RESUME")))
+        } else if let Some(rivalry) = &self.rivalry {
+            Some(error(format!("HALTED group {group} {rivalry}")))
+        } else if !self.state.share.as_ref().is_some_and(|share| share.contains(key)) {
+            Some(error(format!(
+                "CLUSTERDOWN group {group} does not hold this key: see the fleet file"
+            )))
         } else if is_full {
             Some(error(format!("OOM group {group} has reached max_memory_mib")))
         } else {

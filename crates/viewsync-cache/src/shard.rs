@@ -8,19 +8,15 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
-use viewsync::{AppState, Event, Fleet, Name, Server, View, ViewId};
+use tokio::time::{Instant, sleep, timeout};
+use viewsync::{Name, Server, View, ViewId};
 
-use crate::layout::GroupSettings;
 use crate::ledger::{BatchId, Fate};
-use crate::metrics::Metrics;
 use crate::op::{Replies, Reply, error};
-use crate::peers::Peers;
 use crate::replica::{Pending, Replica, at_once};
+use crate::survey::Surveyor;
 use crate::wire::{Answer, Batch, PATIENCE, Question, Route};
 
-const WHY_HALTED: &str = "data may have been lost, so its keys are refused until RESUME";
-const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// The longest pause before asking again.
 pub const POLL_EVERY: Duration = Duration::from_millis(25);
 /// A server in a minority may just have been quicker to answer than those in the majority.
@@ -29,8 +25,7 @@ const BELIEVE_MINORITY_AFTER: Duration = Duration::from_secs(1);
 pub struct Shard {
     pub name: Name,
     server: Server,
-    peers: Arc<Peers>,
-    metrics: Arc<Metrics>,
+    pub surveyor: Arc<Surveyor>,
     /// `None` while this server is not on the group's roster.
     replica: Mutex<Option<Replica>>,
     route: watch::Sender<Route>,
@@ -39,9 +34,9 @@ pub struct Shard {
 }
 
 impl Shard {
-    pub fn new(name: Name, server: Server, peers: Arc<Peers>, metrics: Arc<Metrics>) -> Shard {
+    pub fn new(name: Name, surveyor: Arc<Surveyor>) -> Shard {
         let (replica, route, doubt) = Default::default();
-        Shard { name, server, peers, metrics, replica, route, doubt }
+        Shard { name, server: surveyor.server.clone(), surveyor, replica, route, doubt }
     }
 
     pub fn replica(&self) -> MutexGuard<'_, Option<Replica>> {
@@ -52,92 +47,82 @@ impl Shard {
         self.route.borrow().clone()
     }
 
-    /// Takes part in the group whenever the roster lists this server, and watches it otherwise.
-    pub async fn run(&self, settings: GroupSettings, layout: u64) -> anyhow::Result<()> {
-        let mut fleet = self.server.watch_fleet();
-        loop {
-            if self.roster(&fleet.borrow_and_update()).contains(self.server.name()) {
-                self.take_part(settings.clone(), layout).await?;
-            }
-            tokio::select! {
-                changed = fleet.changed() => changed?,
-                () = self.watch_from_outside() => {}
-            }
-        }
+    pub fn set_route(&self, route: Route) {
+        self.route.send_replace(route);
     }
 
-    async fn take_part(&self, settings: GroupSettings, layout: u64) -> anyhow::Result<()> {
-        let (group, mut events) = match self.server.join(&self.name) {
-            Err(viewsync::Error::Stopped) => return Ok(()),
-            joined => joined?,
-        };
-        let gauges = self.metrics.group(&self.name, settings.max_memory_mib);
-        *self.replica() = Some(Replica::new(group.clone(), settings, layout));
-        self.route.send_replace(Route::Loading);
-        let mut sweeps = interval(SWEEP_EVERY);
-        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            let event = tokio::select! {
-                event = events.next() => event,
-                _ = sweeps.tick() => {
-                    if let Some(replica) = self.replica().as_mut() {
-                        replica.sweep();
-                        gauges.measure(&replica.state.store);
-                    }
-                    continue;
-                }
-            };
-            let mut held = self.replica();
-            let (Some(event), Some(replica)) = (event, held.as_mut()) else {
-                *held = None;
-                return Ok(());
-            };
-            let (is_message, was_halted) =
-                (matches!(event, Event::Message { .. }), replica.state.halted);
-            replica.handle(event)?;
-            if !is_message {
-                self.route.send_replace(replica.route());
-            }
-            if replica.state.halted && !was_halted {
-                tracing::error!(group = %self.name, "data may have been lost: halted until RESUME");
-                group.report(AppState::Halted(WHY_HALTED.into()));
-            } else if was_halted && !replica.state.halted {
-                group.report(AppState::Serving);
-            }
-        }
-    }
-
-    /// Asks the roster for the view, from when a request is slow or turned back until all are done.
-    async fn watch_from_outside(&self) {
+    /// While this server is not on the agreed roster, asks others for the view, from when a request
+    /// is slow or turned back until all are done. So it forwards while it joins, and as it leaves.
+    pub async fn watch_from_outside(&self) {
         for turn in 0.. {
             // Batches in flight each hold a receiver, and may be waiting for a view to end.
             if self.route.receiver_count() == 0 {
                 self.doubt.notified().await;
             }
-            let heard = self.find_view(turn).await;
-            let known = self.route.borrow().view_id();
-            if known.is_none_or(|known| known.epoch != heard.id.epoch || known < heard.id) {
-                self.route.send_replace(Route::Primary(heard));
+            if self.is_outside()
+                && let Some(heard) = self.find_view(turn).await
+                && self.is_outside()
+            {
+                let known = self.route.borrow().view_id();
+                if self.replica().is_some() && heard.configuration.lists(self.server.name()) {
+                    self.set_route(Route::Loading);
+                } else if known.is_none_or(|it| it.epoch != heard.id.epoch || it < heard.id) {
+                    self.set_route(Route::Primary(heard));
+                }
             }
             sleep(POLL_EVERY).await;
         }
     }
 
-    /// Each turn starts with another server, so that one which lags cannot hide a new view.
-    async fn find_view(&self, turn: usize) -> Arc<View> {
+    fn is_outside(&self) -> bool {
+        match self.replica().as_ref().map(Replica::route) {
+            None => true,
+            Some(Route::Loading) => {
+                let status =
+                    self.server.status().groups.into_iter().find(|it| it.group == self.name);
+                !status
+                    .and_then(|it| it.configuration)
+                    .is_some_and(|it| it.lists(self.server.name()))
+            }
+            Some(Route::Minority | Route::Primary(_)) => false,
+        }
+    }
+
+    /// Each turn starts with another server, so that one which lags cannot hide a new view. `None` if
+    /// there is news of whom to ask.
+    async fn find_view(&self, turn: usize) -> Option<Arc<View>> {
         let began = Instant::now();
-        let mut roster = self.roster(&self.server.fleet());
-        let first = turn % roster.len().max(1);
-        roster.rotate_left(first);
+        let (mut fleets, mut atlas) = (self.server.watch_fleet(), self.surveyor.atlas.watch());
+        let mut servers = self.likely_members();
+        let first = turn % servers.len().max(1);
+        servers.rotate_left(first);
         let accept = |answer| match answer {
             Answer::Route(Route::Primary(view)) => Some(view),
-            Answer::Route(Route::Minority) if began.elapsed() > BELIEVE_MINORITY_AFTER => {
-                self.route.send_replace(Route::Minority);
+            Answer::Route(Route::Minority)
+                if began.elapsed() > BELIEVE_MINORITY_AFTER && self.is_outside() =>
+            {
+                self.set_route(Route::Minority);
                 None
             }
             _ => None,
         };
-        self.canvass(&roster, || Question::Route, accept).await
+        tokio::select! {
+            view = self.canvass(&servers, || Question::Route, accept) => Some(view),
+            _ = fleets.changed() => None,
+            _ = atlas.changed() => None,
+        }
+    }
+
+    fn likely_members(&self) -> Vec<Name> {
+        let mut servers = self.surveyor.atlas.holders(&self.name);
+        servers
+            .extend(self.server.fleet().group(&self.name).iter().flat_map(|it| it.roster.clone()));
+        if let Route::Primary(view) = self.route() {
+            servers.extend(view.configuration.roster.iter().cloned());
+        }
+        servers.sort();
+        servers.dedup();
+        servers
     }
 
     /// Asks ever more of these servers, over and over, until one has an acceptable answer.
@@ -166,10 +151,6 @@ impl Shard {
             Some(accepted) => accepted,
             None => std::future::pending().await,
         }
-    }
-
-    fn roster(&self, fleet: &Fleet) -> Vec<Name> {
-        fleet.group(&self.name).map(|group| group.roster.clone()).unwrap_or_default()
     }
 
     /// Hands a batch to its owner, once. `None` if there is no telling what became of it.
@@ -244,7 +225,7 @@ impl Shard {
         if server == self.server.name() {
             self.answer(question).await
         } else {
-            self.peers.ask(server, &self.name, question).await
+            self.surveyor.peers.ask(server, Some(&self.name), question).await
         }
     }
 
@@ -270,10 +251,24 @@ impl Shard {
 
     pub fn unavailable(&self) -> Reply {
         let group = &self.name;
-        error(match self.route() {
-            Route::Loading => format!("LOADING this server has not caught up with group {group}"),
-            Route::Minority => format!("CLUSTERDOWN no majority of group {group} can be reached"),
-            Route::Primary(_) => format!("CLUSTERDOWN the key's owner in {group} does not answer"),
+        let sighting = self.surveyor.atlas.groups(self.server.name()).remove(group);
+        let has_been_seen = sighting.is_some();
+        error(match (self.route(), sighting.and_then(|it| it.holding.obstacle)) {
+            (Route::Minority, _) => {
+                format!("CLUSTERDOWN no majority of group {group} can be reached")
+            }
+            (_, Some(why)) => format!("CLUSTERDOWN group {group} is not serving yet: {why}"),
+            (Route::Loading, _) if !has_been_seen => {
+                format!(
+                    "LOADING none of the servers in this one's fleet file has group {group} running"
+                )
+            }
+            (Route::Loading, _) => {
+                format!("LOADING this server has not caught up with group {group}")
+            }
+            (Route::Primary(_), _) => {
+                format!("CLUSTERDOWN the key's owner in {group} does not answer")
+            }
         })
     }
 }

@@ -1,12 +1,11 @@
 //! The replicated state: all that is the same on every member, because only views, delivered
 //! messages and snapshots change it.
 
-use anyhow::ensure;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use viewsync::{Epoch, Origin, SnapshotWriter, View};
 
-use crate::layout::OnLoss;
+use crate::layout::{OnLoss, Share};
 use crate::ledger::BatchId;
 use crate::op::{Entry, Replies};
 use crate::store::{Store, cost};
@@ -22,22 +21,24 @@ pub enum Message {
         answers: Option<(BatchId, Replies)>,
     },
     Resume,
-    /// Changes nothing. Once it is stable, so is everything from earlier views, and every member has
-    /// this layout: those that start a group together get no snapshot to compare.
-    Marker {
-        layout: u64,
-    },
+    /// Changes nothing. Once it is stable, so is everything from earlier views.
+    Marker,
+    /// The sender knows of no reason why the group should not open.
+    VoteToOpen,
+    Open(Share),
 }
 
 #[derive(Serialize, Deserialize)]
 enum SnapshotPart {
-    Header { layout: u64, epoch: Option<Epoch>, halted: bool },
+    Header { share: Option<Share>, epoch: Option<Epoch>, halted: bool },
     Entries(Vec<(Bytes, Entry)>),
 }
 
 #[derive(Default)]
 pub struct State {
     pub store: Store,
+    /// The keys that the group serves. `None` until it has been [opened](crate::opening).
+    pub share: Option<Share>,
     /// Data may have been lost, and no operator has yet said to go on.
     pub halted: bool,
     epoch: Option<Epoch>,
@@ -57,27 +58,23 @@ impl State {
     }
 
     /// Returns the batch that the message answers, if any.
-    pub fn apply(
-        &mut self,
-        own_layout: u64,
-        payload: &[u8],
-    ) -> anyhow::Result<Option<(BatchId, Replies)>> {
-        match postcard::from_bytes(payload)? {
+    pub fn apply(&mut self, message: Message) -> Option<(BatchId, Replies)> {
+        match message {
             Message::Update { changes, answers } => {
                 changes.into_iter().for_each(|(key, entry)| self.store.put(key, entry));
-                Ok(answers)
+                return answers;
             }
-            Message::Resume => {
-                self.halted = false;
-                Ok(None)
-            }
-            Message::Marker { layout } => check_layout(layout, own_layout).map(|()| None),
+            Message::Resume => self.halted = false,
+            Message::Open(share) => self.share = self.share.take().or(Some(share)),
+            Message::Marker | Message::VoteToOpen => {}
         }
+        None
     }
 
     /// Captures the state now, and streams it while the group goes on.
-    pub fn donate(&self, layout: u64, mut writer: SnapshotWriter) {
-        let header = SnapshotPart::Header { layout, epoch: self.epoch, halted: self.halted };
+    pub fn donate(&self, mut writer: SnapshotWriter) {
+        let share = self.share.clone();
+        let header = SnapshotPart::Header { share, epoch: self.epoch, halted: self.halted };
         let mut entries = self.store.snapshot();
         let parts = std::iter::from_fn(move || {
             let (mut part, mut bytes) = (Vec::new(), 0);
@@ -100,11 +97,10 @@ impl State {
         });
     }
 
-    pub fn restore(&mut self, own_layout: u64, part: &[u8]) -> anyhow::Result<()> {
+    pub fn restore(&mut self, part: &[u8]) -> anyhow::Result<()> {
         match postcard::from_bytes(part)? {
-            SnapshotPart::Header { layout, epoch, halted } => {
-                check_layout(layout, own_layout)?;
-                (self.epoch, self.halted) = (epoch, halted);
+            SnapshotPart::Header { share, epoch, halted } => {
+                (self.share, self.epoch, self.halted) = (share, epoch, halted);
             }
             SnapshotPart::Entries(entries) => {
                 entries.into_iter().for_each(|(key, entry)| self.store.put(key, Some(entry)));
@@ -112,15 +108,6 @@ impl State {
         }
         Ok(())
     }
-}
-
-fn check_layout(theirs: u64, own: u64) -> anyhow::Result<()> {
-    ensure!(
-        theirs == own,
-        "a member was started with other groups or prefixes than this server's fleet file has, or \
-         another `on_loss`, so a seat could be sold twice"
-    );
-    Ok(())
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -1,4 +1,4 @@
-//! What one cache server can ask another (or itself) about a group.
+//! What one cache server can ask another (or itself) about a group, or about itself.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use viewsync::{MAX_MESSAGE_BYTES, View, ViewId};
 
+use crate::atlas::Report;
 use crate::ledger::{BatchId, Fate};
 use crate::op::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Op, Replies};
 
@@ -50,6 +51,10 @@ pub enum Question {
     /// Say what became of this batch, and if nothing has, see that nothing does.
     Fate(ViewId, BatchId),
     Route,
+    /// Say which groups you are in. The number is a digest of the addresses that the asker has.
+    Report {
+        addresses: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +62,7 @@ pub enum Answer {
     Replies(Replies),
     Fate(Fate),
     Route(Route),
+    Report(Report),
     /// Nothing was done, and nothing will be.
     Retry,
     /// The connection broke, or the owner itself does not know how its update ended.

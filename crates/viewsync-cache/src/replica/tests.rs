@@ -23,7 +23,7 @@ struct Member(Replica, Events);
 impl Member {
     async fn join(fleet: Arc<Fleet>, name: &str) -> Member {
         let (group, events) = Server::start(fleet, name).await.unwrap().join("g").unwrap();
-        Member(Replica::new(group, GroupSettings::default(), 0), events)
+        Member(Replica::new(group), events)
     }
 
     async fn run_until(&mut self, done: impl Fn(&Replica) -> bool) {
@@ -59,6 +59,10 @@ fn a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_it() {
         let mut b = Member::join(fleet.clone(), "b").await;
         let all = has_members(3);
         tokio::join!(a.run_until(&all), b.run_until(&all), c.run_until(&all));
+
+        a.0.open(a.place().0);
+        let is_open = |replica: &Replica| replica.state.share.is_some();
+        tokio::join!(a.run_until(is_open), b.run_until(is_open), c.run_until(is_open));
 
         // From here on b applies nothing.
         let (old_view, owner, key) = c.place();

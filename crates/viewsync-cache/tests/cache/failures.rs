@@ -152,12 +152,32 @@ fn a_group_that_may_have_lost_data_waits_for_an_operator() {
     (0..3).for_each(|server| fleet.client(server).transcript("GET seat => bob"));
 }
 
+/// The operator says that two servers are gone, when they are only paused.
 #[test]
-fn a_server_that_would_look_for_keys_elsewhere_does_not_join() {
+fn two_primaries_stop_selling_when_they_meet_and_the_one_that_is_kept_halts() {
     let mut fleet = Fleet::start(3, THREE);
+    fleet.until(0..3, "serving,view");
     fleet.until(0..3, ALL_THREE);
-    fleet.configure(&format!("{THREE}\ngroups.g.app.prefix = 'seat:'"));
-    fleet.restart(2);
-    assert!(!fleet.exit_status(2).success());
-    assert!(fleet.log(2).contains("other groups or prefixes"));
+    [1, 2].into_iter().for_each(|server| fleet.signal(server, "STOP"));
+    fleet.until([0], "state=minority");
+    let forced = fleet.post(0, "/force", r#"{"group": "g", "gone": ["s1", "s2"]}"#);
+    assert!(forced.starts_with("HTTP/1.1 200"), "{forced}");
+    fleet.until([0], "halted,");
+    fleet.client(0).transcript("RESUME g => OK \n SET seat ann NX => OK");
+
+    // Each side has to be a working primary before it hears of the other.
+    fleet.signal(0, "STOP");
+    [1, 2].into_iter().for_each(|server| fleet.signal(server, "CONT"));
+    fleet.until([1, 2], "members=2");
+    fleet.signal(0, "CONT");
+    fleet.until(0..3, "state=loading");
+    std::thread::scope(|scope| {
+        for mut client in (0..3).map(|server| fleet.client(server)) {
+            scope.spawn(move || client.transcript("SET seat bob NX => LOADING..."));
+        }
+    });
+
+    fleet.restart(0);
+    fleet.until(0..3, "halted,");
+    (0..3).for_each(|server| fleet.client(server).transcript("SET seat bob NX => HALTED..."));
 }

@@ -21,6 +21,8 @@ pub struct Fleet {
     pub relays: Vec<Relay>,
     /// Arguments for `ulimit`, for the servers that are started from now on.
     pub ulimit: Option<&'static str>,
+    /// How many of the servers are in the files that are written from now on.
+    pub listed: usize,
     first_port: u16,
     processes: Vec<Option<Child>>,
 }
@@ -48,8 +50,8 @@ impl Fleet {
         let ports = (0..relays).map(|server| first_port + 4 * server);
         let relays = ports.map(|port| Relay::start(port + 2, port)).collect();
         let processes = (0..servers).map(|_| None).collect();
-        let fleet =
-            Fleet { dir: TempDir::new().unwrap(), relays, ulimit: None, first_port, processes };
+        let (dir, listed) = (TempDir::new().unwrap(), servers.into());
+        let fleet = Fleet { dir, relays, ulimit: None, listed, first_port, processes };
         std::fs::write(fleet.dir.path().join("client.token"), CLIENT_TOKEN).unwrap();
         std::fs::write(fleet.dir.path().join("operator.token"), "operator-secret").unwrap();
         fleet.configure(toml);
@@ -59,7 +61,7 @@ impl Fleet {
     pub fn configure(&self, toml: &str) {
         let mut text =
             format!("cluster = 'test'\nauth.client_token_file = 'client.token'\n{toml}\n");
-        for server in 0..self.processes.len() {
+        for server in 0..self.listed {
             let peer_port = self.port(server) + 1;
             let port = self.port(server) + if self.relays.is_empty() { 0 } else { 2 };
             writeln!(text, "servers.s{server}.client = '127.0.0.1:{port}'").unwrap();
@@ -141,9 +143,45 @@ impl Fleet {
 
     /// The whole response to a request at the operator port.
     pub fn get(&self, server: usize, path: &str) -> String {
+        self.request(server, &format!("GET {path} HTTP/1.1\r\n\r\n"))
+    }
+
+    pub fn post(&self, server: usize, path: &str, json: &str) -> String {
+        let headers = format!("Content-Type: application/json\r\nContent-Length: {}", json.len());
+        self.request(server, &format!("POST {path} HTTP/1.1\r\n{headers}\r\n\r\n{json}"))
+    }
+
+    fn request(&self, server: usize, text: &str) -> String {
         let mut socket = TcpStream::connect(("127.0.0.1", self.port(server) + 3)).unwrap();
-        socket.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes()).unwrap();
+        socket.write_all(text.as_bytes()).unwrap();
         std::io::read_to_string(socket).unwrap()
+    }
+
+    /// Writes a fleet file, which each of these servers must take.
+    #[track_caller]
+    pub fn reload(&self, servers: impl IntoIterator<Item = usize>, toml: &str) {
+        self.configure(toml);
+        for server in servers {
+            let response = self.post(server, "/reload", "{}");
+            assert!(response.starts_with("HTTP/1.1 200"), "s{server}: {response}");
+        }
+    }
+
+    pub fn until_ready(&self, servers: impl IntoIterator<Item = usize>) {
+        for server in servers {
+            self.client(server);
+            let is_ready = || self.get(server, "/readyz").starts_with("HTTP/1.1 200");
+            eventually(&format!("s{server} to be ready"), is_ready);
+        }
+    }
+
+    /// Claims the same forty seats for this buyer, and returns the different replies.
+    pub fn sell(&self, server: usize, buyer: &str) -> Vec<String> {
+        let claims = (0..40).map(|seat| format!("SET seat:{seat} {buyer} NX GET"));
+        let mut replies = self.client(server).pipeline(claims);
+        replies.sort();
+        replies.dedup();
+        replies
     }
 
     /// Waits until `INFO` says this on each of the servers.

@@ -4,8 +4,10 @@
 mod commands;
 mod failures;
 mod fleet;
+mod layout;
 mod links;
 mod misconfigured;
+mod moving;
 mod operator_port;
 mod overload;
 mod ports;

@@ -2,20 +2,33 @@
 
 use crate::fleet::{Fleet, eventually};
 
-/// When all start together there is no snapshot to show a server that it differs.
+/// Starts s0 and s1 with different files, and then gives both the first.
+fn start_with_two_files(first: &str, second: &str) -> Fleet {
+    let mut fleet = Fleet::stopped(2, 0, first);
+    fleet.restart(0);
+    fleet.until([0], "state=loading");
+    fleet.configure(second);
+    fleet.restart(1);
+    std::thread::scope(|scope| {
+        for mut client in [0, 1].map(|server| fleet.client(server)) {
+            scope.spawn(move || client.transcript("SET seat ann NX => LOADING..."));
+        }
+    });
+    assert!(fleet.get(0, "/status").contains("file_differs"));
+
+    fleet.reload([1], first);
+    fleet.client(0).transcript("SET seat bob NX => OK");
+    fleet.client(1).transcript("SET seat cy NX GET => bob");
+    fleet
+}
+
 #[test]
-fn servers_that_start_together_with_different_prefixes_do_not_serve() {
+fn servers_that_start_together_with_different_prefixes_do_not_serve_until_they_agree() {
     let seats_in = |seats: &str, rest: &str| {
         let roster = "roster = ['s0', 's1']";
         format!("groups.{seats} = {{ {roster}, app.prefix = 'seat' }}\ngroups.{rest}.{roster}")
     };
-    let mut fleet = Fleet::stopped(2, 0, &seats_in("g", "h"));
-    fleet.restart(0);
-    fleet.until([0], "state=loading");
-    fleet.configure(&seats_in("h", "g"));
-    fleet.restart(1);
-    let has_stopped = |server| fleet.log(server).contains("other groups or prefixes");
-    eventually("a server to stop", || has_stopped(0) || has_stopped(1));
+    start_with_two_files(&seats_in("g", "h"), &seats_in("h", "g"));
 }
 
 /// It could not note its epoch, so its next start would pass for its first.
@@ -30,14 +43,27 @@ fn a_server_that_cannot_write_to_its_data_directory_does_not_start() {
 
 /// After a loss, the one that carried on would sell its share of the lost seats again.
 #[test]
-fn servers_that_differ_on_halting_do_not_serve() {
+fn servers_that_differ_on_halting_do_not_start_a_group_and_halt_as_they_last_agreed() {
     let group =
         |on_loss| format!("groups.g = {{ roster = ['s0', 's1'], app.on_loss = '{on_loss}' }}");
-    let mut fleet = Fleet::stopped(2, 0, &group("halt"));
-    fleet.restart(0);
-    fleet.until([0], "state=loading");
+    let mut fleet = start_with_two_files(&group("halt"), &group("carry_on"));
+    (0..2).for_each(|server| fleet.kill(server));
     fleet.configure(&group("carry_on"));
-    fleet.restart(1);
-    let has_stopped = |server| fleet.log(server).contains("another `on_loss`");
-    eventually("a server to stop", || has_stopped(0) || has_stopped(1));
+    (0..2).for_each(|server| fleet.restart(server));
+    (0..2).for_each(|server| fleet.client(server).transcript("SET seat cy NX => HALTED..."));
+}
+
+#[test]
+fn a_member_keeps_to_the_agreed_memory_limit_until_every_file_has_the_new_one() {
+    let limit =
+        |mib| format!("groups.g = {{ roster = ['s0', 's1', 's2'], app.max_memory_mib = {mib} }}");
+    let mut fleet = Fleet::start(3, &limit(0));
+    fleet.until(0..3, "members=3");
+    fleet.configure(&limit(1));
+    fleet.restart(2);
+    fleet.until(0..3, "members=3");
+    assert_eq!(fleet.sell(2, "ann"), ["OOM group g has reached max_memory_mib"]);
+    fleet.reload(0..2, &limit(1));
+    eventually("the limit to rise", || fleet.client(2).say("SET other 1") == "OK");
+    assert_eq!(fleet.sell(2, "ann"), ["nil"]);
 }

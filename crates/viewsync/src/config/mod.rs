@@ -96,6 +96,12 @@ impl Fleet {
         Fleet::checked(file)
     }
 
+    /// The same fleet, without these groups.
+    pub fn without_groups(mut self, groups: &[Name]) -> Fleet {
+        self.groups.retain(|spec| !groups.contains(&spec.name));
+        self
+    }
+
     fn to_file(&self) -> FleetFile {
         FleetFile {
             cluster: self.cluster.clone(),
