@@ -7,14 +7,18 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use viewsync::{Fleet, Name};
+use viewsync::{Fleet, Identity, Name};
 
 use crate::layout::Share;
 
 /// A group that has started, according to a server of its roster.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Holding {
+    /// Two groups of one name are as much rivals as any others.
+    pub identity: Identity,
     pub share: Share,
+    /// False if the server only remembers the group from before a restart.
+    pub has_keys: bool,
     /// Whether it has begun to serve its keys: see [`crate::opening`].
     pub is_open: bool,
     /// Why it has not, if that is known.
@@ -92,6 +96,28 @@ impl Atlas {
         groups
     }
 
+    /// The groups that hold some of these keys, other than the one with this name and, if it has one
+    /// yet, this identity. Open ones come first.
+    pub fn rivals(
+        &self,
+        group: &Name,
+        identity: Option<Identity>,
+        share: &Share,
+    ) -> Vec<(Name, Sighting)> {
+        let mut rivals = Vec::new();
+        for (server, report) in &*self.reports.borrow() {
+            for (name, holding) in &report.holdings {
+                let is_other = name != group || identity.is_some_and(|it| it != holding.identity);
+                if is_other && holding.share.overlaps(share) {
+                    let sighting = Sighting { server: server.clone(), holding: holding.clone() };
+                    rivals.push((name.clone(), sighting));
+                }
+            }
+        }
+        rivals.sort_by_key(|(_, it)| !it.holding.is_open);
+        rivals
+    }
+
     /// The servers that say that they are in this group.
     pub fn holders(&self, group: &Name) -> Vec<Name> {
         let reports = self.reports.borrow();
@@ -110,13 +136,4 @@ impl Atlas {
 
 pub fn addresses_in(fleet: &Fleet) -> impl Iterator<Item = (Name, String)> {
     fleet.servers().iter().filter_map(|spec| Some((spec.name.clone(), spec.client.clone()?)))
-}
-
-/// The groups, other than this one, that hold some of these keys.
-pub fn rivals<'a>(
-    known: &'a BTreeMap<Name, Sighting>,
-    group: &'a Name,
-    share: &'a Share,
-) -> impl Iterator<Item = (&'a Name, &'a Sighting)> {
-    known.iter().filter(move |(other, it)| *other != group && it.holding.share.overlaps(share))
 }

@@ -50,8 +50,8 @@ impl Cache {
         for (group, note) in server.status().notes {
             if let Some(note) = note.filter(|note| note.configuration.lists(server.name())) {
                 let share = GroupSettings::agreed(&note.configuration)?.share;
-                let is_open = opened.has(&group, note.identity);
-                let holding = Holding { share, is_open, obstacle: None };
+                let (identity, is_open) = (note.identity, opened.has(&group, note.identity));
+                let holding = Holding { identity, share, has_keys: false, is_open, obstacle: None };
                 atlas.record_holding(server.name(), &group, Some(holding));
             }
         }

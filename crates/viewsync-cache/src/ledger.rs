@@ -2,7 +2,8 @@
 //!
 //! A batch is tied to one view. While that lasts, its owner knows whether it has seen the batch, and
 //! can refuse it if it turns up later. Every member that moves on from the view has delivered the
-//! same updates in it, so afterwards any of them can say for certain whether the batch happened.
+//! same updates in it, so afterwards any of them can say for certain whether the batch happened. The
+//! records go into snapshots too, since a move can replace every member in a few milliseconds.
 //!
 //! A server has one batch under way to each owner, so only the latest needs to be remembered.
 
@@ -37,10 +38,16 @@ pub enum Fate {
     Forgotten,
 }
 
-/// Covers one stay in the group.
+/// A piece of a ledger, in a snapshot.
+#[derive(Serialize, Deserialize)]
+pub enum Page {
+    Views(Option<(ViewId, ViewId)>),
+    Record(BatchId, Option<Replies>),
+}
+
 #[derive(Default)]
 pub struct Ledger {
-    /// The first view that this member saw from its start, and the current one.
+    /// The first view that the records cover from its start, and the current one.
     views: Option<(ViewId, ViewId)>,
     /// By origin and owner: the latest batch delivered, and its replies unless they were dropped.
     applied: HashMap<(u64, usize), (u64, Option<Replies>)>,
@@ -78,7 +85,24 @@ impl Ledger {
     }
 
     pub fn record(&mut self, id: BatchId, replies: Replies) {
-        let replies = Some(replies);
+        self.insert(id, Some(replies));
+    }
+
+    pub fn pages(&self) -> Vec<Page> {
+        let records = self.applied.iter().map(|(&(origin, owner), (number, replies))| {
+            Page::Record(BatchId { origin, owner, number: *number }, replies.clone())
+        });
+        records.chain([Page::Views(self.views)]).collect()
+    }
+
+    pub fn restore(&mut self, page: Page) {
+        match page {
+            Page::Views(views) => self.views = views,
+            Page::Record(id, replies) => self.insert(id, replies),
+        }
+    }
+
+    fn insert(&mut self, id: BatchId, replies: Option<Replies>) {
         self.reply_bytes += size(&replies);
         let old = self.applied.insert((id.origin, id.owner), (id.number, replies));
         self.reply_bytes -= old.map_or(0, |(_, replies)| size(&replies));

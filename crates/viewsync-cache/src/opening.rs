@@ -8,16 +8,20 @@ use std::path::PathBuf;
 
 use viewsync::{Identity, Name};
 
-use crate::atlas::rivals;
 use crate::layout::Share;
 use crate::survey::Surveyor;
 
 /// Asks the other servers, and returns why this group may not open yet.
-pub async fn obstacle(surveyor: &Surveyor, group: &Name, share: &Share) -> Option<String> {
+pub async fn obstacle(
+    surveyor: &Surveyor,
+    group: &Name,
+    identity: Identity,
+    share: &Share,
+) -> Option<String> {
     surveyor.survey().await;
     let (fleet, known) = (surveyor.server.fleet(), surveyor.atlas.groups(surveyor.server.name()));
-    if let Some((rival, _)) = rivals(&known, group, share).next() {
-        return Some(format!("group {rival} holds some of its keys, so it must be removed"));
+    if let Some((rival, it)) = surveyor.atlas.rivals(group, Some(identity), share).first() {
+        return Some(format!("group {rival}, at {}, holds some of its keys", it.server));
     }
     if let Some(other) = fleet.groups().iter().find(|it| !known.contains_key(&it.name)) {
         return Some(format!("it has not heard which keys group {} holds", other.name));

@@ -11,7 +11,7 @@ use anyhow::bail;
 use viewsync::{Fleet, Name, Server, toml};
 use viewsync_ops::Application;
 
-use crate::atlas::{Atlas, Sighting, rivals};
+use crate::atlas::{Atlas, Sighting};
 use crate::layout::{GroupSettings, Share};
 
 pub struct Planner(pub Arc<Atlas>);
@@ -80,7 +80,7 @@ impl Planner {
             let share = held.map_or_else(|| Share::of(group, &prefixes), |it| it.share.clone());
             if !held.is_some_and(|it| it.is_open)
                 && let Some((rival, Sighting { server, holding })) =
-                    rivals(&known, group, &share).max_by_key(|(_, it)| it.holding.is_open)
+                    self.0.rivals(group, None, &share).first()
             {
                 let why = format!("group {group} would take keys that {rival} holds, at {server}");
                 objections.insert(group.clone(), why);

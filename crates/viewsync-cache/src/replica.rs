@@ -16,7 +16,7 @@ use futures_util::future::{BoxFuture, ready};
 use viewsync::{Event, Group, Identity, Member, Outcome, Receipt, View, ViewId};
 
 use crate::layout::{GroupSettings, Share, owner_of};
-use crate::ledger::{BatchId, Fate, Ledger};
+use crate::ledger::{BatchId, Fate};
 use crate::op::{Entry, Op, Replies, Reply, error, now_ms};
 use crate::state::{Message, State, encode};
 use crate::store::cost;
@@ -55,12 +55,11 @@ pub struct Replica {
     /// For this view's [`Message::Marker`].
     marker: Option<Receipt>,
     tentative: Tentative,
-    ledger: Ledger,
 }
 
 impl Replica {
     pub fn new(group: Group) -> Replica {
-        let (settings, votes, state, tentative, ledger) = Default::default();
+        let (settings, votes, state, tentative) = Default::default();
         Replica {
             group,
             settings,
@@ -71,7 +70,6 @@ impl Replica {
             in_minority: false,
             marker: None,
             tentative,
-            ledger,
         }
     }
 
@@ -83,30 +81,25 @@ impl Replica {
                 self.tentative = Tentative::default();
                 self.view = view.rank_of(me).map(|rank| (view.clone(), rank));
                 self.in_minority = false;
-                self.ledger.enter(view.id);
                 self.votes.clear();
                 self.settings = GroupSettings::agreed(&view.configuration)?;
                 self.state.enter(view, self.settings.on_loss);
                 self.marker = None;
                 self.marker(view.id);
             }
-            Event::Message { from, payload } => {
-                let message = postcard::from_bytes(payload)?;
-                if let Message::VoteToOpen = message {
-                    self.count_vote(from);
-                } else if let Some((id, replies)) = self.state.apply(message) {
-                    self.ledger.record(id, replies);
-                }
-            }
+            Event::Message { from, payload } => match postcard::from_bytes(payload)? {
+                Message::VoteToOpen => self.count_vote(from),
+                message => self.state.apply(message),
+            },
             Event::Minority => self.in_minority = true,
             Event::Primary => self.in_minority = false,
             // The state stays, since the group may have to be formed anew from it.
-            Event::Excluded => (self.view, self.ledger, self.in_minority) = Default::default(),
+            Event::Excluded => (self.view, self.in_minority) = Default::default(),
             Event::SnapshotWanted(writer) => self.state.donate(writer),
             Event::Reset => self.state.reset(),
             Event::SnapshotPart(part) => self.state.restore(part)?,
             Event::SnapshotEnd => {}
-            Event::Replay { payload, .. } => drop(self.state.apply(postcard::from_bytes(payload)?)),
+            Event::Replay { payload, .. } => self.state.apply(postcard::from_bytes(payload)?),
         }
         Ok(())
     }
@@ -124,9 +117,9 @@ impl Replica {
     }
 
     /// The current view and the share that it asks for, if the group has yet to be opened.
-    pub fn unopened(&self) -> Option<(ViewId, Share)> {
+    pub fn unopened(&self) -> Option<(Arc<View>, Share)> {
         let (view, _) = self.view.as_ref().filter(|_| self.state.share.is_none())?;
-        Some((view.id, self.settings.share.clone()))
+        Some((view.clone(), self.settings.share.clone()))
     }
 
     /// Like [`Replica::open`], this is repeated until the group is open, so a refusal does no harm.
@@ -153,7 +146,7 @@ impl Replica {
             Question::Execute(view, batch)
                 if (self.state.share.is_some() || self.state.halted)
                     && batch.requests.iter().all(|request| self.owns(view, &request.key))
-                    && batch.id.is_none_or(|id| self.ledger.admit(id)) =>
+                    && batch.id.is_none_or(|id| self.state.ledger.admit(id)) =>
             {
                 self.decide(view, batch)
             }
@@ -188,9 +181,9 @@ impl Replica {
             return at_once(Answer::Retry);
         };
         if (now, me) == (view, id.owner) {
-            return at_once(Answer::Fate(self.ledger.fate_at_owner(id)));
+            return at_once(Answer::Fate(self.state.ledger.fate_at_owner(id)));
         }
-        match self.ledger.fate_after(view, id) {
+        match self.state.ledger.fate_after(view, id) {
             applied @ Fate::Applied(_) => once_stable(self.marker(now), Answer::Fate(applied)),
             other => at_once(Answer::Fate(other)),
         }
@@ -233,7 +226,7 @@ impl Replica {
         // Without the tie this could be delivered in a view in which the key has another owner.
         let sent = self.group.try_send_in(view, &encode(&update));
         if let Ok(receipt) = &sent {
-            id.inspect(|&id| self.ledger.note_sent(id, receipt.clone()));
+            id.inspect(|&id| self.state.ledger.note_sent(id, receipt.clone()));
             for (key, (entry, growth)) in changes {
                 self.tentative.push(key, entry, receipt.clone(), growth);
             }

@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
-use viewsync::{Name, Server, View, ViewId};
+use viewsync::{Name, Origin, Server, View, ViewId};
 
 use crate::ledger::{BatchId, Fate};
 use crate::op::{Replies, Reply, error};
@@ -175,32 +175,36 @@ impl Shard {
     }
 
     /// Finds out what became of writes that their owner did not answer. While the view lasts only
-    /// the owner can say, and afterwards any member can. `None` if none of them is left to ask.
+    /// the owner can say, and afterwards any member of a later view can. `None` if none can be asked.
     async fn fate(&self, view: &View, id: BatchId) -> Option<Replies> {
         // After a crash the view ends at once, and then a member need ask nobody but itself.
         let _ = timeout(POLL_EVERY, self.end_of(view.id)).await;
-        let mut witnesses: Vec<Name> = view.members.iter().map(|it| it.server.clone()).collect();
-        witnesses.rotate_left(id.owner);
-        witnesses.sort_by_key(|witness| witness != self.server.name());
         let accept = |answer| match answer {
             Answer::Fate(Fate::Applied(replies)) => Some(Some(replies)),
             Answer::Fate(Fate::NotApplied) => Some(Some(Replies::new())),
             Answer::Fate(Fate::Forgotten) => Some(None),
             _ => None,
         };
-        // Later writes are waiting behind these, so this must not wait for an answer that cannot come.
-        let is_hopeless = |route: &Route| match route {
-            Route::Loading => false,
-            Route::Minority => true,
-            Route::Primary(now) => {
-                now.id.epoch != view.id.epoch
-                    || !now.members.iter().any(|member| view.members.contains(member))
-            }
-        };
         let mut routes = self.route.subscribe();
-        tokio::select! {
-            replies = self.canvass(&witnesses, || Question::Fate(view.id, id), accept) => replies,
-            _ = routes.wait_for(is_hopeless) => None,
+        loop {
+            // Later writes are waiting behind these, so this must not wait for an answer that cannot come.
+            let route = routes.borrow_and_update().clone();
+            let latest = match &route {
+                Route::Loading => view,
+                Route::Primary(now)
+                    if now.id.epoch == view.id.epoch || now.origin == Origin::NothingLost =>
+                {
+                    now
+                }
+                Route::Primary(_) | Route::Minority => return None,
+            };
+            let mut witnesses: Vec<_> = latest.members.iter().map(|it| it.server.clone()).collect();
+            let owner = &view.members[id.owner].server;
+            witnesses.sort_by_key(|witness| (witness != self.server.name(), witness != owner));
+            tokio::select! {
+                replies = self.canvass(&witnesses, || Question::Fate(view.id, id), accept) => return replies,
+                _ = routes.changed() => {}
+            }
         }
     }
 
@@ -251,9 +255,11 @@ impl Shard {
 
     pub fn unavailable(&self) -> Reply {
         let group = &self.name;
-        let sighting = self.surveyor.atlas.groups(self.server.name()).remove(group);
+        let (atlas, me) = (&self.surveyor.atlas, self.server.name());
+        let own = atlas.report_of(me).holdings.remove(group);
+        let sighting = own.or_else(|| Some(atlas.groups(me).remove(group)?.holding));
         let has_been_seen = sighting.is_some();
-        error(match (self.route(), sighting.and_then(|it| it.holding.obstacle)) {
+        error(match (self.route(), sighting.and_then(|it| it.obstacle)) {
             (Route::Minority, _) => {
                 format!("CLUSTERDOWN no majority of group {group} can be reached")
             }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use viewsync::{Epoch, Origin, SnapshotWriter, View};
 
 use crate::layout::{OnLoss, Share};
-use crate::ledger::BatchId;
+use crate::ledger::{BatchId, Ledger, Page};
 use crate::op::{Entry, Replies};
 use crate::store::{Store, cost};
 
@@ -32,11 +32,13 @@ pub enum Message {
 enum SnapshotPart {
     Header { share: Option<Share>, epoch: Option<Epoch>, halted: bool },
     Entries(Vec<(Bytes, Entry)>),
+    Ledger(Page),
 }
 
 #[derive(Default)]
 pub struct State {
     pub store: Store,
+    pub ledger: Ledger,
     /// The keys that the group serves. `None` until it has been [opened](crate::opening).
     pub share: Option<Share>,
     /// Data may have been lost, and no operator has yet said to go on.
@@ -55,26 +57,29 @@ impl State {
     pub fn enter(&mut self, view: &View, on_loss: OnLoss) {
         let formed_anew = self.epoch.replace(view.id.epoch) != Some(view.id.epoch);
         self.halted |= formed_anew && view.origin == Origin::MayHaveLost && on_loss == OnLoss::Halt;
+        if formed_anew && view.origin != Origin::NothingLost {
+            self.ledger = Ledger::default();
+        }
+        self.ledger.enter(view.id);
     }
 
-    /// Returns the batch that the message answers, if any.
-    pub fn apply(&mut self, message: Message) -> Option<(BatchId, Replies)> {
+    pub fn apply(&mut self, message: Message) {
         match message {
             Message::Update { changes, answers } => {
                 changes.into_iter().for_each(|(key, entry)| self.store.put(key, entry));
-                return answers;
+                answers.into_iter().for_each(|(id, replies)| self.ledger.record(id, replies));
             }
             Message::Resume => self.halted = false,
             Message::Open(share) => self.share = self.share.take().or(Some(share)),
             Message::Marker | Message::VoteToOpen => {}
         }
-        None
     }
 
     /// Captures the state now, and streams it while the group goes on.
     pub fn donate(&self, mut writer: SnapshotWriter) {
         let share = self.share.clone();
         let header = SnapshotPart::Header { share, epoch: self.epoch, halted: self.halted };
+        let pages = self.ledger.pages().into_iter().map(SnapshotPart::Ledger);
         let mut entries = self.store.snapshot();
         let parts = std::iter::from_fn(move || {
             let (mut part, mut bytes) = (Vec::new(), 0);
@@ -87,7 +92,7 @@ impl State {
             (!part.is_empty()).then_some(SnapshotPart::Entries(part))
         });
         tokio::spawn(async move {
-            for part in std::iter::once(header).chain(parts) {
+            for part in std::iter::once(header).chain(pages).chain(parts) {
                 if writer.write(encode(&part)).await.is_err() {
                     return; // The joiner has gone, or has turned to another donor.
                 }
@@ -102,6 +107,7 @@ impl State {
             SnapshotPart::Header { share, epoch, halted } => {
                 (self.share, self.epoch, self.halted) = (share, epoch, halted);
             }
+            SnapshotPart::Ledger(page) => self.ledger.restore(page),
             SnapshotPart::Entries(entries) => {
                 entries.into_iter().for_each(|(key, entry)| self.store.put(key, Some(entry)));
             }

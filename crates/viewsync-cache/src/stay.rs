@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
 use tokio::time::{MissedTickBehavior, interval, sleep};
-use viewsync::{AppState, Event, Events, Group};
+use viewsync::{AppState, Event, Events, Group, Identity};
 
-use crate::atlas::{Holding, rivals};
+use crate::atlas::Holding;
 use crate::layout::Share;
 use crate::metrics::Metrics;
 use crate::opening::{self, OpenedFiles};
@@ -107,12 +107,12 @@ impl Stay<'_> {
                 self.new_view.notified().await;
                 continue;
             };
-            if self.was_opened(&share) {
-                self.with_replica(|replica| replica.open(view));
+            if self.was_opened(view.identity, &share) {
+                self.with_replica(|replica| replica.open(view.id));
             } else {
-                let obstacle = opening::obstacle(surveyor, group, &share).await;
+                let obstacle = opening::obstacle(surveyor, group, view.identity, &share).await;
                 if obstacle.is_none() {
-                    self.with_replica(|replica| replica.vote_to_open(view));
+                    self.with_replica(|replica| replica.vote_to_open(view.id));
                 }
                 if self.obstacle.send_replace(obstacle.clone()) != obstacle {
                     obstacle.inspect(|why| tracing::info!(%group, "not serving yet: {why}"));
@@ -122,9 +122,11 @@ impl Stay<'_> {
         }
     }
 
-    fn was_opened(&self, share: &Share) -> bool {
+    fn was_opened(&self, identity: Identity, share: &Share) -> bool {
         let own = self.shard.surveyor.atlas.report_of(self.shard.surveyor.server.name());
-        own.holdings.get(&self.shard.name).is_some_and(|it| it.is_open && it.share == *share)
+        own.holdings
+            .get(&self.shard.name)
+            .is_some_and(|it| it.is_open && it.identity == identity && it.share == *share)
     }
 
     fn publish(&self, replica: &mut Replica) {
@@ -132,22 +134,26 @@ impl Stay<'_> {
         let me = self.shard.surveyor.server.name();
         if let Some(identity) = replica.identity() {
             let share = replica.state.share.as_ref().unwrap_or(&replica.settings.share).clone();
-            let was_opened = self.was_opened(&share);
+            let was_opened = self.was_opened(identity, &share);
             let is_open = was_opened || replica.state.share.is_some();
             if is_open && !was_opened {
                 self.opened.add(group, identity);
             }
             let obstacle = self.obstacle.borrow().clone().filter(|_| !is_open);
-            atlas.record_holding(me, group, Some(Holding { share, is_open, obstacle }));
+            atlas.record_holding(
+                me,
+                group,
+                Some(Holding { identity, share, has_keys: true, is_open, obstacle }),
+            );
         }
 
         // Two groups can both have opened only if neither knew of the other. Both stop when they do.
-        let known = atlas.groups(me);
-        let rival = replica.state.share.as_ref().and_then(|share| {
-            let (rival, sighting) = rivals(&known, group, share).find(|it| it.1.holding.is_open)?;
-            Some(format!("shares keys with group {rival}, at {}: remove one", sighting.server))
+        replica.rivalry = replica.state.share.as_ref().and_then(|share| {
+            let rivals = atlas.rivals(group, replica.identity(), share);
+            let (rival, it) =
+                rivals.iter().find(|(_, it)| it.holding.is_open && it.holding.has_keys)?;
+            Some(format!("shares keys with group {rival}, at {}: remove one", it.server))
         });
-        replica.rivalry = rival;
         let obstacle = self.obstacle.borrow().clone().filter(|_| replica.state.share.is_none());
         self.group.report(match (&replica.rivalry, obstacle) {
             (Some(rivalry), _) => AppState::Halted(rivalry.clone()),

@@ -87,11 +87,26 @@ fn a_group_that_is_started_while_the_old_one_is_out_of_reach_serves_nothing() {
 
     (0..3).for_each(|server| fleet.signal(server, "CONT"));
     for server in 3..6 {
-        eventually("g to be found", || fleet.get(server, "/status").contains("group g holds some"));
+        eventually("g to be found", || {
+            fleet.get(server, "/status").contains("holds some of its keys")
+        });
     }
     fleet.until(0..3, "members=3");
     assert_still_sold(&fleet, 0..6);
     fleet.until(3..6, "group_h:state=opening");
+}
+
+/// The same name on other servers is another group, and the layer does not bring the two together.
+#[test]
+fn a_second_group_of_the_same_name_serves_nothing() {
+    let mut fleet = sold(6, G);
+    fleet.configure("auto_init = true\ngroups.g.roster = ['s3', 's4', 's5']");
+    (3..6).for_each(|server| fleet.restart(server));
+    fleet.until(3..6, "group_g:state=opening");
+    let replies = fleet.sell(3, "bob");
+    assert!(replies.iter().all(|reply| reply.starts_with("CLUSTERDOWN")), "{replies:?}");
+    assert!(fleet.get(3, "/status").contains("holds some of its keys"));
+    assert_still_sold(&fleet, 0..3);
 }
 
 /// Nothing can tell the second from a new cache, until the first is back.

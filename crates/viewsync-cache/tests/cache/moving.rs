@@ -8,7 +8,7 @@ use crate::fleet::{Fleet, eventually};
 /// The default timeout would let a busy test machine evict the very servers that must stay.
 fn roster(servers: &[usize]) -> String {
     let names: Vec<_> = servers.iter().map(|server| format!("s{server}")).collect();
-    format!("auto_init = true\nsettings.evict_after_ms = 2000\ngroups.g.roster = {names:?}")
+    format!("settings.evict_after_ms = 2000\ngroups.g.roster = {names:?}")
 }
 
 /// Counts through each of these servers while `operate` runs, and fails unless every count is exact.
