@@ -1,10 +1,10 @@
 //! How a server on the client port is told from a client, with no secret to configure.
 //!
-//! A server is whoever listens at its `client` address in the fleet file (this server's, or that of
-//! a server which it lists), with the certificate for that host if the fleet has TLS.
-//! So a caller presents a key that it made up (`PEERAUTH`), and the
-//! callee dials the named server's address to ask for the hash of that key (`PEERHASH`). Anybody may
-//! know the hash, which is remembered, so that later connections need no call back.
+//! A server is whoever listens at its `client` address, with the certificate for that host if the
+//! fleet has TLS. The address is from this server's fleet file, or from that of a server which it
+//! lists. So a caller presents a key that it made up (`PEERAUTH`), and the callee dials the named
+//! server's address to ask for the hash of that key (`PEERHASH`). Anybody may know the hash, which is
+//! remembered, so that later connections need no call back.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};

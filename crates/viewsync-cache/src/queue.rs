@@ -22,6 +22,9 @@ use crate::unread::Account;
 use crate::wire::{BATCH_BYTES, Batch, PATIENCE, Request, Route};
 
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);
+/// A request with less time left than this is refused. Sent, it might be under way at its deadline,
+/// and so be in doubt although every attempt had been turned back.
+const TOO_LATE_TO_SEND: Duration = Duration::from_millis(500);
 
 /// A request, and the client that is waiting for it.
 pub struct Job {
@@ -134,8 +137,11 @@ impl Queue<'_> {
         if lane.busy {
             return;
         }
-        while let Some(job) = lane.waiting.pop_front() {
-            if bytes + job.request.size() > BATCH_BYTES {
+        let too_late = Instant::now() + TOO_LATE_TO_SEND;
+        while let Some(mut job) = lane.waiting.pop_front() {
+            if job.deadline <= too_late {
+                job.answer(self.shard.unavailable());
+            } else if bytes + job.request.size() > BATCH_BYTES {
                 lane.waiting.push_front(job);
                 break;
             } else if job.is_awaited() {

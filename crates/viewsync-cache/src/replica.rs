@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, ready};
-use viewsync::{Event, Group, Identity, Member, Outcome, Receipt, View, ViewId};
+use viewsync::{Event, Group, Member, Outcome, Receipt, View, ViewId};
 
 use crate::layout::{GroupSettings, Share, owner_of};
 use crate::ledger::{BatchId, Fate};
@@ -112,8 +112,8 @@ impl Replica {
         }
     }
 
-    pub fn identity(&self) -> Option<Identity> {
-        self.view.as_ref().map(|(view, _)| view.identity)
+    pub fn view(&self) -> Option<&View> {
+        self.view.as_ref().map(|(view, _)| &**view)
     }
 
     /// The current view and the share that it asks for, if the group has yet to be opened.

@@ -14,6 +14,7 @@ use crate::metrics::Metrics;
 use crate::opening::{self, OpenedFiles};
 use crate::replica::Replica;
 use crate::shard::Shard;
+use crate::wire::Route;
 
 const WHY_HALTED: &str = "data may have been lost, so its keys are refused until RESUME";
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
@@ -85,7 +86,10 @@ impl Stay<'_> {
         let moves = is_view || matches!(event, Event::Minority | Event::Primary | Event::Excluded);
         replica.handle(event)?;
         if moves {
-            self.shard.set_route(replica.route());
+            self.shard.set_route(match replica.route() {
+                Route::Minority if self.is_shrinking_to_one(replica) => Route::Loading,
+                route => route,
+            });
         }
         if is_view {
             self.new_view.notify_one();
@@ -97,6 +101,14 @@ impl Stay<'_> {
             self.publish(replica);
         }
         Ok(())
+    }
+
+    /// A group of two shrinks to one by forming anew. The minority on the way is expected, and over
+    /// in a moment, so requests wait for it.
+    fn is_shrinking_to_one(&self, replica: &Replica) -> bool {
+        let (server, fleet) = (&self.shard.surveyor.server, self.shard.surveyor.server.fleet());
+        replica.view().is_some_and(|view| view.configuration.roster.len() == 2)
+            && fleet.group(&self.shard.name).is_some_and(|it| it.roster == [server.name().clone()])
     }
 
     /// Does this member's part in opening the group, whenever it is in a view of one that is closed.
@@ -132,7 +144,8 @@ impl Stay<'_> {
     fn publish(&self, replica: &mut Replica) {
         let (group, atlas) = (&self.shard.name, &self.shard.surveyor.atlas);
         let me = self.shard.surveyor.server.name();
-        if let Some(identity) = replica.identity() {
+        let identity = replica.view().map(|view| view.identity);
+        if let Some(identity) = identity {
             let share = replica.state.share.as_ref().unwrap_or(&replica.settings.share).clone();
             let was_opened = self.was_opened(identity, &share);
             let is_open = was_opened || replica.state.share.is_some();
@@ -149,7 +162,7 @@ impl Stay<'_> {
 
         // Two groups can both have opened only if neither knew of the other. Both stop when they do.
         replica.rivalry = replica.state.share.as_ref().and_then(|share| {
-            let rivals = atlas.rivals(group, replica.identity(), share);
+            let rivals = atlas.rivals(group, identity, share);
             let (rival, it) =
                 rivals.iter().find(|(_, it)| it.holding.is_open && it.holding.has_keys)?;
             Some(format!("shares keys with group {rival}, at {}: remove one", it.server))
