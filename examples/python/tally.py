@@ -41,7 +41,7 @@ class Tally:
         self.member.execute_command("JOIN", GROUP)
         while True:
             for event in self.member.execute_command("NEXT", GROUP):
-                if event == ["left"]:
+                if event[0] == "left":
                     return
                 with self.lock:
                     self.apply(event)

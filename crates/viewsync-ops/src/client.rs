@@ -1,6 +1,6 @@
 //! The other end of the operator port: asking many servers at once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,10 +18,9 @@ use tokio::task::JoinSet;
 use viewsync::tls::rustls::pki_types::ServerName;
 use viewsync::tls::tokio_rustls::TlsConnector;
 use viewsync::tls::{HOW_TO_TURN_ON, met_plaintext};
-use viewsync::{Fleet, GroupSpec, Name, Plaintext, ServerStatus, Token};
+use viewsync::{Fleet, Name, Plaintext, ServerStatus, Token};
 
 use crate::error::Error;
-use crate::overview::{Answers, GroupOverview, Overview};
 use crate::reload::{Preview, Reloaded};
 use crate::requests::{DryRun, Forced, Order};
 use crate::survey::Survey;
@@ -113,73 +112,6 @@ impl Client {
             survey.unreachable.insert(server, problem);
         }
         survey
-    }
-
-    /// Asks the rosters of these groups for their status, and merges the answers.
-    pub async fn overview(&self, groups: &[GroupSpec]) -> Overview {
-        self.overview_knowing(groups, None).await
-    }
-
-    /// As [`Client::overview`], for a server that need not ask itself.
-    pub(crate) async fn overview_knowing(
-        &self,
-        groups: &[GroupSpec],
-        own: Option<ServerStatus>,
-    ) -> Overview {
-        let mut servers: BTreeSet<_> = groups.iter().flat_map(|group| &group.roster).collect();
-        let own = own.filter(|own| servers.remove(&own.server));
-        let mut replies = self.ask_each(servers, Method::GET, "/status", Bytes::new()).await;
-        replies.extend(own.map(|own| (own.server.clone(), Ok(own))));
-
-        let cluster = self.fleet.cluster().clone();
-        let mut duplicated = BTreeSet::new();
-        let (mut answers, mut unreachable) = (Answers::new(), BTreeMap::new());
-        let (servers, mut peer_problems) = (replies.len(), BTreeMap::<_, BTreeMap<_, _>>::new());
-        let (mut app_states, mut warnings) = (BTreeMap::new(), BTreeMap::new());
-        for (server, reply) in replies {
-            let problem = match reply {
-                Ok(status) if status.server == server && status.cluster == cluster => {
-                    let twins = status.peers.iter().filter(|peer| peer.duplicated);
-                    duplicated.extend(twins.map(|peer| peer.server.clone()));
-                    for peer in status.peers.into_iter().filter(|peer| !peer.connected) {
-                        let Some(problem) = peer.problem else { continue };
-                        peer_problems
-                            .entry(server.clone())
-                            .or_default()
-                            .insert(peer.server, problem);
-                    }
-                    let warning = self.tls_warning(status.tls);
-                    warnings.extend(warning.map(|warning| (server.clone(), warning.into())));
-                    app_states.insert(server.clone(), status.app_states);
-                    answers.insert(server, status.groups);
-                    continue;
-                }
-                Ok(other) => {
-                    format!("{} of cluster {} is at its address", other.server, other.cluster)
-                }
-                Err(error) => error.to_string(),
-            };
-            unreachable.insert(server, problem);
-        }
-        let merge = |spec: &GroupSpec| {
-            let mut group = GroupOverview::merge(&spec.name, &spec.roster, &answers);
-            group.add_app_states(|server| app_states.get(server)?.get(&spec.name).cloned());
-            group
-        };
-        let mut groups: Vec<_> = groups.iter().map(merge).collect();
-        groups.sort_by(|a, b| (a.health, &a.group).cmp(&(b.health, &b.group)));
-        Overview { cluster, servers, unreachable, peer_problems, warnings, duplicated, groups }
-    }
-
-    fn tls_warning(&self, at_server: Option<Plaintext>) -> Option<&'static str> {
-        match at_server {
-            None => self.tls.as_ref().map(|_| "running without TLS until restarted"),
-            Some(Plaintext::Everyone) => Some(
-                "plain text is allowed from everyone: once every server has TLS, remove \
-                 `tls.allow_plaintext` and restart each again",
-            ),
-            Some(Plaintext::Clients | Plaintext::Loopback) => None,
-        }
     }
 
     /// Tells each of these servers to read its own copy of the fleet file again.

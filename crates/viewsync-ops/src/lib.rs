@@ -26,6 +26,7 @@ mod metrics;
 mod open_files;
 mod operations;
 mod overview;
+mod part;
 mod reload;
 mod requests;
 mod service;
@@ -40,11 +41,14 @@ pub use error::Error;
 pub use logging::{LogFormat, init_logging};
 pub use open_files::room_for_clients;
 pub use operations::{Operations, OperationsBuilder};
-pub use overview::{Blame, GroupOverview, Health, Overview, Role, ServerInGroup, ViewSummary};
+pub use overview::{
+    Blame, GroupOverview, Health, Move, Overview, Remedy, Role, ServerInGroup, Side, ViewSummary,
+    differences,
+};
 pub use prometheus_client;
 pub use reload::{Preview, Reloaded};
 pub use requests::Forced;
 pub use service::{ServeArgs, Service};
 pub use signals::Termination;
 pub use survey::Survey;
-pub use words::word;
+pub use words::{few, word};

@@ -8,9 +8,9 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
-use viewsync::{AppState, GroupStatus, Name, Origin, ServerStatus};
+use viewsync::{AppState, GroupStatus, Name, Need, Origin, ServerStatus, Wait};
 
-use crate::overview::in_primary;
+use crate::part::Part;
 use crate::words::word;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -39,8 +39,7 @@ impl Waited {
 #[derive(Debug)]
 pub(crate) struct Scrape {
     pub(crate) status: ServerStatus,
-    /// Groups that list this server but that its application has not joined.
-    pub(crate) not_joined: Vec<Name>,
+    pub(crate) parts: Vec<Part>,
     pub(crate) waited: Waited,
     pub(crate) reload_refused: bool,
     pub(crate) certificate_expires: Option<SystemTime>,
@@ -65,13 +64,28 @@ const PER_GROUP: &[(&str, MetricType, &str, Reading)] = &[
     ("group_epoch", Gauge, "The round of the epoch. It rises when the group is formed anew", |g| {
         g.view.as_ref().map_or(0, |view| view.id.epoch.round) as f64
     }),
+    ("group_epoch_nonce", Gauge, "Tells apart two epochs that have the same round", |g| {
+        g.view.as_ref().map_or(0, |view| view.id.epoch.nonce as u32).into()
+    }),
     ("group_view", Gauge, "The number of the view in its epoch", |g| {
         g.view.as_ref().map_or(0, |view| view.id.number) as f64
     }),
     ("group_members", Gauge, "Members of the view", |g| {
         g.view.as_ref().map_or(0, |view| view.members.len()) as f64
     }),
-    ("group_roster_servers", Gauge, "Servers on the roster", |g| g.roster().len() as f64),
+    ("group_roster_servers", Gauge, "Servers on the agreed roster", |g| g.roster().len() as f64),
+    (
+        "group_file_differs",
+        Gauge,
+        "1 if this server's file does not say what the group has agreed",
+        |g| (g.configuration.is_some() && g.wanted != g.configuration).into(),
+    ),
+    (
+        "group_two_primaries",
+        Gauge,
+        "1 if this server has stopped because there were two primaries",
+        |g| (g.needs == Some(Need::Choice)).into(),
+    ),
     ("group_may_have_lost", Gauge, "1 if data may have been lost when this epoch began", |g| {
         g.view.as_ref().is_some_and(|view| view.origin == Origin::MayHaveLost).into()
     }),
@@ -98,20 +112,28 @@ impl Collector for Scrape {
         let out = &mut encoder;
         let groups = &self.status.groups;
 
-        let joined = groups.iter().map(|g| (&*g.group, in_primary(g.phase), word(g.phase)));
-        let absent = self.not_joined.iter().map(|group| (&**group, false, "not_joined".into()));
-        let phases: Vec<_> = joined.chain(absent).collect();
         let help = "1 if this server is caught up and in the group's primary";
-        let rows = phases.iter().map(|(group, primary, _)| ([("group", *group)], *primary));
+        let rows = self.parts.iter().map(|part| ([("group", &*part.group)], part.in_primary));
         family(out, "group_primary", Gauge, help, rows)?;
-        let rows = (phases.iter())
-            .map(|(group, _, phase)| ([("group", *group), ("phase", phase.as_str())], true));
+        let rows = (self.parts.iter())
+            .map(|part| ([("group", &*part.group), ("phase", part.phase.as_str())], true));
         family(out, "group_phase", Gauge, "What this server is doing in the group", rows)?;
 
         for (name, kind, help, read) in PER_GROUP {
             let rows = groups.iter().map(|g| ([("group", &*g.group)], read(g)));
             family(out, name, *kind, help, rows)?;
         }
+
+        let is_unwritten = |group| self.status.disk_problems.contains_key(group);
+        let rows = groups.iter().map(|g| ([("group", &*g.group)], is_unwritten(&g.group)));
+        let help = "1 if the group's note cannot be written to the data directory";
+        family(out, "group_note_unwritten", Gauge, help, rows)?;
+
+        let needs: Vec<_> =
+            groups.iter().filter_map(|g| Some((&*g.group, word(g.needs?)))).collect();
+        let rows =
+            needs.iter().map(|(group, need)| ([("group", *group), ("need", need.as_str())], true));
+        family(out, "group_needs", Gauge, "What an operator may have to do for this server", rows)?;
 
         let apps = || {
             groups.iter().map(|g| ([("group", &*g.group)], self.status.app_states.get(&g.group)))
@@ -127,11 +149,10 @@ impl Collector for Scrape {
             rows,
         )?;
 
-        let waits: Vec<_> = (groups.iter())
-            .flat_map(|g| g.waiting_for.iter().map(|w| (&g.group, &w.server, word(w.why))))
-            .collect();
-        let rows = waits.iter().map(|(group, peer, why)| (blaming(group, peer, why), true));
-        family(out, "group_waiting_for", Gauge, "A server that is holding the group up", rows)?;
+        let help = "A server that is holding the group up";
+        waits(out, "group_waiting_for", help, groups, |g| &g.waiting_for)?;
+        let help = "A server that keeps the group from reaching what this server's file asks for";
+        waits(out, "group_move_waiting_for", help, groups, |g| &g.move_waits_for)?;
         let rows = (self.waited.0.iter())
             .map(|((group, peer, why), time)| (blaming(group, peer, why), time.as_secs_f64()));
         family(out, "group_waited_seconds", Counter, "Time held up by a server, sampled", rows)?;
@@ -153,6 +174,20 @@ impl Collector for Scrape {
         out.encode_descriptor("reload_refused", help, None, Gauge)?
             .encode_gauge(&i64::from(self.reload_refused))
     }
+}
+
+fn waits(
+    out: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    groups: &[GroupStatus],
+    of: fn(&GroupStatus) -> &[Wait],
+) -> fmt::Result {
+    let waits: Vec<_> = (groups.iter())
+        .flat_map(|g| of(g).iter().map(|wait| (&g.group, &wait.server, word(wait.why))))
+        .collect();
+    let rows = waits.iter().map(|(group, peer, why)| (blaming(group, peer, why), true));
+    family(out, name, Gauge, help, rows)
 }
 
 fn blaming<'a>(group: &'a str, peer: &'a str, why: &'a str) -> [(&'static str, &'a str); 3] {

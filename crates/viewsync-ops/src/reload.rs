@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use viewsync::{Configuration, Fleet, Name, Server, Token};
+use viewsync::{Configuration, Fleet, Name, Server, ServerStatus, Token};
 
 use crate::application::Application;
 use crate::error::Error;
@@ -32,7 +32,7 @@ impl Reloaded {
 pub struct Preview {
     /// Why the server itself would refuse to reload it, if it would.
     pub refusal: Option<String>,
-    /// What it would ask of each group that it has joined or would be in, with whatever its
+    /// What it would ask of each group that it knows or would be in, with whatever its
     /// application adds.
     pub configurations: BTreeMap<Name, Configuration>,
     /// The groups whose first start its application would refuse, and why.
@@ -121,13 +121,14 @@ impl Reloader {
     /// A dry run. The file comes from another machine, so none of the paths in it is opened.
     pub(crate) fn preview(&self, text: &str) -> Result<Preview, Error> {
         let fleet = self.prepare(Fleet::from_toml(text)?)?;
-        let joined = self.server.status().groups.into_iter().map(|status| status.group);
+        let ServerStatus { groups, notes, .. } = self.server.status();
+        let known = groups.into_iter().map(|status| status.group).chain(notes.into_keys());
         let listed = fleet.groups_of(self.server.name()).map(|spec| spec.name.clone());
         let configuration = |group: Name| Some((group.clone(), fleet.configuration(&group)?));
         let veto = |group: &Name| Some((group.clone(), self.allow_init(group, &fleet).err()?));
         Ok(Preview {
             refusal: self.check(&fleet).err().map(|error| error.to_string()),
-            configurations: joined.chain(listed).filter_map(configuration).collect(),
+            configurations: known.chain(listed).filter_map(configuration).collect(),
             init_vetoes: fleet.groups().iter().filter_map(|spec| veto(&spec.name)).collect(),
         })
     }

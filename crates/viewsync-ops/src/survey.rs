@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use viewsync::{GroupStatus, Name, ServerStatus};
+use viewsync::{GroupStatus, Name, Note, Phase, ServerStatus, View};
 
 /// The answers of a fleet's servers to a request for their status.
 #[derive(Debug, Clone, Default)]
@@ -33,9 +33,29 @@ impl Survey {
         self.answers.keys().filter(remembers).collect()
     }
 
-    /// Every group that some server has joined or remembers.
-    pub fn groups(&self) -> BTreeSet<&Name> {
-        let joined = self.answers.values().flat_map(|it| &it.groups).map(|status| &status.group);
-        joined.chain(self.answers.values().flat_map(|it| it.notes.keys())).collect()
+    /// The legible notes that servers hold of this group.
+    pub fn notes(&self, group: &Name) -> impl Iterator<Item = &Note> {
+        self.answers.values().filter_map(|status| status.notes.get(group)?.as_ref())
     }
+
+    /// Every group that some server has joined, or remembers being on the roster of.
+    pub fn groups(&self) -> BTreeSet<&Name> {
+        let mut groups = BTreeSet::new();
+        for ServerStatus { server, groups: joined, notes, .. } in self.answers.values() {
+            let is_listed = |note: &Note| note.configuration.lists(server);
+            let noted = notes.iter().filter(|(_, note)| note.as_ref().is_some_and(is_listed));
+            groups.extend(joined.iter().map(|it| &it.group).chain(noted.map(|(group, _)| group)));
+        }
+        groups
+    }
+}
+
+/// Whether a server in this phase has its state and takes sends.
+pub(crate) fn in_primary(phase: Phase) -> bool {
+    matches!(phase, Phase::Primary | Phase::Flushing)
+}
+
+/// The view that a server is a member of, as opposed to one that it follows or has left.
+pub(crate) fn own_view(status: &GroupStatus) -> Option<&View> {
+    status.view.as_ref().filter(|_| in_primary(status.phase) || status.phase == Phase::Minority)
 }

@@ -12,16 +12,16 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
-use viewsync::{AppState, GroupStatus, Name, Server, ServerStatus};
+use viewsync::{AppState, Server};
 
 use super::access;
 use crate::client::Client;
 use crate::error::Error;
 use crate::metrics::{self, Scrape, Waited};
-use crate::overview::in_primary;
+use crate::overview::Overview;
+use crate::part::Part;
 use crate::reload::{Reloaded, Reloader};
 use crate::requests::{DryRun, Forced, Order};
-use crate::words::word;
 
 const JSON: &str = "application/json";
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -132,18 +132,14 @@ impl Port {
     }
 
     fn readiness(&self, may_see_why: bool) -> Response {
-        let ServerStatus { groups, app_states, .. } = self.server.status();
-        let fleet = self.server.fleet();
-        let mut problems: Vec<_> = (fleet.groups_of(self.server.name()))
-            .filter_map(|spec| match groups.iter().find(|status| status.group == spec.name) {
-                Some(status) if in_primary(status.phase) => match app_states.get(&spec.name) {
-                    Some(AppState::Halted(why)) => Some(format!("{}: halted: {why}", spec.name)),
-                    _ => None,
-                },
-                Some(status) => Some(format!("{}: {}", spec.name, word(status.phase))),
-                None => Some(format!("{}: not_joined", spec.name)),
-            })
-            .collect();
+        let status = self.server.status();
+        let problem = |part: Part| match status.app_states.get(&part.group) {
+            _ if !part.in_primary => Some(format!("{}: {}", part.group, part.phase)),
+            Some(AppState::Halted(why)) => Some(format!("{}: halted: {why}", part.group)),
+            _ => None,
+        };
+        let parts = Part::all(&self.server, &status);
+        let mut problems: Vec<_> = parts.into_iter().filter_map(problem).collect();
         if self.leaving.load(Ordering::Relaxed) {
             problems.push("shutting down".into());
         }
@@ -154,16 +150,10 @@ impl Port {
         }
     }
 
-    fn not_joined(&self, joined: &[GroupStatus]) -> Vec<Name> {
-        let fleet = self.server.fleet();
-        let listed = fleet.groups_of(self.server.name()).map(|spec| spec.name.clone());
-        listed.filter(|group| joined.iter().all(|status| status.group != *group)).collect()
-    }
-
     fn metrics(&self) -> Response {
         let status = self.server.status();
         let scrape = Scrape {
-            not_joined: self.not_joined(&status.groups),
+            parts: Part::all(&self.server, &status),
             status,
             waited: lock(&self.waited).clone(),
             reload_refused: lock(&self.reloader).refused(),
@@ -185,7 +175,8 @@ impl Port {
             Ok(client) => client,
             Err(error) => return say(StatusCode::INTERNAL_SERVER_ERROR, error),
         };
-        let overview = client.overview_knowing(fleet.groups(), Some(self.server.status())).await;
+        let overview =
+            Overview::of(&fleet, &client.survey_knowing(Some(self.server.status())).await);
         let rest = (SURVEY_REST_PER_SERVER * overview.servers as u32).max(SURVEY_LEAST_REST);
         let (body, _) = survey.insert((to_json(&overview), Instant::now() + rest));
         reply(StatusCode::OK, JSON, body.clone())

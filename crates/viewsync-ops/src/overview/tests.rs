@@ -1,5 +1,7 @@
 use serde_json::{Value, json};
 
+use viewsync::{AppState, Configuration, GroupStatus, Phase, ViewChange, Wait, Why};
+
 use super::*;
 
 fn name(text: impl ToString) -> Name {
@@ -14,12 +16,15 @@ fn id(number: u64) -> Value {
 fn status(phase: Phase, number: u64, members: &str, waits: &[(char, Why)]) -> GroupStatus {
     let members: Vec<_> =
         members.chars().map(|c| json!({ "server": c, "process": 1, "stay": 1 })).collect();
-    let view =
-        json!({ "id": id(number), "members": members, "origin": "first_start", "window_bytes": 1 });
+    let configuration = Configuration::new("abcde".chars().map(name));
+    let view = json!({
+        "id": id(number), "members": members, "origin": "first_start", "window_bytes": 1,
+        "identity": 1, "configuration": configuration, "sole_survivor": false,
+    });
     GroupStatus {
         group: name("g"),
-        identity: None,
-        configuration: Some(viewsync::Configuration::new("abcde".chars().map(name)).into()),
+        identity: serde_json::from_value(json!(1)).unwrap(),
+        configuration: Some(configuration.into()),
         wanted: None,
         needs: None,
         move_waits_for: Vec::new(),
@@ -37,11 +42,42 @@ fn status(phase: Phase, number: u64, members: &str, waits: &[(char, Why)]) -> Gr
 }
 
 /// Each of the servers on the left gives the answer on the right.
+fn survey(said: &[(&str, GroupStatus)]) -> Survey {
+    let answer = |at: char, status: &GroupStatus| {
+        let json = json!({ "cluster": "c", "server": at, "groups": [status], "peers": [] });
+        (name(at), serde_json::from_value(json).unwrap())
+    };
+    let answers = said.iter().flat_map(|(servers, it)| servers.chars().map(|at| answer(at, it)));
+    Survey { answers: answers.collect(), ..Survey::default() }
+}
+
+/// By a file that has lost two of the agreed roster's servers.
+fn merge_survey(survey: &Survey) -> GroupOverview {
+    let servers = ["a", "b", "c"];
+    let fleet = servers.iter().fold(Fleet::builder("c"), |it, at| it.server(at, format!("{at}:1")));
+    GroupOverview::merge(&name("g"), &fleet.group("g", servers).build().unwrap(), survey)
+}
+
 fn merge(said: &[(&str, GroupStatus)]) -> GroupOverview {
-    let answers = (said.iter())
-        .flat_map(|(servers, status)| servers.chars().map(|at| (name(at), vec![status.clone()])));
-    let roster: Vec<_> = "abcde".chars().map(name).collect();
-    GroupOverview::merge(&name("g"), &roster, &answers.collect())
+    merge_survey(&survey(said))
+}
+
+#[test]
+fn two_epochs_are_two_primaries_only_if_each_has_a_majority() {
+    let mut forced = status(Phase::Primary, 2, "ab", &[]);
+    forced.view.as_mut().unwrap().id.epoch.round = 2;
+    let old = status(Phase::Primary, 5, "abcde", &[]);
+    assert_eq!(merge(&[("ab", forced.clone()), ("cd", old.clone())]).health, Health::Degraded);
+
+    let group = merge(&[("ab", forced), ("cde", old)]);
+    assert_eq!(group.health, Health::TwoPrimaries);
+    assert!(group.remedy.unwrap().advice.contains("epoch 1-7 on c, d, e; epoch 2-7 on a, b"));
+}
+
+#[test]
+fn force_is_advised_by_the_agreed_roster_and_not_the_file() {
+    let group = merge(&[("ab", status(Phase::Minority, 1, "abcde", &[]))]);
+    assert_eq!(group.remedy.unwrap().command.unwrap(), "viewsync force g --gone c,d,e");
 }
 
 #[test]
@@ -97,12 +133,13 @@ fn history_is_pieced_together_with_each_views_longest_flush() {
 #[test]
 fn only_a_member_of_the_primary_can_show_a_group_as_halted() {
     let health_if_halted_at = |halted: &str| {
-        let mut group = merge(&[
+        let mut survey = survey(&[
             ("abcd", status(Phase::Primary, 5, "abcd", &[])),
             ("e", status(Phase::Minority, 4, "abcde", &[])),
         ]);
-        group.add_app_states(|at| (**at == *halted).then(|| AppState::Halted("why".into())));
-        group.health
+        let app_states = &mut survey.answers.get_mut(&name(halted)).unwrap().app_states;
+        app_states.insert(name("g"), AppState::Halted("why".into()));
+        merge_survey(&survey).health
     };
     assert_eq!(["d", "e"].map(health_if_halted_at), [Health::Halted, Health::Degraded]);
 }

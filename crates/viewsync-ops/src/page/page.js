@@ -7,15 +7,17 @@ const WHY = {
   crashed: "has crashed or left",
   silent: "is not answering",
   lagging: "is lagging",
-  roster_differs: "has another roster",
+  file_differs: "has another fleet file",
+  not_joined: "has not joined",
+  diverged: "holds the state of one of two primaries",
   donating: "is sending its state",
 };
 const ADVICE = {
-  no_primary: "Sends are refused. Bring back the servers it is waiting for. If they are gone for good, use viewsync force.",
+  no_primary: "Sends are refused.",
   halted: "The application refuses to serve, though the group has a primary. Its reason is beside each server below.",
   unknown: "None of its servers answered on the operator port. The group itself may be working.",
   held_up: "Sends are not becoming stable. The member is evicted unless it recovers, or the group cannot do without it.",
-  degraded: "Working, but a server is absent or its application reports trouble. Absent servers join by themselves once they are running and can be reached.",
+  degraded: "Working, but a server is absent or its application or its disk is in trouble. Absent servers join by themselves once they are running and can be reached.",
 };
 
 let overview = null;
@@ -88,16 +90,32 @@ function culprits() {
 }
 
 const appIn = (group, state) => group.servers.find(({ app }) => app.state === state)?.app;
+const unwritten = (group) => group.servers.filter((server) => server.disk_problem).map(({ server }) => server);
+const waited = ({ server, why }) => `${server} (${spaced(why)})`;
+
+function describeMove({ changes, wanted_by, waiting_for }) {
+  const waits = waiting_for.length ? `. That waits for ${few(waiting_for.map(waited), 6).join("")}` : "";
+  return `The file at ${few(wanted_by, 6).join("")} asks it to ${changes.join("; ")}${waits}.`;
+}
+
+function advice({ health, remedy }) {
+  if (!remedy) return ADVICE[health] && el("p", { className: `advice ${health}` }, ADVICE[health]);
+  return el("div", { className: `advice ${health}` },
+    el("p", {}, health === "no_primary" && `${ADVICE[health]} `, remedy.advice),
+    remedy.command && el("p", {}, el("code", {}, remedy.command)),
+    remedy.risk && el("p", {}, el("b", {}, "Risk: "), remedy.risk));
+}
 
 function drawVerdict() {
   const { groups } = overview;
   const headline = [
+    ["two_primaries", "with TWO PRIMARIES"],
     ["no_primary", "without a primary"],
     ["halted", "halted"],
     ["unknown", "not heard from"],
     ["held_up", "held up"],
     ["flushing", "changing view"],
-    ["degraded", groups.some((group) => appIn(group, "degraded")) ? "degraded" : "short of members"],
+    ["degraded", groups.some((group) => appIn(group, "degraded") || unwritten(group).length) ? "degraded" : "short of members"],
   ].flatMap(([health, text]) => {
     const n = groups.filter((group) => group.health === health).length;
     return n ? [`${count(n, "group")} ${text}`] : [];
@@ -112,6 +130,14 @@ function drawVerdict() {
   if (blamed.length > 4) lines.push(["Also waiting for ", few(blamed.slice(4).map(({ server }) => server), 10)]);
   const halted = groups.filter((group) => group.health === "halted").slice(0, 4);
   lines.unshift(...halted.map((group) => [el("a", { href: link(group) }, group.group), ` is halted: ${appIn(group, "halted").reason}`]));
+  for (const [label, test] of [
+    ["Changing roster or settings: ", (group) => group.moving],
+    ["Not in this server's fleet file, but not removed: ", (group) => !group.in_file],
+    ["A note cannot be written to disk for ", (group) => unwritten(group).length],
+  ]) {
+    const links = groups.filter(test).map((group) => el("a", { href: link(group) }, group.group));
+    if (links.length) lines.push([label, few(links, 6)]);
+  }
   const unreachable = Object.keys(overview.unreachable);
   if (unreachable.length) lines.push(quiet("No status from ", few(unreachable, 10)));
   for (const warning of new Set(Object.values(overview.warnings))) {
@@ -132,13 +158,13 @@ const blameOf = (group, server) => group.waiting_for.find((blame) => blame.serve
 function groupRow(group, chosen) {
   const dots = group.servers.map((server) =>
     el("i", { className: blameOf(group, server) && server.role === "primary" ? "held_up" : server.role, title: `${server.server}: ${spaced(server.role)}` }));
-  const blames = group.waiting_for.map(({ server, why }) => `${server} (${spaced(why)})`);
+  const blames = group.waiting_for.map(waited);
   const lag = Math.max(0, ...group.servers.map((server) => server.lag_ms));
   return el("tr", { className: group === chosen ? "chosen" : "", onclick: () => (location.hash = link(group)) },
     cell("", el("a", { href: link(group) }, group.group)),
     cell("", badge(group.health)),
     cell("number", group.view?.number ?? "–"),
-    cell("", el("span", { className: "count" }, `${group.members}/${group.servers.length}`), el("span", { className: "dots" }, dots)),
+    cell("", el("span", { className: "count" }, `${group.members}/${group.roster.length}`), el("span", { className: "dots" }, dots)),
     cell("blamed wrap", few(blames, 2)),
     cell(lag ? "number" : "number quiet", duration(lag)),
     cell("", timeline(group.recent_views)));
@@ -153,7 +179,9 @@ function serverRow(group, server) {
     overview.unreachable[server.server],
     server.app.state !== "serving" && `${server.app.state}: ${server.app.reason}`,
     waits.length && `waiting for ${few(waits, 3).join("")}`,
-    server.roster_differs && "runs another roster",
+    !server.on_roster && "not on the roster",
+    server.file_differs && "its file differs from what is agreed",
+    server.disk_problem,
     ...problems.slice(0, 1).map(([peer, problem]) => `link to ${peer}: ${problem}`),
   ].filter(Boolean);
   const joined = server.role !== "unreachable" && server.role !== "not_joined";
@@ -182,7 +210,8 @@ function drawDetail(group) {
       view ? `View ${view.number} of epoch ${view.epoch}` : "No server is in a view",
       group.oldest_unstable_ms > 0 && ` · oldest unstable send ${duration(group.oldest_unstable_ms)}`),
     view?.origin === "may_have_lost" && el("p", { className: "loss" }, "Data may have been lost when this epoch began."),
-    ADVICE[group.health] && el("p", { className: `advice ${group.health}` }, ADVICE[group.health]),
+    advice(group),
+    group.moving && el("p", { className: "advice flushing" }, describeMove(group.moving)),
     el("h3", {}, "Servers"),
     table("servers", [["Server"], ["Role"], ["Lag", "number"], ["Memory", "number"], [""]], servers.map((server) => serverRow(group, server))),
     el("h3", {}, "Views"),

@@ -1,4 +1,4 @@
-//! `viewsync check`: what is wrong with a fleet file, before any server finds out.
+//! `viewsync check`: what is wrong with a fleet file, and what it would change, before it is used.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -9,8 +9,9 @@ use std::time::{Duration, SystemTime};
 use viewsync::tls::Credentials;
 use viewsync::{Fleet, GroupSpec, Plaintext, ServerSpec};
 
-use super::target::{FleetFile, TROUBLE};
-use super::text::{count, few, say};
+use super::plan::Plan;
+use super::target::{RunningFleet, TROUBLE};
+use super::text::{count, few, say, say_problems};
 
 const RENEW_WITHIN: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
@@ -19,15 +20,18 @@ pub struct Args {
     /// The fleet file, as another way to give --fleet
     file: Option<PathBuf>,
     #[command(flatten)]
-    target: FleetFile,
+    target: RunningFleet,
+    /// Look only at the file, and ask no server
+    #[arg(long)]
+    offline: bool,
     /// Exit with 3 if there are warnings
     #[arg(long)]
     strict: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let path = args.file.unwrap_or(args.target.fleet);
-    let fleet = Fleet::load(&path)?;
+pub async fn run(mut args: Args) -> anyhow::Result<ExitCode> {
+    args.target.file.fleet = args.file.unwrap_or(args.target.file.fleet);
+    let (path, fleet) = (&args.target.file.fleet, args.target.file.load()?);
     let (mut errors, mut warnings) = (Vec::new(), Vec::new());
     if !fleet.insecure() {
         errors = exposures(&fleet);
@@ -43,6 +47,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     errors.iter().for_each(|error| say(format_args!("error: {error}")));
     warnings.iter().for_each(|warning| say(format_args!("warning: {warning}")));
     anyhow::ensure!(errors.is_empty(), "servers would not start with {}", path.display());
+    if !args.offline {
+        anyhow::ensure!(
+            try_on_servers(&args.target).await,
+            "a reload of {} would be refused",
+            path.display()
+        );
+    }
     say(format_args!(
         "{} is valid: {}, {}, {}",
         path.display(),
@@ -51,6 +62,31 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         count(warnings.len(), "warning"),
     ));
     Ok(if args.strict && !warnings.is_empty() { TROUBLE.into() } else { ExitCode::SUCCESS })
+}
+
+/// Says what a reload would do. Returns false if anything would be refused.
+async fn try_on_servers(target: &RunningFleet) -> bool {
+    let client = match target.client() {
+        Ok(client) => client,
+        Err(error) => {
+            say(format_args!("no server was asked what would change: {error}"));
+            return true;
+        }
+    };
+    let plan = Plan::make(&client).await;
+    plan.say();
+    say_problems("refused by", &plan.refusals);
+    say_problems("no answer from", &plan.unreachable);
+    if plan.unreachable.len() == client.fleet().servers().len() {
+        say(
+            "no server answers, so only the file was checked. If its groups are running on servers \
+             that it no longer has, nobody can tell them: put them back under [servers] until the \
+             groups have moved",
+        );
+    } else if plan.targets.is_empty() && !plan.is_refused_whole() {
+        say("no group will change its roster or settings");
+    }
+    plan.refusals.is_empty() && !plan.is_refused_whole()
 }
 
 fn host(address: &str) -> &str {

@@ -1,23 +1,21 @@
-//! `viewsync force`: the one command that can lose data, and so the one that argues.
+//! `viewsync force`: it can lose data, and can make two primaries, so it argues.
 
-use std::io::{self, Write};
 use std::process::ExitCode;
-use std::slice;
 
 use anyhow::{bail, ensure};
 use viewsync::{Name, Origin};
-use viewsync_ops::{Client, Forced, GroupOverview, Overview, Role, word};
+use viewsync_ops::{Client, Forced, GroupOverview, Overview, Survey};
 
-use super::status::say_servers;
-use super::target::{self, RunningFleet};
-use super::text::{few, say, say_problems};
+use super::status::{say_remedy, say_servers};
+use super::target::{RunningFleet, look};
+use super::text::{confirm, few, say, say_problems};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The group that has no primary
     group: Name,
     /// The servers that are gone for good: switched off, and not just out of reach
-    #[arg(long, required = true, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
+    #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     gone: Vec<Name>,
     /// Do not ask for confirmation
     #[arg(long)]
@@ -26,87 +24,106 @@ pub struct Args {
     target: RunningFleet,
 }
 
-pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let client = args.target.client()?;
-    let forced = Forced { group: args.group, gone: args.gone };
-    let (overview, group) = look(&client, &forced).await?;
-    say_servers(&overview, &group);
-    let mut survivors = survivors(&group, &forced)?;
-    say_what_may_be_lost(&forced, &survivors);
-    if !args.yes {
-        confirm(&forced.group)?;
+pub async fn run(Args { group: name, gone, yes, target }: Args) -> anyhow::Result<ExitCode> {
+    let client = target.client()?;
+    let (mut group, mut survey) = look(&client, &name).await?;
+    say_group(&client, &group, &survey);
+    let mut survivors = survivors(&client, &group, &survey, &gone)?;
+    say_risks(&group, &gone, &survivors);
+    if !yes {
+        confirm(&name)?;
         // The operator may have thought about it for some time.
-        survivors = self::survivors(&look(&client, &forced).await?.1, &forced)?;
+        let believed = group.roster;
+        (group, survey) = look(&client, &name).await?;
+        ensure!(group.roster == believed, "a server has come back with another roster: look again");
+        survivors = self::survivors(&client, &group, &survey, &gone)?;
     }
 
+    // The servers would reject a name that only the operator's file has.
+    let needed = group.needed_to_force(&survey);
+    let known = gone.iter().filter(|server| needed.contains(*server)).cloned().collect();
     // One that hears late refuses, because the rest have formed the group: only the outcome counts.
-    let replies = client.force(&survivors, &forced).await;
-    let (overview, group) = look(&client, &forced).await?;
+    let replies = client.force(&survivors, &Forced { group: name.clone(), gone: known }).await;
+    let (group, survey) = look(&client, &name).await?;
     let Some(view) = group.view.as_ref().filter(|_| group.has_primary) else {
-        say_servers(&overview, &group);
+        say_group(&client, &group, &survey);
         say_problems(
             "at",
             replies.iter().filter_map(|(at, reply)| Some((at, reply.as_ref().err()?))),
         );
-        bail!("{} has not formed", group.group);
+        say_remedy(&group, &target.file);
+        bail!("{name} has not formed");
     };
     let loss = match view.origin {
         Origin::MayHaveLost => "applications are told that data may have been lost",
-        Origin::FirstStart => "no server remembered an earlier one",
+        Origin::FirstStart => "it was started meanwhile, as a new group",
         Origin::NothingLost => "nothing was lost",
     };
-    say(format_args!("{} has a primary in epoch {}; {loss}.", group.group, view.epoch));
-    say(format_args!("Now replace {} in the fleet file.", few(&forced.gone, 8)));
+    say(format_args!("{name} has a primary in epoch {}; {loss}.", view.epoch));
+    if !gone.is_empty() {
+        say(format_args!("Now replace {} in the fleet file, and reload.", few(&gone, 8)));
+    }
+    say_remedy(&group, &target.file);
     Ok(ExitCode::SUCCESS)
 }
 
-async fn look(client: &Client, forced: &Forced) -> anyhow::Result<(Overview, GroupOverview)> {
-    let mut overview = target::overview(client, slice::from_ref(&forced.group)).await?;
-    let group = overview.groups.remove(0);
-    Ok((overview, group))
+fn say_group(client: &Client, group: &GroupOverview, survey: &Survey) {
+    say_servers(&Overview::of_groups(client.fleet(), survey, []), group);
 }
 
 /// Those who will form the group, unless what can be seen from here contradicts the operator.
-fn survivors(group: &GroupOverview, forced: &Forced) -> anyhow::Result<Vec<Name>> {
+fn survivors(
+    client: &Client,
+    group: &GroupOverview,
+    survey: &Survey,
+    gone: &[Name],
+) -> anyhow::Result<Vec<Name>> {
     let name = &group.group;
+    ensure!(group.sides.len() < 2, "{name} has had two primaries: see `viewsync status {name}`");
     ensure!(!group.has_primary, "{name} has a primary, so there is nothing to force");
-    for gone in &forced.gone {
-        let listed = group.servers.iter().any(|server| server.server == *gone);
-        let awaited = group.waiting_for.iter().any(|blame| blame.server == *gone);
-        ensure!(listed || awaited, "{gone} is not one of the servers of {name}");
+    if let Some(founder) = &group.hung_founder {
+        bail!(
+            "{name} has formed, and waits for the application at {founder}: see `viewsync status {name}`"
+        );
     }
-    let mut survivors = Vec::new();
-    for server in &group.servers {
-        let (server, role) = (&server.server, server.role);
-        match (forced.gone.contains(server), role) {
-            (true, Role::Joined(_)) => bail!("{server} is not gone: it has just answered"),
-            (true, Role::Unreachable | Role::NotJoined) => {}
-            (false, Role::Joined(_)) => survivors.push(server.clone()),
-            (false, _) => bail!("{server} is {}: bring it back, or name it as gone", word(role)),
-        }
+    let absent = group.absent(client.fleet(), survey);
+    for server in gone {
+        ensure!(
+            survey.status(server, name).is_none(),
+            "{server} is not gone: it has just answered"
+        );
+        ensure!(absent.contains(server), "{server} is not one of the servers of {name}");
     }
+    if let Some(server) = absent.iter().find(|server| !gone.contains(server)) {
+        let role = if survey.answers.contains_key(server) { "not_joined" } else { "unreachable" };
+        bail!("{server} is {role}: bring it back, or name it as gone");
+    }
+    let survivors: Vec<_> = group.roster.iter().filter(|it| !gone.contains(it)).cloned().collect();
     ensure!(!survivors.is_empty(), "no server of {name} would be left");
     Ok(survivors)
 }
 
-fn say_what_may_be_lost(Forced { group, gone }: &Forced, survivors: &[Name]) {
-    let (gone, survivors) = (few(gone, usize::MAX), few(survivors, usize::MAX));
+fn say_risks(group: &GroupOverview, gone: &[Name], survivors: &[Name]) {
+    let name = &group.group;
+    let [roster, gone, survivors] = [&group.roster, gone, survivors].map(|it| few(it, usize::MAX));
+    say(match group.agreed {
+        Some(_) => format!("\nThe newest roster of {name} that any server remembers is {roster}."),
+        None => format!("\nNo server remembers the roster of {name}. The file says {roster}."),
+    });
+    let without = if gone.is_empty() { String::new() } else { format!(", without {gone}") };
+    say(format_args!("This forms {name} anew from {survivors}{without}.\nWhat may be lost:"));
+    if !gone.is_empty() {
+        say(format_args!("  - Whatever only {gone} had, even if it was reported stable."));
+    }
+    say(match group.servers.iter().any(|server| server.state_as_of.is_some()) {
+        true => {
+            "  - The state of every survivor but the most advanced, from which the others start again."
+        }
+        false => "  - Everything: no survivor has any state, so the group starts empty.",
+    });
+    let place = if gone.is_empty() { String::new() } else { format!("{gone}, or on ") };
     say(format_args!(
-        "
-This forms {group} anew from {survivors}, without {gone}.
-What may be lost:
-  - Whatever only {gone} had, even if it was reported stable.
-  - The state of every survivor but the most advanced, from which the others start again.
-If {gone} can still run, cut off from here, there may be two primaries, each taking sends.
-Make sure that they are switched off."
+        "If {name} can still run on {place}servers that it has moved to since, there will be two \
+         primaries, each taking sends. Make sure that they are switched off."
     ));
-}
-
-fn confirm(group: &str) -> anyhow::Result<()> {
-    write!(io::stdout(), "Type the group's name to go on: ")?;
-    io::stdout().flush()?;
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer)?;
-    ensure!(answer.trim() == group, "not confirmed; nothing was changed");
-    Ok(())
 }

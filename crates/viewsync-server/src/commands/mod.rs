@@ -4,7 +4,9 @@ mod certs;
 mod check;
 mod force;
 mod init;
+mod plan;
 mod reload;
+mod remove;
 mod status;
 mod target;
 mod text;
@@ -16,11 +18,13 @@ use std::process::ExitCode;
 pub enum Command {
     /// Show each group's view and members, and who it is waiting for
     ///
-    /// Exits with 3 if a group has no primary or is halted, or if none of its servers answers.
+    /// Exits with 3 if a group has no primary, has had two, or is halted, or if none of its servers answers.
     Status(status::Args),
     /// Show recent views, the reason for each, and how long its flush took
     Views(views::Args),
-    /// Validate a fleet file, and warn of groups that one failure would stop
+    /// Validate a fleet file, and show what it would change in the running groups
+    ///
+    /// Exits with 1 if it is invalid, or if a running server would refuse it.
     Check(check::Args),
     /// Make the authority, certificates and tokens that a fleet lacks
     Certs(certs::Args),
@@ -28,13 +32,15 @@ pub enum Command {
     ///
     /// Exits with 1 unless every group asked for is running afterwards.
     Init(init::Args),
-    /// Tell servers to read their fleet file, certificates and tokens again
+    /// Tell servers to read their fleet file, certificates and tokens again, and wait for the groups to move
     ///
     /// Exits with 1 if a server refuses its file or has another one, and otherwise with 3 if a
-    /// server cannot be reached.
+    /// server cannot be reached or a group has not finished moving.
     Reload(reload::Args),
     /// Form a group anew without servers that are gone for good. Data may be lost
     Force(force::Args),
+    /// Drop a group that has been taken out of the fleet file. All its data is lost
+    Remove(remove::Args),
 }
 
 impl Command {
@@ -42,10 +48,11 @@ impl Command {
         match self {
             Command::Status(args) => status::run(args).await,
             Command::Views(args) => views::run(args).await,
-            Command::Check(args) => check::run(args),
+            Command::Check(args) => check::run(args).await,
             Command::Certs(args) => certs::run(args),
             Command::Init(args) => init::run(args).await,
             Command::Reload(args) => reload::run(args).await,
+            Command::Remove(args) => remove::run(args).await,
             Command::Force(args) => force::run(args).await,
         }
     }

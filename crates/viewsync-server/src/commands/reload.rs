@@ -1,25 +1,42 @@
-//! `viewsync reload`: SIGHUP for a whole fleet, with answers.
+//! `viewsync reload`: has servers read their files again, and waits for the groups to follow.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
-use viewsync::Name;
-use viewsync_ops::RequestError;
+use viewsync::{Configuration, Name};
+use viewsync_ops::{Client, GroupOverview, RequestError, Survey};
 
-use super::target::{self, RunningFleet, TROUBLE};
+use super::plan::{Plan, Target};
+use super::target::{self, LOOK_EVERY, RunningFleet, TROUBLE};
 use super::text::{count, few, say, say_problems};
+
+/// How long a move may wait for something that only an operator can do before the command says so.
+/// Applications need a moment to join a group that a reload has given them.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Only these servers
     servers: Vec<Name>,
+    /// How long to wait for groups that are moving. They go on afterwards
+    #[arg(long, default_value_t = 120, value_name = "SECONDS")]
+    wait: u32,
+    /// Succeed as soon as the servers have taken their files
+    #[arg(long, conflicts_with = "wait")]
+    no_wait: bool,
     #[command(flatten)]
     target: RunningFleet,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let client = args.target.client()?;
-    let replies = client.reload(&target::servers(client.fleet(), &args.servers)?).await;
+    let servers = target::servers(client.fleet(), &args.servers)?;
+    let plan = Plan::make(&client).await;
+    plan.say();
+    anyhow::ensure!(!plan.is_refused_whole(), "no server was told to reload");
 
+    let replies = client.reload(&servers).await;
     let (mut refused, mut unreachable, mut differing) = (Vec::new(), Vec::new(), Vec::new());
     for (server, reply) in &replies {
         match reply {
@@ -34,15 +51,99 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if !differing.is_empty() {
         let servers = few(&differing, 8);
         say(format_args!(
-            "{servers} read a file with other servers or rosters: copy this one there"
+            "{servers} read a file with other servers, groups or settings: copy this one there"
         ));
     }
     say_problems("refused by", refused.iter().copied());
     say_problems("no answer from", unreachable.iter().copied());
 
-    Ok(match (refused.len() + differing.len(), unreachable.len()) {
-        (0, 0) => ExitCode::SUCCESS,
-        (0, _) => TROUBLE.into(),
-        _ => ExitCode::FAILURE,
+    let mut targets = plan.targets;
+    targets.retain(|_, target| target.concerns.iter().any(|server| servers.contains(server)));
+    let is_finished =
+        args.no_wait || follow(&client, targets, Duration::from_secs(args.wait.into())).await;
+    Ok(if !refused.is_empty() || !differing.is_empty() {
+        ExitCode::FAILURE
+    } else if !unreachable.is_empty() || !is_finished {
+        TROUBLE.into()
+    } else {
+        ExitCode::SUCCESS
     })
+}
+
+enum Progress {
+    Done,
+    Moving,
+    /// It will get no further by itself, for this reason.
+    Blocked(String),
+}
+
+/// Returns whether every group has reached its target.
+async fn follow(client: &Client, mut targets: BTreeMap<Name, Target>, wait: Duration) -> bool {
+    let (began, mut done) = (Instant::now(), Vec::new());
+    let (mut last_moved, mut unfinished) = (began, BTreeMap::new());
+    while !targets.is_empty() {
+        let survey = client.survey().await;
+        unfinished.clear();
+        targets.retain(|name, target| {
+            let why = match progress(client, &survey, name, &target.configuration) {
+                Progress::Done => {
+                    done.push(name.clone());
+                    return false;
+                }
+                Progress::Moving => {
+                    last_moved = Instant::now();
+                    "still moving: `viewsync status` shows how far it is".into()
+                }
+                Progress::Blocked(why) => why,
+            };
+            unfinished.insert(name.clone(), why);
+            true
+        });
+        if targets.is_empty() || began.elapsed() >= wait || last_moved.elapsed() >= GIVE_UP_AFTER {
+            break;
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+    if !done.is_empty() {
+        say(format_args!("now running as the file says: {}", few(done, 8)));
+    }
+    say_problems("not finished", &unfinished);
+    unfinished.is_empty()
+}
+
+fn progress(client: &Client, survey: &Survey, name: &Name, target: &Configuration) -> Progress {
+    let group = GroupOverview::merge(name, client.fleet(), survey);
+    let Some(view) = group.view.as_ref().filter(|_| group.has_primary) else {
+        return Progress::Blocked(match group.agreed {
+            None if !client.fleet().auto_init() => {
+                "it has not been started with `viewsync init`".into()
+            }
+            _ => "it has no primary: `viewsync status` says what it waits for".into(),
+        });
+    };
+    if group.agreed.as_deref() == Some(target) {
+        return Progress::Done;
+    }
+    let wanting = |server: &Name| {
+        survey.status(server, name).filter(|status| status.wanted.as_deref() == Some(target))
+    };
+    // The members know whose consent they need. Whether it is on its way shows only from here.
+    let awaited: Vec<_> = match view.members.iter().find_map(wanting) {
+        Some(member) => member.move_waits_for.iter().map(|wait| &wait.server).collect(),
+        None => view.members.iter().collect(),
+    };
+    let obstacles = awaited.into_iter().filter(|server| wanting(server).is_none()).map(|server| {
+        let why = match (survey.answers.get(server), survey.status(server, name)) {
+            (None, _) => "not started, or not answering",
+            (_, None) => "no application has joined the group there",
+            _ => "it has another file",
+        };
+        format!("{server} ({why})")
+    });
+    match few(obstacles, 8) {
+        servers if servers.is_empty() => Progress::Moving,
+        servers => {
+            Progress::Blocked(format!("it goes on working, and its move waits for {servers}"))
+        }
+    }
 }

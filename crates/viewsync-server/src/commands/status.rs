@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use viewsync::{AppState, Name, Origin, Phase};
-use viewsync_ops::{GroupOverview, Health, Overview, Role, ServerInGroup, word};
+use viewsync_ops::{GroupOverview, Health, Move, Overview, Role, ServerInGroup, word};
 
-use super::target::{self, RunningFleet, TROUBLE};
-use super::text::{Table, count, duration, few, say, say_problems};
+use super::target::{self, FleetFile, RunningFleet, TROUBLE};
+use super::text::{Table, count, duration, few, say, say_problems, waits};
 
 /// With no more groups than this, there is room for every member.
 const FEW_GROUPS: usize = 3;
+const FEW_REMEDIES: usize = 5;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -36,9 +37,12 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
             overview.groups.iter().for_each(|group| say_servers(&overview, group));
         }
         // Last, because that is what is still on the screen after 150 groups.
+        say_remedies(&overview, &args.target.file);
         say_summary(&overview);
     }
-    let serves = |group: &GroupOverview| group.has_primary && group.health != Health::Halted;
+    let serves = |group: &GroupOverview| {
+        group.has_primary && group.health > Health::Halted && group.remedy.is_none()
+    };
     let is_well = overview.groups.iter().all(serves) && overview.duplicated.is_empty();
     Ok(if is_well { ExitCode::SUCCESS } else { TROUBLE.into() })
 }
@@ -51,7 +55,7 @@ fn groups_table(overview: &Overview) -> Table<6> {
             group.group.to_string(),
             word(group.health),
             group.view.as_ref().map_or("-".into(), |view| view.number.to_string()),
-            format!("{}/{}", group.members, group.servers.len()),
+            format!("{}/{}", group.members, group.roster.len()),
             slowest.map_or("-".into(), |s| format!("{} {}", duration(s.lag_ms), s.server)),
             if group.waiting_for.is_empty() { "-".into() } else { few(waits, 4) },
         ]
@@ -93,14 +97,16 @@ fn notes(overview: &Overview, group: &GroupOverview, server: &ServerInGroup) -> 
         AppState::Halted(reason) => notes.push(format!("halted: {reason}")),
     }
     if !server.waiting_for.is_empty() {
-        let waits = server.waiting_for.iter().map(|w| format!("{} ({})", w.server, word(w.why)));
-        notes.push(format!("waiting for {}", few(waits, 3)));
+        notes.push(format!("waiting for {}", waits(&server.waiting_for, 3)));
     }
     if let (Role::Joined(Phase::Seeking), Some(view)) = (server.role, &server.state_as_of) {
         notes.push(format!("has state as of {view}"));
     }
-    if server.roster_differs {
-        notes.push("runs another roster".into());
+    if !server.on_roster {
+        notes.push("not on the roster".into());
+    }
+    if server.file_differs {
+        notes.push("its file differs from what is agreed".into());
     }
     // A broken link to a server that is down is no news.
     let is_up = |peer: &Name| {
@@ -111,6 +117,50 @@ fn notes(overview: &Overview, group: &GroupOverview, server: &ServerInGroup) -> 
     notes
         .extend(links.map(|(peer, problem)| format!("link to {peer}: {}", problem.escape_debug())));
     notes.join("; ")
+}
+
+/// The worst groups come first, so those are the ones that there is room for.
+fn say_remedies(overview: &Overview, file: &FleetFile) {
+    let waiting: Vec<_> = overview.groups.iter().filter(|group| group.remedy.is_some()).collect();
+    let (shown, rest) = waiting.split_at(waiting.len().min(FEW_REMEDIES));
+    shown.iter().for_each(|group| say_remedy(group, file));
+    if !rest.is_empty() {
+        let groups = few(rest.iter().map(|group| &group.group), 6);
+        say(format_args!("\nAlso waiting: {groups}. `viewsync status GROUP` says what to do."));
+    }
+}
+
+pub fn say_remedy(group: &GroupOverview, file: &FleetFile) {
+    let Some(remedy) = &group.remedy else { return };
+    say(format_args!("\n{}: {}", group.group, remedy.advice));
+    if let Some(command) = &remedy.command {
+        say(format_args!("    {}", file.complete(command)));
+    }
+    if let Some(risk) = &remedy.risk {
+        say(format_args!("  Risk: {risk}"));
+    }
+}
+
+fn say_moves(overview: &Overview) {
+    let moves = overview.groups.iter().filter_map(|group| {
+        let Move { changes, wanted_by, waiting_for } = group.moving.as_ref()?;
+        let mut text = format!("the file at {} asks to {}", few(wanted_by, 6), changes.join("; "));
+        if !waiting_for.is_empty() {
+            text += &format!(". That waits for {}", waits(waiting_for, 6));
+        }
+        Some((&group.group, text))
+    });
+    say_problems("moving", moves);
+    let omitted = overview.groups.iter().filter(|group| !group.in_file);
+    let why = "it stays until `viewsync remove` is run";
+    say_problems("not in this file:", omitted.map(|group| (&group.group, why)));
+}
+
+/// One line for each server, since a full disk fails for every group there.
+fn say_disk_problems(overview: &Overview) {
+    let servers = overview.groups.iter().flat_map(|group| &group.servers);
+    let problems = servers.filter_map(|it| Some((&it.server, it.disk_problem.as_ref()?)));
+    say_problems("disk problem at", problems.collect::<BTreeMap<_, _>>());
 }
 
 fn say_halts(overview: &Overview) {
@@ -128,7 +178,14 @@ fn say_summary(overview: &Overview) {
     say("");
     say_problems("no status from", &overview.unreachable);
     say_problems("warning at", &overview.warnings);
+    say_disk_problems(overview);
+    say_moves(overview);
     say_halts(overview);
+    let split = overview.groups.iter().filter(|group| group.health == Health::TwoPrimaries);
+    say_problems(
+        "TWO PRIMARIES in",
+        split.map(|group| (&group.group, "one side must be discarded")),
+    );
     for server in &overview.duplicated {
         say(format_args!("two processes are running as {server}: stop one of them"));
     }

@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
 use viewsync::{ConfigError, Fleet, Name};
-use viewsync_ops::{Client, Overview};
+use viewsync_ops::{Client, GroupOverview, Overview, Survey};
 
 /// The exit code for a command that worked and found trouble. 1 is for a command that failed, and
 /// 2 for one that was mistyped.
@@ -24,12 +23,21 @@ impl FleetFile {
     pub fn load(&self) -> Result<Fleet, ConfigError> {
         Fleet::load(&self.fleet)
     }
+
+    /// A command as it must be typed to be about this same file.
+    pub fn complete(&self, command: &str) -> String {
+        let default = std::env::var_os("VIEWSYNC_FLEET").unwrap_or("fleet.toml".into());
+        match self.fleet.as_os_str() == default {
+            true => command.to_owned(),
+            false => format!("{command} --fleet {}", self.fleet.display()),
+        }
+    }
 }
 
 #[derive(Debug, clap::Args)]
 pub struct RunningFleet {
     #[command(flatten)]
-    file: FleetFile,
+    pub file: FleetFile,
     /// How long each server gets to answer
     #[arg(long, default_value_t = 2000, value_name = "MS")]
     timeout_ms: u64,
@@ -43,12 +51,30 @@ impl RunningFleet {
 
 /// Of these groups, or of all if none is named.
 pub async fn overview(client: &Client, groups: &[Name]) -> anyhow::Result<Overview> {
-    let fleet = client.fleet();
-    let find = |name: &Name| {
-        fleet.group(name).cloned().with_context(|| format!("the fleet file has no group {name}"))
-    };
-    let named = groups.iter().map(find).collect::<Result<Vec<_>, _>>()?;
-    Ok(client.overview(if named.is_empty() { fleet.groups() } else { &named }).await)
+    let (fleet, survey) = (client.fleet(), client.survey().await);
+    groups.iter().try_for_each(|group| check_known(fleet, &survey, group))?;
+    Ok(match groups {
+        [] => Overview::of(fleet, &survey),
+        named => Overview::of_groups(fleet, &survey, named),
+    })
+}
+
+/// One group, and the answers that it was merged from.
+pub async fn look(client: &Client, group: &Name) -> anyhow::Result<(GroupOverview, Survey)> {
+    let survey = client.survey().await;
+    check_known(client.fleet(), &survey, group)?;
+    Ok((GroupOverview::merge(group, client.fleet(), &survey), survey))
+}
+
+fn check_known(fleet: &Fleet, survey: &Survey, group: &Name) -> anyhow::Result<()> {
+    let is_known = fleet.group(group).is_some()
+        || survey.statuses(group).next().is_some()
+        || !survey.remembering(group).is_empty();
+    anyhow::ensure!(
+        is_known,
+        "the fleet file has no group {group}, and no server that answers knows it"
+    );
+    Ok(())
 }
 
 /// These servers, or all if none is named.

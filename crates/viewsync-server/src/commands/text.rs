@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::io::{self, Write};
 
-use viewsync::Name;
+use viewsync::{Name, Wait};
+pub use viewsync_ops::few;
+use viewsync_ops::word;
 
 /// Unlike `println!`, carries on when the reader has gone, so that `| head` keeps the exit code.
 pub fn say(text: impl Display) {
@@ -32,16 +34,6 @@ impl<const COLUMNS: usize> Display for Table<COLUMNS> {
     }
 }
 
-/// A list, cut short after `limit` items.
-pub fn few(items: impl IntoIterator<Item: Display>, limit: usize) -> String {
-    let mut items = items.into_iter();
-    let shown: Vec<_> = items.by_ref().take(limit).map(|item| item.to_string()).collect();
-    match items.count() {
-        0 => shown.join(", "),
-        more => format!("{} and {more} more", shown.join(", ")),
-    }
-}
-
 /// "1 group", "2 groups".
 pub fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
@@ -65,4 +57,19 @@ pub fn say_problems<'a>(label: &str, problems: impl IntoIterator<Item = (&'a Nam
     for (problem, servers) in servers {
         say(format_args!("{label} {}: {problem}", few(servers, 8)));
     }
+}
+
+/// "c (silent), d (crashed)".
+pub fn waits(waits: &[Wait], limit: usize) -> String {
+    few(waits.iter().map(|wait| format!("{} ({})", wait.server, word(wait.why))), limit)
+}
+
+/// Stops a command that can lose data, unless the operator types the group's name.
+pub fn confirm(group: &str) -> anyhow::Result<()> {
+    write!(io::stdout(), "Type the group's name to go on: ")?;
+    io::stdout().flush()?;
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    anyhow::ensure!(answer.trim() == group, "not confirmed; nothing was changed");
+    Ok(())
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
-use viewsync::{Event, Fleet, GroupSpec, Name};
+use viewsync::{Event, Events, Name, toml};
 use viewsync_resp::{Reply, Value};
 
 use super::replies;
@@ -49,12 +49,24 @@ impl Channels {
         Channels { seats, running: Mutex::default() }
     }
 
-    /// Joins the fleet's new channels, and leaves those that are gone.
-    pub fn follow(&self, fleet: &Fleet) {
-        let mine = fleet.groups_of(self.seats.server.name());
-        let wanted: Vec<&Name> = mine.filter(|it| is_channel(it)).map(|it| &it.name).collect();
+    /// Joins new channels, and leaves those that the fleet has made ordinary groups. It is the group
+    /// that decides when a server is off its roster, so no other is left here.
+    pub fn follow(&self) {
+        let server = &self.seats.server;
+        let (fleet, status) = (server.fleet(), server.status());
         let mut running = self.running.lock().unwrap();
-        running.retain(|name, channel| wanted.contains(&name) && !channel.task.is_finished());
+        running.retain(|name, channel| {
+            !channel.task.is_finished() && fleet.group(name).is_none_or(|it| is_channel(&it.app))
+        });
+        let was_channel = |group: &Name| {
+            let note = status.notes.get(group).and_then(Option::as_ref);
+            note.and_then(|it| toml::from_slice(&it.configuration.app).ok())
+                .is_some_and(|it| is_channel(&it))
+        };
+        let mut wanted = server.groups();
+        wanted.retain(|name| {
+            fleet.group(name).map_or_else(|| was_channel(name), |it| is_channel(&it.app))
+        });
         for name in wanted {
             running.entry(name.clone()).or_insert_with(|| {
                 let (record, backlog) = watch::channel(Backlog::default());
@@ -65,7 +77,7 @@ impl Channels {
     }
 
     pub fn contains(&self, group: &Name) -> bool {
-        self.running.lock().unwrap().contains_key(group)
+        self.running.lock().unwrap().get(group).is_some_and(|it| !it.task.is_finished())
     }
 
     /// A cursor at the oldest event of the backlog, if the group is a channel.
@@ -82,16 +94,23 @@ impl Drop for Channel {
     }
 }
 
-fn is_channel(group: &GroupSpec) -> bool {
-    group.app.get("channel").and_then(|value| value.as_bool()) == Some(true)
+fn is_channel(app: &toml::Table) -> bool {
+    app.get("channel").and_then(|value| value.as_bool()) == Some(true)
 }
 
 async fn host(seats: Arc<Seats>, group: Name, record: watch::Sender<Backlog>) {
     let claim = seats.claim(&group).await;
-    let mut events = match seats.join(&claim).await {
-        Ok((_, events)) => events,
-        Err(error) => return tracing::error!(%group, %error, "cannot join the channel"),
-    };
+    // A reload may put this server back on the roster while it is still leaving.
+    while seats.exists(&group) {
+        match seats.join(&claim).await {
+            Ok((_, events)) => take_part(events, &record).await,
+            Err(viewsync::Error::Stopped) => return,
+            Err(error) => return tracing::error!(%group, %error, "cannot join the channel"),
+        }
+    }
+}
+
+async fn take_part(mut events: Events, record: &watch::Sender<Backlog>) {
     while let Some(event) = events.next().await {
         match event {
             Event::SnapshotWanted(writer) => writer.finish(),

@@ -82,7 +82,7 @@ impl Client {
             .or(Err(Value::error("BUSY another connection is this server's member")))?;
         let (membership, events) = (self.seats.join(&claim).await)
             .map_err(|error| Value::error(format!("ERR cannot join: {error}")))?;
-        self.streams.insert(group, Stream::new(membership, events, claim));
+        self.streams.insert(group, Stream::new(self.seats.clone(), membership, events, claim));
         Ok(())
     }
 
@@ -116,7 +116,7 @@ impl Client {
             Some(view) => group.send_in(view, &message.payload).await,
             None => group.send(&message.payload).await,
         };
-        // A refusal invites a retry, which is no use once a reload has taken the group away.
+        // A refusal invites a retry, which is no use once this server is off the roster.
         let receipt = sent.map_err(|error| match self.seats.exists(name) {
             true => replies::not_sent(error),
             false => no_group(name),
@@ -149,17 +149,19 @@ impl Client {
 
     fn groups(&self) -> Value {
         let server = &self.seats.server;
-        let (fleet, joined) = (server.fleet(), server.status().groups);
-        Value::array(fleet.groups_of(server.name()).map(|spec| {
-            let status = joined.iter().find(|status| status.group == spec.name);
+        let joined = server.status().groups;
+        Value::array(server.groups().into_iter().map(|group| {
+            let status = joined.iter().find(|status| status.group == group);
             let view = status.and_then(|status| status.view.as_ref());
-            let kind = if self.channels.contains(&spec.name) { "channel" } else { "group" };
+            let needs = status.and_then(|status| status.needs);
+            let kind = if self.channels.contains(&group) { "channel" } else { "group" };
             Value::map([
-                ("name", Value::bulk(spec.name.to_string())),
+                ("name", Value::bulk(group.to_string())),
                 ("kind", Value::bulk(kind)),
                 ("phase", Value::bulk(replies::phase(status.map_or(Phase::Left, |it| it.phase)))),
                 ("view", view.map_or(Value::Null, |view| Value::bulk(view.id.to_string()))),
                 ("members", view.map_or(Value::array([]), replies::members)),
+                ("needs", needs.map_or(Value::Null, |need| Value::bulk(viewsync_ops::word(need)))),
             ])
         }))
     }

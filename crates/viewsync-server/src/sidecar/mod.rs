@@ -111,9 +111,9 @@ fn security(server: &Server) -> anyhow::Result<Security> {
 /// Never returns: clients are served until the server has shut down, and a little longer.
 async fn follow_reloads(server: &Server, channels: &Channels, gate: Gate) {
     let mut fleets = server.watch_fleet();
-    channels.follow(&server.fleet());
+    channels.follow();
     while fleets.changed().await.is_ok() {
-        channels.follow(&server.fleet());
+        channels.follow();
         if let Err(error) = security(server).and_then(|new| Ok(gate.replace(new)?)) {
             tracing::error!("the clients' old token stays in force: {error:#}");
         }

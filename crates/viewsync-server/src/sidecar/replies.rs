@@ -38,6 +38,11 @@ pub fn event(event: Event<'_>, wanted: impl FnOnce(SnapshotWriter) -> u64) -> (V
     (value, 0)
 }
 
+/// A member's last event. It says if another `JOIN` would be refused.
+pub fn left(is_on_roster: bool) -> Value {
+    if is_on_roster { tagged("left", []) } else { tagged("left", [Value::bulk("off-roster")]) }
+}
+
 /// The event that tells what became of a `SUBMIT`.
 pub fn outcome_event(ticket: u64, outcome: Outcome, last: bool) -> Value {
     let (word, detail) = match outcome {

@@ -38,9 +38,9 @@ impl Seats {
         Seats { server, seats: Mutex::default() }
     }
 
-    /// Whether the group's roster lists this server.
+    /// Whether the group's roster lists this server, in its file or as agreed.
     pub fn exists(&self, group: &Name) -> bool {
-        self.server.fleet().group(group).is_some_and(|spec| spec.lists(self.server.name()))
+        self.server.groups().contains(group)
     }
 
     pub fn membership(&self, group: &Name) -> Option<Arc<Membership>> {

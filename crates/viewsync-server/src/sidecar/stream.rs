@@ -15,7 +15,7 @@ use viewsync_resp::{Reply, Value};
 
 use super::replies;
 use super::request::{Batch, Message};
-use super::seat::{Claim, Membership};
+use super::seat::{Claim, Membership, Seats};
 
 const MAX_UNACKNOWLEDGED: usize = 1 << 16;
 const MAX_TICKETS: usize = 1 << 14;
@@ -35,6 +35,7 @@ pub struct Stream {
 
 /// What a read in progress shares with the commands that start meanwhile.
 struct Shared {
+    seats: Arc<Seats>,
     membership: Arc<Membership>,
     ledger: Mutex<Ledger>,
     source: tokio::sync::Mutex<Source>,
@@ -57,12 +58,18 @@ struct Source {
 }
 
 impl Stream {
-    pub fn new(membership: Arc<Membership>, events: Events, claim: Claim) -> Stream {
+    pub fn new(
+        seats: Arc<Seats>,
+        membership: Arc<Membership>,
+        events: Events,
+        claim: Claim,
+    ) -> Stream {
         let (sender, submitted) = mpsc::unbounded_channel();
         let source =
             Source { seated: Some((events, claim)), submitted, outcomes: SelectAll::new() };
         Stream {
             shared: Arc::new(Shared {
+                seats,
                 membership,
                 ledger: Mutex::default(),
                 source: source.into(),
@@ -180,7 +187,9 @@ impl Shared {
                 outcomes.extend(std::iter::from_fn(|| submitted.try_recv().ok()));
                 let event = match outcomes.next().await {
                     Some(outcome) => outcome,
-                    None if self.finish() => replies::tagged("left", []),
+                    None if self.finish() => {
+                        replies::left(self.seats.exists(self.membership.group.name()))
+                    }
                     None => return None,
                 };
                 break ((event, 0), None);

@@ -98,7 +98,7 @@ impl Cluster {
     /// With every server running and every group whole.
     pub fn formed(servers: &str, rest: &[&str]) -> Cluster {
         let mut cluster = Cluster::new(servers, rest);
-        servers.chars().for_each(|server| cluster.start(server));
+        cluster.start_all(servers);
         if rest.contains(&TOLD_TO_START) {
             cluster.run("init").expect(0, &["started"]);
         }
@@ -143,6 +143,34 @@ impl Cluster {
         fs::write(self.path("fleet.toml"), text.replace(from, to)).unwrap();
     }
 
+    /// Gives a server that has yet to start a copy of the file as it is now, in place of the shared one.
+    pub fn copy_fleet_to(&self, server: char) {
+        fs::copy(self.path("fleet.toml"), self.path(&format!("{server}.toml"))).unwrap();
+    }
+
+    pub fn wipe(&self, server: char) {
+        fs::remove_dir_all(self.path(&format!("data-{server}"))).unwrap();
+    }
+
+    /// Stops them first, so that they die as one and not in steps that a group could follow.
+    pub fn kill_together(&mut self, servers: &str) {
+        servers.chars().for_each(|server| self.signal(server, Signal::STOP));
+        servers.chars().for_each(|server| _ = self.stop(server, Signal::KILL));
+    }
+
+    pub fn start_all(&mut self, servers: &str) {
+        servers.chars().for_each(|server| self.start(server));
+    }
+
+    /// Waits until `status` advises this command for a group, and returns it ready to run.
+    #[track_caller]
+    pub fn advised<'a>(&self, group: &str, command: &'a str) -> &'a str {
+        let advice = format!("viewsync {command}");
+        self.wait_for(group, |it| it.remedy.iter().any(|it| it.command.as_ref() == Some(&advice)));
+        self.run("status").expect(3, &[&format!("{advice} Risk:")]);
+        command
+    }
+
     pub fn command(&self, args: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_viewsync"));
         command.args(args.split(' ')).current_dir(&self.dir);
@@ -167,7 +195,9 @@ impl Cluster {
     pub fn start(&mut self, server: char) {
         let log = File::options().create(true).append(true).open(self.log_path(server)).unwrap();
         let args = format!("serve --name {server} --data-dir data-{server} --log-format json");
-        let mut command = self.command(&(args + " --supervised"));
+        let own_file = format!("{server}.toml");
+        let file = if self.path(&own_file).exists() { &own_file } else { "fleet.toml" };
+        let mut command = self.command(&format!("{args} --supervised --fleet {file}"));
         let child = command.stdin(Stdio::piped()).stderr(log).spawn().unwrap();
         assert!(self.running.insert(server, child).is_none());
         eventually("the server is up", || self.get(server, "/healthz"));

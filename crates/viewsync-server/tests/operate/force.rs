@@ -1,7 +1,13 @@
+use std::sync::atomic::Ordering::Relaxed;
+
 use rustix::process::Signal;
 use viewsync::Origin;
+use viewsync_ops::Health;
 
-use crate::cluster::{Cluster, NO_EVICTION, SECURED, channel, members};
+use crate::cluster::{
+    Cluster, NO_EVICTION, SECURED, TOLD_TO_START, channel, eventually, group, members,
+};
+use crate::load::listener;
 
 #[test]
 fn force_forms_a_group_anew_only_when_told_the_truth_and_confirmed() {
@@ -9,9 +15,7 @@ fn force_forms_a_group_anew_only_when_told_the_truth_and_confirmed() {
     let old_epoch = cluster.wait_for("g", |_| true).view.unwrap().epoch;
     cluster.run("force g --gone c,d,e --yes").expect(1, &["has a primary"]);
 
-    // Stopped first, so that they die as one and not in steps that the group could follow.
-    "cde".chars().for_each(|server| cluster.signal(server, Signal::STOP));
-    "cde".chars().for_each(|server| _ = cluster.stop(server, Signal::KILL));
+    cluster.kill_together("cde");
     cluster.wait_for("g", |g| !g.has_primary);
     cluster.run("force g --gone b,c,d,e --yes").expect(1, &["b is not gone"]);
     cluster.run("force g --gone c,d --yes").expect(1, &["e is unreachable"]);
@@ -20,7 +24,7 @@ fn force_forms_a_group_anew_only_when_told_the_truth_and_confirmed() {
     cluster.run("status").expect(3, &["g no_primary"]);
 
     let phrases = ["anew from a, b, without c, d, e", "told that data may have been lost"];
-    cluster.run_typing("force g --gone c,d,e", "g\n").expect(0, &phrases);
+    cluster.run_typing(cluster.advised("g", "force g --gone c,d,e"), "g\n").expect(0, &phrases);
     let view = cluster.wait_for("g", |g| g.has_primary && members(g) == "ab").view.unwrap();
     assert_eq!(view.origin, Origin::MayHaveLost);
     assert_ne!(view.epoch, old_epoch);
@@ -30,4 +34,71 @@ fn force_forms_a_group_anew_only_when_told_the_truth_and_confirmed() {
     cluster.start('c');
     let rejoined = cluster.wait_for("g", |g| members(g) == "abc");
     assert_eq!(rejoined.view.unwrap().epoch, view.epoch);
+}
+
+#[test]
+fn force_must_account_for_the_agreed_roster_and_for_the_operators_file() {
+    let mut cluster = Cluster::formed("abc", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    cluster.kill_together("bc");
+    cluster.write_fleet("ad", &[TOLD_TO_START, NO_EVICTION, &channel("g", "ad")]);
+    let force = cluster.advised("g", "force g --gone b,c,d");
+    cluster.run("force g --gone d --yes").expect(1, &["b is unreachable"]);
+    cluster.run("force g --gone b,c --yes").expect(1, &["d is unreachable"]);
+    cluster.run("status --fleet ./fleet.toml").expect(3, &["--gone b,c,d --fleet ./fleet.toml"]);
+    cluster.run_typing(force, "g\n").expect(0, &["remembers is a, b, c", "has a primary"]);
+
+    cluster.start('d');
+    cluster.run("reload").expect(0, &["will add d; take off b, c"]);
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn two_primaries_stop_and_say_so_until_one_side_is_discarded() {
+    let mut cluster = Cluster::formed("abc", &[TOLD_TO_START, &channel("g", "abc")]);
+    "ab".chars().for_each(|server| cluster.signal(server, Signal::STOP));
+    cluster.wait_for("g", |g| !g.has_primary);
+    cluster.run("force g --gone a,b --yes").expect(0, &["there will be two primaries"]);
+    assert_eq!(cluster.send('c', "g"), "STABLE");
+
+    "ab".chars().for_each(|server| cluster.signal(server, Signal::CONT));
+    let has_stopped = |at| cluster.has_metric(at, "viewsync_group_two_primaries{group=\"g\"} 1");
+    eventually("both have stopped", || "abc".chars().all(has_stopped).then_some(()));
+    let g = cluster.wait_for("g", |g| g.health == Health::TwoPrimaries);
+    assert!(g.sides.iter().map(|side| side.servers.concat()).eq(["ab", "c"]));
+    cluster.run("status").expect(3, &["TWO PRIMARIES in g", "empty their data directories"]);
+    cluster.run("force g --yes").expect(1, &["has had two primaries"]);
+    for server in "abc".chars() {
+        assert!(cluster.send(server, "g").contains("REFUSED"));
+        assert_eq!(cluster.get(server, "/readyz").unwrap().0, 503);
+    }
+
+    cluster.stop('c', Signal::TERM);
+    cluster.wipe('c');
+    cluster.start('c');
+    cluster.wait_until_whole();
+    assert_eq!(cluster.wait_for("g", |_| true).view.unwrap().origin, Origin::MayHaveLost);
+}
+
+#[test]
+fn a_hung_application_does_not_block_force() {
+    let mut cluster =
+        Cluster::new("abcde", &["settings.evict_after_ms = 2000\n", &group("g", "abcde")]);
+    cluster.start_all("abcde");
+    let apps = ['a', 'b', 'c', 'd', 'e'].map(|server| listener(&cluster, server, "g"));
+    cluster.wait_until_whole();
+    let has_read_its_view = || apps.iter().all(|app| app.in_view.load(Relaxed)).then_some(());
+    eventually("every client has read its view", has_read_its_view);
+    apps[4].hung.store(true, Relaxed);
+    // It may take one more batch of events before it hangs.
+    for payload in ["a 1", "a 2"] {
+        redis::cmd("SEND").arg("g").arg(payload).exec(&mut cluster.client('a')).unwrap();
+    }
+    cluster.wait_for("g", |g| members(g) == "abcd");
+
+    cluster.kill_together("abc");
+    let force = cluster.advised("g", "force g --gone a,b,c");
+    cluster.run_typing(force, "g\n").expect(0, &["anew from d, e", "has a primary"]);
+    apps[4].hung.store(false, Relaxed);
+    cluster.wait_for("g", |g| members(g) == "de");
+    assert_eq!(apps[4].counts.lock().unwrap()["a"], 2);
 }

@@ -16,34 +16,42 @@ fn servers_and_groups_come_and_go_without_a_restart() {
     let epoch = cluster.wait_for("g", |_| true).view.unwrap().epoch;
 
     cluster.write_fleet("abcd", &[NO_EVICTION, &channel("g", "abcd"), &channel("h", "bcd")]);
-    cluster.run("reload").expect(3, &["3 of 4 servers reloaded", "no answer from d"]);
+    let waits = ["3 of 4 servers reloaded", "no answer from d", "move waits for d (not started"];
+    cluster.run("reload").expect(3, &waits);
+    cluster.run("status g").expect(0, &["g ok", "asks to add d. That waits for d (not_joined)"]);
     cluster.start('d');
+    cluster.wait_for("g", |g| members(g) == "abcd");
     cluster.wait_until_whole();
     assert_eq!([cluster.send('d', "g"), cluster.send('b', "h")], ["STABLE"; 2]);
 
-    cluster.write_fleet("abcd", &[NO_EVICTION, &channel("g", "bcd")]);
+    cluster.write_fleet("abcd", &[NO_EVICTION, &channel("g", "bcd"), &channel("h", "bcd")]);
     "abcd".chars().for_each(|server| cluster.signal(server, Signal::HUP));
     let g = cluster.wait_for("g", |g| members(g) == "bcd");
     assert_eq!(g.view.unwrap().epoch, epoch);
-    eventually("h is gone", || cluster.send('b', "h").contains("NOGROUP").then_some(()));
-    eventually("a is off the roster", || (roster_at(&cluster, 'b') == "bcd").then_some(()));
+    eventually("a is out", || cluster.send('a', "g").contains("NOGROUP").then_some(()));
+    assert_eq!(roster_at(&cluster, 'b'), "bcd");
     assert_eq!(cluster.send('b', "g"), "STABLE");
     cluster.run("views").expect(0, &["d joined", "a left"]);
+
+    cluster.write_fleet("abcd", &[NO_EVICTION, &channel("g", "abcd"), &channel("h", "bcd")]);
+    cluster.run("reload").expect(0, &["g: will add a", "now running as the file says: g"]);
+    eventually("a is back", || (cluster.send('a', "g") == "STABLE").then_some(()));
 }
 
 #[test]
-fn a_dropped_server_stays_on_the_roster_until_it_has_left() {
-    let mut cluster = Cluster::formed("abcd", &[NO_EVICTION, &channel("g", "abcd")]);
+fn a_server_that_is_deleted_from_the_file_and_never_told_is_retired_and_is_no_problem() {
+    let cluster = Cluster::formed("abcd", &[NO_EVICTION, &channel("g", "abcd")]);
     cluster.write_fleet("abc", &[NO_EVICTION, &channel("g", "abc")]);
-    cluster.run("reload").expect(0, &["g keeps d on its roster"]);
-    assert_eq!(roster_at(&cluster, 'a'), "abcd");
-    assert_eq!(cluster.send('d', "g"), "STABLE");
+    cluster.run("reload").expect(0, &["will take off d", "also deletes d from [servers]"]);
+    assert_eq!(members(&cluster.wait_for("g", |_| true)), "abc");
+    eventually("d is out", || cluster.send('d', "g").contains("REFUSED").then_some(()));
 
-    cluster.stop('d', Signal::TERM);
-    for server in "abc".chars() {
-        eventually("d is off the roster", || (roster_at(&cluster, server) == "abc").then_some(()));
-    }
+    // Its own file still lists it, so it waits to be put back.
     cluster.wait_until_whole();
+    assert!(!cluster.has_metric('d', "viewsync_group_primary{"));
+    assert!(cluster.has_metric('d', "viewsync_group_file_differs{group=\"g\"} 1"));
+    cluster.write_fleet("abcd", &[NO_EVICTION, &channel("g", "abc")]);
+    cluster.run("status").expect(0, &["g ok", "3/3", "not on the roster"]);
 }
 
 #[test]
@@ -54,15 +62,13 @@ fn a_reload_cannot_make_a_minority_into_a_second_primary() {
     cluster.wait_for("g", |g| !g.has_primary);
 
     cluster.write_fleet("a", &[&channel("g", "a")]);
-    cluster.run("reload").expect(0, &["g keeps b, c on its roster"]);
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    cluster.run("reload").expect(3, &["1 of 1 server reloaded", "g: it has no primary"]);
     assert!(cluster.send('a', "g").contains("REFUSED"));
     assert_eq!(cluster.wait_for("g", |_| true).view.unwrap().epoch, epoch);
 }
 
-/// The protocol has no defence of its own here: the new process has never seen a view.
 #[test]
-fn a_reload_cannot_make_a_restarted_server_into_a_second_primary() {
+fn neither_a_reload_nor_a_restart_with_a_shorter_roster_makes_a_second_primary() {
     let mut cluster = Cluster::formed("abc", &[NO_EVICTION, &channel("g", "abc")]);
     cluster.stop('a', Signal::KILL);
     cluster.wait_for("g", |g| members(g) == "bc");
@@ -71,21 +77,48 @@ fn a_reload_cannot_make_a_restarted_server_into_a_second_primary() {
     cluster.wait_for("g", |g| g.waiting_for.len() == 2);
 
     cluster.write_fleet("a", &[NO_EVICTION, &channel("g", "a")]);
-    cluster.run("reload").expect(0, &[]);
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    assert!(cluster.send('a', "g").contains("REFUSED"));
-    assert_eq!(roster_at(&cluster, 'a'), "abc");
+    for _ in ["reloaded", "restarted"] {
+        // It takes three seconds to give up.
+        cluster.run("reload").expect(3, &["g: it has no primary"]);
+        assert!(cluster.send('a', "g").contains("REFUSED"));
+        assert_eq!(roster_at(&cluster, 'a'), "abc");
+        cluster.stop('a', Signal::KILL);
+        cluster.start('a');
+    }
+    cluster.run("status").expect(3, &["b, c: not under [servers] in this file"]);
 }
 
 #[test]
-fn when_one_of_two_has_left_taking_it_off_the_roster_lets_the_other_go_on() {
+fn a_roster_of_two_shrinks_to_one_with_nothing_lost() {
+    let cluster = Cluster::formed("ab", &[NO_EVICTION, &channel("g", "ab")]);
+    cluster.write_fleet("ab", &[NO_EVICTION, &channel("g", "a")]);
+    cluster.run("reload").expect(0, &["will take off b"]);
+    let g = cluster.wait_for("g", |g| g.has_primary && members(g) == "a");
+    assert_eq!(g.view.unwrap().origin, Origin::NothingLost);
+}
+
+#[test]
+fn when_one_of_two_has_gone_it_takes_force_and_not_an_edit_to_go_on_without_it() {
     let mut cluster = Cluster::formed("ab", &[NO_EVICTION, &channel("g", "ab")]);
     cluster.stop('b', Signal::TERM);
     cluster.wait_for("g", |g| !g.has_primary);
     cluster.write_fleet("a", &[NO_EVICTION, &channel("g", "a")]);
-    cluster.run("reload").expect(0, &[]);
-    let g = cluster.wait_for("g", |g| g.has_primary && members(g) == "a");
+    cluster.run("reload").expect(3, &["g: it has no primary"]);
+    cluster.run_typing(cluster.advised("g", "force g --gone b"), "g\n").expect(0, &[]);
+    let g = cluster.wait_for("g", |g| g.has_primary && g.roster.concat() == "a");
     assert_eq!(g.view.unwrap().origin, Origin::NothingLost);
+}
+
+#[test]
+fn check_and_reload_both_fail_for_what_needs_a_restart() {
+    let cluster = Cluster::formed("abc", &[NO_EVICTION, &channel("g", "abc")]);
+    cluster.run("check").expect(0, &["no group will change"]);
+    cluster.edit_fleet(NO_EVICTION, &format!("{NO_EVICTION}settings.group_budget_mib = 8\n"));
+    let refusal = "refused by a, b, c: `settings.group_budget_mib` cannot change";
+    cluster.run("check").expect(1, &[refusal]);
+    assert!(cluster.has_metric('a', "viewsync_reload_refused 0"));
+    cluster.run("check --offline").expect(0, &[]);
+    cluster.run("reload").expect(1, &[refusal]);
 }
 
 #[test]

@@ -1,3 +1,4 @@
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -5,6 +6,7 @@ use viewsync::Why;
 use viewsync_ops::Health;
 
 use crate::cluster::{Cluster, NO_EVICTION, channel, eventually, group, members};
+use crate::load::listener;
 
 #[test]
 fn status_follows_a_group_from_first_start_to_losing_its_majority() {
@@ -123,4 +125,39 @@ fn two_processes_under_one_name_fail_the_status() {
     cluster.run("status").expect(3, &["two processes are running as c"]);
     let logs = cluster.log('a') + &cluster.log('b');
     assert!(logs.contains("two processes are running under one name"));
+}
+
+#[test]
+fn a_founder_whose_application_is_hung_is_named() {
+    let mut cluster = Cluster::new("abc", &[&group("g", "abc")]);
+    cluster.start_all("abc");
+    let [_, _, c] = ['a', 'b', 'c'].map(|server| listener(&cluster, server, "g"));
+    cluster.wait_until_whole();
+    cluster.kill_together("ab");
+    cluster.wait_for("g", |g| !g.has_primary);
+    c.hung.store(true, Relaxed);
+    cluster.start_all("ab");
+    let _apps = ['a', 'b'].map(|server| listener(&cluster, server, "g"));
+
+    cluster.wait_for("g", |g| g.hung_founder.is_some());
+    cluster
+        .run("status")
+        .expect(3, &["waiting for c (lagging)", "The application at c is not taking its events"]);
+    c.hung.store(false, Relaxed);
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn a_note_that_cannot_be_written_shows_until_it_has_been() {
+    let mut cluster = Cluster::new("abc", &[NO_EVICTION, &channel("g", "abc")]);
+    std::fs::write(cluster.path("data-b"), "a file where the directory should be").unwrap();
+    cluster.start_all("abc");
+    let metric = "viewsync_group_note_unwritten{group=\"g\"}";
+    eventually("b has tried", || cluster.has_metric('b', &format!("{metric} 1")).then_some(()));
+    cluster.wait_for("g", |g| members(g) == "abc" && g.health == Health::Degraded);
+    cluster.run("status").expect(0, &["disk problem at b: cannot write", "g.note"]);
+
+    std::fs::remove_file(cluster.path("data-b")).unwrap();
+    cluster.wait_until_whole();
+    assert!(cluster.has_metric('b', &format!("{metric} 0")));
 }

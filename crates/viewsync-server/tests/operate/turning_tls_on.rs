@@ -19,7 +19,8 @@ fn check_and_status_warn_until_the_transition_is_over() {
     let mut cluster = Cluster::formed("abc", &[NO_EVICTION, &group]);
     cluster.write_fleet("abc", &[NO_EVICTION, TRANSITION, &group]);
     cluster.run("certs").expect(0, &[]);
-    cluster.run("check --strict").expect(3, &["warning: `tls.allow_plaintext` is set"]);
+    cluster.run("check").expect(1, &["a reload cannot add [tls]"]);
+    cluster.run("check --strict --offline").expect(3, &["warning: `tls.allow_plaintext` is set"]);
 
     restart(&mut cluster, 'a');
     cluster.wait_until_whole();

@@ -29,7 +29,7 @@ fn a_slow_reader_holds_nobody_up_and_is_told_what_it_missed() {
 }
 
 #[test]
-fn a_reload_adds_and_removes_channels() {
+fn a_reload_adds_a_channel_and_leaves_it_only_if_it_becomes_an_ordinary_group() {
     let cluster = Cluster::start(1, "");
     let mut client = cluster.connect(0);
     assert_error(client.call("SEND news early"), "NOGROUP");
@@ -41,11 +41,17 @@ fn a_reload_adds_and_removes_channels() {
     assert!(groups.contains("name g kind group phase out"), "{groups}");
 
     client.read_until("news", "message");
-    cluster.configure("");
+    cluster.configure("[groups.other]\nroster = [\"s0\"]\napp.channel = true");
+    cluster.signal(0, Signal::HUP);
+    talker(&cluster, 0, "other");
+    assert_eq!(client.call("SEND news omitted"), STABLE);
+
+    cluster.configure("[groups.news]\nroster = [\"s0\"]");
     cluster.signal(0, Signal::HUP);
     let error = eventually("the channel to close", || match client.call("NEXT news") {
         viewsync_resp::Value::Array(_) => None,
         error => Some(error),
     });
-    assert_error(error, "NOGROUP");
+    assert_error(error, "NO");
+    assert_error(client.call("NEXT news"), "NOTJOINED");
 }

@@ -209,3 +209,28 @@ fn when_every_client_has_gone_the_next_ones_are_told_of_the_loss() {
         assert!(replica.state().is_empty());
     }
 }
+
+#[test]
+fn a_client_is_told_that_its_server_is_off_the_roster_and_joins_again_when_it_is_put_back() {
+    let cluster = Cluster::start(3, NO_EVICTION);
+    let [a, _b, c] = three(&cluster);
+    assert_eq!(cluster.connect(0).call("SEND g before"), STABLE);
+    let whole = std::fs::read_to_string(cluster.path("fleet.toml")).unwrap();
+    let reload = |file: &str| {
+        std::fs::write(cluster.path("fleet.toml"), file).unwrap();
+        (0..3).for_each(|index| cluster.signal(index, Signal::HUP));
+    };
+
+    reload(&whole.replace(", \"s2\"]", "]"));
+    assert_eq!(c.sees("left"), ["left", "off-roster"]);
+    let mut client = c.stop();
+    assert_error(client.call("JOIN g"), "NOGROUP");
+    a.view_of(2);
+    assert_eq!(cluster.connect(0).call("SEND g meanwhile"), STABLE);
+
+    reload(&whole);
+    eventually("s2 to be listed", || (client.call("JOIN g") == Value::OK).then_some(()));
+    let c = Replica::resume(client);
+    c.view_of(3);
+    assert_eq!(c.state(), ["before", "meanwhile"]);
+}

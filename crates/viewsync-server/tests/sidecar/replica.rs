@@ -44,7 +44,7 @@ impl Replica {
                 let Some(reply @ Value::Array(_)) = client.reply() else { return client };
                 let events = events(reply);
                 let (idle, left) =
-                    (events.is_empty(), events.last().is_some_and(|it| it == &["left"]));
+                    (events.is_empty(), events.last().is_some_and(|it| it[0] == "left"));
                 events.into_iter().for_each(|event| own.apply(event, &mut client));
                 if left || (idle && own.stop.load(Ordering::SeqCst)) {
                     return client;

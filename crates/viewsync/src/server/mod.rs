@@ -62,8 +62,8 @@ pub struct ServerStatus {
     /// For each group whose note cannot be written to the data directory, why not. It is being retried.
     #[serde(default)]
     pub disk_problems: BTreeMap<Name, String>,
-    /// What it remembers of groups that it has not joined, or has left. `None` stands for a note
-    /// that cannot be read, which says only that the group has run.
+    /// What it remembers of each group for which it has no view to show, joined or not. `None` stands
+    /// for a note that cannot be read, which says only that the group has run.
     #[serde(default)]
     pub notes: BTreeMap<Name, Option<Note>>,
 }
@@ -164,7 +164,7 @@ impl Server {
         let disk_problems = self.0.data_dir.iter().flat_map(|dir| dir.notes.problems()).collect();
         let server = self.0.name.clone();
         let mut notes = self.notes();
-        notes.retain(|group, _| groups.iter().all(|joined| joined.group != *group));
+        notes.retain(|group, _| !groups.iter().any(|it| it.group == *group && it.view.is_some()));
         ServerStatus { cluster, server, groups, peers, tls, app_states, disk_problems, notes }
     }
 

@@ -60,7 +60,7 @@ public final class Tally {
       call(member, "JOIN");
       while (true) {
         for (Object event : (List<?>) call(member, "NEXT")) {
-          if (event.equals(List.of("left"))) {
+          if (((List<?>) event).get(0).equals("left")) {
             return;
           }
           apply((List<?>) event);

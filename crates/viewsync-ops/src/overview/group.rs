@@ -1,0 +1,345 @@
+//! One group, as all the servers together see it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use viewsync::{
+    AppState, Configuration, Fleet, GroupStatus, Name, Origin, Phase, View, ViewChange, Wait, Why,
+};
+
+use super::moves::Move;
+use super::remedy::Remedy;
+use super::sides::{Side, live_epochs};
+use crate::survey::{Survey, in_primary, own_view};
+
+/// How far behind an application must be before it is called hung.
+const HUNG_AFTER_MS: u64 = 2000;
+
+/// One group, from the answers of all the servers.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GroupOverview {
+    /// The group's name.
+    pub group: Name,
+    /// How it is doing, in a word.
+    pub health: Health,
+    /// Whether a member of the newest view says that it can reach a majority.
+    pub has_primary: bool,
+    /// Whether the fleet file names it. A group that is left out keeps running.
+    pub in_file: bool,
+    /// The newest roster and settings that any server knows to have been agreed.
+    pub agreed: Option<Arc<Configuration>>,
+    /// The agreed roster or, if no server remembers one, the file's.
+    pub roster: Vec<Name>,
+    /// The change that members' files ask for, if there is one.
+    pub moving: Option<Move>,
+    /// What can end its wait, if it is waiting for more than a moment's work.
+    pub remedy: Option<Remedy>,
+    /// The only member, if its application is hung so that nobody else can get the state.
+    pub hung_founder: Option<Name>,
+    /// If it has had two primaries: the servers of each epoch.
+    pub sides: Vec<Side>,
+    /// The newest view that any server is a member of.
+    pub view: Option<ViewSummary>,
+    /// The size of the primary view or, if there is no primary, how many still answer as members.
+    pub members: usize,
+    /// Who is holding the group up, most widely blamed first.
+    pub waiting_for: Vec<Blame>,
+    /// The age of the oldest send that is not yet stable.
+    pub oldest_unstable_ms: u64,
+    /// The roster, and any other server that has joined the group.
+    pub servers: Vec<ServerInGroup>,
+    /// The latest views, oldest first.
+    pub recent_views: Vec<ViewChange>,
+}
+
+/// How a group is doing. Ordered from worst to best.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// It has two primaries, or has had, and they have stopped. An operator must discard one.
+    TwoPrimaries,
+    /// No server is in a primary view. Sends are refused.
+    NoPrimary,
+    /// There is a primary, but a member's application refuses to serve.
+    Halted,
+    /// Too few servers answered to tell.
+    Unknown,
+    /// There is a primary, but its sends are waiting for somebody.
+    HeldUp,
+    /// A view change is under way.
+    Flushing,
+    /// Working, but without some of its roster, or with an application or a disk in trouble.
+    Degraded,
+    /// Working, with all of its roster.
+    Ok,
+}
+
+/// A view, as an operator reads it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ViewSummary {
+    /// The epoch, as logs show it.
+    pub epoch: String,
+    /// The view's number in its epoch.
+    pub number: u64,
+    /// Whether data may have been lost when the epoch began.
+    pub origin: Origin,
+    /// The members' servers, oldest first.
+    pub members: Vec<Name>,
+}
+
+/// A server that others are waiting for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blame {
+    /// Which one.
+    pub server: Name,
+    /// What is wrong with it, by the commonest account.
+    pub why: Why,
+    /// How many servers are waiting for it.
+    pub reported_by: usize,
+}
+
+/// One server's part in one group, by its own account.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ServerInGroup {
+    /// The server's name.
+    pub server: Name,
+    /// What it is doing.
+    pub role: Role,
+    /// Whether it is on the group's roster. If not, it is on its way in or out.
+    pub on_roster: bool,
+    /// Whether the newest view lists it.
+    pub in_view: bool,
+    /// What its application says of itself.
+    pub app: AppState,
+    /// How far behind its application is.
+    pub lag_ms: u64,
+    /// What the protocol holds there for this group.
+    pub memory_bytes: u64,
+    /// The last view that its application's state reflects, if it has any state.
+    pub state_as_of: Option<String>,
+    /// Whether its own file asks for another roster or other settings than the agreed ones.
+    pub file_differs: bool,
+    /// Why it cannot write its note of the group to its data directory, if it cannot.
+    pub disk_problem: Option<String>,
+    /// Whom it says that it is waiting for.
+    pub waiting_for: Vec<Wait>,
+}
+
+/// A server's [`Phase`] in a group, or the reason why it has none.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Its operator port gave no answer.
+    Unreachable,
+    /// It is running, but its application has not joined the group.
+    NotJoined,
+    /// It has joined.
+    #[serde(untagged)]
+    Joined(Phase),
+}
+
+impl GroupOverview {
+    /// Merges what the servers said of one group.
+    pub fn merge(group: &Name, fleet: &Fleet, survey: &Survey) -> GroupOverview {
+        let answers: Vec<_> = survey.statuses(group).collect();
+        let all: Vec<_> = answers.iter().map(|&(_, status)| status).collect();
+
+        // A server that has just woken up still believes in an old view, so only the newest counts.
+        let live = live_epochs(&answers);
+        let is_live = |view: &View| live.iter().any(|it| it.id.epoch == view.id.epoch);
+        let newest = all.iter().copied().filter_map(own_view).max_by_key(|it| (is_live(it), it.id));
+        let is_current = |status: &&GroupStatus| {
+            in_primary(status.phase) && own_view(status).map(|v| v.id) == newest.map(|v| v.id)
+        };
+        let primary: Vec<_> = all.iter().copied().filter(is_current).collect();
+        // Whoever is cut off blames everybody else. That is only news if there is no primary.
+        let witnesses = if primary.is_empty() { &all } else { &primary };
+
+        let agreed = match newest.filter(|_| !primary.is_empty()) {
+            Some(view) => Some(view.configuration.clone()),
+            None => last_agreed(group, survey),
+        };
+        let roster = (agreed.as_ref().map(|it| it.roster.clone()))
+            .or_else(|| fleet.configuration(group).map(|it| it.roster))
+            .or_else(|| all.first().map(|status| status.roster().to_vec()))
+            .unwrap_or_default();
+        let members: Vec<Name> =
+            newest.iter().flat_map(|view| &view.members).map(|m| m.server.clone()).collect();
+        let joined = answers.iter().map(|&(server, _)| server);
+        let servers = (roster.iter().chain(joined).collect::<BTreeSet<_>>().into_iter())
+            .map(|server| ServerInGroup {
+                on_roster: roster.contains(server),
+                in_view: members.contains(server),
+                ..ServerInGroup::new(server, group, survey, agreed.as_ref())
+            })
+            .collect();
+
+        // A primary goes on without absent servers: only its own members can hold it up.
+        let mut waiting_for = blame(witnesses);
+        waiting_for.retain(|blame| primary.is_empty() || members.contains(&blame.server));
+
+        let mut overview = GroupOverview {
+            group: group.clone(),
+            health: Health::Ok,
+            has_primary: !primary.is_empty(),
+            in_file: fleet.group(group).is_some(),
+            agreed,
+            roster,
+            moving: Move::among(&primary),
+            remedy: None,
+            hung_founder: answers
+                .iter()
+                .find(|(_, it)| is_hung_founder(it, newest))
+                .map(|(server, _)| (*server).clone()),
+            sides: Side::all(&answers, &live),
+            view: newest.map(|view| ViewSummary {
+                epoch: view.id.epoch.to_string(),
+                number: view.id.number,
+                origin: view.origin,
+                members: members.clone(),
+            }),
+            members: match primary.is_empty() {
+                true => all.iter().filter(|status| status.phase == Phase::Minority).count(),
+                false => members.len(),
+            },
+            waiting_for,
+            oldest_unstable_ms: witnesses.iter().map(|s| s.oldest_unstable_ms).max().unwrap_or(0),
+            servers,
+            recent_views: history(&all),
+        };
+        if let Some(server) = overview.hung_founder.clone() {
+            overview.waiting_for = vec![Blame { server, why: Why::Lagging, reported_by: 1 }];
+        }
+        overview.health = overview.judge(&primary);
+        overview.remedy = Remedy::of(&overview, fleet, survey);
+        overview
+    }
+
+    fn judge(&self, primary: &[&GroupStatus]) -> Health {
+        let roster = || self.servers.iter().filter(|server| server.on_roster);
+        // Only the primary's members count, since a server that is out of it may have an old state.
+        let serving = roster()
+            .filter(|it| it.in_view && matches!(it.role, Role::Joined(phase) if in_primary(phase)));
+        let apps: Vec<_> = serving.map(|server| &server.app).collect();
+        if !self.sides.is_empty() {
+            Health::TwoPrimaries
+        } else if roster().all(|server| server.role == Role::Unreachable) {
+            Health::Unknown
+        } else if primary.is_empty() {
+            Health::NoPrimary
+        } else if apps.iter().any(|app| matches!(app, AppState::Halted(_))) {
+            Health::Halted
+        } else if !self.waiting_for.is_empty() {
+            Health::HeldUp
+        } else if primary.iter().any(|status| status.phase == Phase::Flushing) {
+            Health::Flushing
+        } else if roster().any(|server| !server.in_view || server.disk_problem.is_some())
+            || apps.iter().any(|app| matches!(app, AppState::Degraded(_)))
+        {
+            Health::Degraded
+        } else {
+            Health::Ok
+        }
+    }
+
+    /// The servers that a forced epoch would need: the agreed roster, and every server that the
+    /// file of one taking part names, since the group may have moved there.
+    pub fn needed_to_force(&self, survey: &Survey) -> BTreeSet<Name> {
+        let statuses = survey.statuses(&self.group).map(|(_, status)| status);
+        let wanted = statuses.filter_map(|it| it.wanted.as_ref());
+        let rosters = wanted.chain(&self.agreed).flat_map(|it| &it.roster);
+        rosters.chain(self.waiting_for.iter().map(|blame| &blame.server)).cloned().collect()
+    }
+
+    /// The servers that `force` must be told are gone: those that it needs and that are not taking
+    /// part, and those on the fleet's roster that do not answer.
+    pub fn absent(&self, fleet: &Fleet, survey: &Survey) -> BTreeSet<Name> {
+        let mut absent = self.needed_to_force(survey);
+        absent.retain(|server| survey.status(server, &self.group).is_none());
+        let listed = fleet.group(&self.group).into_iter().flat_map(|spec| &spec.roster);
+        absent.extend(listed.filter(|it| !survey.answers.contains_key(*it)).cloned());
+        absent
+    }
+}
+
+/// A founder begins alone in its view, so nobody can evict it. It shows as a learner until its
+/// application has taken that view.
+fn is_hung_founder(status: &GroupStatus, newest: Option<&View>) -> bool {
+    let Some((view, me)) = status.view.as_ref().zip(status.me.as_ref()) else { return false };
+    view.members == std::slice::from_ref(me)
+        && view.configuration.roster.len() > 1
+        && newest.is_none_or(|newest| newest.id <= view.id)
+        && status.lag_ms >= HUNG_AFTER_MS
+}
+
+/// The newest configuration in any server's view or note.
+fn last_agreed(group: &Name, survey: &Survey) -> Option<Arc<Configuration>> {
+    let views = survey.statuses(group).filter_map(|(_, status)| status.view.as_ref());
+    let noted = survey.notes(group).map(|note| (note.as_of, &note.configuration));
+    let all = views.map(|view| (view.id, &view.configuration)).chain(noted);
+    all.max_by_key(|&(as_of, _)| as_of).map(|(_, configuration)| configuration.clone())
+}
+
+impl ServerInGroup {
+    fn new(
+        server: &Name,
+        group: &Name,
+        survey: &Survey,
+        agreed: Option<&Arc<Configuration>>,
+    ) -> ServerInGroup {
+        let (answer, status) = (survey.answers.get(server), survey.status(server, group));
+        ServerInGroup {
+            server: server.clone(),
+            role: match (answer, status) {
+                (None, _) => Role::Unreachable,
+                (_, None) => Role::NotJoined,
+                (_, Some(status)) => Role::Joined(status.phase),
+            },
+            on_roster: false,
+            in_view: false,
+            app: answer.and_then(|it| it.app_states.get(group).cloned()).unwrap_or_default(),
+            lag_ms: status.map_or(0, |status| status.lag_ms),
+            memory_bytes: status.map_or(0, |status| status.memory_bytes),
+            state_as_of: status.and_then(|status| status.state_as_of).map(|id| id.to_string()),
+            file_differs: agreed.is_some() && status.is_some_and(|it| it.wanted.as_ref() != agreed),
+            disk_problem: answer.and_then(|it| it.disk_problems.get(group).cloned()),
+            waiting_for: status.map_or_else(Vec::new, |status| status.waiting_for.clone()),
+        }
+    }
+}
+
+fn blame(witnesses: &[&GroupStatus]) -> Vec<Blame> {
+    let mut accounts = BTreeMap::<&Name, Vec<Why>>::new();
+    for wait in witnesses.iter().flat_map(|status| &status.waiting_for) {
+        accounts.entry(&wait.server).or_default().push(wait.why);
+    }
+    let mut blamed: Vec<_> = (accounts.into_iter())
+        .filter_map(|(server, whys)| {
+            let why = *whys.iter().max_by_key(|why| whys.iter().filter(|w| w == why).count())?;
+            Some(Blame { server: server.clone(), why, reported_by: whys.len() })
+        })
+        .collect();
+    blamed.sort_by_key(|blame| Reverse(blame.reported_by));
+    blamed
+}
+
+/// The most views that a merged history keeps.
+const HISTORY: usize = 32;
+
+/// No one server need have seen every view. Each is given its first install and its longest flush,
+/// since that is how long the group was held.
+fn history(statuses: &[&GroupStatus]) -> Vec<ViewChange> {
+    let mut views = BTreeMap::new();
+    for change in statuses.iter().flat_map(|status| &status.recent_views) {
+        let merged = views.entry(change.id).or_insert_with(|| change.clone());
+        merged.age_ms = merged.age_ms.max(change.age_ms);
+        merged.flush_micros = merged.flush_micros.max(change.flush_micros);
+        if merged.changes.len() < change.changes.len() {
+            merged.changes = change.changes.clone();
+        }
+    }
+    let surplus = views.len().saturating_sub(HISTORY);
+    views.into_values().skip(surplus).collect()
+}

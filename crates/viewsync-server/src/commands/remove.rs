@@ -1,0 +1,82 @@
+//! `viewsync remove`: the only way to be rid of a group, since leaving it out of a file is not.
+
+use std::collections::BTreeSet;
+use std::process::ExitCode;
+
+use anyhow::ensure;
+use viewsync::Name;
+use viewsync_ops::{GroupOverview, RequestError, Survey};
+
+use super::target::{RunningFleet, TROUBLE, look};
+use super::text::{confirm, few, say, say_problems};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The group, which the fleet file must no longer have
+    group: Name,
+    /// Do not ask for confirmation
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    target: RunningFleet,
+}
+
+pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<ExitCode> {
+    let client = target.client()?;
+    let (mut group, mut survey) = look(&client, &name).await?;
+    let mut holders = holders(&group, &survey)?;
+    let state = if group.has_primary { "is running" } else { "has no primary" };
+    say(format_args!(
+        "{name} {state}, and its roster is {}.\nThis makes {} drop it and forget that it has run. \
+         All of its state will be lost, for good.",
+        few(&group.roster, 8),
+        few(&holders, 8),
+    ));
+    if !yes {
+        confirm(&name)?;
+        (group, survey) = look(&client, &name).await?;
+        holders = self::holders(&group, &survey)?;
+    }
+
+    let (mut removed, mut refused) = (Vec::new(), Vec::new());
+    let mut missed: BTreeSet<_> = group.roster.into_iter().collect();
+    missed.retain(|server| !survey.answers.contains_key(server));
+    for (server, reply) in client.remove(&holders, &name).await {
+        match reply {
+            Ok(()) => removed.push(server),
+            Err(RequestError::Refused(why)) => refused.push((server, why)),
+            Err(RequestError::Unreachable(_)) => _ = missed.insert(server),
+        }
+    }
+    if !removed.is_empty() {
+        say(format_args!("removed {name} at {}", few(removed, 8)));
+    }
+    say_problems("refused by", refused.iter().map(|(server, why)| (server, why)));
+    if !missed.is_empty() {
+        let servers = few(&missed, 8);
+        say(format_args!(
+            "no answer from {servers}, where it remains: repeat this when they are back"
+        ));
+    }
+    Ok(match (refused.is_empty(), missed.is_empty()) {
+        (true, true) => ExitCode::SUCCESS,
+        (true, false) => TROUBLE.into(),
+        (false, _) => ExitCode::FAILURE,
+    })
+}
+
+/// The servers that run or remember the group, unless a file would bring it back.
+fn holders(group: &GroupOverview, survey: &Survey) -> anyhow::Result<Vec<Name>> {
+    let name = &group.group;
+    ensure!(!group.in_file, "the fleet file still has group {name}: take it out, and reload");
+    let wanting = (survey.statuses(name))
+        .filter(|(server, status)| status.wanted.as_ref().is_some_and(|it| it.lists(server)));
+    let wanting = few(wanting.map(|(server, _)| server), 8);
+    ensure!(
+        wanting.is_empty(),
+        "the file at {wanting} still has group {name}: copy this one there, and reload"
+    );
+    let joined = survey.statuses(name).map(|(server, _)| server);
+    let holders: BTreeSet<_> = joined.chain(survey.remembering(name)).collect();
+    Ok(holders.into_iter().cloned().collect())
+}

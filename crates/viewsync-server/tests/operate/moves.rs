@@ -1,0 +1,110 @@
+//! Groups that change their rosters and settings while they are busy.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use viewsync::Delivery;
+
+use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, group, members};
+use crate::load::{App, Sent, wait_for_progress};
+
+fn start_apps(cluster: &Cluster, servers: &str) -> Vec<App> {
+    servers.chars().map(|server| App::start(cluster, server, "g", 1)).collect()
+}
+
+/// Ends the load, and checks that those who stayed hold exactly what was reported stable.
+fn assert_nothing_lost(staying: Vec<App>, retired: Vec<App>) {
+    let replicas: Vec<_> = staying.iter().map(|app| app.shared.clone()).collect();
+    replicas.iter().for_each(|replica| replica.finished.store(true, Relaxed));
+    let outcome = |app: App| (app.name, app.sender.join().unwrap());
+    let sent: Vec<_> = retired.into_iter().chain(staying).map(outcome).collect();
+    for (sender, Sent { stable, unanswered }) in sent {
+        assert!(stable > 0 && unanswered == 0, "{sender}");
+        for replica in &replicas {
+            assert_eq!(replica.counts.lock().unwrap().get(&sender), Some(&stable), "{sender}");
+        }
+    }
+    replicas.iter().for_each(|replica| replica.server_is_leaving.store(true, Relaxed));
+}
+
+#[test]
+fn replacing_every_server_in_one_edit_under_load_keeps_the_data() {
+    let mut cluster = Cluster::new("abc", &[TOLD_TO_START, NO_EVICTION, &group("g", "abc")]);
+    cluster.start_all("abc");
+    let old = start_apps(&cluster, "abc");
+    cluster.run("init").expect(0, &["started g"]);
+    wait_for_progress(&old);
+    let epoch = cluster.wait_for("g", |_| true).view.unwrap().epoch;
+
+    cluster.write_fleet("abcdef", &[TOLD_TO_START, NO_EVICTION, &group("g", "def")]);
+    cluster.start_all("def");
+    let new = start_apps(&cluster, "def");
+    // The file's roster is all strangers, and they are ready to start.
+    cluster.run("init").expect(0, &["already running: g"]);
+    cluster.run("check").expect(0, &["g: will add d, e, f; take off a, b, c"]);
+    for app in &old {
+        app.shared.server_is_leaving.store(true, Relaxed);
+        app.shared.is_retiring.store(true, Relaxed);
+    }
+    cluster.run("reload").expect(0, &["6 of 6", "now running as the file says: g"]);
+
+    let g = cluster.wait_for("g", |_| true);
+    assert_eq!([members(&g), g.roster.concat()], ["def"; 2]);
+    assert_eq!(g.view.unwrap().epoch, epoch);
+    wait_for_progress(&new);
+    eventually("the old clients are told", || {
+        old.iter().all(|it| it.replica.is_finished()).then_some(())
+    });
+    assert_nothing_lost(new, old);
+    cluster.wait_until_whole();
+    cluster.run("check").expect(0, &["no group will change"]);
+}
+
+#[test]
+fn a_stale_file_delays_a_change_of_settings_and_nothing_else() {
+    let mut cluster = Cluster::new("abc", &[NO_EVICTION, &group("g", "abc")]);
+    cluster.copy_fleet_to('c');
+    cluster.start_all("abc");
+    let apps = start_apps(&cluster, "abc");
+    wait_for_progress(&apps);
+    let settings = || {
+        let agreed = cluster.wait_for("g", |_| true).agreed.unwrap();
+        (agreed.delivery, agreed.evict_after)
+    };
+
+    let edit = "groups.g.delivery = 'safe'\ngroups.g.evict_after_ms = 90000\n";
+    cluster.write_fleet("abc", &[NO_EVICTION, &group("g", "abc"), edit]);
+    let changes =
+        "change delivery from on_receipt to safe; change evict_after_ms from 120000 to 90000";
+    cluster
+        .run("reload")
+        .expect(1, &[changes, "c read a file", "waits for c (it has another file)"]);
+    cluster.run("status").expect(0, &["the file at a, b asks to", "waits for c (file_differs)"]);
+    // Two servers have the new file, but it is the group's agreement that counts.
+    cluster.run("check").expect(0, &[changes]);
+    let waiting = r#"viewsync_group_move_waiting_for{group="g",peer="c",why="file_differs"} 1"#;
+    assert!(cluster.has_metric('a', waiting));
+    wait_for_progress(&apps);
+    assert_eq!(settings(), (Delivery::OnReceipt, Duration::from_secs(120)));
+    cluster.run("reload a").expect(3, &["waits for c"]);
+    cluster.run("reload a --no-wait").expect(0, &[]);
+
+    cluster.copy_fleet_to('c');
+    cluster.run("reload").expect(0, &["now running as the file says: g"]);
+    assert_eq!(settings(), (Delivery::Safe, Duration::from_secs(90)));
+    wait_for_progress(&apps);
+    assert_nothing_lost(apps, Vec::new());
+}
+
+#[test]
+fn an_edit_that_deletes_the_members_before_they_have_agreed_is_refused() {
+    let cluster = Cluster::formed("abc", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    cluster.write_fleet("ade", &[TOLD_TO_START, NO_EVICTION, &channel("g", "ade")]);
+    let why = "cannot move g: this file also deletes b, c from [servers], so they cannot be told";
+    cluster.run("check").expect(1, &[why]);
+    cluster.run("reload").expect(1, &[why, "no server was told"]);
+    assert!(cluster.has_metric('a', "viewsync_group_file_differs{group=\"g\"} 0"));
+
+    cluster.write_fleet("def", &[TOLD_TO_START, NO_EVICTION, &channel("g", "def")]);
+    cluster.run("check").expect(0, &["nobody can tell them: put them back under [servers]"]);
+}
