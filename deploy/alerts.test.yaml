@@ -90,3 +90,38 @@ tests:
         eval_time: 21m
         exp_samples: [{ labels: '{alertname="ViewsyncHalted"}', value: 1 }]
       - { expr: *firing, eval_time: 28m }
+
+  - name: a forced epoch serves beside the old one, until they meet; an epoch that has ended does not count
+    interval: 1m
+    input_series:
+      - { series: 'viewsync_group_primary{instance="a", group="g"}', values: 1x19 0x9 }
+      - { series: 'viewsync_group_epoch_nonce{instance="a", group="g"}', values: 7x29 }
+      - { series: 'viewsync_group_primary{instance="c", group="g"}', values: 1x4 0x4 1x9 0x9 }
+      - { series: 'viewsync_group_epoch_nonce{instance="c", group="g"}', values: 7x4 3x4 9x19 }
+      - { series: 'viewsync_group_two_primaries{instance="c", group="g"}', values: 0x19 1x9 }
+    alert_rule_test:
+      - { alertname: ViewsyncTwoPrimaries, eval_time: 4m }
+      - { alertname: ViewsyncTwoPrimaries, eval_time: 9m }
+      - alertname: ViewsyncTwoPrimaries
+        eval_time: 12m
+        exp_alerts: &two
+          - exp_labels: { severity: page, group: g }
+            exp_annotations: { summary: "g has had TWO PRIMARIES. Run: viewsync status g" }
+      - { alertname: ViewsyncTwoPrimaries, eval_time: 28m, exp_alerts: *two }
+
+  - name: a move that finishes is no news; then a stale file, a full disk and a hung founder
+    interval: 1m
+    input_series:
+      - { series: 'viewsync_group_file_differs{instance="a", group="g"}', values: 1x9 0x9 1x40 }
+      - { series: 'viewsync_group_note_unwritten{instance="a", group="g"}', values: 0x39 1x20 }
+      - { series: 'viewsync_group_lag_seconds{instance="a", group="g"}', values: 60x60 }
+      - { series: 'viewsync_group_members{instance="a", group="g"}', values: 3x39 1x20 }
+      - { series: 'viewsync_group_roster_servers{instance="a", group="g"}', values: 3x60 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 35m }
+      - expr: *firing
+        eval_time: 55m
+        exp_samples:
+          - { labels: '{alertname="ViewsyncFileDiffers"}', value: 1 }
+          - { labels: '{alertname="ViewsyncNoteUnwritten"}', value: 1 }
+          - { labels: '{alertname="ViewsyncFounderHung"}', value: 1 }

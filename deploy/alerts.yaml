@@ -10,6 +10,27 @@ groups:
         annotations:
           summary: "{{ $labels.group }} refuses sends. Run: viewsync status {{ $labels.group }}"
 
+      - alert: ViewsyncTwoPrimaries
+        # They have met and stopped, or two epochs are still serving out of each other's reach.
+        expr: |
+          max by (group) (viewsync_group_two_primaries) == 1
+          or count by (group) (
+            count_values by (group) ("nonce", viewsync_group_epoch_nonce and viewsync_group_primary == 1)
+          ) > 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.group }} has had TWO PRIMARIES. Run: viewsync status {{ $labels.group }}"
+
+      - alert: ViewsyncFounderHung
+        # The only member cannot be evicted, and nobody else can get the state from it.
+        expr: |
+          viewsync_group_lag_seconds > 30 and viewsync_group_members == 1
+          and viewsync_group_roster_servers > 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.group }} waits for the application at {{ $labels.instance }}, its only member"
+
       - alert: ViewsyncHalted
         expr: max by (group) (viewsync_group_halted == 1 and viewsync_group_primary == 1)
         labels: { severity: page }
@@ -77,6 +98,20 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} refused its fleet file, and may not start with it"
+
+      - alert: ViewsyncFileDiffers
+        expr: viewsync_group_file_differs == 1
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The file at {{ $labels.instance }} is not what {{ $labels.group }} has agreed. Run: viewsync check"
+
+      - alert: ViewsyncNoteUnwritten
+        expr: max by (instance) (viewsync_group_note_unwritten) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its data directory, and would forget its groups if restarted"
 
       - alert: ViewsyncCertificateExpiring
         expr: viewsync_certificate_expiry_timestamp_seconds - time() < 14 * 86400

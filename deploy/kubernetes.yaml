@@ -44,7 +44,7 @@ metadata:
   name: seats
 spec:
   clusterIP: None
-  # A pod becomes ready by talking to its peers, so they must be able to find it before then.
+  # No pod is ready before `init`, so its peers and the Job below must be able to find it until then.
   # It is also how an operator reaches a pod that is not ready because its group is halted.
   publishNotReadyAddresses: true
   selector: { app: seats }
@@ -68,7 +68,7 @@ metadata:
 spec:
   serviceName: seats
   replicas: 3
-  # A group first forms when its whole roster answers. Started in order, the first pod would wait
+  # A pod is ready only once its group has formed. Started in order, the first pod would wait
   # for ever. Updates still go one pod at a time, each waiting for /readyz.
   podManagementPolicy: Parallel
   minReadySeconds: 5
@@ -157,7 +157,7 @@ spec:
               - { key: ca.pem, path: seats-2/ca.pem }
               - { key: seats-2.pem, path: seats-2/seats-2.pem }
               - { key: seats-2.key, path: seats-2/seats-2.key }
-  # Remembers that an epoch existed, so that losing every pod is not mistaken for a first start.
+  # Holds each group's identity and roster, so that it forms anew by itself when every pod restarts.
   volumeClaimTemplates:
     - metadata:
         name: data
@@ -165,3 +165,54 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: { storage: 2Gi }
+---
+# Starts the groups, once. Applying this file again does nothing while the finished Job is there, so
+# keep it: give it no ttlSecondsAfterFinished, do not make it a hook that runs at each release, and
+# leave its image alone, since a Job's template cannot be changed. If it is made again, it leaves
+# alone any group that a pod remembers. But if every volume has been lost too, it starts the groups
+# empty, as if they were new. For a group that is added later:
+#
+#   kubectl exec seats-0 -c viewsync -- viewsync init GROUP
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: seats-init
+spec:
+  # It must not linger, and start a group at some later time when nobody is watching.
+  backoffLimit: 2
+  activeDeadlineSeconds: 900
+  template:
+    metadata:
+      # Not `app: seats`, which would put it in the Service and the disruption budget.
+      labels: { app: seats-init }
+    spec:
+      restartPolicy: Never
+      automountServiceAccountToken: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        seccompProfile: { type: RuntimeDefault }
+      containers:
+        - name: init
+          image: viewsync:0.1.0
+          # It waits for names to resolve, and for the application to join in a majority of the pods.
+          args: [init, --wait=600]
+          env:
+            - { name: VIEWSYNC_FLEET, value: /etc/viewsync/fleet/fleet.toml }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: fleet, mountPath: /etc/viewsync/fleet }
+            - { name: token, mountPath: /etc/viewsync/token }
+            - { name: authority, mountPath: /etc/viewsync/certs }
+      volumes:
+        - name: fleet
+          configMap: { name: seats-fleet }
+        - name: token
+          secret: { secretName: seats-token }
+        - name: authority
+          secret:
+            secretName: seats-certs
+            items: [{ key: ca.pem, path: ca.pem }]

@@ -26,7 +26,7 @@ export VIEWSYNC_FLEET=$work/fleet/fleet.toml
 "$venv/bin/python" -c 'import sys, yaml; print(next(yaml.safe_load_all(sys.stdin))["data"]["fleet.toml"])' \
     <deploy/kubernetes.yaml >"$VIEWSYNC_FLEET"
 "$viewsync" certs
-"$viewsync" check --strict
+"$viewsync" check --strict --offline
 
 echo "== alert rules"
 promtool check rules deploy/alerts.yaml

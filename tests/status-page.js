@@ -161,6 +161,7 @@ async function main() {
   await sees("#verdict h2", "1 group without a primary");
   await page.click("#map a.no_primary");
   await sees("#detail .advice", "Sends are refused");
+  await sees("#detail .advice code", `viewsync force trio --gone ${name(21)},${name(22)}`);
   await sees("#servers tr", new RegExp(`^${name(20)}minority.*waiting for`));
   await page.emulateMedia({ colorScheme: "dark" });
   await shot("no-primary-dark");
