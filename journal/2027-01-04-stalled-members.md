@@ -26,9 +26,6 @@ One run each. The first version of the socket test blocked for 30 ms, and passed
 
 A server that is stalled over and over still restarts its clocks for the *others'* silence, so it is slow to accuse anyone.
 
-In the lab, a blocked listener was still readmitted once, because a learner begins level and its first probation was 200 ms: 10 views, and a wait of 1.8 s. An eviction for
-lagging now counts as three failures, which makes that 800 ms. Three runs then had 6 views each and no wait above 0.92 s. The rejoin after the fault took 0.4 s instead of 0.2.
-
 **Not solved: a slow member that is also its group's busiest sender.** While it is out the load goes with it, so it keeps up as a learner, is admitted, and falls behind
 again. The first version of the `blocked-member` scenario had two such members. It installed 30 views against its limit of 12, whether their applications blocked or not.
-No send waited more than 1.7 s in three runs. The probation doubles each time, but only up to 0.8 s in a view of two. With the longer probation it installed 22 views, and its last rejoin took 7.3 s.
+No send waited more than 1.7 s in three runs. The probation doubles each time, but only up to 0.8 s in a view of two.

@@ -127,8 +127,8 @@ mod tests {
     use crate::plan::load::parse;
 
     #[test]
-    fn the_victims_of_blocked_member_send_little_of_their_groups_load() {
-        let scenario = parse(include_str!("../../../../scenarios/blocked-member.toml")).unwrap();
+    fn the_victims_of_blocked_listener_send_little_of_their_groups_load() {
+        let scenario = parse(include_str!("../../../../scenarios/blocked-listener.toml")).unwrap();
         let window = scenario.window(0);
         let layout = Layout::deal(scenario, 1);
         for victims in forecast(&layout, &firings(&layout, window)) {

@@ -177,6 +177,7 @@ impl Group {
             self.history.take_note(cx, &view);
         }
         self.donor.poll(cx);
+        self.app.inbox.observe(cx.now);
         if self.app.inbox.announce() {
             cx.announce_events();
         }

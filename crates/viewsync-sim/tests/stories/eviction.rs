@@ -213,16 +213,3 @@ fn an_evicted_member_cannot_sleep_through_its_probation() {
     stage.resume(c);
     stage.until_view_of(&[a, b, c]);
 }
-
-#[test]
-fn a_laggard_must_keep_up_for_as_long_as_it_took_to_find_it_out() {
-    let (mut stage, [a, b, c]) = Stage::of();
-    stage.set_pace(c, 0, 1_000 * SECOND);
-    stage.send(a);
-    stage.until_view_of(&[a, b]);
-    stage.set_pace(c, 0, 0);
-    stage.until_it(c, "a learner is ready to be admitted");
-    stage.wait(500 * MS);
-    assert_eq!(stage.views().len(), 2);
-    stage.until_view_of(&[a, b, c]);
-}

@@ -4,6 +4,7 @@ mod barrier;
 mod inbox;
 mod minority;
 mod outbox;
+mod service_time;
 
 pub(crate) use self::barrier::Barriers;
 pub(crate) use self::inbox::{Done, Inbox};
@@ -124,7 +125,7 @@ impl App {
     }
 
     pub fn end_stay(&mut self, cx: &mut Context) {
-        self.inbox.cut_short(cx.now);
+        self.inbox.cut_short(cx.now, cx.beat());
         self.outbox.end_stay(cx);
         self.barriers.refuse(cx, Refusal::NotMember);
         cx.offer_room();

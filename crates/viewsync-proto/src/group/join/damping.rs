@@ -6,14 +6,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::name::Name;
-use crate::status::Change;
 use crate::time::Time;
 
 /// A failure is forgiven after this many beats.
 const FORGIVE_BEATS: u32 = 100;
 const MOST_STRIKES: u32 = 7;
-/// A learner begins level, so a slow one needs a probation of several beats to fall behind in.
-const LAGGING_STRIKES: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Damping {
@@ -22,11 +19,10 @@ pub(super) struct Damping {
 }
 
 impl Damping {
-    pub fn strike(&mut self, now: Time, beat: Duration, server: &Name, why: Change) {
-        let strikes = if why == Change::Lagging { LAGGING_STRIKES } else { 1 };
+    pub fn strike(&mut self, now: Time, beat: Duration, server: &Name) {
         self.forgiven_at.retain(|_, at| *at > now);
         let at = self.forgiven_at.entry(server.clone()).or_insert(now);
-        *at = (*at + strikes * FORGIVE_BEATS * beat).min(now + MOST_STRIKES * FORGIVE_BEATS * beat);
+        *at = (*at + FORGIVE_BEATS * beat).min(now + MOST_STRIKES * FORGIVE_BEATS * beat);
     }
 
     /// One beat with a clean record, doubled for each failure that is not yet forgiven.
@@ -46,7 +42,7 @@ mod tests {
         let (server, mut damping) = ("a".parse().unwrap(), Damping::default());
         for beats in [1, 2, 4, 8, 16, 32, 64, 128, 128] {
             assert_eq!(damping.probation(start, beat, &server), beats * beat);
-            damping.strike(start, beat, &server, Change::Crashed);
+            damping.strike(start, beat, &server);
         }
         assert_eq!(damping.probation(start + Duration::from_secs(70), beat, &server), beat);
     }

@@ -252,7 +252,8 @@ impl Learner {
             cx.is_due(cx.now + cx.beat() / 100);
         }
         let level = self.snapshot == Snapshot::Applied && backlog.is_empty();
-        self.report.strained = inbox.is_strained(cx.now, cx.beat());
+        self.report.strained =
+            inbox.is_strained(cx.now, cx.beat()) || inbox.is_still_too_slow(cx.now);
         // While it waits for the feed to bring the next view, it stays ready in the last, which
         // commits it to nothing but keeps its probation running.
         let ready = level && reaches_all;

@@ -189,12 +189,14 @@ impl<'a> Case<'a> {
         })
     }
 
-    /// The newest note, and the newest that a server on its own roster holds. If those differ, the
-    /// servers that the first lists may have forgotten it, and formed the group anew under the second.
+    /// The newest note, and the newest that any server on its roster holds. If those differ, that
+    /// roster's servers may have forgotten it, and formed the group anew under the second.
     fn notes_in_force(&self, identity: Identity) -> impl Iterator<Item = Note> {
         let notes = || notes_of(identity, self.standings);
-        let on_roster = notes().filter(|(holder, note)| note.configuration.lists(holder));
-        newest(notes()).into_iter().chain(newest(on_roster))
+        let latest = newest(notes());
+        let is_listed = |holder| latest.as_ref().is_some_and(|it| it.configuration.lists(holder));
+        let theirs = newest(notes().filter(|(holder, _)| is_listed(holder)));
+        latest.into_iter().chain(theirs)
     }
 
     /// Who has to answer before the group's whole roster can be said to have, and those whose files
