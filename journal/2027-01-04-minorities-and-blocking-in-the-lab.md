@@ -17,9 +17,10 @@ cuts, pauses, leaves and blocked applications, which had 61 to 74 views each.
 The first draft spread the load evenly, and the faulty protocol evicted both its victims, probably because the library yields after so many messages, sends included, so that a member that sends gives it enough turns.
 With most of the load from one member, the others waited 10 s.
 
-The second draft failed on the mended protocol too, with 32 views against a limit of 12. The scenario was wrong. Its seed had picked the busiest sender in two groups. While that member was out, the load fell
+The second draft failed on the mended protocol too, with 32 views against a limit of 12. The scenario was taken to be wrong. Its seed had picked the busiest sender in two groups. While that member was out, the load fell
 from 1,000 messages a second to 139 and 157, so it really did keep up, and was readmitted, to be evicted again. No wait was longer than 1.0 s. The scenario was replaced by one
-with the same limits, load and times, whose seed was chosen for its victims' rates alone, and a test now checks those.
+with the same limits, load and times, whose seed was chosen for its victims' rates alone, and a test now checks those. That was a mistake:
+[the protocol was mended instead](2027-01-04-stalled-members.md), the first seed is back, and the figures below are of what is now `blocked-listener`.
 
 | protocol | views (limit 6 to 12) | slowest recovery, ms (2,500) | longest wait, ms (2,500) |
 | --- | --- | --- | --- |

@@ -26,6 +26,18 @@ One run each. The first version of the socket test blocked for 30 ms, and passed
 
 A server that is stalled over and over still restarts its clocks for the *others'* silence, so it is slow to accuse anyone.
 
-**Not solved: a slow member that is also its group's busiest sender.** While it is out the load goes with it, so it keeps up as a learner, is admitted, and falls behind
-again. The first version of the `blocked-member` scenario had two such members. It installed 30 views against its limit of 12, whether their applications blocked or not.
-No send waited more than 1.7 s in three runs. The probation doubles each time, but only up to 0.8 s in a view of two.
+## A slow member that is also the busiest sender
+
+While it is out the load goes with it, so it keeps up as a learner, is admitted, and falls behind again. `blocked-member` has two such members.
+The limits are 12 views, and 2.5 s from the fault to the last eviction.
+
+| rule for readmission | views | last eviction | note |
+| --- | --- | --- | --- |
+| the probation doubles each time, and is at most 0.8 s in a view of two | about 30 | | |
+| only a report can end probation, and an eviction for lagging counts three times | 20 | 10.7 s | built, and removed again. No probation helps, since the learner really does keep up |
+| **only a report can end probation, and the application must take under half as long over a message as it did when it was evicted** | 6 | 1.4 s | chosen (`app/service_time.rs`) |
+
+The learner is held to that for 15 s at most, since the load may have fallen for good. One run each.
+
+**A wrong turn.** When the scenario first failed, its seed was changed to one that slows only listeners, on the view that the scenario was wrong. It was not:
+the storm was real. The first seed is back, and the second stays as `blocked-listener`.

@@ -62,7 +62,7 @@ pub enum Need {
     Force,
     /// This server is not on the agreed roster. The members' files must ask for it.
     Admission,
-    /// The group has had two primaries, and both have stopped. One side must be discarded.
+    /// The group has had two primaries, or two groups have had its name. One side must be discarded.
     Choice,
 }
 
@@ -107,7 +107,7 @@ pub enum Why {
     FileDiffers,
     /// It is on the wanted roster, and is not a member yet.
     NotJoined,
-    /// It holds the state of one of two primaries.
+    /// It holds one of two histories of the group, as [`Need::Choice`] describes.
     Diverged,
     /// It is the donor, and the state has not all arrived.
     Donating,

@@ -190,7 +190,12 @@ impl Operator {
         self.wipe_leftovers(world, &statuses);
         for (server, status) in &statuses {
             let waits = status.waiting_for.iter().map(|wait| world.server_named(&wait.server));
-            let mut gone: Vec<_> = waits.filter(|it| !world.is_alive(*it)).collect();
+            // With no note anywhere, there is no roster to lend to a server that takes no part.
+            let is_absent = |it: &usize| {
+                status.needs == Some(Need::Init) && world.app(*it, self.group).is_none()
+            };
+            let mut gone: Vec<_> =
+                waits.filter(|it| !world.is_alive(*it) || is_absent(it)).collect();
             let is_lost = match status.needs {
                 Some(Need::Init) if !world.has_run(self.group) && gone.is_empty() => {
                     self.init(world, *server);
@@ -200,7 +205,7 @@ impl Operator {
                 _ => false,
             };
             let is_due = self.forced_at.is_none_or(|at| world.now() - at >= SECOND / 2);
-            if gone.iter().all(|it| self.given_up.contains(it))
+            if gone.iter().all(|it| self.given_up.contains(it) || world.is_alive(*it))
                 && (!gone.is_empty() || is_lost && is_due)
             {
                 gone.extend(&self.declared);
@@ -213,15 +218,16 @@ impl Operator {
         }
     }
 
-    /// A group that was forced back from nothing is a new one. It has no way to reach a server off its
-    /// roster that remembers the old one, so that server's data directory has to be emptied.
+    /// A group that was forced back from nothing is a new one. Servers that remember the old one and
+    /// cannot follow it, or stand in its way, have their data directories emptied.
     fn wipe_leftovers(&self, world: &mut World, statuses: &[(usize, GroupStatus)]) {
-        let Some((_, live)) = statuses.iter().find(|(_, it)| it.phase == Phase::Primary) else {
-            return;
-        };
+        let Some(live) = world.newest_decided(self.group).cloned() else { return };
+        let must_choose = statuses.iter().any(|(_, it)| it.needs == Some(Need::Choice));
+        let is_running = statuses.iter().any(|(_, it)| it.phase == Phase::Primary);
         for (server, status) in statuses {
-            let is_foreign = status.identity.is_some() && status.identity != live.identity;
-            if is_foreign && !live.roster().contains(&world.names(&[*server])[0]) {
+            let is_foreign = status.identity.is_some_and(|it| it != live.identity);
+            let is_off_roster = !world.servers_on(&live.configuration).contains(server);
+            if is_foreign && (must_choose || is_running && is_off_roster) {
                 world.abandon(*server, self.group);
                 world.scrap_disk(*server, self.group);
                 world.join(*server, self.group);

@@ -96,6 +96,10 @@ impl Standing {
         self.state.is_some() && self.identity() != Some(identity)
     }
 
+    pub fn has_legible_note(&self) -> bool {
+        self.note.as_ref().is_some_and(Note::is_legible)
+    }
+
     pub fn identity(&self) -> Option<Identity> {
         let noted = self.note.as_ref().map(|note| note.identity);
         noted.or(self.place.view.as_ref().map(|view| view.identity))

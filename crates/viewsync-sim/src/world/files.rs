@@ -107,9 +107,14 @@ impl World {
         2 * seats.filter(|seat| !seat.records.disk.is_empty()).count() <= status.roster().len()
     }
 
-    /// The roster of the newest view that any server has installed.
+    /// The newest view that any server has installed.
+    pub(crate) fn newest_decided(&self, group: usize) -> Option<&View> {
+        self.oracles[group].newest_decided.as_ref()
+    }
+
+    /// The roster of that view.
     pub(crate) fn agreed_roster(&self, group: usize) -> Vec<usize> {
-        let newest = self.oracles[group].newest_decided.as_ref();
+        let newest = self.newest_decided(group);
         newest.map_or_else(Vec::new, |view| self.servers_on(&view.configuration))
     }
 

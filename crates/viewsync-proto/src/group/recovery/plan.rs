@@ -72,18 +72,12 @@ pub(super) fn roster_in_question(me: &Name, standings: &Standings) -> Vec<Name> 
     noted.or(standings[me].wanted.clone()).map_or_else(Vec::new, |it| it.roster.clone())
 }
 
-/// The newest that anybody knows of the group, if anybody remembers it. Where several groups have had
-/// its name, this server's own roster says which is meant, and there a server with state knows best.
+/// The newest that anybody knows of the group, if anybody remembers it. Should two groups have had
+/// its name, this server's own note says which is meant.
 fn note_in_question(me: &Name, standings: &Standings) -> Option<Note> {
-    let own = standings[me].note.as_ref().map(|note| &note.configuration);
-    let is_near =
-        |it| it == me || own.or(standings[me].wanted.as_ref()).is_some_and(|own| own.lists(it));
-    let best_informed = standings.iter().filter_map(|(&server, standing)| {
-        let Note { identity, as_of, .. } = standing.note.as_ref()?;
-        Some((is_near(server), standing.state, as_of, *identity))
-    });
-    let (.., identity) = best_informed.max()?;
-    newest(notes_of(identity, standings))
+    let notes = standings.iter().filter_map(|(&server, it)| Some((server, it.note.as_ref()?)));
+    let (_, best) = notes.max_by_key(|&(server, it)| (it.is_legible(), server == me, it.as_of))?;
+    newest(notes_of(best.identity, standings))
 }
 
 /// The newest that each server knows of the group with this identity.
@@ -205,49 +199,32 @@ impl<'a> Case<'a> {
     /// A roster gains a server only if two or more files name it. If every disk here has forgotten
     /// that, those files are the only sign that the group may be running elsewhere. One file alone
     /// is more likely just wrong, and counts only if its server has nothing better to go by.
-    fn whole_roster(&self) -> (BTreeSet<Name>, Vec<&'a Name>) {
-        let mut sources = match self.standings[self.me].note {
-            Some(_) => self.present([self.me]),
-            None => self.standings.clone(),
+    fn whole_roster(&self, identity: Identity) -> (BTreeSet<Name>, Vec<&'a Name>) {
+        let notes = self.notes_in_force(identity);
+        let agreed: BTreeSet<Name> = notes.flat_map(|it| it.configuration.roster.clone()).collect();
+        let others = |standing: &'a Standing| {
+            let named = standing.wanted.iter().flat_map(|wanted| &wanted.roster);
+            named.filter(|server| !agreed.contains(*server))
         };
-        let mut needed = BTreeSet::new();
+        let mut needed = agreed.clone();
         loop {
-            let before = needed.len();
-            let identities: BTreeSet<_> = sources.values().filter_map(|it| it.identity()).collect();
-            let notes: Vec<_> =
-                identities.into_iter().flat_map(|it| self.notes_in_force(it)).collect();
-            let agreed: BTreeSet<_> =
-                notes.iter().flat_map(|it| &it.configuration.roster).collect();
-            needed.extend(agreed.iter().copied().cloned());
-
-            let names_others = |(_, standing): &(&Name, &Standing)| {
-                standing.wanted.iter().flat_map(|it| &it.roster).any(|it| !agreed.contains(it))
-            };
-            let mut files: Vec<_> =
-                self.present(&needed).into_iter().filter(names_others).collect();
+            let mut files = self.present(&needed);
+            files.retain(|_, standing| others(standing).next().is_some());
             if files.len() < agreed.len().min(2) && self.mandate.gone.is_none() {
-                files.retain(|(_, standing)| standing.note.is_none());
+                files.retain(|_, standing| !standing.has_legible_note());
             }
-            let wanted = files.iter().filter_map(|(_, standing)| standing.wanted.as_ref());
-            needed.extend(wanted.flat_map(|it| it.roster.iter().cloned()));
+            let before = needed.len();
+            needed.extend(files.values().flat_map(|standing| others(standing)).cloned());
             if needed.len() == before {
-                let is_unmet = |it: &Standing| {
-                    it.wanted.iter().any(|wanted| {
-                        !self
-                            .missing(wanted.roster.iter().filter(|it| !agreed.contains(it)))
-                            .is_empty()
-                    })
-                };
-                let blamed = files.into_iter().filter(|(_, it)| is_unmet(it)).map(|(it, _)| it);
-                return (needed, blamed.collect());
+                files.retain(|_, standing| !self.missing(others(standing)).is_empty());
+                return (needed, files.into_keys().collect());
             }
-            sources.extend(self.present(&needed));
         }
     }
 
     /// Somebody remembers the group.
     fn judge_recovery(&self, note: Note) -> Finding {
-        let (roster, files) = self.whole_roster();
+        let (roster, files) = self.whole_roster(note.identity);
         let missing = self.missing(&roster);
         let wait = |need| {
             let files = waits(files.iter().copied(), Why::FileDiffers);
@@ -259,6 +236,13 @@ impl<'a> Case<'a> {
             return wait(off_roster);
         }
 
+        // A blank server has no roster of its own to tell whose notes are beside the point.
+        let involved =
+            if self.standings[self.me].note.is_some() { &on_roster } else { self.standings };
+        if let Some(rivals) = rivals(involved, identity) {
+            return Finding::Wait(waits(rivals.into_keys(), Why::Diverged), Some(Need::Choice));
+        }
+
         let views = self.standings.values().filter_map(|it| it.place.view.as_deref());
         let newest = views.filter(|view| view.identity == identity).max_by_key(|view| view.id);
         let members = || newest.iter().flat_map(|view| &view.members).map(|it| &it.server);
@@ -267,13 +251,6 @@ impl<'a> Case<'a> {
             false if members().all(|it| self.standings.contains_key(it)) => self.present(members()),
             false => return wait(off_roster),
         };
-        if has_rival_states(&participants) {
-            let holders = participants.iter().filter(|(_, it)| it.state.is_some());
-            return Finding::Wait(
-                waits(holders.map(|(it, _)| *it), Why::Diverged),
-                Some(Need::Choice),
-            );
-        }
         let candidates = participants.iter().filter(|(it, _)| note.configuration.lists(it));
         let Some((&founder, best)) = candidates.max_by_key(|(server, standing)| {
             let complete = witness_of(newest, standing).map(|witness| witness.complete);
@@ -311,11 +288,11 @@ impl<'a> Case<'a> {
     /// while their owners were down, and whose other servers have been wiped since.
     fn is_remembered_well(&self, note: &Note, participants: &Standings) -> bool {
         let on_roster = participants.iter().filter(|(server, _)| note.configuration.lists(server));
-        let is_noted = |standing: &Standing| standing.note.as_ref().is_some_and(Note::is_legible);
         self.mandate.gone.is_some()
             || self.mandate.starts_by_itself
             || on_roster.clone().any(|(_, standing)| standing.place.view.is_some())
-            || on_roster.filter(|(_, it)| is_noted(it)).count() >= note.configuration.majority()
+            || on_roster.filter(|(_, it)| it.has_legible_note()).count()
+                >= note.configuration.majority()
     }
 }
 
@@ -338,14 +315,16 @@ fn witness_of<'a>(view: Option<&View>, standing: &'a Standing) -> Option<&'a Wit
     standing.place.witness.as_ref().filter(|_| view.is_some_and(|view| view.id == theirs.id))
 }
 
-/// Whether there are states that neither follows from the other, so that one would have to be lost.
-fn has_rival_states(participants: &Standings) -> bool {
-    let holders = participants.values().filter(|standing| standing.state.is_some());
-    let identities: BTreeSet<_> = holders.clone().map(|standing| standing.identity()).collect();
+/// If these servers remember two histories, neither of which follows from the other: all who hold one.
+fn rivals<'a>(standings: &Standings<'a>, identity: Identity) -> Option<Standings<'a>> {
+    let is_foreign = |it: &Standing| it.has_legible_note() && it.identity() != Some(identity);
     let is_held =
-        |epoch| holders.clone().any(|it| it.state.is_some_and(|it| it.view.epoch == epoch));
-    let mut splits = participants.values().filter_map(|standing| standing.split);
-    identities.len() > 1 || splits.any(|split| split.0.into_iter().all(is_held))
+        |epoch| standings.values().any(|it| it.state.is_some_and(|it| it.view.epoch == epoch));
+    let mut splits = standings.values().filter_map(|standing| standing.split);
+    let are_rivals = standings.values().any(|it| is_foreign(it))
+        || splits.any(|split| split.0.into_iter().all(is_held));
+    let holders = standings.iter().filter(|(_, standing)| standing.has_legible_note());
+    are_rivals.then(|| holders.map(|(&server, &standing)| (server, standing)).collect())
 }
 
 /// A view of two cannot drop a member, so the last step to a roster of one is a new epoch.
