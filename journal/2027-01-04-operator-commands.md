@@ -34,7 +34,7 @@ A plain Job that is kept runs once. That has been checked against the schemas on
 ## When `reload` stops waiting
 
 A single timeout is either too short for a large state transfer, or a long hang for a server that nobody has started. So it waits for two minutes while everyone that a
-move waits for has joined with the same file, and for three seconds otherwise.
+move waits for has joined with the same file and at least one of them has reached the group, and for three seconds otherwise.
 
 ## Two primaries
 

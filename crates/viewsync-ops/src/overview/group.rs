@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use viewsync::{
-    AppState, Configuration, Fleet, GroupStatus, Name, Origin, Phase, View, ViewChange, Wait, Why,
+    AppState, Configuration, Fleet, GroupStatus, Name, Need, Origin, Phase, View, ViewChange, Wait,
+    Why,
 };
 
 use super::moves::Move;
@@ -212,7 +213,11 @@ impl GroupOverview {
         if let Some(server) = overview.hung_founder.clone() {
             overview.waiting_for = vec![Blame { server, why: Why::Lagging, reported_by: 1 }];
         }
-        overview.health = overview.judge(&primary);
+        overview.health =
+            match live.len() > 1 || all.iter().any(|it| it.needs == Some(Need::Choice)) {
+                true => Health::TwoPrimaries,
+                false => overview.judge(&primary),
+            };
         overview.remedy = Remedy::of(&overview, fleet, survey);
         overview
     }
@@ -223,9 +228,7 @@ impl GroupOverview {
         let serving = roster()
             .filter(|it| it.in_view && matches!(it.role, Role::Joined(phase) if in_primary(phase)));
         let apps: Vec<_> = serving.map(|server| &server.app).collect();
-        if !self.sides.is_empty() {
-            Health::TwoPrimaries
-        } else if roster().all(|server| server.role == Role::Unreachable) {
+        if roster().all(|server| server.role == Role::Unreachable) {
             Health::Unknown
         } else if primary.is_empty() {
             Health::NoPrimary

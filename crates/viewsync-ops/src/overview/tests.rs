@@ -75,6 +75,13 @@ fn two_epochs_are_two_primaries_only_if_each_has_a_majority() {
 }
 
 #[test]
+fn one_server_that_has_stopped_for_two_primaries_is_believed_even_without_state() {
+    let seeking = status(Phase::Seeking, 1, "abcde", &[]);
+    let stopped = GroupStatus { needs: Some(viewsync::Need::Choice), view: None, ..seeking };
+    assert_eq!(merge(&[("a", stopped)]).health, Health::TwoPrimaries);
+}
+
+#[test]
 fn force_is_advised_by_the_agreed_roster_and_not_the_file() {
     let group = merge(&[("ab", status(Phase::Minority, 1, "abcde", &[]))]);
     assert_eq!(group.remedy.unwrap().command.unwrap(), "viewsync force g --gone c,d,e");

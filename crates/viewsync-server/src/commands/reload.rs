@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use viewsync::{Configuration, Name};
+use viewsync::{Configuration, Name, Phase};
 use viewsync_ops::{Client, GroupOverview, RequestError, Survey};
 
 use super::plan::{Plan, Target};
@@ -72,7 +72,8 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 enum Progress {
     Done,
-    Moving,
+    /// These servers have yet to catch up, if any.
+    Moving(Vec<Name>),
     /// It will get no further by itself, for this reason.
     Blocked(String),
 }
@@ -90,9 +91,12 @@ async fn follow(client: &Client, mut targets: BTreeMap<Name, Target>, wait: Dura
                     done.push(name.clone());
                     return false;
                 }
-                Progress::Moving => {
+                Progress::Moving(awaited) => {
                     last_moved = Instant::now();
-                    "still moving: `viewsync status` shows how far it is".into()
+                    match few(awaited, 8) {
+                        servers if servers.is_empty() => "it is still moving".into(),
+                        servers => format!("it is still moving, and waits for {servers}"),
+                    }
                 }
                 Progress::Blocked(why) => why,
             };
@@ -132,16 +136,21 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Configuratio
         Some(member) => member.move_waits_for.iter().map(|wait| &wait.server).collect(),
         None => view.members.iter().collect(),
     };
-    let obstacles = awaited.into_iter().filter(|server| wanting(server).is_none()).map(|server| {
-        let why = match (survey.answers.get(server), survey.status(server, name)) {
+    // One may be waiting its turn for a donor, but not all.
+    let is_seeking = |server: &&Name| wanting(server).is_some_and(|it| it.phase == Phase::Seeking);
+    let all_seek = awaited.iter().all(is_seeking);
+    let obstacles = awaited.iter().filter_map(|server| {
+        let why = match (survey.answers.get(*server), survey.status(server, name)) {
             (None, _) => "not started, or not answering",
             (_, None) => "no application has joined the group there",
-            _ => "it has another file",
+            _ if wanting(server).is_none() => "it has another file",
+            _ if all_seek => "it has not reached the members",
+            _ => return None,
         };
-        format!("{server} ({why})")
+        Some(format!("{server} ({why})"))
     });
     match few(obstacles, 8) {
-        servers if servers.is_empty() => Progress::Moving,
+        servers if servers.is_empty() => Progress::Moving(awaited.into_iter().cloned().collect()),
         servers => {
             Progress::Blocked(format!("it goes on working, and its move waits for {servers}"))
         }

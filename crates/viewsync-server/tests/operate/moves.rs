@@ -6,7 +6,7 @@ use std::time::Duration;
 use viewsync::Delivery;
 
 use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, group, members};
-use crate::load::{App, Sent, wait_for_progress};
+use crate::load::{App, Sent, listener, wait_for_progress};
 
 fn start_apps(cluster: &Cluster, servers: &str) -> Vec<App> {
     servers.chars().map(|server| App::start(cluster, server, "g", 1)).collect()
@@ -107,4 +107,34 @@ fn an_edit_that_deletes_the_members_before_they_have_agreed_is_refused() {
 
     cluster.write_fleet("def", &[TOLD_TO_START, NO_EVICTION, &channel("g", "def")]);
     cluster.run("check").expect(0, &["nobody can tell them: put them back under [servers]"]);
+}
+
+#[test]
+fn reload_names_a_new_server_that_cannot_reach_the_group() {
+    let mut cluster = Cluster::formed("abc", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    let wanted = [TOLD_TO_START, NO_EVICTION, &channel("g", "abcd")];
+    cluster.write_fleet("abcd", &wanted);
+    cluster.edit_fleet("address = '127.0.0.1", "address = '127.0.0.2");
+    cluster.copy_fleet_to('d');
+    cluster.start('d');
+    cluster.write_fleet("abcd", &wanted);
+    cluster.run("reload a b c").expect(3, &["waits for d (it has not reached the members)"]);
+    assert_eq!(cluster.send('a', "g"), "STABLE");
+}
+
+#[test]
+fn a_server_that_restarts_with_a_file_that_has_dropped_it_still_takes_part_until_it_is_retired() {
+    let mut cluster = Cluster::new("abc", &[NO_EVICTION, &group("g", "abc")]);
+    cluster.start_all("abc");
+    let apps = ['a', 'b', 'c'].map(|server| listener(&cluster, server, "g"));
+    eventually("all are in", || apps.iter().all(|it| it.in_view.load(Relaxed)).then_some(()));
+    cluster.kill_together("abc");
+
+    cluster.write_fleet("abc", &[NO_EVICTION, &group("g", "ab")]);
+    cluster.start_all("abc");
+    let _staying = ['a', 'b'].map(|server| listener(&cluster, server, "g"));
+    cluster.run("status").expect(3, &["No application has joined it at c"]);
+    assert_eq!(cluster.get('c', "/readyz"), Some((503, "g: not_joined\n".into())));
+    let _leaving = listener(&cluster, 'c', "g");
+    cluster.wait_for("g", |g| g.has_primary && g.roster.concat() == "ab");
 }
