@@ -35,6 +35,7 @@ def _arguments() -> argparse.Namespace:
         help="for the faults and the load; default: a new one",
     )
     add("--only", nargs="+", metavar="FLEET", help="run only these fleets")
+    add("--bouts", nargs="+", default=[], metavar="BOUT", help="play only these bouts")
     add("--out", type=Path, help="where to keep the record; default: under target/check, if anything fails")
     add("--judge", action="store_true", help="run nothing, and judge the record in --out again")
     add("--publish", action="store_true", help=f"put the figures in {report.PROMISES}, whatever they are")
@@ -53,7 +54,8 @@ def _drive(fleets: list[plans.Plan], out: Path, arguments: argparse.Namespace) -
     began, drivers = time.monotonic(), []
     for plan in fleets:
         details = map(str, (arguments.form, plan.name, out / plan.name, programs, arguments.seed, seconds))
-        drivers.append(subprocess.Popen([*PRIVATE, sys.executable, "-m", "check.drive", *details]))
+        command = [*PRIVATE, sys.executable, "-m", "check.drive", *details, *arguments.bouts]
+        drivers.append(subprocess.Popen(command))
     failed = [plan.name for plan, driver in zip(fleets, drivers) if driver.wait()]
     if failed:
         sys.exit(f"could not finish driving {', '.join(failed)}")
@@ -75,7 +77,7 @@ def _judge(fleets: list[plans.Plan], out: Path) -> dict[str, dict[str, Verdict]]
             for group in plan.groups:
                 where = f"{plan.name}/{group.name}"
                 jobs.append((where, pool.submit(judges.judge_group, plan, group, folder)))
-                if AUDIT.exists():
+                if AUDIT.exists() and group.name != plans.MISFORCED:
                     jobs.append((where, pool.submit(judges.audit_group, AUDIT.resolve(), group, folder)))
     verdicts = defaultdict(dict)
     for where, job in jobs:
@@ -114,7 +116,7 @@ def main() -> None:
     print(report.as_text(verdicts))
     print(f"judged in {time.monotonic() - began:.0f} s, {'with' if AUDIT.exists() else 'without'} the audit")
     run = json.loads((out / "run.json").read_text())
-    whole = arguments.form == "full" and arguments.seconds is None and not arguments.only
+    whole = arguments.form == "full" and arguments.seconds is None and not (arguments.only or arguments.bouts)
     failures = [f"{name} is broken" for name, each in verdicts.items() if report.total(each).broken]
     failures += _shortfalls(verdicts, run, whole)
     if arguments.publish:

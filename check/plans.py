@@ -2,12 +2,16 @@
 
 from dataclasses import dataclass, replace
 
+MISFORCED = "misforced"  # the group that is given two primaries, after which few promises hold
+
 
 @dataclass(frozen=True)
 class Group:
     name: str
     roster: tuple[str, ...]
     safe: bool = False
+    evict_after_ms: int | None = None
+    prefix: str | None = None  # of a cache group's keys, if not its name
 
 
 @dataclass(frozen=True)
@@ -20,10 +24,16 @@ class Plan:
     padding: int = 0  # bytes added to the average message, on narrow links, so that views become grids
     bouts: tuple[str, ...] = ()  # if any are named, only these are played
     without: tuple[str, ...] = ()  # bouts that are not played
+    spares: tuple[str, ...] = ()  # servers that start on no roster
+
+    @property
+    def operated(self) -> bool:
+        """Whether its files are edited while it runs."""
+        return bool(self.spares)
 
     @property
     def servers(self) -> list[str]:
-        return sorted({server for group in self.groups for server in group.roster})
+        return sorted({server for group in self.groups for server in group.roster}.union(self.spares))
 
     def groups_of(self, server: str) -> list[Group]:
         return [group for group in self.groups if server in group.roster]
@@ -38,6 +48,7 @@ _SMALL = (_group("five", 1, 5), _group("three-safe", 1, 3))
 _MORE = (_group("five-safe", 3, 5), _group("three", 5, 3), _group("two", 6, 2))
 _TWELVE = (_group("twelve", 1, 12), _group("twelve-safe", 1, 12))
 _CACHE = (_group("five", 1, 5), _group("three", 4, 3), _group("three-safe", 1, 3))
+_EDITED = (_group("moving-changing", 1, 3), _group(MISFORCED, 4, 3), _group("moving-safe", 2, 5))
 
 _FULL = (
     Plan("small", False, _SMALL + _MORE, 80),
@@ -51,9 +62,12 @@ _FULL = (
     Plan(
         "grid-larger", False, (_group("fourteen", 1, 14), _group("fourteen-safe", 1, 14)), 10, padding=11_000
     ),
+    Plan("operated", False, _EDITED, 30, spares=("s07", "s08")),
+    Plan("cache-operated", True, _EDITED, 120, spares=("s07", "s08")),
 )
 _ON_A_GRID = ("kill", "pause", "partial", "crash_in_flush", "slow_link")
 _DELAYS = ("slow_link", "overload")  # these take long, so the short form gives them fleets of their own
+_FEW_EDITED = (_group("moving-changing", 1, 3), _group(MISFORCED, 3, 3))
 _SHORT = (
     Plan("small", False, _SMALL, 20, without=_DELAYS),
     Plan("large", False, (_group("eleven", 1, 11),), 3, without=_DELAYS),
@@ -61,6 +75,8 @@ _SHORT = (
     Plan("grid", False, (_group("eleven-safe", 1, 11),), 4, padding=30_000, bouts=_ON_A_GRID),
     Plan("delays", False, (_group("three", 1, 3),), 20, bouts=_DELAYS),
     Plan("cache-delays", True, (_group("three", 1, 3),), 40, bouts=_DELAYS),
+    Plan("operated", False, _FEW_EDITED, 10, spares=("s06",)),
+    Plan("cache-operated", True, _FEW_EDITED, 20, spares=("s06",)),
 )
 FORMS = {"short": _SHORT, "full": _FULL}
 

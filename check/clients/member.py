@@ -1,12 +1,14 @@
 """One server's application: a member of each of its groups, through the sidecar."""
 
 import asyncio
+import itertools
 import os
 import random
 import sys
 import time
 import traceback
 import zlib
+from collections.abc import Iterator
 from pathlib import Path
 
 import uvloop
@@ -25,8 +27,10 @@ SENDING_TURN_S = 0.02
 
 
 class Member:
-    def __init__(self, group: str, record: Record, rate: float, padding: int, seed: str):
-        self.group, self.record, self.rate = group, record, rate
+    def __init__(self, group: str, rate: float, padding: int, seed: str):
+        self.group, self.rate = group, rate
+        self.record: Record | None = None
+        self.joined, self.staying = False, True
         self.padding = padding
         self.random = random.Random(seed + group)
         self.tally, self.parts = Tally(), []
@@ -41,21 +45,45 @@ class Member:
     def write(self, ev: str, **fields) -> None:
         self.record.write(ev, group=self.group, me=self.me, **fields)
 
-    async def run(self, folder: Path, host: str) -> None:
+    async def run(self, folder: Path, host: str, life: str, born: int) -> None:
+        """`born` is the process's start, if it is to join whenever its server is put on the roster."""
         protocol = self.random.choice((2, 3))
         self.dial = lambda: connect(folder, host, protocol)
+        records = self.records(folder, life, born)
+        self.record = None if born else next(records)
         link, self.barriers = await self.dial(), Pipeline(await self.dial())
-        if self.random.random() < 0.5:
-            self.path = Submitter(self.group, link)
-        else:
-            self.path = Sender(self.group, link, Pipeline(await self.dial()))
-        await send(link, "JOIN", self.group)
-        if (reply := await receive(link)) != b"OK":
-            self.write("odd", detail=f"JOIN: {reply}")
+        sends = None if self.random.random() < 0.5 else Pipeline(await self.dial())
+        while self.staying:
+            await send(link, "JOIN", self.group)
+            reply = await receive(link)
+            if born and isinstance(reply, ResponseError) and code(reply) == "NOGROUP":
+                await asyncio.sleep(0.05)
+                continue
+            if born and "shut down" in str(reply):
+                return
+            self.record = next(records) if born else self.record
+            if reply != b"OK":
+                self.write("odd", detail=f"JOIN: {reply}")
+            self.path = Submitter(self.group, link) if sends is None else Sender(self.group, link, sends)
+            await self.take_part(link)
+            self.staying &= bool(born)
+
+    def records(self, folder: Path, life: str, born: int) -> Iterator[Record]:
+        """One for each `JOIN`, which makes a member with no state, just as a new process would."""
+        if not born:
+            yield Record(folder / "history" / self.group / f"{life}.jsonl")
+        for number in itertools.count(1):
+            record = Record(folder / "history" / self.group / f"{life}.{number}.jsonl")
+            record.write("start", t=born, server=life.partition(".")[0])
+            yield record
+
+    async def take_part(self, link) -> None:
+        self.joined = True
         background = asyncio.create_task(self.in_background())
         try:
             await self.read_events(link)
             self.record.write("end")
+            self.joined = False
         finally:
             background.cancel()
 
@@ -102,6 +130,7 @@ class Member:
             case "reset" | "left", _:
                 self.write(kind)
                 self.tally, self.parts = Tally(), []
+                self.staying &= kind == "reset" or fields == [b"off-roster"]
             case "snapshot-part", [part]:
                 self.parts.append(part)
             case "snapshot-end", _:
@@ -183,7 +212,7 @@ class Member:
         (epoch, number), began = split(view_id), now()
 
         def on_reply(reply):
-            if reply == b"OK" or isinstance(reply, ResponseError) and code(reply) == "REFUSED":
+            if reply == b"OK" or isinstance(reply, ResponseError) and code(reply) in ("REFUSED", "NOGROUP"):
                 self.write("barrier", began=began, epoch=epoch, view=number, passed=reply == b"OK")
             elif reply is not Pipeline.LOST:
                 self.write("odd", detail=f"BARRIER: {reply}")
@@ -211,12 +240,12 @@ async def obey(members: list[Member]) -> None:
                 case ["ballast", parts]:  # for its next snapshot
                     member.ballast = int(parts)
                 case ["leave"]:
-                    member.sending, member.leaving = False, True
+                    member.sending, member.leaving, member.staying = False, True, False
                 case ["drain"]:
                     member.sending = False
                 case ["go"]:
                     member.sending, member.flood = True, 0
-                case ["end"]:
+                case ["end"] if member.joined:
                     member.record.write("end")
         if order == ["end"]:
             os._exit(0)
@@ -226,15 +255,14 @@ async def obey(members: list[Member]) -> None:
             print("drained", flush=True)
 
 
-async def main(folder: str, host: str, life: str, rate: str, seed: str, padding: str, *groups: str) -> None:
-    records = (Record(Path(folder, "history", group, f"{life}.jsonl")) for group in groups)
-    members = [
-        Member(g, record, float(rate), int(padding), seed + life) for g, record in zip(groups, records)
-    ]
+async def main(
+    folder: str, host: str, life: str, rate: str, seed: str, padding: str, born: str, *groups: str
+) -> None:
+    members = [Member(group, float(rate), int(padding), seed + life) for group in groups]
 
     async def run(member: Member) -> None:
         try:
-            await member.run(Path(folder), host)
+            await member.run(Path(folder), host, life, int(born))
         except BROKEN:
             pass  # the sidecar has gone; the judges ask whether a fault explains that
         except Exception:

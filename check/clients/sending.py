@@ -27,6 +27,8 @@ class Message:
         self.record.write(ev, group=self.group, me=self.me, seq=self.seq, detail=detail)
 
     def fail(self, error: ResponseError) -> None:
+        if code(error) == "NOGROUP":  # its server has just been taken off the roster
+            return self.answer("refused", "no-group")
         ev = {"REFUSED": "refused", "INDOUBT": "in_doubt"}.get(code(error), "odd")
         self.answer(ev, str(error).partition(" ")[2] if ev != "odd" else f"{code(error)}: {error}")
 

@@ -7,13 +7,15 @@ from contextlib import suppress
 import redis
 
 from ..clients.member import BALLAST_PARTS
-from ..plans import Group
+from ..plans import MISFORCED, Group
 from ..record import Record
 from ..shapes import Shapes
 from . import gauges
 from .faults import Fault, Injector
+from .files import TINY
 from .fleet import Fleet
 from .network import FORWARDING
+from .operator import Operator
 
 DEADLY = ("kill", "vanish", "stop")
 PAST_THE_DEADLINE_S = 6
@@ -23,16 +25,21 @@ FLOOD_MESSAGES, HEAVY_SNAPSHOT_PARTS = 48, 192
 
 
 class Bouts:
-    def __init__(self, fleet: Fleet, injector: Injector, record: Record, rng: random.Random):
+    def __init__(
+        self, fleet: Fleet, injector: Injector, operator: Operator, record: Record, rng: random.Random
+    ):
         self.fleet, self.injector, self.record, self.rng = fleet, injector, record, rng
-        self.inject = injector.inject
+        self.operator, operator.forgotten = operator, self._forgotten
         self.spared: set[str] = set()  # never killed, so that they live long enough to show a creep
         self.long_share = 0.0
         self.group: Group = fleet.plan.groups[0]
         self._emptied: set[str] = set()
+        self._rolled_back: set[str] = set()
+        self._troubled: set[str] = set()
+        self._before = dict(fleet.groups)
         self._shapes = Shapes(fleet.folder)
 
-    def deck(self) -> list:
+    def bouts(self) -> list:
         bouts = [self.kill, self.stop, self.vanish, self.pause, self.isolate, self.one_way, self.partial]
         bouts += [self.split, self.crash_in_flush, self.lose_majority, self.force, self.storm]
         bouts += [self.slow_link, self.overload]
@@ -44,20 +51,43 @@ class Bouts:
             bouts += [self.slow_client, self.lose_client, self.flood, self.squeeze]
             bouts += [self.stuck_group] * (len(self.fleet.plan.groups) > 1)
             bouts += [self.slow_survivor] * len(self._trios())
-        bouts += [] if self.spared else [self.blackout]
-        bouts = [getattr(self, name) for name in self.fleet.plan.bouts] or bouts
+        return bouts + ([] if self.spared else [self.blackout])
+
+    def deck(self) -> list:
+        bouts = [getattr(self, name) for name in self.fleet.plan.bouts] or self.bouts()
         bouts = [bout for bout in bouts if bout.__name__ not in self.fleet.plan.without]
         return self.rng.sample(bouts, len(bouts))
 
     def play(self, bout) -> None:
-        groups = [g for g in self.fleet.plan.groups if len(g.roster) > 2]
-        self.group = self.rng.choice(self._trios() if bout == self.slow_survivor else groups)
-        self._emptied.clear()
+        groups = [g for g in self.groups() if len(g.roster) > 2]
+        self.group = self.rng.choice((self._trios() if bout == self.slow_survivor else []) or groups)
+        self._emptied, self._rolled_back, self._troubled = set(), set(), set()
+        self._before = dict(self.fleet.groups)
         if self.fleet.plan.padding:
             self._await_shape("grid")
         self.record.write("bout", name=bout.__name__, group=self.group.name)
         bout()
         self._undo_all()
+
+    def groups(self) -> list[Group]:
+        """Those that a bout may aim at, as they now are."""
+        return [group for group in self.fleet.groups.values() if group.name not in (TINY, MISFORCED)]
+
+    def inject(self, kind: str, servers: list[str], **how) -> Fault:
+        self._troubled.update(servers, how.get("far", ()))
+        return self.injector.inject(kind, servers, **how)
+
+    def _forgotten(self) -> list[Group]:
+        """The groups that may wait for an order: this bout hit all their servers, and took half their notes."""
+        # Where rosters change, an old disk may be from before its server was in the group.
+        lost = self._emptied | (self._rolled_back if self.fleet.plan.operated else set())
+
+        def forgotten(before: set[str], wanted: set[str]) -> bool:
+            enough = 2 * len(lost & before) >= len(before) if before == wanted else lost & (before | wanted)
+            return bool(enough) and (before <= self._troubled or wanted <= self._troubled)
+
+        groups = self.fleet.groups.values()
+        return [g for g in groups if forgotten(set(self._before[g.name].roster), set(g.roster))]
 
     def _await_shape(self, wanted: str) -> None:
         """Only for a while: the judges count the faults that did land on a grid."""
@@ -66,7 +96,7 @@ class Bouts:
             time.sleep(0.005)
 
     def _trios(self) -> list[Group]:
-        return [group for group in self.fleet.plan.groups if len(group.roster) == 3]
+        return [group for group in self.groups() if len(group.roster) == 3]
 
     def _undo_all(self) -> None:
         while self.injector.in_force:
@@ -75,13 +105,16 @@ class Bouts:
 
     def undo(self, fault: Fault, disk: str | None = None) -> None:
         restarted = fault.servers if fault.kind in DEADLY else []
-        self.injector.undo(fault, {server: disk or self._disk(server) for server in restarted})
+        disks = {server: disk or self._disk(server) for server in restarted}
+        self._emptied.update(server for server in disks if disks[server] == "empty")
+        self._rolled_back.update(server for server in disks if disks[server] == "old")
+        self.injector.undo(fault, disks)
 
     def _disk(self, server: str) -> str:
-        """Any disk, short of leaving a whole roster with empty ones: that loss is allowed to be quiet."""
+        """Any disk, short of leaving a whole roster with empty ones: the bouts that do so say so."""
         disk = self.rng.choice(("kept", "old", "empty"))
         if disk == "empty":
-            if any(self._emptied | {server} >= set(group.roster) for group in self.fleet.plan.groups):
+            if any(self._emptied | {server} >= set(group.roster) for group in self.fleet.groups.values()):
                 return "old"
             self._emptied.add(server)
         return disk
@@ -240,8 +273,10 @@ class Bouts:
 
     def slow_survivor(self) -> None:
         """Three become two, and the quick one dies. The founder's client may not have reached that view."""
-        first, second = self.pick(2, "kill")
-        (slow,) = set(self.group.roster) - {first, second}
+        if len(victims := self.pick(2, "kill")) < 2:  # an edit has put both spared servers on it
+            return
+        first, second = victims
+        slow = min(set(self.group.roster) - {first, second})
         self.inject("slow", [slow], delay=self.rng.choice((0.05, 0.4, 1.5)))
         time.sleep(self.rng.random() * 0.3)
         gone = self.inject("kill", [first])
@@ -311,6 +346,7 @@ class Bouts:
         fault = self.inject("kill", self.fleet.plan.servers)
         if not self.fleet.plan.cache and self.rng.random() < 0.3:
             self.undo(fault, "empty")
+            self.operator.starts_afresh = True
 
     def storm(self) -> None:
         """Faults that overlap each other, and each other's recoveries."""

@@ -3,8 +3,10 @@
 import itertools
 import signal
 import subprocess
+import threading
+import time
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ..record import Record, now
 from .fleet import Fleet
@@ -12,7 +14,8 @@ from .network import FORWARDING, Network
 
 EXIT_S = 30
 # What the history format calls the faults that it has no word for.
-AS_RECORDED = {"leave": "stop", "kill-client": "stop", "slow-link": "slow"}
+AS_RECORDED = {"leave": "stop", "kill-client": "stop", "slow-link": "slow", "stall": "slow"}
+BREATH_S = 0.002  # how long a stalled server runs between its stalls
 
 
 @dataclass
@@ -20,6 +23,15 @@ class Fault:
     id: int
     kind: str
     servers: list[str]
+    over: threading.Event = field(default_factory=threading.Event)
+
+
+def _stall(process: subprocess.Popen, seconds: float, over: threading.Event) -> None:
+    while not over.is_set():
+        process.send_signal(signal.SIGSTOP)
+        over.wait(seconds)
+        process.send_signal(signal.SIGCONT)
+        time.sleep(BREATH_S)
 
 
 class Injector:
@@ -47,6 +59,8 @@ class Injector:
                     fleet.servers[server].terminate()
                 case "pause":
                     fleet.servers[server].send_signal(signal.SIGSTOP)
+                case "stall":
+                    threading.Thread(target=_stall, args=(fleet.servers[server], delay, fault.over)).start()
                 case "slow":
                     fleet.tell(server, f"delay {delay}" + (f" in {notes['only']}" if "only" in notes else ""))
                 case "leave":
@@ -61,6 +75,7 @@ class Injector:
     def undo(self, fault: Fault, disks: dict[str, str]) -> None:
         fleet, began = self._fleet, now()
         self._network.heal(fault.id)
+        fault.over.set()
         for server in fault.servers:
             match fault.kind:
                 case "kill" | "vanish" | "stop":

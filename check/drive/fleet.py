@@ -3,7 +3,7 @@
 import http.client
 import os
 import select
-import shutil
+import signal
 import ssl
 import subprocess
 import sys
@@ -15,33 +15,15 @@ import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
-from ..clients.connection import PORT, options
+from ..clients.connection import options
 from ..plans import Group, Plan
-from ..record import Record
+from ..record import Record, now
+from . import files
+from .disks import Disks
+from .files import HTTP_PORT
 from .network import address, inside
 
-PEER_PORT, HTTP_PORT = 7001, 9100
 DRAIN_S = 30
-TINY = "tiny"  # a cache group that is only there to be filled
-
-
-def _fleet_file(plan: Plan) -> str:
-    lines = [
-        'cluster = "check"',
-        'tls.dir = "certs"',
-        'auth = { client_token_file = "client.token", operator_token_file = "operator.token" }',
-        f"settings.group_budget_mib = {plan.budget_mib}",
-    ]
-    for server in plan.servers:
-        ports = {"address": PEER_PORT, "client": PORT, "http": HTTP_PORT}
-        lines += [f'servers.{server}.{key} = "{address(server)}:{port}"' for key, port in ports.items()]
-    for group in plan.groups:
-        lines += [f"[groups.{group.name}]", f"roster = {list(group.roster)}"]
-        lines += ['delivery = "safe"'] * group.safe + [f'app.prefix = "{group.name}:"'] * plan.cache
-    if plan.cache:
-        lines += [f"[groups.{TINY}]", f"roster = {plan.servers[:3]}"]
-        lines += [f'app = {{ prefix = "{TINY}:", max_memory_mib = 1, on_loss = "carry_on" }}']
-    return "\n".join(lines) + "\n"
 
 
 class Fleet:
@@ -51,32 +33,36 @@ class Fleet:
         self.clients: dict[str, subprocess.Popen] = {}
         self._lives = Counter()
         (folder / "logs").mkdir(parents=True)
-        (folder / "fleet.toml").write_text(_fleet_file(plan))
+        self.disks = Disks(folder, plan.servers, fillable=plan.operated)
+        self.groups = {group.name: group for group in files.first_groups(plan)}  # as the operator wants them
+        for server in (None, *plan.servers):
+            self.write_file(server, files.text(plan, self.groups.values()))
         self.command("certs").check_returncode()
         # Or redis-py reads all the system's authorities for each connection, and stalls its client.
         os.environ["SSL_CERT_FILE"] = str(folder / "certs/ca.pem")
         self.operator_token = (folder / "operator.token").read_text().strip()
         self._tls = ssl.create_default_context(cafile=folder / "certs/ca.pem")
 
-    def command(self, *arguments: str) -> subprocess.CompletedProcess:
-        command = [self._programs / "viewsync", *arguments]
+    def command(self, *arguments: str, at: str | None = None) -> subprocess.CompletedProcess:
+        """From the router, which no cut affects, or at one server's machine."""
+        command = [*(inside(at) if at else ()), self._programs / "viewsync", *arguments]
         return subprocess.run(command, cwd=self.folder, capture_output=True, text=True)
 
-    def data_dir(self, server: str) -> Path:
-        return self.folder / "data" / server
+    def write_file(self, server: str | None, text: str) -> None:
+        """Each server has its own copy of the fleet file, and so has the operator."""
+        (self.folder / "new.toml").write_text(text)
+        (self.folder / "new.toml").replace(self.folder / f"{server or 'fleet'}.toml")
 
-    def copy_disks(self) -> None:
-        shutil.copytree(self.folder / "data", self.folder / "old")
+    def hang_up(self, servers: list[str]) -> None:
+        """Has them read their files again, all at one moment."""
+        for server in servers:
+            self.servers[server].send_signal(signal.SIGHUP)
 
     def start_server(self, server: str, disk: str = "kept") -> None:
-        if disk != "kept":
-            shutil.rmtree(self.data_dir(server))
-        if disk == "old":
-            shutil.copytree(self.folder / "old" / server, self.data_dir(server))
-        self.data_dir(server).mkdir(parents=True, exist_ok=True)
+        self.disks.prepare(server, disk)
         program = self._programs / ("viewsync-cache" if self.plan.cache else "viewsync")
-        command = [*inside(server), program, "serve", "--fleet", "fleet.toml", "--name", server]
-        command += ["--data-dir", self.data_dir(server), "--log-format", "json"]
+        command = [*inside(server), program, "serve", "--fleet", f"{server}.toml", "--name", server]
+        command += ["--data-dir", self.disks.data_dir(server), "--log-format", "json"]
         with (self.folder / "logs" / f"{server}.log").open("a") as log:
             self.servers[server] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
 
@@ -90,11 +76,13 @@ class Fleet:
             self._lives[server] += 1
             life = f"{server}.{self._lives[server]}"
             groups = [group.name for group in self.plan.groups_of(server)]
-            for group in groups:  # dates the process from before any fault can hit it
+            for group in () if self.plan.operated else groups:  # dates it from before any fault can hit it
                 record = Record(self.folder / "history" / group / f"{life}.jsonl")
                 record.write("start", server=server)
                 record.close()
-            load.append(str(self.plan.padding))
+            if self.plan.operated:  # it may be put on any roster, and opens its records when it is
+                groups = [group.name for group in self.plan.groups]
+            load += [str(self.plan.padding), str(now() if self.plan.operated else 0)]
             arguments = ["check.clients.member", self.folder, address(server), life, *load, *groups]
         with (self.folder / "logs" / f"{server}.client").open("a") as log:
             pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": log}
@@ -141,6 +129,22 @@ class Fleet:
     def cache_state(self, server: str, group: Group) -> str:
         with self.redis(server) as client:
             return client.info()[f"group_{group.name}"]["state"]
+
+    def sidecar_groups(self, server: str) -> list[dict]:
+        with self.redis(server, protocol=3, decode_responses=True) as client:
+            return client.execute_command("GROUPS")
+
+    def view_size(self, server: str, group: Group) -> int:
+        """How many members a server tells its clients that the group has; 0 unless it is in the primary."""
+        try:
+            if self.plan.cache:
+                with self.redis(server) as client:
+                    line = client.info().get(f"group_{group.name}", {})
+                return line["members"] if line.get("state") in ("serving", "halted") else 0
+            line = next((line for line in self.sidecar_groups(server) if line["name"] == group.name), {})
+            return len(line["members"]) if line.get("phase") in ("primary", "flushing") else 0
+        except redis.RedisError:
+            return 0
 
     def redis(self, server: str, **changes) -> redis.Redis:
         settings = options(self.folder, address(server)) | changes

@@ -33,7 +33,7 @@ def watch(fleet: Fleet, done: threading.Event) -> None:
     while not done.wait(EVERY_S):
         for server, process in list(fleet.servers.items()):
             try:
-                usage = _usage(process.pid, fleet.data_dir(server))
+                usage = _usage(process.pid, fleet.disks.data_dir(server))
             except (OSError, IndexError):
                 continue  # it is dead, or closed something just now
             record.write("gauge", server=server, pid=process.pid, groups=groups(fleet, server), **usage)

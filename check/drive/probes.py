@@ -3,7 +3,8 @@
 import redis
 
 from ..record import Record
-from .fleet import TINY, Fleet
+from .files import TINY
+from .fleet import Fleet
 
 
 def _strangers_are_refused(fleet: Fleet) -> tuple[bool, str]:

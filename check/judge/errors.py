@@ -1,18 +1,12 @@
 """When the cache must answer with an error, and when it must not."""
 
-from bisect import bisect_left
-
 from ..record import NEVER, SECOND
-from .requests import Request, Requests
+from .requests import Requests
 from .verdict import Verdict
+from .views import DEADLINE
 
 DOCUMENTED = (None, "CLUSTERDOWN", "LOADING", "INDOUBT", "HALTED", "LOST")
 DEADLY = ("kill", "vanish", "stop")
-
-
-def _begun(requests: Requests, start: float, end: float) -> list[Request]:
-    first, last = (bisect_left(requests.all, t, key=lambda request: request.began) for t in (start, end))
-    return requests.all[first:last]
 
 
 def known_errors(requests: Requests, verdict: Verdict):
@@ -27,7 +21,7 @@ def known_errors(requests: Requests, verdict: Verdict):
 def minority_errs(requests: Requests, verdict: Verdict):
     for fault in requests.timeline.faults:
         if fault["do"] == "cut" and fault.get("alone") and len(fault["servers"]) == 1:
-            for request in _begun(requests, fault["t"], fault["until"]):
+            for request in requests.begun(fault["t"], fault["until"]):
                 if request.server in fault["servers"] and request.end < fault["until"]:
                     verdict.expect(request.error, "answered while cut off: %s", request)
 
@@ -43,7 +37,7 @@ def view_changes_only_delay(requests: Requests, verdict: Verdict):
             ):  # a starved machine evicts others too, which is allowed
                 verdict.figures["left out for another eviction"] += 1
                 continue
-            for request in _begun(requests, fault["began"] - SECOND // 5, end):
+            for request in requests.begun(fault["began"] - SECOND // 5, end):
                 if request.group == group.name and request.server not in hit and request.end < end:
                     verdict.expect(not request.error, "%s, during %s", request, fault)
 
@@ -67,8 +61,13 @@ def halted_until_resumed(requests: Requests, verdict: Verdict):
     """Once anyone has been told `HALTED`, nobody is answered until an operator has spoken."""
     for group in requests.plan.groups:
         mine = [request for request in requests.all if request.group == group.name]
-        resumes = [line for line in requests.timeline.lines["resume"] if line["group"] == group.name]
+        resumes = requests.resumes(group.name)
         since = {}  # for each next RESUME, the first HALTED before it
+        # A second primary halts by itself, and the first cannot know. `rival_caches_stop` judges those.
+        apart = [line for line in requests.timeline.lines["rivals"] if line["group"] == group.name]
+        mine = [
+            r for r in mine if not any(line["began"] < r.end < line["healed"] + DEADLINE for line in apart)
+        ]
         for request in (request for request in mine if request.error == "HALTED"):
             until = next((line["began"] for line in resumes if line["t"] > request.began), NEVER)
             since[until] = min(since.get(until, NEVER), request.end)
@@ -78,7 +77,7 @@ def halted_until_resumed(requests: Requests, verdict: Verdict):
                 for undo in requests.timeline.lines["undo"]
                 for server in undo.get("disks", ())
             )
-            for request in _begun(requests, start, until):
+            for request in requests.begun(start, until):
                 if request.group == group.name and request.end < until:
                     verdict.expect(request.error, "halted since t=%s, and answered: %s", start, request)
 

@@ -5,16 +5,18 @@ import subprocess
 from datetime import datetime
 from pathlib import Path
 
-from ..plans import Group, Plan
+from ..plans import MISFORCED, Group, Plan
 from ..record import read
 from ..shapes import Shapes
-from . import errors, grids, keys, messages, servers, views
+from . import errors, grids, keys, messages, operations, servers, views
 from .history import History
 from .requests import Requests
 from .timeline import Timeline
 from .verdict import Verdict, rule
 
 TROUBLE = ("was dropped from the view", "cannot reach a majority")
+# These take one epoch to end before the next begins, which a mistaken `force` makes untrue.
+NEED_ONE_PRIMARY = (views.new_epochs, views.barriers)
 
 
 def _timeline(folder: Path) -> Timeline:
@@ -29,7 +31,8 @@ def judge_servers(plan: Plan, folder: Path) -> dict[str, Verdict]:
 def judge_group(plan: Plan, group: Group, folder: Path) -> dict[str, Verdict]:
     files = {path.stem: read(path) for path in (folder / "history" / group.name).glob("s*.jsonl")}
     history = History(group, _timeline(folder), files)
-    verdicts = rule(views.JUDGES + messages.JUDGES, history)
+    judges = views.JUDGES + messages.JUDGES + operations.GROUP_JUDGES
+    verdicts = rule([j for j in judges if group.name != MISFORCED or j not in NEED_ONE_PRIMARY], history)
     if plan.padding:
         changes = [(history.timeline.at(wall), shape) for wall, shape in Shapes(folder).changes(group.name)]
         verdicts["on-a-grid"] = grids.count(history, changes)
@@ -46,7 +49,9 @@ def judge_cache(plan: Plan, folder: Path) -> dict[str, Verdict]:
                 wall = datetime.fromisoformat(line["timestamp"]).timestamp()
                 warnings.append((timeline.at(wall), log.stem, line["group"]))
     lines = (line for path in folder.glob("requests/*.jsonl") for line in read(path))
-    return rule(keys.JUDGES + errors.JUDGES, Requests(plan, timeline, lines, warnings))
+    return rule(
+        keys.JUDGES + errors.JUDGES + operations.CACHE_JUDGES, Requests(plan, timeline, lines, warnings)
+    )
 
 
 def audit_group(program: Path, group: Group, folder: Path) -> dict[str, Verdict]:

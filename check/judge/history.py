@@ -43,7 +43,7 @@ class Process:
     first: int = 0
     last: int = 0
     ended: bool = False
-    left: bool = False
+    left: int | None = None  # when it read that event
     resets: list[int] = field(default_factory=list)
     stays: list[Stay] = field(default_factory=list)
 
@@ -152,7 +152,7 @@ class History:
                 stay.member.excluded, stay = t, None
             elif ev in ("reset", "left") and not stay:
                 process.resets.append(t)
-                process.left |= ev == "left"
+                process.left = t if ev == "left" else process.left
             elif ev == "snapshot" and not stay:
                 self.snapshots.append(line)
             elif ev in ("start", "end"):

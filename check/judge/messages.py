@@ -88,7 +88,9 @@ def safe_delivery(history: History, verdict: Verdict):
         survivor = next((stay for stay in stays if stay.survived), None)
         for stay in (stay for stay in stays if survivor and not stay.survived):
             extra = [name for name in stay.streams if set(stay.seqs(name)).difference(survivor.seqs(name))]
-            if history.group.safe:
+            if history.timeline.safe_between(
+                history.group, stays[0].t, survivor.next.t if survivor.next else NEVER
+            ):
                 verdict.expect(not extra, "%s delivered more from %s than %s", stay, extra, survivor)
             else:  # shows whether the faults were sharp enough for this judge to matter
                 verdict.figures["doomed members that saw more, where that is allowed"] += bool(extra)
@@ -174,7 +176,9 @@ def flushes_only_delay(history: History, verdict: Verdict):
 def groups_apart(history: History, verdict: Verdict):
     """While another group on the same servers is stuck and full, this one's sends are answered promptly."""
     for fault in history.timeline.faults:
-        if not fault.get("stuck") or set(fault["servers"]).isdisjoint(history.group.roster):
+        if not fault.get("stuck"):
+            continue
+        if set(fault["servers"]).isdisjoint(history.timeline.wanted(history.group, fault["t"]).roster):
             continue
         start, end, stable = fault["t"] + LAG, fault["until"], 0
         for member in history.members.values():

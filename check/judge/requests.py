@@ -1,5 +1,6 @@
 """What the cache's clients asked and were told, in memory."""
 
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
@@ -57,6 +58,18 @@ class Requests:
         for request in self.all:
             self._keys[request.command[1]].append(request)
 
+    def begun(self, start: float, end: float) -> list[Request]:
+        first, last = (bisect_left(self.all, t, key=lambda request: request.began) for t in (start, end))
+        return self.all[first:last]
+
+    def resumes(self, group: str) -> list[dict]:
+        return [line for line in self.timeline.lines["resume"] if line["group"] == group]
+
+    def _two_sellers(self, group: str, t: int) -> bool:
+        """Whether the last RESUME went to a second primary, which a mistaken `force` had made and halted."""
+        last = max((line["began"] for line in self.resumes(group) if line["t"] <= t), default=0)
+        return any(r["group"] == group and r["began"] < last < r["t"] for r in self.timeline.lines["rivals"])
+
     def by_key(self, kind: str) -> Iterator[tuple[str, list[Request], list[Request]]]:
         """Each key of a kind, its answered requests, and the writes that may have happened at any later time.
 
@@ -66,9 +79,9 @@ class Requests:
             if key.split(":")[1] != kind:
                 continue
             born, group = requests[0].began, requests[0].group
-            resumes = [
-                r["began"] for r in self.timeline.lines["resume"] if r["group"] == group and r["t"] > born
-            ]
+            resumes = [r["began"] for r in self.resumes(group) if r["t"] > born]
+            if self._two_sellers(group, born):
+                continue
             until = min([born + (KEEP_S - 1) * SECOND, *resumes])
             answered, unsure = [], []
             for request in requests:

@@ -31,7 +31,9 @@ def _most(verdict: Verdict, name: str, value: float) -> None:
 def bounded(servers: Servers, verdict: Verdict):
     budget = servers.plan.budget_mib
     spare = 3 * (budget < 4)  # largest messages, beyond one for each member
-    allowed = {g.name: budget * MIB + (len(g.roster) + spare) * LARGEST_MESSAGE for g in servers.plan.groups}
+    plan = servers.plan  # while a group moves, any of the fleet's servers may be in its view
+    sizes = {g.name: len(plan.servers if plan.operated else g.roster) for g in plan.groups}
+    allowed = {name: budget * MIB + (size + spare) * LARGEST_MESSAGE for name, size in sizes.items()}
     for gauge in servers.gauges + servers.timeline.lines["gauge"]:
         within = all(gauge["groups"].get(group, 0) <= limit for group, limit in allowed.items())
         verdict.expect(within and gauge.get("peak", 0) <= MOST_RSS, "%s", gauge)
@@ -70,7 +72,25 @@ def probes(servers: Servers, verdict: Verdict):
     for fault in servers.timeline.faults:
         verdict.figures["faults"] += 1
         verdict.figures[fault["kind"]] += 1
+    verdict.figures["edits"] = len(servers.timeline.lines["edit"])
     verdict.figures["forced"] = sum(force["status"] == 0 for force in servers.timeline.lines["force"])
 
 
-JUDGES = [bounded, no_creep, probes]
+def exit_codes(servers: Servers, verdict: Verdict):
+    """Each command's exit code is one that the state of the fleet allowed, and a failure gives a reason."""
+    for line in servers.timeline.lines["command"]:
+        true = line["status"] in (line["expect"] or (0, 1, 3))
+        verdict.expect(true and (line["status"] == 0 or line["said"].strip()), "%s", line)
+        verdict.figures[f"{line['arguments'][0]} {'failed' if line['status'] else 'succeeded'}"] += 1
+
+
+def reloads_take_effect(servers: Servers, verdict: Verdict):
+    """Once `reload` has succeeded, the views match the rosters, and the timeout is the file's."""
+    for line in servers.timeline.lines["reloaded"]:
+        verdict.expect(not line["astray"], "%s", line)
+    for line in servers.timeline.lines["timeout"]:
+        verdict.expect(line["dropped"] != line["long"], "%s", line)
+        verdict.figures["timeouts"] += 1
+
+
+JUDGES = [bounded, no_creep, probes, exit_codes, reloads_take_effect]

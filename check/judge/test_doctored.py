@@ -122,10 +122,11 @@ def judge_cache(record):
 def servers_record() -> dict[str, list[dict]]:
     usage = {"rss": 9 << 20, "peak": 9 << 20, "descriptors": 20, "disk": 36, "groups": {"g": 1000}}
     gauges = [line(t, "gauge", server="a", pid=7, **usage) for t in (100, 200, 300, 400)]
-    return {
-        "gauges": gauges,
-        "faults": [line(1, "probe", name="mends", ok=True, detail=""), line(500, "end")],
-    }
+    faults = [line(1, "probe", name="mends", ok=True, detail=""), line(500, "end")]
+    faults += [command(2, "reload"), command(3, "init", status=1, expect=[1], said="b remembers it")]
+    faults += [command(4, "force", expect=None), line(5, "reloaded", astray=[])]
+    faults += [line(6, "timeout", long=True, dropped=False), line(7, "timeout", long=False, dropped=True)]
+    return {"gauges": gauges, "faults": faults}
 
 
 def judge_servers(record):
@@ -160,13 +161,22 @@ def emptied(seconds: float):
     return add("faults", line(seconds, "undo", id=0, began=seconds * SECOND, disks=disks))
 
 
+def command(seconds: float, *arguments: str, **fields) -> dict:
+    result = {"status": 0, "expect": [0], "said": ""} | fields
+    return line(seconds, "command", began=seconds * SECOND, arguments=list(arguments), **result)
+
+
+def ordered(seconds: float, verb: str):
+    return add("faults", command(seconds, verb, "g"))
+
+
 GROUP_CASES = [
     ("groups-apart", change("a.1", 4, t=9 * SECOND)),
     ("groups-apart", both(*(change("a.1", 4, t=4_100_000, ev="lost") for _ in range(2)))),
     ("one-story", both(*(change(file, 11, members=["b/1", "a/1"]) for file in ("a.1", "b.1")))),
     ("barriers-pass", change("b.1", 27, view=2)),
     ("barriers-pass", both(drop("a.1", 5), drop("b.1", 29))),
-    ("origins", both(emptied(9), change("a.1", 33, origin="first-start"))),
+    ("origins", both(emptied(9), ordered(32, "init"), change("a.1", 33, origin="first-start"))),
     ("every-send-answered", drop("a.1", 32.1)),
     ("doubts", both(drop("a.1", 31), add("a.1", line(3.5, "in_doubt", me="a/1", seq=2, detail="pending")))),
     ("flushes-only-delay", add("a.1", line(13.5, "in_doubt", me="a/1", seq=3, detail="pending"))),
@@ -191,6 +201,8 @@ GROUP_CASES = [
     ("new-epochs", add("c.1", view(21.5, "c/2", 1, "c", 3, "rival"))),
     ("origins", change("a.1", 33, tally={"a": [2, 0]})),
     ("origins", change("a.1", 33, origin="first-start")),
+    ("origins", both(emptied(31), change("a.1", 33, origin="first-start"))),  # with no `init`
+    ("origins", both(ordered(32, "init"), change("a.1", 33, origin="first-start"))),  # with disks
     ("protocol", add("c.1", deliver(23, 3))),
     ("protocol", drop("faults", 30)),
     ("protocol", change("faults", 30, do="stop", kind="stop")),
@@ -246,11 +258,18 @@ SERVER_CASES = [
     ("no-creep", change("gauges", 400, descriptors=25)),
     ("no-creep", change("gauges", 400, disk=10_000)),
     ("probes", change("faults", 1, ok=False)),
+    ("exit-codes", change("faults", 2, status=3, said="waiting")),
+    ("exit-codes", change("faults", 3, status=0)),
+    ("exit-codes", change("faults", 3, said="")),
+    ("exit-codes", change("faults", 4, status=101, said="panicked")),
+    ("reloads-take-effect", change("faults", 5, astray=["b in g: 2"])),
+    ("reloads-take-effect", change("faults", 6, dropped=True)),
+    ("reloads-take-effect", change("faults", 7, dropped=False)),
 ]
 
 
-class Doctored(unittest.TestCase):
-    def _try(self, honest, judge, cases):
+class Trial(unittest.TestCase):
+    def hold(self, honest, judge, cases):
         verdicts = judge(honest())
         self.assertEqual({name: v.evidence for name, v in verdicts.items() if v.broken or not v.checked}, {})
         self.assertEqual({name for name, _ in cases}, set(verdicts), "a judge has no doctored record")
@@ -259,8 +278,10 @@ class Doctored(unittest.TestCase):
                 doctor(record := honest())
                 self.assertTrue(judge(record)[name].broken)
 
+
+class Doctored(Trial):
     def test_group(self):
-        self._try(group_record, judge_group, GROUP_CASES)
+        self.hold(group_record, judge_group, GROUP_CASES)
 
     def test_only_faults_on_a_grid_are_counted(self):
         def count(sizes, *changes):
@@ -273,8 +294,22 @@ class Doctored(unittest.TestCase):
         self.assertEqual(count([11], (1.5, "grid"), (5, "tree"), (11, "grid")).checked, 0)
         self.assertIn("faults", grids.lacking(count([11])))
 
+    def test_safe_delivery_follows_the_edits(self):
+        def broken(*edits):
+            record = group_record()
+            record["c.1"].append(deliver(12.05, 1, "c/1"))  # in the view that lasts from 1 s to 11 s
+            for t, safe in edits:
+                record["faults"] += [line(t, "edit", group="g", roster=list("abc"), safe=safe)]
+                record["faults"] += [line(t + 0.1, "reloaded")]
+            return judge_group(record)["safe-delivery"].broken
+
+        self.assertFalse(broken((0.5, False)))
+        self.assertFalse(broken((0.5, False), (15, True)))
+        self.assertTrue(broken((0.5, False), (5, True)))
+        self.assertTrue(broken((15, False)))
+
     def test_cache(self):
-        self._try(cache_record, judge_cache, CACHE_CASES)
+        self.hold(cache_record, judge_cache, CACHE_CASES)
 
     def test_servers(self):
-        self._try(servers_record, judge_servers, SERVER_CASES)
+        self.hold(servers_record, judge_servers, SERVER_CASES)

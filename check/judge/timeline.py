@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from dataclasses import replace
 
 from ..plans import Group
 from ..record import NEVER, SECOND
@@ -23,11 +24,51 @@ class Timeline:
         (clock,) = self.lines["clock"]
         return clock["t"] + (wall - clock["wall"]) * SECOND
 
+    def edits(self, group: Group) -> list[dict]:
+        return [edit for edit in self.lines["edit"] if edit["group"] == group.name]
+
+    def wanted(self, group: Group, t: float) -> Group:
+        """As the operator's file had it then. Between bouts, that is how it is."""
+        edit = next((edit for edit in reversed(self.edits(group)) if edit["t"] <= t), None)
+        return replace(group, roster=tuple(edit["roster"]), safe=edit["safe"]) if edit else group
+
+    def staying(self, group: Group, start: float, end: float) -> set[str]:
+        """The servers that every file had on the roster throughout."""
+        rosters = [
+            file["rosters"].get(group.name) for file in self.lines["file"] if start <= file["t"] <= end
+        ]
+        return set(self.wanted(group, start).roster).intersection(*filter(None, rosters))
+
+    def safe_between(self, group: Group, start: float, end: float) -> bool:
+        """Whether a view that began and ended then must have had safe delivery."""
+        reloaded = max((line["t"] for line in self.lines["reloaded"] if line["t"] < end), default=0)
+        later = [edit["safe"] for edit in self.edits(group) if reloaded < edit["t"] < start]
+        return self.wanted(group, reloaded).safe and all(later)
+
+    def orders(self, group: Group, verbs: tuple[str, ...]) -> list[int]:
+        """When each such command for that group, or for all, was given."""
+        return [
+            line["began"]
+            for line in self.lines["command"]
+            if line["arguments"][0] in verbs and line["arguments"][1:2] in ([], [group.name])
+        ]
+
+    def blank_spells(self, group: Group) -> Iterator[tuple[float, float]]:
+        """From the start, and from each restart of the whole roster on empty disks, until the next order."""
+        wipes = [
+            undo["began"]
+            for undo in self.lines["undo"]
+            if all(undo["disks"].get(s) == "empty" for s in self.wanted(group, undo["t"]).roster)
+        ]
+        for since in (0, *wipes):
+            yield since, min((t for t in self.orders(group, ("init", "force")) if t > since), default=NEVER)
+
     def lone_faults(self, group: Group) -> Iterator[tuple[dict, float]]:
         """Each fault that was its bout's only one and left the group a majority, and when that bout ended."""
         bouts = [bout["t"] for bout in self.lines["bout"]] + [NEVER]
         for fault in self.faults:
-            if fault.get("alone") and 2 * len(set(fault["servers"]) & set(group.roster)) < len(group.roster):
+            roster = self.wanted(group, fault["t"]).roster if fault.get("alone") else ()
+            if 2 * len(set(fault["servers"]) & set(roster)) < len(roster):
                 yield fault, bouts[bisect_left(bouts, fault["t"])]
 
     def hits(self, server: str, start: float, end: float, kinds: tuple[str, ...]) -> list[dict]:

@@ -190,7 +190,9 @@ def origins(history: History, verdict: Verdict):
                 for server, disk in undo["disks"].items()
                 if disk == "empty" and undo["t"] > installed.get(server, 0)
             }
-            verdict.expect(wiped >= set(history.group.roster), "%s says first-start", founder)
+            ordered = any(old[0].t < t < founder.t for t in history.timeline.orders(history.group, ("init",)))
+            roster = history.timeline.wanted(history.group, founder.t).roster
+            verdict.expect(ordered and wiped >= set(roster), "%s says first-start", founder)
         elif not old:
             verdict.expect(founder.origin == "first-start", "%s says %s", founder, founder.origin)
         old = epoch
@@ -205,7 +207,10 @@ def protocol(history: History, verdict: Verdict):
         deaths = history.timeline.hits(server, process.first, NEVER, ("kill", "vanish", "stop"))
         death = next((fault for fault in deaths if fault["t"] > process.first), None)
         if death is None:
-            verdict.expect(process.last >= history.timeline.end, "%s stops for no reason", process.name)
+            taken_off = process.left and history.timeline.edits(history.group)  # `leaves_only_when_told`
+            verdict.expect(
+                process.last >= history.timeline.end or taken_off, "%s stops for no reason", process.name
+            )
         elif death["kind"] in ("stop", "leave"):
             verdict.expect(process.left, "%s never read `left` after %s", process.name, death)
 

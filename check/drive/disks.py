@@ -1,0 +1,56 @@
+"""The servers' data directories, which can be emptied, rolled back or filled."""
+
+import shutil
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+from ..plans import MISFORCED
+
+ROOM = 1 << 30
+
+
+class Disks:
+    def __init__(self, folder: Path, servers: list[str], fillable: bool):
+        self._folder, self._servers = folder, servers
+        for server in servers:
+            self.data_dir(server).mkdir(parents=True)
+            if fillable:
+                self._mount(server, f"size={ROOM}")
+                self.data_dir(server).mkdir()
+
+    def data_dir(self, server: str) -> Path:
+        return self._folder / "disks" / server / "data"
+
+    def _mount(self, server: str, options: str) -> None:
+        command = ["mount", "--options-mode=ignore", "-t", "tmpfs", "-o", options, "disk"]
+        subprocess.run([*command, self.data_dir(server).parent], check=True)
+
+    def keep_copies(self) -> None:
+        """These are the old disks that a server may be restarted on."""
+        shutil.rmtree(self._folder / "old", ignore_errors=True)
+        for server in self._servers:
+            with suppress(shutil.Error):  # a file was renamed meanwhile; the rest is copied
+                shutil.copytree(self.data_dir(server), self._folder / "old" / server)
+
+    def prepare(self, server: str, disk: str) -> None:
+        if disk == "discarded":
+            (self.data_dir(server) / f"{MISFORCED}.note").unlink(missing_ok=True)
+        elif disk != "kept":
+            shutil.rmtree(self.data_dir(server))
+        if disk == "old":
+            shutil.copytree(self._folder / "old" / server, self.data_dir(server))
+        self.data_dir(server).mkdir(exist_ok=True)
+
+    def fill(self) -> None:
+        for server in self._servers:
+            disk = self.data_dir(server).parent
+            self._mount(server, f"remount,size={shutil.disk_usage(disk).used + (4 << 20)}")
+            with (disk / "ballast").open("wb", buffering=0) as ballast, suppress(OSError):
+                while True:
+                    ballast.write(bytes(1 << 16))
+
+    def free(self) -> None:
+        for server in self._servers:
+            (self.data_dir(server).parent / "ballast").unlink()
+            self._mount(server, f"remount,size={ROOM}")

@@ -1,0 +1,40 @@
+"""The text of a fleet file."""
+
+from collections.abc import Iterable
+
+from ..clients.connection import PORT
+from ..plans import Group, Plan
+from .network import address
+
+PEER_PORT, HTTP_PORT = 7001, 9100
+TINY = "tiny"  # a cache group that is only there to be filled
+
+
+def first_groups(plan: Plan) -> list[Group]:
+    return [*plan.groups, *[Group(TINY, tuple(plan.servers[:3]))] * plan.cache]
+
+
+def text(plan: Plan, groups: Iterable[Group]) -> str:
+    groups = list(groups)
+    lines = [
+        'cluster = "check"',
+        'tls.dir = "certs"',
+        'auth = { client_token_file = "client.token", operator_token_file = "operator.token" }',
+        f"settings.group_budget_mib = {plan.budget_mib}",
+    ]
+    shared = groups[0].evict_after_ms if len({group.evict_after_ms for group in groups}) == 1 else None
+    if shared:
+        lines.append(f"settings.evict_after_ms = {shared}")
+    for server in plan.servers:
+        ports = {"address": PEER_PORT, "client": PORT, "http": HTTP_PORT}
+        lines += [f'servers.{server}.{key} = "{address(server)}:{port}"' for key, port in ports.items()]
+    for group in groups:
+        lines += [f"[groups.{group.name}]", f"roster = {list(group.roster)}"]
+        lines += ['delivery = "safe"'] * group.safe
+        if group.evict_after_ms != shared:
+            lines.append(f"evict_after_ms = {group.evict_after_ms}")
+        if plan.cache:
+            lines.append(f'app.prefix = "{group.prefix or group.name + ":"}"')
+        if group.name == TINY:
+            lines += ["app.max_memory_mib = 1", 'app.on_loss = "carry_on"']
+    return "\n".join(lines) + "\n"

@@ -1,0 +1,155 @@
+"""The operator: edits files, gives commands, and mends what the documents say that only an operator can."""
+
+import re
+import threading
+import time
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+
+import redis
+
+from ..plans import Group
+from ..record import Record, now
+from . import files
+from .fleet import Fleet
+
+SETTLE_S = 60
+WAITING_S = 1.5  # how long servers that should wait for an order are given to start without one
+OK, REFUSED, UNFINISHED = (0,), (1,), (3,)
+NO_PRIMARY = UNFINISHED
+
+
+class Operator:
+    def __init__(self, fleet: Fleet, record: Record):
+        self._fleet, self._record = fleet, record
+        self._commands: list[threading.Thread] = []
+        self._stuck = False
+        # The groups that the bout in hand may have left with too few servers that remember them.
+        self.forgotten: Callable[[], list[Group]] = list
+        self.starts_afresh = False  # every disk was emptied, and the operator chooses `init` over `force`
+
+    def run(self, *arguments: str, expect: tuple[int, ...] | None, why: str, at: str | None = None) -> bool:
+        """`expect` has the exit codes that would be true. It is None where faults make any of them possible."""
+        began = now()
+        done = self._fleet.command(*arguments, at=at)
+        result = {"status": done.returncode, "said": done.stdout + done.stderr}
+        self._record.write("command", arguments=arguments, began=began, expect=expect, why=why, **result)
+        return done.returncode == 0
+
+    def reload_meanwhile(self) -> None:
+        how = {"expect": None, "why": "faults may delay it"}
+        self._commands.append(threading.Thread(target=self.run, args=("reload",), kwargs=how))
+        self._commands[-1].start()
+
+    def reload(self, why: str) -> None:
+        """With nothing in its way. It must not return before the change has been made."""
+        self.run("check", expect=OK, why=why)
+        if self.run("reload", expect=OK, why=why):
+            deadline = time.monotonic() + 0.5  # for the last member to read of a view that is decided
+            while (astray := self._astray()) and time.monotonic() < deadline:
+                time.sleep(0.02)
+            self._record.write("reloaded", astray=astray)
+
+    def edit(self, *groups: Group, but: Iterable[str] = ()) -> None:
+        """Changes the operator's file, and copies it to all servers but those. Nobody has read it yet."""
+        for group in groups:
+            self._fleet.groups[group.name] = group
+            self._record.write("edit", group=group.name, roster=group.roster, safe=group.safe)
+        self.hand_out(
+            self._fleet.groups.values(), [None, *(s for s in self._fleet.plan.servers if s not in but)]
+        )
+
+    def hand_out(self, groups: Iterable[Group], servers: list[str | None]) -> None:
+        """None stands for the operator."""
+        rosters = {group.name: group.roster for group in groups}
+        self._record.write("file", servers=servers, rosters=rosters)
+        for server in servers:
+            self._fleet.write_file(server, files.text(self._fleet.plan, groups))
+
+    def start(self, running: list[str]) -> None:
+        """Those servers have just been started for the first time."""
+        self.await_applications(running)
+        time.sleep(WAITING_S)
+        self.run("status", expect=NO_PRIMARY, why="no group has been started")
+        self.run("init", expect=OK, why="a majority of each roster waits for it")
+
+    def await_applications(self, running: list[str]) -> None:
+        def waiting(server: str) -> bool:
+            if self._fleet.plan.cache:
+                return self._fleet.get(server, "/healthz") is not None
+            with suppress(redis.RedisError):
+                return all(group["phase"] != "out" for group in self._fleet.sidecar_groups(server))
+            return False
+
+        deadline = time.monotonic() + SETTLE_S
+        while not all(map(waiting, running)) and time.monotonic() < deadline:
+            time.sleep(0.1)
+
+    def settle(self) -> bool:
+        """Waits, with no fault in force, until every server is in all its groups, and in no others."""
+        fleet, began, whole = self._fleet, time.monotonic(), False
+        looked = began
+        while not whole and not self._stuck and time.monotonic() < began + SETTLE_S:
+            time.sleep(0.1)
+            unready = [server for server in fleet.plan.servers if fleet.get(server, "/readyz") is None]
+            if not all(map(self._only_halted, unready)) or fleet.plan.operated and self._astray():
+                if time.monotonic() > looked + WAITING_S:
+                    self._restore_forgotten()
+                    looked = time.monotonic()
+                continue
+            try:
+                whole = (not fleet.plan.cache or self._resume_halted()) and not unready
+            except redis.RedisError:
+                whole = False
+        if not self._stuck:
+            detail = "" if whole else "\n".join(fleet.command("status", name).stdout for name in fleet.groups)
+            self._record.write("probe", name="mends", ok=whole, detail=detail, took=time.monotonic() - began)
+        while self._commands:
+            self._commands.pop().join()
+        if whole and self.starts_afresh:
+            fleet.disks.keep_copies()  # the old ones name groups that `init` took never to have run
+        self._stuck, self.starts_afresh = not whole, False
+        return whole
+
+    def _astray(self) -> list[str]:
+        """The servers on a roster whose view of that group has another size than the roster."""
+        return [
+            f"{server} in {group.name}: {size}"
+            for group in self._fleet.groups.values()
+            for server in group.roster
+            if (size := self._fleet.view_size(server, group)) != len(group.roster)
+        ]
+
+    def _only_halted(self, server: str) -> bool:
+        """Whether a halt, which only an operator can end, is all that keeps a server from being ready."""
+        reasons = self._fleet.get(server, "/readyz", status=503)
+        return reasons is not None and all(": halted: " in line for line in reasons.splitlines())
+
+    def _restore_forgotten(self) -> None:
+        """With the command that `status` prints. Any other group has to form anew by itself."""
+        for group in self.forgotten():
+            advice = self._fleet.command("status", group.name).stdout
+            if self.starts_afresh and f"viewsync init {group.name}" in advice:
+                self.run("init", group.name, expect=OK, why="every disk is empty")
+            elif re.search(rf"viewsync force {group.name}(`|$)", advice, re.MULTILINE):
+                self.run("force", group.name, "--yes", expect=None, why="too few may remember it")
+
+    def resume(self, group: Group, server: str) -> None:
+        with self._fleet.redis(server) as client:
+            began = now()
+            try:
+                client.execute_command("RESUME", group.name, self._fleet.operator_token)
+            finally:
+                self._record.write("resume", group=group.name, began=began)
+
+    def _resume_halted(self) -> bool:
+        """Says whether every group was serving already."""
+        fleet, serving = self._fleet, True
+        for group in (group for group in fleet.groups.values() if group.name != files.TINY):
+            state = fleet.cache_state(group.roster[0], group)
+            serving &= state == "serving"
+            if state == "halted":
+                time.sleep(0.3)  # so that the clients have a chance to be answered wrongly
+                self.run("status", group.name, expect=NO_PRIMARY, why="it is halted")
+                self.resume(group, group.roster[0])
+        return serving
