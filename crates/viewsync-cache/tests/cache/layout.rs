@@ -39,9 +39,14 @@ fn a_reload_that_would_move_keys_is_refused_by_members_and_by_others() {
     assert_still_sold(&fleet, 0..4);
     for (edit, why) in edits_that_would_move_keys() {
         fleet.configure(&edit);
+        // `viewsync check` and `viewsync init` both begin with this dry run.
+        let file = std::fs::read_to_string(fleet.dir.path().join("fleet.toml")).unwrap();
+        let dry_run = format!("{{\"fleet\": {file:?}}}");
         for server in 0..4 {
-            let response = fleet.post(server, "/reload", "{}");
-            assert!(response.starts_with("HTTP/1.1 409") && response.contains(why), "{response}");
+            for (path, body) in [("/check", &*dry_run), ("/reload", "{}")] {
+                let reply = fleet.post(server, path, body);
+                assert!(reply.starts_with("HTTP/1.1 409") && reply.contains(why), "{reply}");
+            }
             assert!(fleet.get(server, "/readyz").starts_with("HTTP/1.1 200"));
         }
         assert_still_sold(&fleet, 0..4);

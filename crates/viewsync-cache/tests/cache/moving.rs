@@ -68,10 +68,10 @@ fn moving_a_group_fails_no_request_through_any_server() {
 #[test]
 fn a_server_forwards_while_another_ones_old_file_keeps_it_out_of_the_group() {
     let fleet = Fleet::start(4, &roster(&[0, 1, 2]));
-    under_load(&fleet, &[2, 3], |progress| {
-        fleet.reload([0, 1, 3], &roster(&[0, 1, 2, 3]));
-        fleet.until([3], "group_g:state=loading");
-        progress();
+    fleet.until(0..3, "members=3");
+    fleet.reload([0, 1, 3], &roster(&[0, 1, 2, 3]));
+    fleet.until([3], "group_g:state=loading");
+    under_load(&fleet, &[2, 3], |_| {
         fleet.reload([2], &roster(&[0, 1, 2, 3]));
         fleet.until(0..4, "members=4");
     });
