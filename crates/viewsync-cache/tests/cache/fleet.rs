@@ -7,6 +7,7 @@ use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 use redis::{Connection, RedisResult, Value};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::relay::Relay;
@@ -93,7 +94,8 @@ impl Fleet {
         }
         let log = self.dir.path().join(format!("s{server}.log"));
         let log = std::fs::File::options().create(true).append(true).open(log).unwrap();
-        self.processes[server] = Some(command.stderr(log).spawn().unwrap());
+        command.stderr(log);
+        self.processes[server] = Some(spawn_from_an_idle_thread(command));
     }
 
     pub fn kill(&mut self, server: usize) {
@@ -104,8 +106,15 @@ impl Fleet {
     }
 
     pub fn signal(&self, server: usize, signal: &str) {
-        let kill = format!("kill -{signal} {}", self.processes[server].as_ref().unwrap().id());
-        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+        let signal = match signal {
+            "CONT" => Signal::CONT,
+            "HUP" => Signal::HUP,
+            "KILL" => Signal::KILL,
+            "STOP" => Signal::STOP,
+            "TERM" => Signal::TERM,
+            other => panic!("no test has sent SIG{other} yet"),
+        };
+        kill_process(Pid::from_child(self.processes[server].as_ref().unwrap()), signal).unwrap();
     }
 
     pub fn exit_status(&mut self, server: usize) -> ExitStatus {
@@ -231,6 +240,20 @@ impl Client {
             assert!(matches, "{command:.80}: got {reply:.200}, not {expected:.200}");
         }
     }
+}
+
+/// A thread blocks signals while it starts a process. A SIGCHLD for it at that moment goes to some
+/// other test's thread, and interrupts a read that the stock client cannot resume.
+fn spawn_from_an_idle_thread(mut command: Command) -> Child {
+    let (parent, child) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        parent.send(command.spawn()).unwrap();
+        drop(command);
+        loop {
+            std::thread::park();
+        }
+    });
+    child.recv().unwrap().unwrap()
 }
 
 fn show(reply: RedisResult<Value>) -> String {
