@@ -45,3 +45,9 @@ One member's word that it is primary in another epoch is not enough, since it ma
 
 I expected a founder with a hung application to show as a primary of one. It shows as a learner, because it has not taken its first view. In the first run of the test,
 `status` advised mending the links. It is now recognised by being the only member of its own view.
+
+I also assumed that a group which somebody remembers is remembered by a server that takes part. The outside check wiped a whole roster while a retired server kept its note,
+and `status` printed no command. It now advises `force`.
+
+The test that replaces every server under load failed once in three runs on two cores: a new member's first send was refused as `not-member`. The library refused every send while
+a view waited for its note to be written, which happens at each change of roster or settings. It now refuses only before a member's first view.

@@ -247,19 +247,25 @@ impl GroupOverview {
         }
     }
 
-    /// The servers that a forced epoch would need: the agreed roster, and every server that the
-    /// file of one taking part names, since the group may have moved there.
+    /// The servers that those taking part would wait for under `force`: the rosters that they
+    /// remember, and every server that their files name, since the group may have moved there.
     pub fn needed_to_force(&self, survey: &Survey) -> BTreeSet<Name> {
         let statuses = survey.statuses(&self.group).map(|(_, status)| status);
-        let wanted = statuses.filter_map(|it| it.wanted.as_ref());
-        let rosters = wanted.chain(&self.agreed).flat_map(|it| &it.roster);
+        let remembered = self.agreed.iter().filter(|agreed| {
+            survey.statuses(&self.group).any(|(_, it)| it.configuration.as_ref() == Some(agreed))
+        });
+        let rosters = statuses
+            .filter_map(|it| it.wanted.as_ref())
+            .chain(remembered)
+            .flat_map(|it| &it.roster);
         rosters.chain(self.waiting_for.iter().map(|blame| &blame.server)).cloned().collect()
     }
 
-    /// The servers that `force` must be told are gone: those that it needs and that are not taking
-    /// part, and those on the fleet's roster that do not answer.
+    /// The servers that `force` must be told are gone: those that it needs or that are on the agreed
+    /// roster, if they are not taking part, and those on the fleet's roster that do not answer.
     pub fn absent(&self, fleet: &Fleet, survey: &Survey) -> BTreeSet<Name> {
         let mut absent = self.needed_to_force(survey);
+        absent.extend(self.agreed.iter().flat_map(|agreed| &agreed.roster).cloned());
         absent.retain(|server| survey.status(server, &self.group).is_none());
         let listed = fleet.group(&self.group).into_iter().flat_map(|spec| &spec.roster);
         absent.extend(listed.filter(|it| !survey.answers.contains_key(*it)).cloned());

@@ -116,10 +116,10 @@ impl Case<'_> {
         let gone = group.absent(fleet, survey);
         let servers = few(&gone, 8);
         let first = format!(
-            "It forms anew by itself once {servers} can take part, even with empty disks.{}",
+            "It waits for {servers}. Bring them back, even with empty disks.{}",
             self.not_joined()
         );
-        if group.roster.iter().all(|server| gone.contains(server)) {
+        if survey.statuses(&group.group).next().is_none() {
             Remedy::advice(first)
         } else if !gone.is_empty() {
             let differing = group.waiting_for.iter().filter(|blame| blame.why == Why::FileDiffers);
@@ -137,7 +137,8 @@ impl Case<'_> {
                      running out of reach, there will be two primaries."
                 )),
             }
-        } else if self.needs(Need::Force) {
+        } else if self.needs(Need::Force) || self.needs(Need::Init) {
+            // Its servers ask for `init` if only a retired one remembers, since they do not hear from that.
             Remedy {
                 advice: "Too few of its servers remember it to be sure that it has not moved to \
                          others. If it has not:"

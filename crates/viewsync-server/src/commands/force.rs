@@ -39,7 +39,7 @@ pub async fn run(Args { group: name, gone, yes, target }: Args) -> anyhow::Resul
         survivors = self::survivors(&client, &group, &survey, &gone)?;
     }
 
-    // The servers would reject a name that only the operator's file has.
+    // The servers would reject a name that only the operator's file has, or a retired server's note.
     let needed = group.needed_to_force(&survey);
     let known = gone.iter().filter(|server| needed.contains(*server)).cloned().collect();
     // One that hears late refuses, because the rest have formed the group: only the outcome counts.
@@ -98,7 +98,7 @@ fn survivors(
         let role = if survey.answers.contains_key(server) { "not_joined" } else { "unreachable" };
         bail!("{server} is {role}: bring it back, or name it as gone");
     }
-    let survivors: Vec<_> = group.roster.iter().filter(|it| !gone.contains(it)).cloned().collect();
+    let survivors: Vec<_> = survey.statuses(name).map(|(server, _)| server.clone()).collect();
     ensure!(!survivors.is_empty(), "no server of {name} would be left");
     Ok(survivors)
 }

@@ -82,3 +82,23 @@ fn a_group_that_one_disk_remembers_takes_force_and_not_init() {
     cluster.run_typing(force, "g\n").expect(0, &["remembers is a, b, c", "may have been lost"]);
     cluster.wait_until_whole();
 }
+
+#[test]
+fn a_group_that_only_a_retired_server_remembers_takes_force() {
+    let mut cluster = Cluster::formed("abcd", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abcd")]);
+    for roster in ["bcd", "cd"] {
+        cluster.write_fleet("abcd", &[TOLD_TO_START, NO_EVICTION, &channel("g", roster)]);
+        cluster.run("reload").expect(0, &[]);
+        cluster.wait_for("g", |g| g.servers.len() == roster.len());
+    }
+    cluster.kill_together("cd");
+    "cd".chars().for_each(|server| cluster.wipe(server));
+    cluster.start_all("cd");
+    cluster.advised("g", "force g");
+
+    // What a remembers is out of date, and lists a server that the survivors have never heard of.
+    cluster.kill_together("b");
+    let force = cluster.advised("g", "force g --gone b");
+    cluster.run_typing(force, "g\n").expect(0, &["anew from c, d", "may have been lost"]);
+    cluster.wait_for("g", |g| members(g) == "cd");
+}

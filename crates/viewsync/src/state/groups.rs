@@ -36,6 +36,8 @@ pub(super) struct GroupSlot {
     /// A view that waits for `note_writes`. An application should not act in an epoch, or under a
     /// roster, of which a restart would leave no trace.
     held_view: Option<Event>,
+    /// Whether the application has been handed a view since it was last excluded.
+    in_view: bool,
     leaving: bool,
     /// The application has dropped its `Events`.
     abandoned: bool,
@@ -62,6 +64,7 @@ impl State {
             barriers: BTreeMap::new(),
             note_writes: 0,
             held_view: None,
+            in_view: false,
             leaving: false,
             abandoned: false,
             app_state: AppState::Serving,
@@ -109,7 +112,8 @@ impl State {
         payload: &[u8],
         tie: Option<ViewId>,
     ) -> Result<Answer<Outcome>, SendError> {
-        let slot = self.groups.get_mut(&id).filter(|slot| slot.held_view.is_none());
+        // The node counts a held view as taken. Only the first of a stay makes this a member.
+        let slot = self.groups.get_mut(&id).filter(|slot| slot.in_view || slot.held_view.is_none());
         let slot = slot.ok_or(Refusal::NotMember)?;
         let ticket = self.node.send(id, payload, tie)?;
         match slot.receipts.back() {
@@ -149,7 +153,10 @@ impl State {
         let slot = self.groups.get_mut(&id).expect("dispatching removes no group");
         match event {
             Some(view) if is_view && slot.note_writes > 0 => slot.held_view = Some(view),
-            Some(event) => return Poll::Ready(event),
+            Some(event) => {
+                slot.in_view = is_view || slot.in_view && !matches!(event, Event::Excluded);
+                return Poll::Ready(event);
+            }
             None => {}
         }
         if let Some(reader) = reader {

@@ -74,6 +74,28 @@ fn a_disk_that_hangs_holds_the_first_view_back_but_not_for_ever() {
     });
 }
 
+#[test]
+fn a_member_takes_sends_while_the_note_of_a_new_configuration_is_being_written() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+        let mut cluster = Cluster::of(&["a"]);
+        let server = Server::builder(cluster.fleet_of("a"), "a").data_dir(cluster.path("a"));
+        let server = server.start().await.unwrap();
+        let a = Replica::join(&server, GROUP);
+        let first = a.view_of(&["a"]).await.id;
+        let (_until_the_end, hang) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || hang.recv());
+
+        cluster.change(|fleet| fleet.evict_after_ms(GROUP, 7000));
+        server.reload(cluster.fleet_of("a")).unwrap();
+        eventually(|| {
+            a.group.try_send(b"").expect("it is a member throughout");
+            a.story().view.unwrap().id != first
+        })
+        .await;
+    });
+}
+
 /// Has `c` rejoin with four times its budget piled up behind the snapshot. Returns how many
 /// messages it was replayed: after a restart of the join, more of them are in the snapshot.
 async fn join_behind_a_pile(mut cluster: Cluster) -> usize {
