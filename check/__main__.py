@@ -51,12 +51,16 @@ def _drive(fleets: list[plans.Plan], out: Path, arguments: argparse.Namespace) -
     git = ["git", "describe", "--always", "--dirty", "--exclude=*"]
     commit = subprocess.getoutput(shlex.join(git))
     print(f"seed {arguments.seed}, recording in {out}", flush=True)
-    began, drivers = time.monotonic(), []
-    for plan in fleets:
-        details = map(str, (arguments.form, plan.name, out / plan.name, programs, arguments.seed, seconds))
-        command = [*PRIVATE, sys.executable, "-m", "check.drive", *details, *arguments.bouts]
-        drivers.append(subprocess.Popen(command))
-    failed = [plan.name for plan, driver in zip(fleets, drivers) if driver.wait()]
+    began, failed = time.monotonic(), []
+    # The short form has to fit on two cores, so its operated fleets wait for the others to finish.
+    later = [plan for plan in fleets if plan.operated and arguments.form == "short"]
+    for batch in ([plan for plan in fleets if plan not in later], later):
+        drivers = []
+        for plan in batch:
+            details = (arguments.form, plan.name, out / plan.name, programs, arguments.seed, seconds)
+            command = [*PRIVATE, sys.executable, "-m", "check.drive", *map(str, details), *arguments.bouts]
+            drivers.append(subprocess.Popen(command))
+        failed += [plan.name for plan, driver in zip(batch, drivers) if driver.wait()]
     if failed:
         sys.exit(f"could not finish driving {', '.join(failed)}")
     took = round(time.monotonic() - began)

@@ -68,6 +68,10 @@ _FULL = (
 _ON_A_GRID = ("kill", "pause", "partial", "crash_in_flush", "slow_link")
 _DELAYS = ("slow_link", "overload")  # these take long, so the short form gives them fleets of their own
 _FEW_EDITED = (_group("moving-changing", 1, 3), _group(MISFORCED, 3, 3))
+# So do the operator's bouts, of which these are about half.
+_EDITS = ("add_server", "remove_server", "replace_one", "replace_all", "shrink_to_one", "undo_edit")
+_EDITS += ("change_delivery", "change_timeout", "replace_dead", "absent_newcomer", "edit_and_fault")
+_EDITS += ("edit_and_disaster", "stale_file", "broken_file")
 _SHORT = (
     Plan("small", False, _SMALL, 20, without=_DELAYS),
     Plan("large", False, (_group("eleven", 1, 11),), 3, without=_DELAYS),
@@ -75,8 +79,10 @@ _SHORT = (
     Plan("grid", False, (_group("eleven-safe", 1, 11),), 4, padding=30_000, bouts=_ON_A_GRID),
     Plan("delays", False, (_group("three", 1, 3),), 20, bouts=_DELAYS),
     Plan("cache-delays", True, (_group("three", 1, 3),), 40, bouts=_DELAYS),
-    Plan("operated", False, _FEW_EDITED, 10, spares=("s06",)),
-    Plan("cache-operated", True, _FEW_EDITED, 20, spares=("s06",)),
+    Plan("edits", False, _FEW_EDITED, 10, spares=("s06",), bouts=_EDITS),
+    Plan("cache-edits", True, _FEW_EDITED, 20, spares=("s06",), bouts=(*_EDITS, "add_cache_group")),
+    Plan("operated", False, _FEW_EDITED, 10, spares=("s06",), without=_EDITS),
+    Plan("cache-operated", True, _FEW_EDITED, 20, spares=("s06",), without=(*_EDITS, "add_cache_group")),
 )
 FORMS = {"short": _SHORT, "full": _FULL}
 

@@ -52,7 +52,7 @@ def _play(fleet: Fleet, bouts: Bouts, seconds: float) -> None:
 
 def main(form: str, name: str, folder: str, programs: str, seed: str, seconds: str, *bouts: str) -> None:
     plan = plans.find(form, name)
-    plan = replace(plan, bouts=bouts or plan.bouts)
+    plan = replace(plan, bouts=bouts, without=()) if bouts else plan
     network = Network(plan.servers, narrow=bool(plan.padding))
     fleet = Fleet(plan, Path(folder), Path(programs), int(seed))
     record = Record(fleet.folder / "faults.jsonl")
