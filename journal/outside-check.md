@@ -26,6 +26,22 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | d2948b1 | 3717482024 | full, eight fleets, 30 minutes, with the failed run's seed, bouts and judges | 7,190 | **held**: every judge, and the audit. It was run once. 8dc48bb came after it |
 | 6d4180c | 3717482024 | after 8dc48bb: `large`, `larger` and the two grid fleets, 4 minutes | 340 | held, with an end dropped in all 17 cases of `slow-links`. Too short for `no-creep` |
 | 8dc48bb | 2235875220 | all eight fleets, but 15 minutes, on 12 saturated cores | 3,165 | held: every judge, and the audit. It was run once. **Too thin to count as a full run** |
+| 6ddc072 | 1321002864 | short: `small` and `cache-small`, started by `init` | 61 | held |
+| 6ddc072 | 889300795 | short: `operated` | 3 | **failed**: a hang, [finding 1](2027-01-04-checking-the-operator.md#what-it-found) |
+| 6ddc072, 096fcc2 | | 49 trials of one new bout each, played three times | | 38 held. The others **failed** on findings 2 and 3, on commands that were not yet written, or on mistakes in the new bouts |
+| 6ddc072 | 1439305731 | `small`, `cache-small` and `tight`, 4 minutes | 302 | held |
+| 096fcc2 | 2066909396 | `large` and `cache-large`, 4 minutes | 302 | held |
+| 096fcc2 | 1889009173 | the two operated fleets, 5 minutes | 115 | **failed**: findings 1 and 2, commands that were not yet written, and two mistakes in the new bouts |
+| 57972dc | 2429991709 | short, 3 minutes | 121 | **failed**: finding 4 |
+| 0b10ae2 | | 24 trials of one new bout each, played three times | | held |
+| 0b10ae2 | 1790785631 | the two operated fleets, 4 minutes | 79 | **failed**: findings 4, 5 and 6 |
+| 49045dc | 3021661840 | the same, 3 minutes | 57 | **failed**: findings 4 and 7 |
+| 49045dc | 27498392 | the same, 3 minutes | 29 | **failed**: findings 5 and 8 |
+| 49045dc | 1215173969 | short, eight fleets at once on two cores, 5 minutes | 149 | **failed**: findings 4, 7 and 9, and an overloading client that had not finished in 30 s |
+| 93fa97f | 507238362 | short, on two cores, 4 minutes | 145 | **failed**: finding 7 |
+| 93fa97f | 1417214603 | the two operated fleets, 4 minutes | 59 | **failed**: findings 7, 8 and 10 |
+| 93fa97f | 3150402717 | `operated`, 4 minutes | 49 | **failed**: finding 5 |
+| 93fa97f | 2921201391 | the two operated fleets, with two servers spared from the start, 4 minutes | 99 | **failed**: finding 5 |
 
 ## "Nothing lost", with 17 messages missing
 
