@@ -53,11 +53,18 @@ impl Shard {
 
     /// While this server is not on the agreed roster, asks others for the view, from when a request
     /// is slow or turned back until all are done. So it forwards while it joins, and as it leaves.
+    ///
+    /// It also asks for as long as it believes that there is no majority. Requests are then refused
+    /// without being sent, so none of them would ever show that the majority is back.
     pub async fn watch_from_outside(&self) {
         for turn in 0.. {
             // Batches in flight each hold a receiver, and may be waiting for a view to end.
             if self.route.receiver_count() == 0 {
-                self.doubt.notified().await;
+                let mut routes = self.route.subscribe();
+                tokio::select! {
+                    () = self.doubt.notified() => {}
+                    _ = routes.wait_for(|route| matches!(route, Route::Minority)) => {}
+                }
             }
             if self.is_outside()
                 && let Some(heard) = self.find_view(turn).await

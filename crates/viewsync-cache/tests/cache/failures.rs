@@ -88,6 +88,24 @@ fn a_minority_answers_with_errors() {
 }
 
 #[test]
+fn a_server_outside_a_group_notices_by_itself_that_the_majority_is_back() {
+    let fleet = Fleet::start(4, THREE);
+    fleet.until(0..3, ALL_THREE);
+    let mut outsider = fleet.client(3);
+    outsider.transcript("SET seat ann => OK");
+    [1, 2].into_iter().for_each(|server| fleet.signal(server, "STOP"));
+    fleet.until([0], "state=minority");
+    outsider.transcript("GET seat => CLUSTERDOWN no majority...");
+    // News of the fleet, such as a reload or a restart, interrupts its search for a view.
+    for spare in 0..5 {
+        fleet.reload([3], &format!("{THREE}\ngroups.g.app.max_memory_mib = {}", 100 + spare));
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    [1, 2].into_iter().for_each(|server| fleet.signal(server, "CONT"));
+    eventually("the seat to be readable", || outsider.say("GET seat") == "ann");
+}
+
+#[test]
 fn an_owner_that_is_briefly_in_a_minority_fails_no_write_that_was_forwarded_to_it() {
     let fleet = Fleet::start(4, &format!("{THREE}\nsettings.evict_after_ms = 2000"));
     fleet.until(0..3, ALL_THREE);
