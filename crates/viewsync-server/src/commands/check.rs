@@ -83,7 +83,7 @@ async fn try_on_servers(target: &RunningFleet) -> bool {
              that it no longer has, nobody can tell them: put them back under [servers] until the \
              groups have moved",
         );
-    } else if plan.targets.is_empty() && !plan.is_refused_whole() {
+    } else if !plan.targets.values().any(|it| it.is_change) && !plan.is_refused_whole() {
         say("no group will change its roster or settings");
     }
     plan.refusals.is_empty() && !plan.is_refused_whole()

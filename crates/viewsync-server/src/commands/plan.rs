@@ -9,7 +9,7 @@ use super::text::{few, say_problems};
 
 #[derive(Default)]
 pub struct Plan {
-    /// The groups that are new, or have agreed on something other than the file says.
+    /// Every group in the file.
     pub targets: BTreeMap<Name, Target>,
     /// The servers that would refuse the file, and why. The others can take it all the same.
     pub refusals: BTreeMap<Name, String>,
@@ -27,6 +27,8 @@ pub struct Target {
     pub configuration: Configuration,
     /// The old roster and the new.
     pub concerns: Vec<Name>,
+    /// Whether the group is new, or had agreed on something else at the time of the dry run.
+    pub is_change: bool,
 }
 
 impl Plan {
@@ -65,8 +67,12 @@ impl Plan {
             self.changes.insert(name, change);
             return;
         };
+        let concerns = [&group.roster[..], &wanted.roster].concat();
+        let is_change = group.agreed.as_deref() != Some(&wanted);
+        self.targets
+            .insert(name.clone(), Target { configuration: wanted.clone(), concerns, is_change });
         let mut change = match group.agreed.as_deref() {
-            Some(agreed) if *agreed == wanted => return,
+            Some(_) if !is_change => return,
             Some(agreed) => format!("will {}", differences(agreed, &wanted).join("; ")),
             None => format!(
                 "is not known to any server that answers. If it is new, {}. If it runs on servers \
@@ -90,9 +96,7 @@ impl Plan {
                 change += &format!(" ({problem})");
             }
         }
-        let concerns = [&group.roster[..], &wanted.roster].concat();
-        self.changes.insert(name.clone(), change);
-        self.targets.insert(name, Target { configuration: wanted, concerns });
+        self.changes.insert(name, change);
     }
 
     /// Whether no server should be told to take the file.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use viewsync::{Configuration, Name, Phase};
+use viewsync::{Name, Phase};
 use viewsync_ops::{Client, GroupOverview, RequestError, Survey};
 
 use super::plan::{Plan, Target};
@@ -78,7 +78,8 @@ enum Progress {
     Blocked(String),
 }
 
-/// Returns whether every group has reached its target.
+/// Returns whether every group has reached its target. That includes those that the dry run found
+/// there already, since the files that the servers had until now may have moved them since.
 async fn follow(client: &Client, mut targets: BTreeMap<Name, Target>, wait: Duration) -> bool {
     let (began, mut done) = (Instant::now(), Vec::new());
     let (mut last_moved, mut unfinished) = (began, BTreeMap::new());
@@ -86,9 +87,9 @@ async fn follow(client: &Client, mut targets: BTreeMap<Name, Target>, wait: Dura
         let survey = client.survey().await;
         unfinished.clear();
         targets.retain(|name, target| {
-            let why = match progress(client, &survey, name, &target.configuration) {
+            let why = match progress(client, &survey, name, target) {
                 Progress::Done => {
-                    done.push(name.clone());
+                    done.extend(target.is_change.then(|| name.clone()));
                     return false;
                 }
                 Progress::Moving(awaited) => {
@@ -115,9 +116,14 @@ async fn follow(client: &Client, mut targets: BTreeMap<Name, Target>, wait: Dura
     unfinished.is_empty()
 }
 
-fn progress(client: &Client, survey: &Survey, name: &Name, target: &Configuration) -> Progress {
+fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> Progress {
     let group = GroupOverview::merge(name, client.fleet(), survey);
+    let (is_change, target) = (target.is_change, &target.configuration);
+    let is_agreed = group.agreed.as_deref() == Some(target);
     let Some(view) = group.view.as_ref().filter(|_| group.has_primary) else {
+        if is_agreed && !is_change {
+            return Progress::Done;
+        }
         return Progress::Blocked(match group.agreed {
             None if !client.fleet().auto_init() => {
                 "it has not been started with `viewsync init`".into()
@@ -125,8 +131,11 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Configuratio
             _ => "it has no primary: `viewsync status` says what it waits for".into(),
         });
     };
-    if group.agreed.as_deref() == Some(target) {
-        return Progress::Done;
+    if is_agreed {
+        // A view change that began before the reloads may yet install what the old files asked for.
+        let mut members = view.members.iter().filter_map(|server| survey.status(server, name));
+        let is_flushing = members.any(|it| it.phase == Phase::Flushing);
+        return if is_flushing { Progress::Moving(Vec::new()) } else { Progress::Done };
     }
     let wanting = |server: &Name| {
         survey.status(server, name).filter(|status| status.wanted.as_deref() == Some(target))

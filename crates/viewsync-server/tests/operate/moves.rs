@@ -1,9 +1,13 @@
 //! Groups that change their rosters and settings while they are busy.
 
+use std::fs;
+use std::io::Write;
+use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use viewsync::Delivery;
+use rustix::process::Signal;
+use viewsync::{Delivery, ServerStatus};
 
 use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, group, members};
 use crate::load::{App, Sent, listener, wait_for_progress};
@@ -94,6 +98,41 @@ fn a_stale_file_delays_a_change_of_settings_and_nothing_else() {
     assert_eq!(settings(), (Delivery::Safe, Duration::from_secs(90)));
     wait_for_progress(&apps);
     assert_nothing_lost(apps, Vec::new());
+}
+
+#[test]
+fn reload_notices_that_a_group_has_moved_since_the_dry_run() {
+    let mut cluster = Cluster::new("abc", &[NO_EVICTION, &channel("g", "abc")]);
+    "abc".chars().for_each(|server| cluster.copy_fleet_to(server));
+    cluster.start_all("abc");
+    cluster.wait_until_whole();
+    let original = fs::read_to_string(cluster.path("fleet.toml")).unwrap();
+    let give_edit_to = |server| {
+        let edited = format!("{original}groups.g.delivery = 'safe'\n");
+        fs::write(cluster.path(&format!("{server}.toml")), edited).unwrap();
+        cluster.signal(server, Signal::HUP);
+    };
+    "ab".chars().for_each(give_edit_to);
+    let differs = r#"viewsync_group_file_differs{group="g"} 1"#;
+    eventually("a has the edit", || cluster.has_metric('a', differs).then_some(()));
+
+    // The edit is undone at a, through a pipe, which holds the command up after its dry run.
+    let path = cluster.path("a.toml");
+    fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    std::thread::scope(|scope| {
+        let undo = scope.spawn(|| cluster.run("reload a"));
+        let mut pipe = fs::File::options().write(true).open(&path).unwrap();
+        give_edit_to('c');
+        eventually("the edit has been agreed", || {
+            let status: ServerStatus =
+                serde_json::from_str(&cluster.get('c', "/status")?.1).ok()?;
+            (status.groups[0].configuration.as_ref()?.delivery == Delivery::Safe).then_some(())
+        });
+        pipe.write_all(original.as_bytes()).unwrap();
+        drop(pipe);
+        undo.join().unwrap().expect(3, &["b (it has another file)"]);
+    });
 }
 
 #[test]
