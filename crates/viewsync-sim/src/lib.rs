@@ -11,6 +11,7 @@ mod calm;
 mod campaign;
 mod dice;
 mod disk;
+mod exodus;
 mod expectations;
 mod hunt;
 mod layout;

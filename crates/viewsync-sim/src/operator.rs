@@ -78,6 +78,14 @@ impl Operator {
         }
     }
 
+    /// Gives every server this roster at once.
+    pub fn move_to(&mut self, world: &mut World, roster: &[usize]) {
+        let plan = self.plan.with_roster(world.names(roster));
+        self.old_plans.push(std::mem::replace(&mut self.plan, plan));
+        self.has_edited = true;
+        self.settle(world);
+    }
+
     /// Gives one server a file that no other has: an old one, one without the group, or a new mistake.
     pub fn slip(&mut self, world: &mut World, dice: &mut Dice, server: usize) {
         if world.has_run(self.group) {

@@ -9,6 +9,7 @@ use viewsync_proto::{Origin, View};
 use crate::agenda::{MS, Micros, SECOND};
 use crate::calm::Calm;
 use crate::dice::Dice;
+use crate::exodus::exodus;
 use crate::expectations::{await_everyone, await_plan, come_to_rest};
 use crate::hunt::hunt;
 use crate::layout::{Layout, Load};
@@ -131,10 +132,12 @@ enum Trouble {
     HuntAndRage,
     /// A rage while the group moves to another roster.
     Move,
+    Exodus,
 }
 
 /// With their weights.
-const TROUBLES: [(u64, Trouble); 5] = [
+const TROUBLES: [(u64, Trouble); 6] = [
+    (2, Trouble::Exodus),
     (5, Trouble::Move),
     (4, Trouble::Rage),
     (2, Trouble::Ambush),
@@ -157,6 +160,7 @@ impl Trouble {
             Trouble::Move => {
                 Nemesis::new(world, operators, dice.fork()).move_house(group, duration)
             }
+            Trouble::Exodus => exodus(world, &mut operators[group], group, dice),
             Trouble::Hunt => {
                 // Most of a run's time goes on its load, and a hunt makes its own sends.
                 if !dice.one_in(4) {

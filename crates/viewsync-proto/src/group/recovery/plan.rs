@@ -155,7 +155,7 @@ impl<'a> Case<'a> {
 
         // Any two majorities share a server. If that has confirmed before, the absent may be running.
         let is_untried = participants.values().all(|standing| !standing.has_confirmed);
-        let (founder, origin) = match agreeing.first() {
+        let (founder, origin) = match agreeing.iter().find(|(it, _)| wanted.lists(it)) {
             _ if self.is_alive() || !wanted.lists(self.me) => (None, Origin::FirstStart),
             Some((first, _)) if gone.is_some() || starts_by_itself && !init => {
                 let origin = if gone.is_some() { Origin::MayHaveLost } else { Origin::FirstStart };
@@ -167,7 +167,7 @@ impl<'a> Case<'a> {
                 (Some(self.me).filter(|_| init && has_quorum), Origin::FirstStart)
             }
         };
-        let Some(founder) = founder.filter(|founder| wanted.lists(founder)) else {
+        let Some(founder) = founder else {
             let differing = waits(differing.iter().map(|(server, _)| **server), Why::FileDiffers);
             let need = (!starts_by_itself).then_some(Need::Init);
             return Finding::Wait([missing, differing].concat(), need);
