@@ -1,6 +1,7 @@
 //! One server: its links and its groups, behind the interface that a driver sees.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -8,16 +9,16 @@ use crate::action::{
     Action, BarrierId, Closed, ConnectionId, ForceError, GroupId, InitError, JoinError, Refusal,
     SendError, SnapshotError, SnapshotId, Ticket,
 };
-use crate::configuration::Configuration;
+use crate::configuration::{Configuration, Note};
 use crate::event::Event;
-use crate::group::{Context, Group, Host, Label};
+use crate::group::{Bystander, Context, Group, Host, Label};
 use crate::link::Links;
 use crate::name::Name;
 use crate::settings::{Config, GroupConfig};
 use crate::status::{GroupStatus, PeerStatus};
 use crate::time::Time;
 use crate::view::ViewId;
-use crate::wire::{self, GroupKey};
+use crate::wire::{self, GroupKey, Message};
 
 struct Slot {
     label: Label,
@@ -54,6 +55,8 @@ pub struct Node {
     links: Links,
     groups: BTreeMap<GroupId, Slot>,
     by_key: BTreeMap<GroupKey, GroupId>,
+    /// The groups that this server knows of, and is not in.
+    bystanders: BTreeMap<GroupKey, (Name, Bystander)>,
     last_group: u64,
     touched: bool,
     polled_at: Time,
@@ -80,6 +83,7 @@ impl Node {
             links,
             groups: BTreeMap::new(),
             by_key: BTreeMap::new(),
+            bystanders: BTreeMap::new(),
             last_group: 0,
             touched: false,
             polled_at: now,
@@ -168,9 +172,17 @@ impl Node {
     /// so that one stuck group never stops a connection from being read.
     pub fn handle_bytes(&mut self, now: Time, connection: ConnectionId, bytes: &[u8]) {
         self.touched = true;
-        let Node { host, groups, by_key, .. } = self;
+        let Node { host, groups, by_key, bystanders, .. } = self;
         self.links.handle_bytes(now, connection, bytes, |links, source, key, message, pieces| {
             let Some(slot) = by_key.get(&key).and_then(|id| groups.get_mut(id)) else {
+                if let Some((name, bystander)) = bystanders.get_mut(&key)
+                    && let Message::Recovery(credential, message) = message
+                {
+                    let label = Label { id: GroupId(0), name: name.clone(), key };
+                    let (timing, mut unused) = (links.timing, Time::NEVER);
+                    let mut cx = Context::new(now, &label, timing, host, links, &mut unused);
+                    bystander.handle(&mut cx, &source.server, credential, message);
+                }
                 return Ok(());
             };
             slot.touched = true;
@@ -233,6 +245,28 @@ impl Node {
         Ok(())
     }
 
+    /// Says which servers may connect although they share no group with this one, as far as it knows.
+    /// A group that is moving to this server calls from such servers.
+    pub fn set_fleet(&mut self, now: Time, servers: impl IntoIterator<Item = Name>) {
+        self.touched = true;
+        self.links.set_fleet(now, servers.into_iter().collect());
+    }
+
+    /// Tells the node of every group that its file or its notes name. For those in which neither lists
+    /// this server, it then answers the questions of servers that are forming the group anew.
+    pub fn know_of(
+        &mut self,
+        groups: impl IntoIterator<Item = (Name, Option<Configuration>, Option<Note>)>,
+    ) {
+        let mut before = std::mem::take(&mut self.bystanders);
+        for (name, wanted, note) in groups {
+            let key = wire::digest([&*name]);
+            let bystander = before.remove(&key).map_or_else(Bystander::default, |(_, it)| it);
+            let bystander = bystander.with(&self.host.server, wanted.map(Arc::new), note);
+            self.bystanders.extend(bystander.map(|it| (key, (name, it))));
+        }
+    }
+
     fn enter(&mut self, now: Time, group: GroupId) -> Option<(&mut Group, Context<'_>)> {
         self.touch(group)?;
         Some(self.groups.get_mut(&group)?.split(now, &mut self.host, &mut self.links))
@@ -261,6 +295,10 @@ impl Node {
             self.by_key.remove(&slot.label.key);
             let (group, mut cx) = slot.split(now, &mut self.host, &mut self.links);
             group.give_up(&mut cx);
+            let Slot { label: Label { name, key, .. }, group, .. } = slot;
+            self.bystanders.remove(&key);
+            self.bystanders
+                .extend(group.into_bystander(&self.host.server).map(|it| (key, (name, it))));
             self.change_peers(now);
         }
     }

@@ -19,6 +19,7 @@ fn running() -> (Node, ViewId, Time) {
     let first_start = FirstStart::ByItself { neighbours: Vec::new() };
     let config = GroupConfig { name: name("g"), wanted, note: None, first_start, spill: None };
     let group = node.join(now, config).unwrap();
+    node.set_fleet(now, ["a", "b", "stranger"].map(name));
     let mut taken = 0;
     for _ in 0..10 {
         now = now + Duration::from_millis(1);

@@ -233,7 +233,8 @@ impl Operator {
         let must_choose = statuses.iter().any(|(_, it)| it.needs == Some(Need::Choice));
         let is_running = statuses.iter().any(|(_, it)| it.phase == Phase::Primary);
         for (server, status) in statuses {
-            let is_foreign = status.identity.is_some_and(|it| it != live.identity);
+            let is_foreign =
+                status.configuration.is_some() && status.identity != Some(live.identity);
             let is_off_roster = !world.servers_on(&live.configuration).contains(server);
             if is_foreign && (must_choose || is_running && is_off_roster) {
                 world.abandon(*server, self.group);
@@ -248,10 +249,14 @@ impl Operator {
     fn lend_files(&self, world: &mut World, statuses: &[(usize, GroupStatus)]) {
         let is_member = |it: &GroupStatus| matches!(it.phase, Phase::Primary | Phase::Flushing);
         let members: Vec<_> = statuses.iter().filter(|(_, it)| is_member(it)).collect();
+        // Those who remember the last roster may all have left, and then no status shows it.
+        let last = world.newest_decided(self.group).map(|view| view.configuration.clone());
+        let last = last.filter(|_| world.is_on_some_disk(self.group));
         for server in world.servers() {
             let name = &world.names(&[server])[0];
-            let mut rosters =
+            let noted =
                 statuses.iter().filter_map(|(_, it)| it.identity.and(it.configuration.as_deref()));
+            let mut rosters = noted.chain(last.as_deref());
             let needed = rosters.find(|it| it.lists(name)).filter(|_| {
                 members.len() < 2 && members.iter().all(|(member, _)| *member != server)
             });

@@ -44,6 +44,7 @@ use self::installer::Installer;
 use self::join::{Backlog, Donor, Learner, Lesson};
 use self::journal::Journal;
 use self::membership::{Ending, Membership};
+pub(crate) use self::recovery::Bystander;
 use self::recovery::{Demand, Recovery};
 use self::seeker::Seeker;
 use crate::action::{BarrierId, ForceError, InitError, Refusal, SendError, Ticket};
@@ -150,6 +151,11 @@ impl Group {
         }
         self.recovery.handle_reload();
         cx.review_peers();
+    }
+
+    /// What is left of it once it has been forgotten, unless a roster still lists this server.
+    pub fn into_bystander(self, me: &Name) -> Option<Bystander> {
+        Bystander::default().with(me, self.wanted, self.history.note().cloned())
     }
 
     pub fn init(&mut self, cx: &mut Context) -> Result<(), InitError> {
@@ -666,6 +672,8 @@ impl Group {
             is_moving: self.membership().is_some_and(Membership::is_moving),
             highest_round: ids.into_iter().flatten().map(|id| id.epoch.round).max().unwrap_or(0),
             window_bytes: cx.settings().window_bytes(),
+            informant: None,
+            stands_aside: false,
             has_confirmed: false,
             split: None,
         };

@@ -15,7 +15,6 @@ use crate::action::{Action, Closed, ConnectionId};
 use crate::name::Name;
 use crate::settings::LONGEST_HANDSHAKE;
 use crate::time::Time;
-use crate::view::MAX_MEMBERS;
 use crate::wire::Hello;
 
 /// Short enough that a healed cut is noticed well inside the five seconds of promise 5.
@@ -25,8 +24,6 @@ pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// waits twice as long each time, and whoever is dialled always waits the longest.
 const HELLO_TIMEOUTS: [Duration; 3] =
     [Duration::from_secs(4), Duration::from_secs(8), LONGEST_HANDSHAKE];
-/// Enough for the largest group, twice over, to tell this server that it is wanted there.
-const MOST_GUESTS: usize = 2 * MAX_MEMBERS;
 const LINGER: Duration = Duration::from_millis(200);
 
 impl Links {
@@ -128,8 +125,8 @@ impl Links {
             ))
         } else if hello.server == self.me.server {
             Err("it has this server's own name: correct the address".to_owned())
-        } else if !self.peers.contains_key(&hello.server) && !self.has_room_for_guest() {
-            Err("it shares no group with this server".to_owned())
+        } else if !self.peers.contains_key(&hello.server) && !self.fleet.contains(&hello.server) {
+            Err("it is not in this server's fleet file".to_owned())
         } else {
             Ok(hello)
         }
@@ -150,10 +147,6 @@ impl Links {
             warn!(%server, "cannot talk to a peer: {problem}");
             peer.problem = Some(problem);
         }
-    }
-
-    fn has_room_for_guest(&self) -> bool {
-        self.peers.values().filter(|peer| peer.is_guest).count() < MOST_GUESTS
     }
 
     fn open(&mut self, now: Time, id: ConnectionId, hello: Hello) {

@@ -64,6 +64,8 @@ pub(crate) struct Links {
     congestion: Congestion,
     rng: fastrand::Rng,
     peers: BTreeMap<Name, Peer>,
+    /// The servers that may be guests.
+    fleet: BTreeSet<Name>,
     connections: BTreeMap<ConnectionId, Connection>,
     last_id: u64,
     pub deadline: Time,
@@ -80,6 +82,7 @@ impl Links {
             congestion: Congestion::default(),
             rng,
             peers: BTreeMap::new(),
+            fleet: BTreeSet::new(),
             connections: BTreeMap::new(),
             last_id: 0,
             deadline: Time::NEVER,
@@ -88,7 +91,14 @@ impl Links {
         }
     }
 
-    /// Keeps connections to these servers. Any others have to call, and are only guests.
+    pub fn set_fleet(&mut self, now: Time, fleet: BTreeSet<Name>) {
+        let barred = self.peers.iter().filter(|(it, peer)| peer.is_guest && !fleet.contains(*it));
+        let barred: Vec<_> = barred.filter_map(|(_, peer)| peer.current).collect();
+        barred.into_iter().for_each(|id| self.close(now, id));
+        self.fleet = fleet;
+    }
+
+    /// Keeps connections to these servers. Others of the fleet have to call, and are only guests.
     pub fn set_peers(&mut self, now: Time, mut wanted: BTreeSet<Name>) {
         wanted.remove(&self.me.server);
         let mut unwanted = Vec::new();

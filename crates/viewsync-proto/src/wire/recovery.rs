@@ -73,10 +73,15 @@ pub(crate) struct Standing {
     pub place: Place,
     pub state: Option<StateMark>,
     pub note: Option<Note>,
+    /// The server with the newest note that it has heard of. Servers that asked different others
+    /// could otherwise each think that another should be the founder.
+    pub informant: Option<Name>,
     /// What its file asks for.
     pub wanted: Option<Arc<Configuration>>,
     /// Whether its view has approved that, and so admits the servers that it adds.
     pub is_moving: bool,
+    /// Whether it only answers, and cannot be a member.
+    pub stands_aside: bool,
     /// Whether this process has ever confirmed a founder.
     pub has_confirmed: bool,
     pub split: Option<Split>,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use viewsync::{Name, Phase, Refusal};
+use viewsync::{Name, Phase, Refusal, SendError};
 use viewsync_resp::{Command, CommandSpec, Reply, Session, Value};
 
 use super::channel::{Channels, Cursor};
@@ -117,9 +117,9 @@ impl Client {
             None => group.send(&message.payload).await,
         };
         // A refusal invites a retry, which is no use once this server is off the roster.
-        let receipt = sent.map_err(|error| match self.seats.exists(name) {
-            true => replies::not_sent(error),
-            false => no_group(name),
+        let receipt = sent.map_err(|error| match error {
+            SendError::Refused(Refusal::NotMember) if !self.seats.exists(name) => no_group(name),
+            error => replies::not_sent(error),
         })?;
         Ok(Reply::later(async move {
             replies::outcome(if resolve { receipt.resolved().await } else { receipt.await })

@@ -44,11 +44,14 @@ impl World {
             timer_at: NEVER,
             spins: 0,
         });
+        let fleet = self.names(&self.servers().collect::<Vec<_>>());
+        self.process(server).node.set_fleet(Time::from_micros(clock), fleet);
         self.network.set_host(server, Host::Running);
         for group in self.groups() {
             self.servers[server].seats[group].records.restore(disk);
             self.join(server, group);
         }
+        self.tell_of_groups(server);
     }
 
     /// Kills a server's process. Its kernel closes its connections and refuses new ones.

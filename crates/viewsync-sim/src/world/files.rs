@@ -2,7 +2,7 @@
 
 use viewsync_proto::{Configuration, GroupStatus, Name, Note, View};
 
-use super::state::World;
+use super::state::{World, name};
 use crate::disk::Disk;
 
 /// What one server has of one group, and what it has had and lost.
@@ -70,14 +70,26 @@ impl World {
     }
 
     pub(super) fn reload(&mut self, server: usize, group: usize) {
-        let (file, name) = (self.file(server, group).cloned(), self.servers[server].name.clone());
+        let (file, me) = (self.file(server, group).cloned(), self.servers[server].name.clone());
         let unchecked = self.with_app(server, group, |app, at| {
-            app.may_retire |= file.as_ref().is_none_or(|file| !file.lists(&name));
+            app.may_retire |= file.as_ref().is_none_or(|file| !file.lists(&me));
             at.node.want(at.clock, app.group, file).expect("the file is valid");
             Ok(())
         });
         debug_assert!(unchecked.is_ok());
+        self.tell_of_groups(server);
         self.open_app(server, group);
+    }
+
+    pub(super) fn tell_of_groups(&mut self, server: usize) {
+        if self.is_running(server) {
+            let known = self.servers[server].seats.iter().enumerate().map(|(group, seat)| {
+                let Records { file, disk, .. } = &seat.records;
+                (name(&format!("g{group}")), file.clone(), disk.last().cloned())
+            });
+            let known: Vec<_> = known.collect();
+            self.process(server).node.know_of(known);
+        }
     }
 
     /// Tells a server to start a group. Says whether it took the order.
@@ -92,12 +104,18 @@ impl World {
     /// A dead server's disk is destroyed, so that it can never come back as its old self.
     pub(crate) fn scrap_disk(&mut self, server: usize, group: usize) {
         self.servers[server].seats[group].records.restore(Disk::Empty);
+        self.tell_of_groups(server);
     }
 
     /// Whether any server has ever had a note of the group.
     pub(crate) fn has_run(&self, group: usize) -> bool {
         let mut records = self.servers.iter().map(|server| &server.seats[group].records);
         records.any(|it| !it.disk.is_empty() || !it.lost_from_disk.is_empty())
+    }
+
+    /// Whether any server has a note of the group now.
+    pub(crate) fn is_on_some_disk(&self, group: usize) -> bool {
+        self.servers.iter().any(|server| !server.seats[group].records.disk.is_empty())
     }
 
     /// Whether the roster in this status has no majority of notes, which is when an order is due.

@@ -157,6 +157,20 @@ fn a_member_that_slept_through_a_move_is_found_by_servers_that_it_never_knew() {
 }
 
 #[test]
+fn a_retired_server_still_answers_those_who_have_forgotten_that_it_left() {
+    for retired_disk in [Disk::Kept, Disk::Empty] {
+        let (mut stage, [a, b, c]) = Stage::of();
+        stage.edit(&[a, b]);
+        stage.until(|stage| stage.app(c, 0).is_none());
+        stage.restart(c, retired_disk);
+        let epoch = stage.view().id.epoch;
+        [a, b].into_iter().for_each(|server| stage.restart(server, Disk::Old));
+        stage.until(|stage| stage.view().id.epoch != epoch);
+        stage.until_view_of(&[a, b]);
+    }
+}
+
+#[test]
 fn a_sole_survivor_that_was_forced_on_can_be_given_new_servers() {
     let (mut stage, [a, b, c], [x, y]) = Stage::with_spares();
     [b, c].into_iter().for_each(|server| stage.vanish(server));
@@ -165,6 +179,23 @@ fn a_sole_survivor_that_was_forced_on_can_be_given_new_servers() {
     stage.until_view_of(&[a]);
     stage.edit(&[a, x, y]);
     stage.until_view_of(&[a, x, y]);
+}
+
+#[test]
+fn a_note_from_before_the_group_lost_everything_does_not_hold_up_recovery() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.vanish(c);
+    [a, b].into_iter().for_each(|server| stage.restart(server, Disk::Empty));
+    stage.wait(5 * SECOND);
+    assert!(stage.force(a, 0, &[c]));
+    let identity = stage.view().identity;
+    stage.until(|stage| stage.view().identity != identity);
+    stage.until_view_of(&[a, b]);
+
+    let epoch = stage.view().id.epoch;
+    [a, b, c].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+    stage.until(|stage| stage.view().id.epoch != epoch);
+    stage.until_view_of(&[a, b, c]);
 }
 
 #[test]

@@ -21,7 +21,7 @@ use crate::error::Error;
 use crate::events::Events;
 use crate::group::Group;
 use crate::net::Network;
-use crate::state::Hold;
+use crate::state::{Hold, State};
 use crate::tls::Credentials;
 pub use start::ServerBuilder;
 
@@ -82,11 +82,24 @@ impl Server {
 
     /// The newest note of each group that this server remembers, or `None` if it is illegible.
     fn notes(&self) -> BTreeMap<Name, Option<Note>> {
+        self.0.hold.lock().map_or_else(BTreeMap::new, |state| self.notes_in(&state))
+    }
+
+    fn notes_in(&self, state: &State) -> BTreeMap<Name, Option<Note>> {
         let mut notes = self.notes_at_start().clone();
-        if let Some(state) = self.0.hold.lock() {
-            notes.extend(state.notes.iter().map(|(it, note)| (it.clone(), Some(note.clone()))));
-        }
+        notes.extend(state.notes.iter().map(|(it, note)| (it.clone(), Some(note.clone()))));
         notes
+    }
+
+    /// Call when the fleet has changed, or a note has been deleted.
+    fn brief_node(&self, state: &mut State, fleet: &Fleet) {
+        let servers = fleet.servers().iter().map(|spec| spec.name.clone());
+        state.node.set_fleet(self.0.hold.now(), servers);
+        let notes = self.notes_in(state);
+        let named = fleet.groups().iter().map(|spec| &spec.name).chain(notes.keys());
+        state.node.know_of(named.collect::<BTreeSet<_>>().into_iter().map(|group| {
+            (group.clone(), fleet.configuration(group), notes.get(group).cloned().flatten())
+        }));
     }
 
     fn notes_at_start(&self) -> MutexGuard<'_, BTreeMap<Name, Option<Note>>> {

@@ -54,8 +54,12 @@ impl Server {
         if self.fleet().group(group).is_some_and(|spec| spec.lists(self.name())) {
             return Err(Error::StillWanted(group.clone()));
         }
-        self.0.hold.lock().ok_or(Error::Stopped)?.remove(self.0.hold.now(), group);
-        self.notes_at_start().remove(group);
+        {
+            let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
+            state.remove(self.0.hold.now(), group);
+            self.notes_at_start().remove(group);
+            self.brief_node(&mut state, &self.fleet());
+        }
         let Some(notes) = self.0.data_dir.as_ref().map(|dir| dir.notes.clone()) else {
             return Ok(());
         };

@@ -45,6 +45,7 @@ impl Server {
             // Cannot fail: the fleet has checked its groups.
             state.node.want(self.0.hold.now(), id, new.configuration(&group))?;
         }
+        self.brief_node(&mut state, &new);
         self.0.fleet.send_replace(new);
         Ok(true)
     }

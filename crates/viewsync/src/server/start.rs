@@ -89,7 +89,7 @@ impl ServerBuilder {
         tokio::spawn(driver.run(listener));
         let hold = Hold::new(shared);
         let notes_at_start = Mutex::new(data_dir.iter().flat_map(|it| it.notes.all()).collect());
-        Ok(Server(Arc::new(Inner {
+        let server = Server(Arc::new(Inner {
             name,
             local_addr,
             hold,
@@ -98,7 +98,14 @@ impl ServerBuilder {
             data_dir,
             notes_at_start,
             stopped,
-        })))
+        }));
+        server
+            .0
+            .hold
+            .lock()
+            .into_iter()
+            .for_each(|mut state| server.brief_node(&mut state, &server.fleet()));
+        Ok(server)
     }
 }
 

@@ -128,10 +128,10 @@ impl Founder {
     fn first_view(&self, cx: &mut Context) -> Arc<View> {
         let Plan { founder, participants, origin, identity, configuration, stateless, forced } =
             &self.plan;
-        let starts =
-            |server: &Name| configuration.lists(server) && (*stateless || server == founder);
-        let mut starters: Vec<_> =
-            participants.iter().filter(|it| starts(it)).map(|it| &self.answers[it]).collect();
+        let can_start = |it: &&Name| configuration.lists(it) && !self.answers[*it].1.stands_aside;
+        let able: Vec<_> = participants.iter().filter(can_start).collect();
+        let starters = able.iter().filter(|&&server| *stateless || server == founder);
+        let mut starters: Vec<_> = starters.map(|&server| &self.answers[server]).collect();
         // Shuffled by group, so that the work of being first in rank is spread over the servers.
         starters.sort_by_key(|(member, _)| {
             fastrand::Rng::with_seed(wire::digest([&**cx.group(), &*member.server])).u64(..)
@@ -142,8 +142,7 @@ impl Founder {
             origin: *origin,
             identity: identity.unwrap_or_else(|| Identity(cx.random())),
             configuration: configuration.clone(),
-            sole_survivor: *forced
-                && participants.iter().filter(|it| configuration.lists(it)).count() == 1,
+            sole_survivor: *forced && able.len() == 1,
             window_bytes: starters.iter().map(|(_, it)| it.window_bytes).min().unwrap_or(0),
         };
         assert!(view.is_well_formed() && view.rank_of_server(founder).is_some(), "{view:?}");

@@ -3,6 +3,7 @@
 //!
 //! This runs beside whatever role the server has, since a member in a minority takes part too.
 
+mod bystander;
 mod founder;
 mod orders;
 mod plan;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 use tracing::{error, warn};
 
+pub(crate) use self::bystander::Bystander;
 use self::founder::{Founder, Progress};
 use self::orders::Orders;
 use self::plan::{Finding, Standings, judge, roster_in_question};
@@ -82,10 +84,15 @@ impl Recovery {
         self.survey.forget(server);
     }
 
-    /// Adds to a standing what this server has promised to founders.
+    /// Adds to a standing what this server has heard, and promised to founders.
     pub fn complete(&self, mut standing: Standing, is_seeker: bool) -> Standing {
         self.voter.complete(&mut standing, is_seeker);
-        Standing { split: self.split, ..standing }
+        let notes = self
+            .survey
+            .answers()
+            .filter_map(|(server, it)| Some((it.note.as_ref()?.as_of, server)));
+        let informant = notes.max().map(|(_, server)| server.clone());
+        Standing { split: self.split, informant, ..standing }
     }
 
     /// Whether this server has confirmed that epoch, and so may be listed in its first view.

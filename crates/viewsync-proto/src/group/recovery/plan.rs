@@ -56,8 +56,8 @@ pub(super) fn judge(
     standings: &Standings,
     strangers: &[&Name],
 ) -> Finding {
-    let case = Case { me, mandate, standings };
-    if let Some(note) = note_in_question(me, standings) {
+    let case = Case { me, mandate, standings, strangers };
+    if let Some(note) = note_in_question(standings) {
         case.judge_recovery(note)
     } else if strangers.is_empty() {
         case.judge_first_start()
@@ -68,15 +68,20 @@ pub(super) fn judge(
 
 /// The roster that a new epoch would have.
 pub(super) fn roster_in_question(me: &Name, standings: &Standings) -> Vec<Name> {
-    let noted = note_in_question(me, standings).map(|note| note.configuration);
+    let noted = note_in_question(standings).map(|note| note.configuration);
     noted.or(standings[me].wanted.clone()).map_or_else(Vec::new, |it| it.roster.clone())
 }
 
-/// The newest that anybody knows of the group, if anybody remembers it. Should two groups have had
-/// its name, this server's own note says which is meant.
-fn note_in_question(me: &Name, standings: &Standings) -> Option<Note> {
-    let notes = standings.iter().filter_map(|(&server, it)| Some((server, it.note.as_ref()?)));
-    let (_, best) = notes.max_by_key(|&(server, it)| (it.is_legible(), server == me, it.as_of))?;
+/// The newest that anybody knows of the group, if anybody remembers it.
+///
+/// A group that was forced back from nothing has a new identity, and some disks may still have the
+/// old one. State outranks a bare note, and many notes a few, so that all who ask choose alike.
+fn note_in_question(standings: &Standings) -> Option<Note> {
+    let notes = standings.values().filter_map(|it| Some((it.note.as_ref()?, it.state.is_some())));
+    let (best, _) = notes.max_by_key(|(note, has_state)| {
+        let holders = notes_of(note.identity, standings).count();
+        (note.is_legible(), *has_state, holders, note.as_of)
+    })?;
     newest(notes_of(best.identity, standings))
 }
 
@@ -103,6 +108,7 @@ struct Case<'a> {
     me: &'a Name,
     mandate: &'a Mandate,
     standings: &'a Standings<'a>,
+    strangers: &'a [&'a Name],
 }
 
 impl<'a> Case<'a> {
@@ -150,12 +156,14 @@ impl<'a> Case<'a> {
         let rosters = attempts.map(|view| &view.configuration).chain([wanted]);
         let needed: BTreeSet<&Name> = rosters.flat_map(|it| &it.roster).collect();
         let (participants, missing) = (self.present(needed.clone()), self.missing(needed));
-        let (agreeing, differing): (Vec<_>, Vec<_>) =
-            participants.iter().partition(|(_, it)| it.wanted.as_ref() == Some(wanted));
+        let (agreeing, differing): (Vec<_>, Vec<_>) = participants
+            .iter()
+            .filter(|(it, _)| wanted.lists(it))
+            .partition(|(_, it)| it.wanted.as_ref() == Some(wanted));
 
         // Any two majorities share a server. If that has confirmed before, the absent may be running.
         let is_untried = participants.values().all(|standing| !standing.has_confirmed);
-        let (founder, origin) = match agreeing.iter().find(|(it, _)| wanted.lists(it)) {
+        let (founder, origin) = match agreeing.first() {
             _ if self.is_alive() || !wanted.lists(self.me) => (None, Origin::FirstStart),
             Some((first, _)) if gone.is_some() || starts_by_itself && !init => {
                 let origin = if gone.is_some() { Origin::MayHaveLost } else { Origin::FirstStart };
@@ -200,7 +208,11 @@ impl<'a> Case<'a> {
     /// that, those files are the only sign that the group may be running elsewhere. One file alone
     /// is more likely just wrong, and counts only if its server has nothing better to go by.
     fn whole_roster(&self, identity: Identity) -> (BTreeSet<Name>, Vec<&'a Name>) {
-        let notes = self.notes_in_force(identity);
+        let noted = self.standings.values().filter(|it| it.has_legible_note());
+        let mut identities: Vec<_> = noted.filter_map(|it| it.identity()).collect();
+        identities.push(identity);
+        identities.dedup();
+        let notes = identities.into_iter().flat_map(|it| self.notes_in_force(it));
         let agreed: BTreeSet<Name> = notes.flat_map(|it| it.configuration.roster.clone()).collect();
         let others = |standing: &'a Standing| {
             let named = standing.wanted.iter().flat_map(|wanted| &wanted.roster);
@@ -236,11 +248,12 @@ impl<'a> Case<'a> {
             return wait(off_roster);
         }
 
-        // A blank server has no roster of its own to tell whose notes are beside the point.
-        let involved =
-            if self.standings[self.me].note.is_some() { &on_roster } else { self.standings };
-        if let Some(rivals) = rivals(involved, identity) {
-            return Finding::Wait(waits(rivals.into_keys(), Why::Diverged), Some(Need::Choice));
+        // A server of the roster that answers only as a stranger belongs to another group of this name.
+        let absent = missing.iter().map(|wait| &wait.server);
+        let mut rivals: Vec<_> = absent.filter(|it| self.strangers.contains(it)).collect();
+        rivals.extend(rivals_among(&on_roster, identity));
+        if !rivals.is_empty() {
+            return Finding::Wait(waits(rivals.into_iter(), Why::Diverged), Some(Need::Choice));
         }
 
         let views = self.standings.values().filter_map(|it| it.place.view.as_deref());
@@ -251,12 +264,14 @@ impl<'a> Case<'a> {
             false if members().all(|it| self.standings.contains_key(it)) => self.present(members()),
             false => return wait(off_roster),
         };
-        let candidates = participants.iter().filter(|(it, _)| note.configuration.lists(it));
-        let Some((&founder, best)) = candidates.max_by_key(|(server, standing)| {
+        let listed = participants.iter().filter(|(it, _)| note.configuration.lists(it));
+        let (aside, candidates): (Vec<_>, Vec<_>) = listed.partition(|(_, it)| it.stands_aside);
+        let Some((&founder, best)) = candidates.into_iter().max_by_key(|(server, standing)| {
             let complete = witness_of(newest, standing).map(|witness| witness.complete);
             (standing.state, complete, standing.note.is_some(), Reverse(**server))
         }) else {
-            return wait(off_roster);
+            let aside = waits(aside.into_iter().map(|(server, _)| *server), Why::FileDiffers);
+            return Finding::Wait([missing, aside].concat(), off_roster);
         };
 
         // A note of anything later shows that the witnesses have been passed by.
@@ -315,16 +330,17 @@ fn witness_of<'a>(view: Option<&View>, standing: &'a Standing) -> Option<&'a Wit
     standing.place.witness.as_ref().filter(|_| view.is_some_and(|view| view.id == theirs.id))
 }
 
-/// If these servers remember two histories, neither of which follows from the other: all who hold one.
-fn rivals<'a>(standings: &Standings<'a>, identity: Identity) -> Option<Standings<'a>> {
+/// If these servers hold the states of two histories, neither of which follows from the other: all
+/// who hold one.
+fn rivals_among<'a>(standings: &Standings<'a>, identity: Identity) -> Vec<&'a Name> {
+    let holders = || standings.iter().filter(|(_, it)| it.state.is_some());
     let is_foreign = |it: &Standing| it.has_legible_note() && it.identity() != Some(identity);
     let is_held =
-        |epoch| standings.values().any(|it| it.state.is_some_and(|it| it.view.epoch == epoch));
+        |epoch| holders().any(|(_, it)| it.state.is_some_and(|it| it.view.epoch == epoch));
     let mut splits = standings.values().filter_map(|standing| standing.split);
-    let are_rivals = standings.values().any(|it| is_foreign(it))
+    let are_rivals = holders().any(|(_, it)| is_foreign(it))
         || splits.any(|split| split.0.into_iter().all(is_held));
-    let holders = standings.iter().filter(|(_, standing)| standing.has_legible_note());
-    are_rivals.then(|| holders.map(|(&server, &standing)| (server, standing)).collect())
+    holders().filter(|_| are_rivals).map(|(&server, _)| server).collect()
 }
 
 /// A view of two cannot drop a member, so the last step to a roster of one is a new epoch.

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::plan::live_members;
-use crate::configuration::{Configuration, Identity};
+use crate::configuration::Identity;
 use crate::group::context::Context;
 use crate::link::Source;
 use crate::name::Name;
@@ -54,7 +54,7 @@ impl Survey {
         let known = [own_view, own_note, own.wanted.as_ref()].into_iter().flatten();
         let heard = self.answers().flat_map(|(_, theirs)| leads(own, theirs));
         let mut asked = BTreeSet::new();
-        let named = known.chain(heard).flat_map(|configuration| &configuration.roster);
+        let named = known.flat_map(|configuration| &configuration.roster).chain(heard);
         for server in named.chain(neighbours).chain(self.answers.keys()) {
             if asked.len() < MOST_ASKED && server != cx.server() && !asked.contains(server) {
                 asked.insert(server.clone());
@@ -97,14 +97,12 @@ impl Survey {
     }
 
     pub(super) fn record(&mut self, cx: &Context, own: &Standing, from: &Source, theirs: Standing) {
-        let has_room = self.answers.len() < MOST_ASKED || self.has_answer_from(&from.server);
+        let has_room = self.answers.len() < MOST_ASKED || self.answers.contains_key(&from.server);
         if !self.running || !has_room {
             return;
         }
         let is_new = |server: &Name| server != cx.server() && !self.asked.contains(server);
-        if self.asked.len() < MOST_ASKED
-            && leads(own, &theirs).flat_map(|it| &it.roster).any(is_new)
-        {
+        if self.asked.len() < MOST_ASKED && leads(own, &theirs).any(is_new) {
             self.inquire_at = Time::default();
         }
         self.strangers.remove(&from.server);
@@ -130,8 +128,9 @@ impl Survey {
         self.answers.iter().map(|(server, (_, _, standing))| (server, standing))
     }
 
+    /// Whether this server answers, and takes part in the group.
     pub fn has_answer_from(&self, server: &Name) -> bool {
-        self.answers.contains_key(server)
+        self.answers.get(server).is_some_and(|(_, _, standing)| !standing.stands_aside)
     }
 
     pub(super) fn strangers(&self) -> Vec<&Name> {
@@ -149,11 +148,12 @@ impl Survey {
     }
 }
 
-/// The rosters in an answer that are worth asking: all but those known to have been replaced.
-fn leads<'a>(own: &Standing, theirs: &'a Standing) -> impl Iterator<Item = &'a Arc<Configuration>> {
+/// The servers that an answer names, but for those of a roster that is known to have been replaced.
+fn leads<'a>(own: &Standing, theirs: &'a Standing) -> impl Iterator<Item = &'a Name> {
     let noted = (theirs.note.as_ref())
         .filter(|note| own.note.as_ref().is_none_or(|own| !own.supersedes(note)))
         .map(|note| &note.configuration);
     let live = theirs.place.view.as_ref().filter(|_| theirs.place.primary);
-    [noted, live.map(|view| &view.configuration), theirs.wanted.as_ref()].into_iter().flatten()
+    let rosters = [noted, live.map(|view| &view.configuration), theirs.wanted.as_ref()];
+    rosters.into_iter().flatten().flat_map(|it| &it.roster).chain(&theirs.informant)
 }
