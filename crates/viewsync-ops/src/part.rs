@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use viewsync::{Name, Phase, Server, ServerStatus};
+use viewsync::{Name, Need, Phase, Server, ServerStatus};
 
 use crate::survey::in_primary;
 use crate::words::word;
@@ -27,7 +27,12 @@ impl Part {
             let noted = || Some(&status.notes.get(&group)?.as_ref()?.configuration);
             let agreed = joined.and_then(|joined| joined.configuration.as_ref()).or_else(noted);
             let is_listed = agreed.is_none_or(|agreed| agreed.lists(server.name()));
-            (is_listed || phase == Some(Phase::Learning)).then(|| Part {
+            // Its note may also be of an earlier group of this name, which nobody will ever update.
+            let is_retired = joined.is_some_and(|joined| {
+                let is_dropped = joined.wanted.as_ref().is_some_and(|it| !it.lists(server.name()));
+                is_dropped && joined.needs == Some(Need::Admission)
+            });
+            (is_listed && !is_retired || phase == Some(Phase::Learning)).then(|| Part {
                 group,
                 in_primary: phase.is_some_and(in_primary),
                 phase: phase.map_or("not_joined".into(), word),

@@ -107,7 +107,8 @@ pub enum Why {
     FileDiffers,
     /// It is on the wanted roster, and is not a member yet.
     NotJoined,
-    /// It holds one of two histories of the group, as [`Need::Choice`] describes.
+    /// It holds one of two histories of the group, as [`Need::Choice`] describes, or remembers another
+    /// group of this name.
     Diverged,
     /// It is the donor, and the state has not all arrived.
     Donating,

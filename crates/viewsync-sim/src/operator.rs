@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use viewsync_proto::{Configuration, Delivery, GroupStatus, Name, Need, Phase};
+use viewsync_proto::{Configuration, Delivery, GroupStatus, Name, Need, Phase, Why};
 
 use crate::agenda::{Micros, SECOND};
 use crate::dice::Dice;
@@ -230,7 +230,10 @@ impl Operator {
     /// cannot follow it, or stand in its way, have their data directories emptied.
     fn wipe_leftovers(&self, world: &mut World, statuses: &[(usize, GroupStatus)]) {
         let Some(live) = world.newest_decided(self.group).cloned() else { return };
-        let must_choose = statuses.iter().any(|(_, it)| it.needs == Some(Need::Choice));
+        let must_choose = statuses.iter().any(|(_, it)| {
+            it.needs == Some(Need::Choice)
+                || it.waiting_for.iter().any(|it| it.why == Why::Diverged)
+        });
         let is_running = statuses.iter().any(|(_, it)| it.phase == Phase::Primary);
         for (server, status) in statuses {
             let is_foreign =

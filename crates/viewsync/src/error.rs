@@ -72,7 +72,7 @@ pub enum Error {
 fn waiting_for(waits: &[Wait]) -> String {
     let reason = |Wait { server, why }: &Wait| match why {
         Why::FileDiffers => format!("{server} has another fleet file"),
-        Why::Diverged => format!("{server} holds the state of one of two primaries"),
+        Why::Diverged => format!("{server} belongs to another history of the group"),
         Why::Lagging => format!("the application at {server} is behind"),
         Why::Donating => format!("{server} has not handed over its state"),
         Why::Crashed | Why::Silent | Why::NotJoined => format!("{server} does not answer"),

@@ -199,6 +199,27 @@ fn a_note_from_before_the_group_lost_everything_does_not_hold_up_recovery() {
 }
 
 #[test]
+fn a_retired_server_with_a_note_of_an_earlier_identity_raises_no_alarm() {
+    let (mut stage, [a, b, c], [x, y]) = Stage::with_spares();
+    stage.vanish(c);
+    [a, b].into_iter().for_each(|server| stage.restart(server, Disk::Empty));
+    stage.wait(5 * SECOND);
+    assert!(stage.force(a, 0, &[c]));
+    stage.wait(5 * SECOND);
+    stage.edit(&[a, x, y]);
+    stage.until_view_of(&[a, x, y]);
+    // Now no member has ever heard of the one that slept.
+    stage.edit(&[x, y]);
+    stage.until_view_of(&[x, y]);
+    stage.wait(5 * SECOND);
+
+    stage.restart(c, Disk::Kept);
+    stage.wait(5 * SECOND);
+    assert_eq!(stage.status(c, 0).unwrap().needs, Some(Need::Admission));
+    stage.until_view_of(&[x, y]);
+}
+
+#[test]
 fn a_force_is_not_used_for_a_roster_that_it_was_not_given_for() {
     let (mut stage, old @ [a, b, c], [x]) = Stage::with_spares();
     // A new server is forced while it waits for the others, which turn out to be well.

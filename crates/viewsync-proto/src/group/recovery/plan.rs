@@ -243,17 +243,26 @@ impl<'a> Case<'a> {
             Finding::Wait([missing.clone(), files].concat(), need)
         };
         let (on_roster, identity) = (self.present(&roster), note.identity);
-        let off_roster = (!note.configuration.lists(self.me)).then_some(Need::Admission);
+        // If its file has dropped this server and names strangers, its note is of an earlier group.
+        let is_wanted = self.standings[self.me].wanted.as_ref().is_none_or(|it| it.lists(self.me));
+        let is_listed =
+            note.configuration.lists(self.me) && (is_wanted || self.strangers.is_empty());
+        let off_roster = (!is_listed).then_some(Need::Admission);
         if self.is_alive() {
             return wait(off_roster);
         }
 
-        // A server of the roster that answers only as a stranger belongs to another group of this name.
-        let absent = missing.iter().map(|wait| &wait.server);
-        let mut rivals: Vec<_> = absent.filter(|it| self.strangers.contains(it)).collect();
-        rivals.extend(rivals_among(&on_roster, identity));
+        let rivals = rivals_among(&on_roster, identity);
         if !rivals.is_empty() {
             return Finding::Wait(waits(rivals.into_iter(), Why::Diverged), Some(Need::Choice));
+        }
+        // Those who answer only as strangers belong to another group of this name, and will not help.
+        let is_awaited = |it: &&Name| missing.iter().any(|wait| wait.server == **it);
+        let strangers = waits(self.strangers.iter().copied().filter(is_awaited), Why::Diverged);
+        if !strangers.is_empty() {
+            let has_state = self.standings[self.me].state.is_some();
+            let need = if has_state { Need::Choice } else { Need::Admission };
+            return Finding::Wait(strangers, Some(need));
         }
 
         let views = self.standings.values().filter_map(|it| it.place.view.as_deref());
