@@ -16,3 +16,13 @@ One file for each key decision: the problem, the options with their numbers and 
   [misconfigured caches](cache-misconfigured.md)
 - **Operating and testing:** [TLS](tls.md), [fuzzing](fuzzing.md), [fleet status](fleet-status.md),
   [reloading rosters](reloading-rosters.md), [the lab's records](lab-records.md), [the outside check](outside-check.md)
+- **Agreed rosters:** [the design](2027-01-04-agreed-rosters.md), [starting a group](2027-01-04-starting-a-group.md), [retired servers](2027-01-04-retired-servers.md),
+  [two primaries](2027-01-04-two-primaries.md), [what the models found](2027-01-04-modelling-reconfiguration.md),
+  [forming anew with one server absent](2027-01-04-forming-anew-with-one-absent.md), [the cache's shares](2027-01-04-cache-shares.md),
+  [the operator's commands](2027-01-04-operator-commands.md), [checking the operator from outside](2027-01-04-checking-the-operator.md),
+  [turning TLS on](2027-01-04-turning-tls-on.md)
+- **Faults that reviews found:** [stale majorities](2027-01-04-fresh-majority.md), [stalled members](2027-01-04-stalled-members.md),
+  [stuck applications](2027-01-04-stuck-applications.md), [hung applications and bad donors](2027-01-04-hung-applications.md), [namesakes](2027-01-04-namesakes.md),
+  [spilling](2027-01-04-spilling-off-the-lock.md), [the client port](2027-01-04-client-port.md), [halted groups](2027-01-04-application-state.md)
+- **Sharper tests:** [the simulator](2027-01-04-sharper-simulator.md), [early "stable" in the lab](2027-01-04-early-stable-in-the-lab.md),
+  [minorities in the lab](2027-01-04-minorities-and-blocking-in-the-lab.md), [the certificate test](2027-01-04-certificate-test.md)

@@ -236,9 +236,8 @@ impl Operator {
         });
         let is_running = statuses.iter().any(|(_, it)| it.phase == Phase::Primary);
         for (server, status) in statuses {
-            let is_foreign = status.configuration.is_some()
-                && status.identity != Some(live.identity)
-                && status.phase != Phase::Learning;
+            let identity = status.identity.or(status.view.as_ref().map(|view| view.identity));
+            let is_foreign = status.configuration.is_some() && identity != Some(live.identity);
             let is_off_roster = !world.servers_on(&live.configuration).contains(server);
             if is_foreign && (must_choose || is_running && is_off_roster) {
                 world.abandon(*server, self.group);

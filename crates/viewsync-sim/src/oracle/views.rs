@@ -15,7 +15,8 @@ impl Oracle {
         require!(stray.is_none(), "on-roster", "{stray:?} is in {} and not on its roster", view.id);
         let follows = |newest: &View| match newest.id.epoch == view.id.epoch {
             true => newest.id < view.id,
-            false => view.id.number == 1,
+            // A founder that is alone may pass its first view before anybody has looked.
+            false => self.decided.keys().all(|id| id.epoch != view.id.epoch),
         };
         if !self.decided.contains_key(&view.id) && self.newest_decided.as_ref().is_none_or(follows)
         {
