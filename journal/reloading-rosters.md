@@ -1,5 +1,7 @@
 # A reload keeps a dropped server on the roster until it has left
 
+This guard is gone: [the roster is now agreed in the view](2027-01-04-agreed-rosters.md).
+
 **Problem.** The protocol assumes that a server stays on everybody's roster until it has left. A file reaches 600
 servers at 600 moments, and an operator facing a stuck group will be tempted to delete the silent servers from it.
 
