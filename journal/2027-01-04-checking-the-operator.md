@@ -9,7 +9,7 @@ The additions were written from the documents and the design, without sight of `
 - *Edit the rosters of the existing eight fleets.* Not built. It would have thinned their bouts, and changed what their seeds mean.
 - *Script each case with its own assertions.* Not built. Such scripts stop where their author's imagination does.
 - **Two more fleets, which play the old bouts and 25 new ones in random order, before the old judges and 12 new ones.** Chosen. Findings 4, 5, 8 and 10 below each
-  needed one bout to follow another: each bout passed when it was played alone.
+  needed one bout to follow another.
 
 ## What assumed the old design
 

@@ -28,7 +28,7 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | 8dc48bb | 2235875220 | all eight fleets, but 15 minutes, on 12 saturated cores | 3,165 | held: every judge, and the audit. It was run once. **Too thin to count as a full run** |
 | 6ddc072 | 1321002864 | short: `small` and `cache-small`, started by `init` | 61 | held |
 | 6ddc072 | 889300795 | short: `operated` | 3 | **failed**: a hang, [finding 1](2027-01-04-checking-the-operator.md#what-it-found) |
-| 6ddc072, 096fcc2 | | 49 trials of one new bout each, played three times | | 38 held. The others **failed** on findings 2 and 3, on commands that were not yet written, or on mistakes in the new bouts |
+| 6ddc072, 096fcc2 | | 49 trials of one new bout each, played three times | | 40 held. The others **failed** on findings 2 and 3, on commands that were not yet written, or on mistakes in the new bouts |
 | 6ddc072 | 1439305731 | `small`, `cache-small` and `tight`, 4 minutes | 302 | held |
 | 096fcc2 | 2066909396 | `large` and `cache-large`, 4 minutes | 302 | held |
 | 096fcc2 | 1889009173 | the two operated fleets, 5 minutes | 115 | **failed**: findings 1 and 2, commands that were not yet written, and two mistakes in the new bouts |
