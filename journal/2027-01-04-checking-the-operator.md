@@ -36,6 +36,7 @@ Only in the operated fleets, `bounded` allows the overshoot for all eight server
 | 8 | Two rolled-back disks with a group's former identity were taken for a second primary, though only one state existed |
 | 9 | `reload` exited with 0 while an undone move was still being reversed |
 | 10 | A retired server with a note of a group's former identity was never ready |
+| 11 | After the fix for 5, `status` still said that a wiped group waited for a retired server that was running, and offered only to name it as gone |
 
 None of these sold a seat twice.
 

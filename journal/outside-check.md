@@ -42,6 +42,12 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | 93fa97f | 1417214603 | the two operated fleets, 4 minutes | 59 | **failed**: findings 7, 8 and 10 |
 | 93fa97f | 3150402717 | `operated`, 4 minutes | 49 | **failed**: finding 5 |
 | 93fa97f | 2921201391 | the two operated fleets, with two servers spared from the start, 4 minutes | 99 | **failed**: finding 5 |
+| 653790d | 3886602277 | `grid` and `larger`, 3 minutes | 149 | held |
+| 697a465 | 507238362 | short, on two cores, after the fix for finding 7, 4 minutes | 147 | held |
+| 697a465 | 3021661840 | `cache-small` and `cache-operated`, 4 minutes | 186 | held |
+| e623346 | 27498392 | the two operated fleets, after fixes for findings 5, 6, 8, 9 and 10, 3 minutes | 98 | held |
+| e623346 | 1417214603 | the same, 3 minutes | 91 | held |
+| e623346 | 1790785631 | the same, 4 minutes | 93 | **failed**: finding 11 |
 
 ## "Nothing lost", with 17 messages missing
 
