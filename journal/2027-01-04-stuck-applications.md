@@ -21,3 +21,6 @@ against a window of 262,144. And views themselves were queued without being coun
   group stops until its applications run again and it is formed anew, but nothing was becoming stable in it anyway.
 
 The three stories in `memory.rs` fail without these rules. The simulator's smallest budgets hold only two or three queued views, so 13 of 20,000 seeds reach the second rule. None failed.
+
+**Later.** Seed 190871 showed that an edit alone could reach the second rule. A move makes three views within two milliseconds, and with a budget of 8 KiB two healthy joiners gave up their places.
+No budget that the library accepts is that small, but the rule was wrong all the same. It now never applies to four views or fewer.

@@ -48,6 +48,11 @@ impl Survey {
         }
         groups
     }
+
+    /// Whether this server answers for a group that it has no part in.
+    pub fn is_bystander(&self, server: &Name, group: &Name) -> bool {
+        self.answers.get(server).is_some_and(|status| status.bystanding.contains(group))
+    }
 }
 
 /// Whether a server in this phase has its state and takes sends.

@@ -110,12 +110,13 @@ impl Note {
         self.as_of != ViewId::default()
     }
 
-    pub(crate) fn of(view: &View) -> Note {
+    /// What a server in this view would remember.
+    pub fn of(view: &View) -> Note {
         Note { identity: view.identity, as_of: view.id, configuration: view.configuration.clone() }
     }
 
     /// Whether it tells of a later moment in the life of the same group.
-    pub(crate) fn supersedes(&self, other: &Note) -> bool {
+    pub fn supersedes(&self, other: &Note) -> bool {
         self.identity == other.identity && self.as_of > other.as_of
     }
 }

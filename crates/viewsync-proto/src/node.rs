@@ -267,6 +267,12 @@ impl Node {
         }
     }
 
+    /// The groups for which it answers in that way.
+    pub fn bystanding(&self) -> impl Iterator<Item = &Name> {
+        let unjoined = self.bystanders.iter().filter(|(key, _)| !self.by_key.contains_key(key));
+        unjoined.map(|(_, (name, _))| name)
+    }
+
     fn enter(&mut self, now: Time, group: GroupId) -> Option<(&mut Group, Context<'_>)> {
         self.touch(group)?;
         Some(self.groups.get_mut(&group)?.split(now, &mut self.host, &mut self.links))

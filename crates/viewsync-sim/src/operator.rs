@@ -252,13 +252,19 @@ impl Operator {
     fn lend_files(&self, world: &mut World, statuses: &[(usize, GroupStatus)]) {
         let is_member = |it: &GroupStatus| matches!(it.phase, Phase::Primary | Phase::Flushing);
         let members: Vec<_> = statuses.iter().filter(|(_, it)| is_member(it)).collect();
-        // Those who remember the last roster may all have left, and then no status shows it.
-        let last = world.newest_decided(self.group).map(|view| view.configuration.clone());
-        let last = last.filter(|_| world.is_on_some_disk(self.group));
+        let unadmitted = statuses.iter().filter(|(_, it)| it.needs == Some(Need::Admission));
         for server in world.servers() {
             let name = &world.names(&[server])[0];
             let noted =
                 statuses.iter().filter_map(|(_, it)| it.identity.and(it.configuration.as_deref()));
+            // Those who remember its roster may all have left, and then only the waiting shows it.
+            let has_loan = world.file(server, self.group) != Some(&self.plan);
+            let is_awaited = unadmitted.clone().any(|(_, status)| {
+                has_loan || status.waiting_for.iter().any(|wait| wait.server == *name)
+            });
+            let notes =
+                world.notes(self.group).filter(|it| is_awaited && it.configuration.lists(name));
+            let last = notes.max_by_key(|note| note.as_of).map(|note| note.configuration.clone());
             let mut rosters = noted.chain(last.as_deref());
             let needed = rosters.find(|it| it.lists(name)).filter(|_| {
                 members.len() < 2 && members.iter().all(|(member, _)| *member != server)

@@ -262,11 +262,14 @@ impl GroupOverview {
     }
 
     /// The servers that `force` must be told are gone: those that it needs or that are on the agreed
-    /// roster, if they are not taking part, and those on the fleet's roster that do not answer.
+    /// roster, if they neither take part nor stand by, and those on the fleet's roster that do not answer.
     pub fn absent(&self, fleet: &Fleet, survey: &Survey) -> BTreeSet<Name> {
         let mut absent = self.needed_to_force(survey);
         absent.extend(self.agreed.iter().flat_map(|agreed| &agreed.roster).cloned());
-        absent.retain(|server| survey.status(server, &self.group).is_none());
+        absent.retain(|server| {
+            survey.status(server, &self.group).is_none()
+                && !survey.is_bystander(server, &self.group)
+        });
         let listed = fleet.group(&self.group).into_iter().flat_map(|spec| &spec.roster);
         absent.extend(listed.filter(|it| !survey.answers.contains_key(*it)).cloned());
         absent

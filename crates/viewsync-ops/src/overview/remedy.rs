@@ -61,6 +61,7 @@ impl Case<'_> {
     /// A sentence about the servers on the roster that run without their application, if any do.
     fn not_joined(&self) -> String {
         let idle = self.group.servers.iter().filter(|it| it.role == Role::NotJoined);
+        let idle = idle.filter(|it| !self.survey.is_bystander(&it.server, &self.group.group));
         match few(idle.map(|it| &it.server), 8) {
             servers if servers.is_empty() => servers,
             servers => format!(" No application has joined it at {servers}."),
@@ -150,6 +151,12 @@ impl Case<'_> {
                         .into(),
                 ),
             }
+        } else if group.roster.iter().all(|it| survey.is_bystander(it, &group.group)) {
+            Remedy::advice(format!(
+                "Only a server of its last roster can form it anew, and their files have dropped \
+                 them. Put {} back on the roster, and reload. Move the group when it is running.",
+                few(&group.roster, 8)
+            ))
         } else {
             Remedy::advice(
                 "All its servers answer here. If this lasts, mend the links between them, and \

@@ -89,7 +89,7 @@ fn survivors(
     let absent = group.absent(client.fleet(), survey);
     for server in gone {
         ensure!(
-            survey.status(server, name).is_none(),
+            survey.status(server, name).is_none() && !survey.is_bystander(server, name),
             "{server} is not gone: it has just answered"
         );
         ensure!(absent.contains(server), "{server} is not one of the servers of {name}");

@@ -198,8 +198,8 @@ impl Cluster {
         let own_file = format!("{server}.toml");
         let file = if self.path(&own_file).exists() { &own_file } else { "fleet.toml" };
         let mut command = self.command(&format!("{args} --supervised --fleet {file}"));
-        let child = command.stdin(Stdio::piped()).stderr(log).spawn().unwrap();
-        assert!(self.running.insert(server, child).is_none());
+        command.stdin(Stdio::piped()).stderr(log);
+        assert!(self.running.insert(server, spawn_from_an_idle_thread(command)).is_none());
         eventually("the server is up", || self.get(server, "/healthz"));
     }
 
@@ -285,4 +285,18 @@ impl Drop for Cluster {
             let _ = child.wait();
         }
     }
+}
+
+/// A thread blocks signals while it starts a process. A SIGCHLD for it at that moment goes to some
+/// other test's thread, and interrupts a read that the stock client cannot resume.
+fn spawn_from_an_idle_thread(mut command: Command) -> Child {
+    let (parent, child) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        parent.send(command.spawn()).unwrap();
+        drop(command);
+        loop {
+            std::thread::park();
+        }
+    });
+    child.recv().unwrap().unwrap()
 }

@@ -102,3 +102,22 @@ fn a_group_that_only_a_retired_server_remembers_takes_force() {
     cluster.run_typing(force, "g\n").expect(0, &["anew from c, d", "may have been lost"]);
     cluster.wait_for("g", |g| members(g) == "cd");
 }
+
+#[test]
+fn a_retired_server_that_is_running_is_not_waited_for_and_cannot_be_named_as_gone() {
+    let mut cluster = Cluster::formed("abcd", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abcd")]);
+    for roster in ["bcd", "cd"] {
+        cluster.write_fleet("abcd", &[TOLD_TO_START, NO_EVICTION, &channel("g", roster)]);
+        cluster.run("reload").expect(0, &[]);
+        cluster.wait_for("g", |g| g.servers.len() == roster.len());
+    }
+    // Now only a remembers the group, and with a roster that lists b.
+    cluster.kill_together("bcd");
+    "bcd".chars().for_each(|server| cluster.wipe(server));
+    cluster.start_all("bcd");
+
+    let force = cluster.advised("g", "force g");
+    cluster.run("force g --gone b --yes").expect(1, &["b is not gone"]);
+    cluster.run_typing(force, "g\n").expect(0, &["anew from c, d", "may have been lost"]);
+    cluster.wait_for("g", |g| members(g) == "cd");
+}

@@ -113,9 +113,9 @@ impl World {
         records.any(|it| !it.disk.is_empty() || !it.lost_from_disk.is_empty())
     }
 
-    /// Whether any server has a note of the group now.
-    pub(crate) fn is_on_some_disk(&self, group: usize) -> bool {
-        self.servers.iter().any(|server| !server.seats[group].records.disk.is_empty())
+    /// The note of each server that has one.
+    pub(crate) fn notes(&self, group: usize) -> impl Iterator<Item = &Note> {
+        self.servers.iter().filter_map(move |server| server.seats[group].records.disk.last())
     }
 
     /// Whether the roster in this status has no majority of notes, which is when an order is due.
@@ -130,10 +130,11 @@ impl World {
         self.oracles[group].newest_decided.as_ref()
     }
 
-    /// The roster of that view.
+    /// The roster of that view, or of a later one that ended before anybody looked, and left a note.
     pub(crate) fn agreed_roster(&self, group: usize) -> Vec<usize> {
-        let newest = self.newest_decided(group);
-        newest.map_or_else(Vec::new, |view| self.servers_on(&view.configuration))
+        let Some(seen) = self.newest_decided(group).map(Note::of) else { return Vec::new() };
+        let later = self.notes(group).filter(|note| note.supersedes(&seen));
+        self.servers_on(&later.max_by_key(|note| note.as_of).unwrap_or(&seen).configuration)
     }
 
     /// Whether an epoch that begins with this view is the case that no protocol can rule out: its

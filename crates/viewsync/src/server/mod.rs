@@ -66,6 +66,10 @@ pub struct ServerStatus {
     /// for a note that cannot be read, which says only that the group has run.
     #[serde(default)]
     pub notes: BTreeMap<Name, Option<Note>>,
+    /// The groups that neither its file nor its note puts it in. It still answers their servers, so
+    /// they do not wait for it.
+    #[serde(default)]
+    pub bystanding: BTreeSet<Name>,
 }
 
 impl Server {
@@ -163,10 +167,11 @@ impl Server {
 
     /// How each group is doing, and whom it is waiting for.
     pub fn status(&self) -> ServerStatus {
-        let (groups, mut peers, app_states) =
+        let (groups, mut peers, app_states, bystanding) =
             self.0.hold.lock().map_or_else(Default::default, |mut state| {
                 let now = self.0.hold.now();
-                (state.node.status(now), state.node.peers(now), state.app_states())
+                let bystanding = state.node.bystanding().cloned().collect();
+                (state.node.status(now), state.node.peers(now), state.app_states(), bystanding)
             });
         for peer in peers.iter_mut().filter(|peer| !peer.connected) {
             peer.problem = self.0.network.problems.of(&peer.server).or(peer.problem.take());
@@ -178,7 +183,17 @@ impl Server {
         let server = self.0.name.clone();
         let mut notes = self.notes();
         notes.retain(|group, _| !groups.iter().any(|it| it.group == *group && it.view.is_some()));
-        ServerStatus { cluster, server, groups, peers, tls, app_states, disk_problems, notes }
+        ServerStatus {
+            cluster,
+            server,
+            groups,
+            peers,
+            tls,
+            app_states,
+            disk_problems,
+            notes,
+            bystanding,
+        }
     }
 
     /// [Leaves](Group::leave) every group, and then closes the server's sockets. Keep reading each
