@@ -23,3 +23,6 @@ first 5,000 seeds failed that check (the first was seed 46), as did the three st
 
 The first version of `old_frames_from_frozen_peers_are_no_majority` passed without the fix. It froze the peers a second into the cut; it now
 freezes them after 200 ms, before they have accused anyone.
+
+**Later.** Seed 440085 found one more way. A coordinator in a minority got a fresh answer and the last vote for a decision at the same moment. It left the minority on the strength of the old view, and installed a new one
+whose other member was dead. A majority no longer counts in the turn in which its view is decided.

@@ -282,7 +282,7 @@ impl Group {
         };
         if own.has_state_of_other_than(view.identity) {
             return false;
-        } else if own.note.is_some() && !view.configuration.lists(cx.server()) {
+        } else if self.history.identity().is_some() && !view.configuration.lists(cx.server()) {
             // It was taken off the roster while it was away.
             self.history.take_note(cx, &view);
         }
