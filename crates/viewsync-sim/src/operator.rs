@@ -176,9 +176,10 @@ impl Operator {
         let is_living = |it: &Name| world.is_alive(world.server_named(it));
         let is_apart = |other: &GroupStatus| {
             let overlaps = other.roster().iter().any(|it| known.contains(it) && is_living(it));
-            let waits_for_an_order = other.needs == Some(Need::Force);
-            other.me.as_ref().is_some_and(|me| !known.contains(&me.server))
-                || other.identity.is_some() && !overlaps && !waits_for_an_order
+            let is_outside = other.me.as_ref().is_some_and(|me| !known.contains(&me.server));
+            // One that asks for an order has found that the group is running nowhere that it knows of.
+            other.needs != Some(Need::Force)
+                && (is_outside || other.identity.is_some() && !overlaps)
         };
         let is_elsewhere = agreed != known && others.iter().any(is_apart);
         self.has_balked |= is_elsewhere;

@@ -261,6 +261,9 @@ impl Recovery {
             return self.handle_split(cx, Split([state.view.epoch, view.id.epoch]));
         }
         let is_left_behind = own.place.view.as_ref()?.id.epoch != view.id.epoch;
+        if is_left_behind && own.place.me.is_some() && !self.has_given_up() {
+            warn!(group = %cx.group(), "the group has been formed anew without this server");
+        }
         is_left_behind.then_some(Demand::GiveUp)
     }
 
