@@ -71,6 +71,7 @@ pub(crate) fn await_plan(world: &mut World, operators: &[Operator]) -> Checked {
 pub(crate) fn come_to_rest(world: &mut World, operators: &[Operator]) -> Checked {
     world.set_load(None);
     let missing = |world: &mut World| {
+        operators.iter().for_each(|operator| operator.discard_old_history(world));
         absentee(world, operators).or_else(|| unfinished(world)).or_else(|| in_flux(world))
     };
     await_that(world, "no-lost-sends", PATIENCE, missing)?;

@@ -167,7 +167,7 @@ impl Operator {
     }
 
     /// Tells a server that these dead ones are gone. It first makes sure that the group is not running
-    /// on servers which that one does not know of, and that the dead cannot come back knowing better.
+    /// on servers which that one does not know of.
     pub fn force(&mut self, world: &mut World, server: usize, gone: &[usize]) -> bool {
         let Some(status) = world.status(server, self.group) else { return false };
         let (known, agreed) = (status.roster(), world.names(&world.agreed_roster(self.group)));
@@ -183,21 +183,19 @@ impl Operator {
         };
         let is_elsewhere = agreed != known && others.iter().any(is_apart);
         self.has_balked |= is_elsewhere;
-        let taken = !is_elsewhere && world.force(server, self.group, gone);
-        if taken && agreed != known {
-            let dead: Vec<_> = world.servers().filter(|it| !world.is_alive(*it)).collect();
-            dead.into_iter().for_each(|it| world.scrap_disk(it, self.group));
-        }
-        taken
+        !is_elsewhere && world.force(server, self.group, gone)
+    }
+
+    fn statuses(&self, world: &mut World) -> Vec<(usize, GroupStatus)> {
+        let running: Vec<_> = world.servers().filter(|it| world.is_running(*it)).collect();
+        running.into_iter().filter_map(|it| Some((it, world.status(it, self.group)?))).collect()
     }
 
     /// Does what `status` would tell it to. All the servers that it has not given up on are healed.
     pub fn look_in(&mut self, world: &mut World) {
-        let running: Vec<_> = world.servers().filter(|it| world.is_running(*it)).collect();
-        let statuses = running.iter().filter_map(|&it| Some((it, world.status(it, self.group)?)));
-        let statuses: Vec<_> = statuses.collect();
+        self.discard_old_history(world);
+        let statuses = self.statuses(world);
         self.lend_files(world, &statuses);
-        self.wipe_leftovers(world, &statuses);
         for (server, status) in &statuses {
             let waits = status.waiting_for.iter().map(|wait| world.server_named(&wait.server));
             // With no note anywhere, there is no roster to lend to a server that takes no part.
@@ -228,20 +226,18 @@ impl Operator {
         }
     }
 
-    /// A group that was forced back from nothing is a new one. Servers that remember the old one and
-    /// cannot follow it, or stand in its way, have their data directories emptied.
-    fn wipe_leftovers(&self, world: &mut World, statuses: &[(usize, GroupStatus)]) {
-        let Some(live) = world.newest_decided(self.group).cloned() else { return };
+    /// A group that was forced back from nothing is a new one. If a server says that the two histories
+    /// have met, those that remember the old one have their data directories emptied.
+    pub fn discard_old_history(&self, world: &mut World) {
+        let statuses = self.statuses(world);
+        let Some(live) = world.newest_decided(self.group).map(|view| view.identity) else { return };
         let must_choose = statuses.iter().any(|(_, it)| {
             it.needs == Some(Need::Choice)
                 || it.waiting_for.iter().any(|it| it.why == Why::Diverged)
         });
-        let is_running = statuses.iter().any(|(_, it)| it.phase == Phase::Primary);
-        for (server, status) in statuses {
+        for (server, status) in statuses.iter().filter(|_| must_choose) {
             let identity = status.identity.or(status.view.as_ref().map(|view| view.identity));
-            let is_foreign = status.configuration.is_some() && identity != Some(live.identity);
-            let is_off_roster = !world.servers_on(&live.configuration).contains(server);
-            if is_foreign && (must_choose || is_running && is_off_roster) {
+            if status.configuration.is_some() && identity != Some(live) {
                 world.abandon(*server, self.group);
                 world.scrap_disk(*server, self.group);
                 world.join(*server, self.group);
@@ -250,31 +246,28 @@ impl Operator {
     }
 
     /// A server that is still on the roster takes no part if it has lost its disk and its file no
-    /// longer lists it. If the group cannot do without it, it gets the old file until it is a member.
+    /// longer lists it. If a status names it as the obstacle, it gets an old file until it is a member.
     fn lend_files(&self, world: &mut World, statuses: &[(usize, GroupStatus)]) {
         let is_member = |it: &GroupStatus| matches!(it.phase, Phase::Primary | Phase::Flushing);
         let members: Vec<_> = statuses.iter().filter(|(_, it)| is_member(it)).collect();
-        let unadmitted = statuses.iter().filter(|(_, it)| it.needs == Some(Need::Admission));
         for server in world.servers() {
             let name = &world.names(&[server])[0];
-            let noted =
-                statuses.iter().filter_map(|(_, it)| it.identity.and(it.configuration.as_deref()));
-            // Those who remember its roster may all have left, and then only the waiting shows it.
             let has_loan = world.file(server, self.group) != Some(&self.plan);
-            let is_awaited = unadmitted.clone().any(|(_, status)| {
-                has_loan || status.waiting_for.iter().any(|wait| wait.server == *name)
+            let is_awaited = statuses.iter().any(|(_, status)| {
+                let mut waits = status.move_waits_for.iter().filter(|it| it.why == Why::NotJoined);
+                let is_unadmitted = status.needs == Some(Need::Admission);
+                waits.any(|wait| wait.server == *name)
+                    || is_unadmitted
+                        && (has_loan || status.waiting_for.iter().any(|it| it.server == *name))
             });
-            let notes =
-                world.notes(self.group).filter(|it| is_awaited && it.configuration.lists(name));
-            let last = notes.max_by_key(|note| note.as_of).map(|note| note.configuration.clone());
-            let mut rosters = noted.chain(last.as_deref());
-            let needed = rosters.find(|it| it.lists(name)).filter(|_| {
-                members.len() < 2 && members.iter().all(|(member, _)| *member != server)
-            });
-            let is_out = world.app(server, self.group).is_none()
-                || world.file(server, self.group) != Some(&self.plan);
-            let lent = needed.filter(|_| is_out && !self.plan.lists(name));
-            world.set_file(server, self.group, Some(lent.unwrap_or(&self.plan).clone()));
+            let is_out = has_loan || world.app(server, self.group).is_none();
+            let is_done = members.len() > 1 || members.iter().any(|(it, _)| *it == server);
+            let notes = world.notes(self.group).filter(|note| note.configuration.lists(name));
+            let old_file =
+                notes.max_by_key(|note| note.as_of).map(|it| (*it.configuration).clone());
+            let lent =
+                old_file.filter(|_| is_awaited && is_out && !is_done && !self.plan.lists(name));
+            world.set_file(server, self.group, Some(lent.unwrap_or_else(|| self.plan.clone())));
         }
     }
 }

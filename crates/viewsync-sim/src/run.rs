@@ -66,8 +66,11 @@ pub fn run(seed: u64, options: Options) -> Report {
         let detail = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic").into();
         Err(Violation { promise: "no-crash", detail })
     });
-    let is_excused =
-        |it: &Violation| world.has_forgotten_a_roster() && ABOUT_EPOCHS.contains(&it.promise);
+    let is_excused = |it: &Violation| {
+        let mut epochs = world.epochs_founded_in_ignorance();
+        ABOUT_EPOCHS.contains(&it.promise)
+            && epochs.any(|epoch| it.detail.contains(&epoch.to_string()))
+    };
     let (excused, violation) = match result.clone().err() {
         Some(violation) if is_excused(&violation) => (true, None),
         violation => (false, violation),

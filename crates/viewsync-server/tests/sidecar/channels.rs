@@ -52,6 +52,7 @@ fn a_reload_adds_a_channel_and_leaves_it_only_if_it_becomes_an_ordinary_group() 
         viewsync_resp::Value::Array(_) => None,
         error => Some(error),
     });
-    assert_error(error, "NO");
+    let is_gone = matches!(&error, viewsync_resp::Value::Error(it) if it.starts_with("NOGROUP"));
+    assert_error(error, if is_gone { "NOGROUP" } else { "NOTJOINED" });
     assert_error(client.call("NEXT news"), "NOTJOINED");
 }

@@ -92,8 +92,11 @@ impl Oracle {
         }
 
         // A server that has been taken off the roster is not asked.
-        let roster = &self.views[&new].view.configuration;
-        let on_roster = census.iter().filter(|presence| roster.lists(&presence.server));
+        let (roster, before) =
+            (&self.views[&new].view.configuration, self.agreed_before.get(&new.epoch));
+        let is_listed =
+            |server| roster.lists(server) || before.is_some_and(|it| it.contains(server));
+        let on_roster = census.iter().filter(|presence| is_listed(&presence.server));
         let holders = on_roster.filter_map(|presence| presence.state_from);
         let holders = holders.filter(|id| id.epoch != new.epoch);
         let Some(best) = holders.max_by_key(|id| (self.epoch_index(id.epoch), id.number)) else {

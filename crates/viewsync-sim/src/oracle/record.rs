@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use viewsync_proto::{Epoch, Member, Origin, Outcome, View, ViewId};
+use viewsync_proto::{Epoch, Member, Name, Origin, Outcome, View, ViewId};
 
 use crate::state::{MessageId, State};
 
@@ -14,8 +14,10 @@ pub(crate) struct Oracle {
     pub decided: BTreeMap<ViewId, View>,
     /// The one of those that was installed last, stragglers aside.
     pub newest_decided: Option<View>,
-    /// An epoch has begun among servers whose disks and files had both lost a later roster.
-    pub founded_in_ignorance: bool,
+    /// Epochs that began among servers whose disks and files had both lost a later roster.
+    pub founded_in_ignorance: Vec<Epoch>,
+    /// For each epoch, the newest roster from before it.
+    pub agreed_before: BTreeMap<Epoch, Vec<Name>>,
     /// In the order in which applications first heard of them.
     pub(super) epochs: Vec<EpochRecord>,
     pub(super) stays: Vec<Stay>,
@@ -75,7 +77,8 @@ impl Oracle {
         Oracle {
             starts_by_itself,
             newest_decided: None,
-            founded_in_ignorance: false,
+            founded_in_ignorance: Vec::new(),
+            agreed_before: BTreeMap::new(),
             views: BTreeMap::new(),
             decided: BTreeMap::new(),
             epochs: Vec::new(),

@@ -13,18 +13,18 @@ impl Oracle {
     pub fn decided(&mut self, view: View) -> Checked {
         let stray = view.members.iter().find(|member| !view.configuration.lists(&member.server));
         require!(stray.is_none(), "on-roster", "{stray:?} is in {} and not on its roster", view.id);
-        let follows = |newest: &View| match newest.id.epoch == view.id.epoch {
-            true => newest.id < view.id,
-            // A founder that is alone may pass its first view before anybody has looked.
-            false => self.decided.keys().all(|id| id.epoch != view.id.epoch),
-        };
-        if !self.decided.contains_key(&view.id) && self.newest_decided.as_ref().is_none_or(follows)
-        {
+        let follows = |newest: &View| newest.id.epoch == view.id.epoch && newest.id < view.id;
+        if self.is_of_a_new_epoch(&view) || self.newest_decided.as_ref().is_some_and(follows) {
             self.newest_decided = Some(view.clone());
         }
         let first = self.decided.entry(view.id).or_insert_with(|| view.clone());
         require!(*first == view, "single-successor", "both {first:?} and {view:?} were decided");
         Ok(())
+    }
+
+    /// It need not be the first view: a founder that is alone may pass that before anybody has looked.
+    pub fn is_of_a_new_epoch(&self, view: &View) -> bool {
+        self.decided.keys().all(|id| id.epoch != view.id.epoch)
     }
 
     /// An application with this state was handed a view. `stay` is the one it was in, if any.

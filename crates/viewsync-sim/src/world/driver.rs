@@ -171,9 +171,12 @@ impl World {
             for group in self.groups() {
                 let view = self.status(server, group).and_then(|status| status.view);
                 let Some(view) = view else { continue };
-                if view.id.number == 1 && !self.oracles[group].decided.contains_key(&view.id) {
-                    self.oracles[group].founded_in_ignorance |=
-                        self.is_founded_in_ignorance(group, &view);
+                if self.oracles[group].is_of_a_new_epoch(&view) {
+                    let before = self.names(&self.agreed_roster(group));
+                    self.oracles[group].agreed_before.insert(view.id.epoch, before);
+                    if self.is_founded_in_ignorance(group, &view) {
+                        self.oracles[group].founded_in_ignorance.push(view.id.epoch);
+                    }
                 }
                 self.oracles[group].decided(view)?;
             }

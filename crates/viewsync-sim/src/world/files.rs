@@ -1,6 +1,6 @@
 //! Each server's fleet file and its note on disk: the two records of a roster that outlive a process.
 
-use viewsync_proto::{Configuration, GroupStatus, Name, Note, View};
+use viewsync_proto::{Configuration, Epoch, GroupStatus, Name, Note, View};
 
 use super::state::{World, name};
 use crate::disk::Disk;
@@ -11,10 +11,7 @@ pub(super) struct Records {
     pub file: Option<Configuration>,
     /// Every note that it has written and not lost, oldest first.
     pub disk: Vec<Note>,
-    /// Servers that a lost note listed.
-    lost_from_disk: Vec<Name>,
-    /// Servers that an earlier file listed, and the file after it did not.
-    dropped_from_file: Vec<Name>,
+    has_lost_notes: bool,
 }
 
 impl Records {
@@ -23,8 +20,7 @@ impl Records {
     }
 
     pub fn restore(&mut self, disk: Disk) {
-        let lost = self.disk.drain(disk.keeps(self.disk.len())..);
-        self.lost_from_disk.extend(lost.flat_map(|note| note.configuration.roster.clone()));
+        self.has_lost_notes |= self.disk.drain(disk.keeps(self.disk.len())..).count() > 0;
     }
 
     /// Whether the server would join the group.
@@ -62,10 +58,7 @@ impl World {
             return;
         }
         self.announce(server, format_args!("has for g{group} the file {file:?}"));
-        let records = &mut self.servers[server].seats[group].records;
-        let old = std::mem::replace(&mut records.file, file).into_iter().flat_map(|it| it.roster);
-        let dropped = old.filter(|it| records.file.as_ref().is_none_or(|file| !file.lists(it)));
-        records.dropped_from_file.extend(dropped);
+        self.servers[server].seats[group].records.file = file;
         self.reload(server, group);
     }
 
@@ -110,7 +103,7 @@ impl World {
     /// Whether any server has ever had a note of the group.
     pub(crate) fn has_run(&self, group: usize) -> bool {
         let mut records = self.servers.iter().map(|server| &server.seats[group].records);
-        records.any(|it| !it.disk.is_empty() || !it.lost_from_disk.is_empty())
+        records.any(|it| !it.disk.is_empty() || it.has_lost_notes)
     }
 
     /// The note of each server that has one.
@@ -118,11 +111,15 @@ impl World {
         self.servers.iter().filter_map(move |server| server.seats[group].records.disk.last())
     }
 
-    /// Whether the roster in this status has no majority of notes, which is when an order is due.
+    /// Whether the roster in this status, or in the newest note, has no majority of notes, which is when an order is due.
     pub(crate) fn is_mostly_forgotten(&self, group: usize, status: &GroupStatus) -> bool {
-        let seats =
-            status.roster().iter().map(|it| &self.servers[self.server_named(it)].seats[group]);
-        2 * seats.filter(|seat| !seat.records.disk.is_empty()).count() <= status.roster().len()
+        let newest = self.notes(group).max_by_key(|note| note.as_of);
+        let is_forgotten = |roster: &[Name]| {
+            let seats = roster.iter().map(|it| &self.servers[self.server_named(it)].seats[group]);
+            2 * seats.filter(|seat| !seat.records.disk.is_empty()).count() <= roster.len()
+        };
+        is_forgotten(status.roster())
+            || newest.is_some_and(|it| is_forgotten(&it.configuration.roster))
     }
 
     /// The newest view that any server has installed.
@@ -133,29 +130,30 @@ impl World {
     /// The roster of that view, or of a later one that ended before anybody looked, and left a note.
     pub(crate) fn agreed_roster(&self, group: usize) -> Vec<usize> {
         let Some(seen) = self.newest_decided(group).map(Note::of) else { return Vec::new() };
-        let later = self.notes(group).filter(|note| note.supersedes(&seen));
+        let later = self
+            .notes(group)
+            .filter(|it| it.as_of.epoch == seen.as_of.epoch && it.supersedes(&seen));
         self.servers_on(&later.max_by_key(|note| note.as_of).unwrap_or(&seen).configuration)
     }
 
-    /// Whether an epoch that begins with this view is the case that no protocol can rule out: its
-    /// servers have lost a later roster both from their disks and from their files.
+    /// Whether a new epoch with this view is the case that no protocol can rule out: its servers have
+    /// lost the newest roster both from their disks and from their files, and leave out one of it.
     pub(super) fn is_founded_in_ignorance(&self, group: usize, first: &View) -> bool {
+        let later = self.names(&self.agreed_roster(group));
+        let left_out: Vec<_> = later.iter().filter(|it| !first.configuration.lists(it)).collect();
         let founders = self.servers_on(&first.configuration);
         let records = || founders.iter().map(|&it| &self.servers[it].seats[group].records);
-        let was_agreed = |server: &&Name| {
-            !first.configuration.lists(server)
-                && self.decided(group).any(|view| view.configuration.lists(server))
+        let has_note = |it: &Records| {
+            let before = it.disk.iter().rfind(|note| note.as_of.epoch != first.id.epoch);
+            before.is_some_and(|note| note.configuration.roster == later)
         };
-        let is_unnamed =
-            |it: &Records, server| it.file.as_ref().is_none_or(|file| !file.lists(server));
-        records().flat_map(|it| &it.lost_from_disk).any(|it| was_agreed(&it))
-            && records().any(|it| {
-                it.dropped_from_file.iter().filter(was_agreed).any(|server| is_unnamed(it, server))
-            })
+        let files = records().filter_map(|it| it.file.as_ref());
+        let naming = files.filter(|file| left_out.iter().any(|it| file.lists(it))).count();
+        !left_out.is_empty() && !records().any(has_note) && naming < founders.len().min(2)
     }
 
-    /// Whether some epoch of this run began in that way.
-    pub(crate) fn has_forgotten_a_roster(&self) -> bool {
-        self.oracles.iter().any(|oracle| oracle.founded_in_ignorance)
+    /// The epochs of this run that began in that way.
+    pub(crate) fn epochs_founded_in_ignorance(&self) -> impl Iterator<Item = &Epoch> {
+        self.oracles.iter().flat_map(|oracle| &oracle.founded_in_ignorance)
     }
 }

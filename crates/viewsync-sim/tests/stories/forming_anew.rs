@@ -113,6 +113,29 @@ fn a_founder_that_slept_between_its_rounds_founds_nothing() {
 }
 
 #[test]
+fn a_founder_that_slept_while_the_others_were_wiped_and_forced_founds_nothing_and_says_so() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    [a, b].into_iter().for_each(|server| stage.restart(server, Disk::Empty));
+    stage.until_it(c, "began to canvass for a new epoch");
+    stage.pause(c, true);
+    stage.wait(SECOND);
+
+    [a, b].into_iter().for_each(|server| stage.restart(server, Disk::Empty));
+    stage.wait(SECOND);
+    assert!(stage.force(a, 0, &[c]));
+    stage.until_view_of(&[a, b]);
+    let epoch = stage.view().id.epoch;
+
+    // The forced group has another identity, and the sleeper has the only copy of the old state.
+    stage.resume(c);
+    let must_choose =
+        |stage: &mut Stage, it| stage.status(it, 0).unwrap().needs == Some(Need::Choice);
+    stage.wait(5 * SECOND);
+    assert!([a, b, c].into_iter().all(|server| must_choose(&mut stage, server)));
+    assert_eq!(stage.view().id.epoch, epoch);
+}
+
+#[test]
 fn members_that_accepted_a_successor_cannot_swear_that_their_view_was_the_last() {
     let (mut stage, [a, b, c, d]) = Stage::of();
     stage.isolate(d);

@@ -69,5 +69,6 @@ fn a_stuck_member_gives_up_its_place_before_views_fill_its_budget() {
     let restarts = (0..BUDGET_BYTES / 600).take_while(is_kept).count();
     assert!((100..BUDGET_BYTES / 600).contains(&restarts), "{restarts} restarts");
     assert_eq!(stage.status(a, 0).unwrap().me, None);
+    (restarts..BUDGET_BYTES / 600).for_each(|_| assert!(comes_back(&mut stage, d)));
     recovers(&mut stage, &everyone);
 }

@@ -149,11 +149,11 @@ async fn a_reload_that_needs_a_restart_is_refused_whole() {
         (fleet().listen("a", "127.0.0.1:1"), "listens on"),
     ] {
         let error = cluster.server("a").reload(changed.build().unwrap()).unwrap_err();
-        assert!(
-            matches!(error, Error::NeedsRestart(_) | Error::TlsNeedsRestarts)
-                && error.to_string().contains(key),
-            "{error}"
-        );
+        let is_right_kind = match key {
+            "[tls]" => matches!(error, Error::TlsNeedsRestarts),
+            _ => matches!(error, Error::NeedsRestart(_)),
+        };
+        assert!(is_right_kind && error.to_string().contains(key), "{error}");
         assert_eq!(*cluster.server("a").fleet(), cluster.fleet_of("a"));
     }
     a.send_stable(0..1, 8).await;

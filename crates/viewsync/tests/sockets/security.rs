@@ -14,7 +14,7 @@ use viewsync::tls::tokio_rustls::{TlsAcceptor, TlsConnector};
 use viewsync::tls::{self, Authority};
 use viewsync::{Error, Fleet, Server};
 
-use crate::bad_input::{hello, is_hung_up_on};
+use crate::bad_input::{VERSION, hello, is_hung_up_on};
 use crate::harness::*;
 
 const ALL: [&str; 3] = ["a", "b", "c"];
@@ -65,7 +65,7 @@ fn posing_as_c(dir: &Path) -> Arc<ClientConfig> {
 async fn claim_to_be_c(address: SocketAddr, config: Arc<ClientConfig>) -> std::io::Result<()> {
     let stream = TcpStream::connect(address).await?;
     let mut stream = TlsConnector::from(config).connect(address.ip().into(), stream).await?;
-    stream.write_all(&hello(1, "c")).await?;
+    stream.write_all(&hello(VERSION, "c")).await?;
     stream.read_to_end(&mut Vec::new()).await.map(drop)
 }
 
@@ -119,7 +119,7 @@ async fn only_a_servers_own_certificate_lets_a_caller_speak_as_it() {
         for target in ["a", "b"] {
             // A caller that is believed is never hung up on.
             let _ = soon(claim_to_be_c(cluster.address(target), config.clone())).await;
-            is_hung_up_on(cluster.address(target), &hello(1, "c")).await;
+            is_hung_up_on(cluster.address(target), &hello(VERSION, "c")).await;
         }
         cluster.heal();
         a.send_stable(0..1, 8).await;
@@ -128,10 +128,11 @@ async fn only_a_servers_own_certificate_lets_a_caller_speak_as_it() {
 
     // The same claim with the right certificate is believed, so the checks above can fail.
     cluster.cut_off("c");
-    for target in ["a", "b"] {
-        tokio::spawn(claim_to_be_c(cluster.address(target), posing_as_c(&cluster.path("certs"))));
-    }
+    let claims = ["a", "b"].map(|target| {
+        tokio::spawn(claim_to_be_c(cluster.address(target), posing_as_c(&cluster.path("certs"))))
+    });
     a.view_of(&["a", "b"]).await;
+    assert!(!claims.iter().any(|claim| claim.is_finished()), "a rightful claim was hung up on");
 }
 
 #[tokio::test]

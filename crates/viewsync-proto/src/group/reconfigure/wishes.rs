@@ -116,11 +116,13 @@ impl Wishes {
         let dissenting = members.filter(|(_, wish)| wish.as_ref() != Some(target));
         let dissenting = dissenting.map(|(member, _)| &member.server);
         let absent = target.roster.iter().filter(|it| self.view.rank_of_server(it).is_none());
-        match self.is_moving() {
-            true => absent.map(wait(Why::NotJoined)).collect(),
-            false => (dissenting.map(wait(Why::FileDiffers)))
-                .chain(absent.map(wait(Why::NotJoined)))
-                .collect(),
+        if self.is_moving() {
+            return absent.map(wait(Why::NotJoined)).collect();
+        } else if let [alone] = &self.view.members[..] {
+            // It takes two to approve a change, so another server of the present roster must join.
+            let others = self.view.configuration.roster.iter().filter(|it| **it != alone.server);
+            return others.map(wait(Why::NotJoined)).collect();
         }
+        dissenting.map(wait(Why::FileDiffers)).chain(absent.map(wait(Why::NotJoined))).collect()
     }
 }

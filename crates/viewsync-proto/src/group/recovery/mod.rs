@@ -301,6 +301,15 @@ impl Recovery {
 
     /// Whom this server waits for before there can be a primary that it is in, and what else it needs.
     pub fn obstacles(&self, cx: &Context, own: &Standing) -> (Vec<Wait>, Option<Need>) {
+        // It is wanted in a group that was forced as if its state did not exist, and will not give that up.
+        if let Some(view) = self.live_primary()
+            && own.has_state_of_other_than(view.identity)
+            && own.wanted.as_ref().is_some_and(|wanted| wanted.lists(cx.server()))
+        {
+            let rivals = view.members.iter().map(|member| member.server.clone());
+            let waits = rivals.map(|server| Wait { server, why: Why::Diverged });
+            return (waits.collect(), Some(Need::Choice));
+        }
         let (mut waits, need) = match self.finding(cx, own, &Standings::new()) {
             Finding::Wait(waits, need) => (waits, need),
             Finding::Found(_) => Default::default(),
