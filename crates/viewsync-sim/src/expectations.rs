@@ -1,6 +1,6 @@
 //! What must come true in the end. Each function names what is still missing, if anything is.
 
-use viewsync_proto::{Outcome, Phase, View};
+use viewsync_proto::{Need, Outcome, Phase, View};
 
 use crate::agenda::{MS, Micros, SECOND};
 use crate::marks::{server_name, tell};
@@ -126,7 +126,15 @@ fn in_flux(world: &mut World) -> Option<String> {
         let status = world.status(server, group)?;
         let current = status.view.as_ref() == world.latest_view(group).map(|view| &**view);
         let settled = current && status.phase == Phase::Primary;
-        (!settled)
+        // The group does not know a retired server whose note is of an earlier identity, and cannot
+        // tell it to leave. That server must know that it is out.
+        let is_forgotten = status.needs == Some(Need::Admission)
+            && status.wanted.as_ref().is_some_and(|it| !it.lists(&world.names(&[server])[0]))
+            && status
+                .identity
+                .zip(world.latest_view(group))
+                .is_some_and(|(it, view)| it != view.identity);
+        (!settled && !is_forgotten)
             .then(|| format!("{} is still {:?} in g{group}", server_name(server), status.phase))
     })
 }

@@ -153,7 +153,8 @@ fn leads<'a>(own: &Standing, theirs: &'a Standing) -> impl Iterator<Item = &'a N
     let noted = (theirs.note.as_ref())
         .filter(|note| own.note.as_ref().is_none_or(|own| !own.supersedes(note)))
         .map(|note| &note.configuration);
-    let live = theirs.place.view.as_ref().filter(|_| theirs.place.primary);
+    // A first view that no application has heard of has left no note.
+    let live = theirs.place.view.as_ref().filter(|_| theirs.place.primary || theirs.note.is_none());
     let rosters = [noted, live.map(|view| &view.configuration), theirs.wanted.as_ref()];
     rosters.into_iter().flatten().flat_map(|it| &it.roster).chain(&theirs.informant)
 }
