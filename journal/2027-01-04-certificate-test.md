@@ -13,3 +13,8 @@ names the certificate's server taken out, the test passed 6 runs of 6.
 **The options.** Repeating the last claim until it wins the race would have cured the failures and left the first half blind. Instead the real `c` is now cut off
 during each claim, with an eviction timeout too long to matter. A caller that is believed then stays believed, and is not hung up on. The new test passed 300 runs
 of 300 under the same load, and failed 6 of 6 with that check taken out.
+
+**Later.** The wire version went to 2, and this test went on sending 1, so every claim was refused for its version and the test could not fail. An independent review found that. It now uses the current version, and demands that
+the rightful claims stay connected.
+
+The tests of the operator's commands also failed once on a busy machine, with `EINTR` in a stock Redis client. They now start servers from an idle thread, as the cache's tests do (d0cd38a).
