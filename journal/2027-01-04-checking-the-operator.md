@@ -37,6 +37,7 @@ Only in the operated fleets, `bounded` allows the overshoot for all eight server
 | 9 | `reload` exited with 0 while an undone move was still being reversed |
 | 10 | A retired server with a note of a group's former identity was never ready |
 | 11 | After the fix for 5, `status` still said that a wiped group waited for a retired server that was running, and offered only to name it as gone |
+| 11 | `status` and `force` still treated a retired server that was running as absent |
 
 None of these sold a seat twice.
 
@@ -50,3 +51,16 @@ None of these sold a seat twice.
   now runs the operated fleets after the others, which have the machine as they had it before.
 
 The new judges fail on doctored records, but have not been tried on servers with planted mistakes. Nor have `stall` and `frozen_peers` been run against the build that had those faults.
+
+## The first full run
+
+At 9d0eeae, with seed 104668362, no judge of safety was broken in 7,328 faults, and no seat was sold twice. Four judges failed, in three episodes. None has been traced to its cause or mended.
+
+| judges | what happened |
+| --- | --- |
+| `probes`, `exit-codes` | An edit that took s07 off a roster was undone 0.2 s later. The move back then waited for a minute, because no application had joined the group at s07. |
+| `cache-keeps-going` | While s01 was harmed, the cache at s05 held 357 requests, some for over 9 s, until it was killed. |
+| `slow-links` | In two groups, a link with a delay of 0.8 s still held sends up after 5 s, and neither end was dropped. The machine was heavily loaded. |
+
+An independent review also found these parts of the check wider than they need be, and they are not narrowed yet. A mistakenly forced group is exempt from `new-epochs`, `barriers` and the audit for the whole run, and from
+`halted-until-resumed` on both sides. And the short form was split into two batches without replaying seed 1215173969, which had failed in one.

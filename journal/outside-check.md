@@ -46,6 +46,7 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | 697a465 | 507238362 | short, on two cores, after the fix for finding 7, 4 minutes | 147 | held |
 | 697a465 | 3021661840 | `cache-small` and `cache-operated`, 4 minutes | 186 | held |
 | e623346 | 27498392 | the two operated fleets, after fixes for findings 5, 6, 8, 9 and 10, 3 minutes | 98 | held |
+| 9d0eeae | 104668362 | full, 30 minutes, while the simulator had 14 of the 32 cores | 7,328 | **failed**: three hangs, and no wrong answer. [They are open](2027-01-04-checking-the-operator.md#the-first-full-run) |
 | e623346 | 1417214603 | the same, 3 minutes | 91 | held |
 | e623346 | 1790785631 | the same, 4 minutes | 93 | **failed**: finding 11 |
 
