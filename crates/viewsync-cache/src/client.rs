@@ -52,7 +52,7 @@ impl Session for Client {
             ("peer", [question]) if self.is_server => self.answer_peer(question),
             ("peer", _) => Value::error("NOPERM PEER is for the cache's own servers").into(),
             ("peerauth", [name, key]) => self.authenticate_server(name, key).await.into(),
-            ("peerhash", [name]) => Value::bulk(self.cache.dialback.hash_for(name)).into(),
+            ("peerhash", [name]) => Value::bulk(self.cache.peers.dialback.hash_for(name)).into(),
             ("info", _) => Value::bulk(self.cache.info()).into(),
             ("config", [verb, names @ ..]) => config(verb, names).into(),
             ("resume", [group, token @ ..]) => self.resume(group, token.first()).await.into(),
@@ -99,7 +99,7 @@ impl Client {
     }
 
     async fn authenticate_server(&mut self, name: &[u8], key: &[u8]) -> Value {
-        let verified = self.cache.dialback.verify(name, key).await;
+        let verified = self.cache.peers.dialback.verify(name, key).await;
         self.is_server |= verified.is_ok();
         verified.map_or_else(|error| Value::error(format!("NOPERM {error}")), |()| Value::OK)
     }

@@ -1,8 +1,8 @@
 //! How a server on the client port is told from a client, with no secret to configure.
 //!
 //! A server is whoever listens at its `client` address, with the certificate for that host if the
-//! fleet has TLS. The address is from this server's fleet file, or from that of a server which it
-//! lists. So a caller presents a key that it made up (`PEERAUTH`), and the callee dials the named
+//! fleet has TLS. The address is from this server's fleet file, or from a lookup at a server
+//! that it knows. So a caller presents a key that it made up (`PEERAUTH`), and the callee dials the named
 //! server's address to ask for the hash of that key (`PEERHASH`). Anybody may know the hash, which is
 //! remembered, so that later connections need no call back.
 
@@ -16,12 +16,12 @@ use ring::{hmac, rand};
 use viewsync::{Name, Server};
 use viewsync_resp::Value;
 
-use crate::atlas::Atlas;
 use crate::peer_socket::{self, Socket};
 
 pub struct Dialback {
     server: Server,
-    atlas: Arc<Atlas>,
+    /// The `client` addresses that [lookups](crate::lookup) have brought.
+    learnt: Mutex<HashMap<Name, String>>,
     /// Lives as long as this process. Each peer is shown another key, so it cannot pose as us.
     secret: hmac::Key,
     callers: Mutex<HashMap<Name, Arc<Caller>>>,
@@ -37,10 +37,20 @@ struct Caller {
 }
 
 impl Dialback {
-    pub fn new(server: Server, atlas: Arc<Atlas>) -> Dialback {
+    pub fn new(server: Server) -> Dialback {
         let secret = hmac::Key::generate(hmac::HMAC_SHA256, &rand::SystemRandom::new());
         let secret = secret.expect("the operating system has randomness");
-        Dialback { server, atlas, secret, callers: Mutex::default() }
+        Dialback { server, learnt: Mutex::default(), secret, callers: Mutex::default() }
+    }
+
+    /// A server's `client` address. The fleet file counts for more than what other servers have said.
+    pub fn address_of(&self, peer: &Name) -> Option<String> {
+        let listed = self.server.fleet().server(peer).and_then(|spec| spec.client.clone());
+        listed.or_else(|| self.learnt.lock().unwrap().get(peer).cloned())
+    }
+
+    pub fn learn_address(&self, peer: Name, address: String) {
+        self.learnt.lock().unwrap().insert(peer, address);
     }
 
     /// Connects to a peer as this server. The round trip also shows that the peer is there, before a
@@ -49,7 +59,7 @@ impl Dialback {
         let key = hmac::sign(&self.secret, peer.as_bytes());
         let claim = [b"PEERAUTH", self.server.name().as_bytes(), key.as_ref()];
         let fleet = self.server.fleet();
-        let address = self.atlas.addresses(&fleet).remove(peer).context("no `client` address")?;
+        let address = self.address_of(peer).context("no `client` address")?;
         Ok(peer_socket::open(&fleet, &address, &claim).await?.0)
     }
 
@@ -61,8 +71,8 @@ impl Dialback {
     /// Succeeds if `key` is what the server of this name presents to this one.
     pub async fn verify(&self, name: &[u8], key: &[u8]) -> anyhow::Result<()> {
         let (fleet, claimed_at, hash) = (self.server.fleet(), Instant::now(), hash_of(key));
-        let addresses = self.atlas.addresses(&fleet);
-        let listed = str::from_utf8(name).ok().and_then(|name| addresses.get_key_value(name));
+        let name = str::from_utf8(name).ok().and_then(|name| name.parse::<Name>().ok());
+        let listed = name.and_then(|name| self.address_of(&name).map(|address| (name, address)));
         let (name, address) = listed.context("this server's fleet file has no such server")?;
         let caller = self.callers.lock().unwrap().entry(name.clone()).or_default().clone();
         let is_proved = || *caller.hash.lock().unwrap() == hash;
@@ -74,7 +84,7 @@ impl Dialback {
         if !is_proved() && called_at.is_none_or(|at| at <= claimed_at) {
             let began = Instant::now();
             let question = [b"PEERHASH", self.server.name().as_bytes()];
-            let answered = peer_socket::open(&fleet, address, &question).await;
+            let answered = peer_socket::open(&fleet, &address, &question).await;
             *called_at = Some(began);
             let (_, answer) = answered.context("its `client` address cannot be called back")?;
             let Value::Bulk(theirs) = answer else {

@@ -4,11 +4,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 use viewsync::{Fleet, Name};
 
-use crate::atlas::Sighting;
 use crate::layout::{GroupSettings, Share};
 use crate::op::{Reply, error};
 use crate::pipeline::Traffic;
@@ -20,48 +18,49 @@ use crate::wire::Request;
 /// One for each kind of [`Traffic`]. What clients may have in flight bounds them.
 type Queues = [mpsc::UnboundedSender<Job>; 2];
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Directory {
     /// Every group that this process has heard of.
     groups: BTreeMap<Name, (Arc<Shard>, Queues)>,
-    /// Those of open groups first.
-    shares: Vec<(Share, Queues)>,
-    /// Whether the fleet file has been taken into account.
-    is_complete: bool,
+    /// A key goes to the first whose share has it.
+    places: Vec<Place>,
+}
+
+#[derive(Clone)]
+pub struct Place {
+    share: Share,
+    pub shard: Arc<Shard>,
+    queues: Queues,
+    /// The group has been seen with this share, and is in the fleet file.
+    pub is_certain: bool,
 }
 
 impl Directory {
-    /// `start` makes the shard of a group that is new to this process.
-    pub fn updated(
-        &self,
-        known: BTreeMap<Name, Sighting>,
-        fleet: Option<&Fleet>,
-        mut start: impl FnMut(Name) -> Arc<Shard>,
-    ) -> anyhow::Result<Directory> {
-        let (open, closed): (Vec<_>, _) = known.into_iter().partition(|it| it.1.holding.is_open);
-        let (mut groups, mut shares) = (self.groups.clone(), Vec::new());
-        let mut queues_of = |group: &Name| {
-            let entry = groups.entry(group.clone());
-            entry.or_insert_with(|| with_queues(start(group.clone()))).1.clone()
-        };
-        shares.extend(open.into_iter().map(|(group, it)| (it.holding.share, queues_of(&group))));
-        for spec in fleet.iter().flat_map(|fleet| fleet.groups()) {
-            shares.push((GroupSettings::wanted(spec)?.share, queues_of(&spec.name)));
-        }
-        for (group, sighting) in closed {
-            let queues = queues_of(&group);
-            shares.extend(fleet.map(|_| (sighting.holding.share, queues)));
-        }
-        Ok(Directory { groups, shares, is_complete: fleet.is_some() })
+    /// `start` makes the shard, if the group is new to this process.
+    pub fn add(&mut self, group: &Name, start: impl FnOnce() -> Arc<Shard>) -> &Shard {
+        &self.groups.entry(group.clone()).or_insert_with(|| with_queues(start())).0
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.is_complete
+    /// What a group was seen to hold counts for more than the file, which may be wrong. A group that
+    /// the file leaves out may have been removed, so it yields to one that is in the file and running.
+    pub fn sort_keys(&mut self, fleet: &Fleet) -> anyhow::Result<()> {
+        let (mut seen, mut guessed) = (Vec::new(), Vec::new());
+        for (group, (shard, queues)) in &self.groups {
+            let (shard, queues, spec) = (shard.clone(), queues.clone(), fleet.group(group));
+            if let Some(share) = shard.share() {
+                seen.push(Place { share, shard, queues, is_certain: spec.is_some() });
+            } else if let Some(spec) = spec {
+                let share = GroupSettings::wanted(spec)?.share;
+                guessed.push(Place { share, shard, queues, is_certain: false });
+            }
+        }
+        seen.sort_by_key(|place| !place.is_certain);
+        self.places = [seen, guessed].concat();
+        Ok(())
     }
 
-    /// Whether waiting would tell no more about these keys.
-    pub fn can_place(&self, keys: &[Bytes]) -> bool {
-        self.is_complete || keys.iter().all(|key| self.queues_for(key).is_some())
+    pub fn place(&self, key: &[u8]) -> Option<&Place> {
+        self.places.iter().find(|place| place.share.contains(key))
     }
 
     pub fn shard(&self, group: &str) -> Option<&Arc<Shard>> {
@@ -79,19 +78,17 @@ impl Directory {
         account: Arc<Account>,
     ) -> oneshot::Receiver<Reply> {
         let (client, reply) = oneshot::channel();
-        match self.queues_for(&request.key) {
-            Some(queues) => drop(queues[traffic as usize].send(Job::new(request, account, client))),
+        match self.place(&request.key) {
+            Some(place) => {
+                drop(place.queues[traffic as usize].send(Job::new(request, account, client)))
+            }
             None => drop(client.send(self.homeless(&request.key))),
         }
         reply
     }
 
-    fn queues_for(&self, key: &[u8]) -> Option<&Queues> {
-        self.shares.iter().find(|(share, _)| share.contains(key)).map(|(_, queues)| queues)
-    }
-
     fn homeless(&self, key: &[u8]) -> Reply {
-        if self.shares.iter().any(|(share, _)| key.starts_with(share.prefix.as_bytes())) {
+        if self.places.iter().any(|place| key.starts_with(place.share.prefix.as_bytes())) {
             error("CLUSTERDOWN this key's group is not in the fleet file, and cannot be found")
         } else {
             error("ERR no group has a prefix that this key starts with")

@@ -94,6 +94,11 @@ impl Share {
         }
     }
 
+    /// Whether the two might hold a key in common, whatever other groups there were when they started.
+    pub fn is_related_to(&self, prefix: &str) -> bool {
+        self.prefix.starts_with(prefix) || prefix.starts_with(&self.prefix)
+    }
+
     fn parts(&self) -> usize {
         self.before + 1 + self.after
     }

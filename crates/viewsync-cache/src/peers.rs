@@ -27,6 +27,8 @@ const PROBE_AT_BEAT: u32 = 2;
 const SILENT_BEATS: u32 = 5;
 /// On a slow network, large questions and answers take longer than that. This is the pace allowed.
 const BYTES_PER_BEAT: usize = 16 << 10;
+/// A link that carries nothing for one or two of these is closed, so an idle server holds none.
+const IDLE: Duration = Duration::from_secs(5);
 const PROBE_TAG: u64 = 0;
 const QUEUED_QUESTIONS: usize = 1024;
 const BUFFER_BYTES: usize = 64 << 10;
@@ -35,9 +37,9 @@ const BUFFER_BYTES: usize = 64 << 10;
 struct Call(Option<Name>, Question, oneshot::Sender<Answer>);
 
 pub struct Peers {
-    server: Server,
-    dialback: Arc<Dialback>,
-    /// The servers that turned this one away, the last time that it called.
+    pub server: Server,
+    pub dialback: Arc<Dialback>,
+    /// The servers that turned this one away the last time that it called, which is logged only once.
     refusers: Arc<Mutex<HashSet<Name>>>,
     links: Mutex<HashMap<Name, mpsc::Sender<Call>>>,
 }
@@ -45,10 +47,6 @@ pub struct Peers {
 impl Peers {
     pub fn new(server: Server, dialback: Arc<Dialback>) -> Peers {
         Peers { server, dialback, refusers: Arc::default(), links: Mutex::default() }
-    }
-
-    pub fn is_refused_by(&self, peer: &Name) -> bool {
-        self.refusers.lock().unwrap().contains(peer)
     }
 
     pub async fn ask(&self, peer: &Name, group: Option<&Name>, question: Question) -> Answer {
@@ -108,6 +106,8 @@ async fn converse(
     // Counted in beats that this process was awake for, so that its own pauses blame no peer.
     let mut beats = interval(silence / SILENT_BEATS);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut idle_checks, mut tag_at_check) = (interval(IDLE), None);
+    idle_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let put = |tag: u64, group: Option<Name>, question: Question, outbox: &mut BytesMut| {
         let body = encode(&(tag, group, question));
         encode_command(&[b"PEER", &body[..]], outbox);
@@ -129,6 +129,11 @@ async fn converse(
                 let (tag, answer) = postcard::from_bytes(&body)?;
                 askers.remove(&tag).map(|(.., asker)| asker.send(answer));
                 quiet_beats = 0;
+            }
+            _ = idle_checks.tick() => {
+                if tag_at_check.replace(tag) == Some(tag) && askers.is_empty() {
+                    return Ok(());
+                }
             }
             _ = beats.tick(), if !askers.is_empty() => {
                 quiet_beats += 1;

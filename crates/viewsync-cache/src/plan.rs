@@ -1,97 +1,137 @@
-//! What the cache asks of its groups, given a fleet file and the groups that exist.
+//! The two rules that keep a key in one group, whatever fleet files say.
 //!
-//! Keys cannot move between groups, so a group that exists is always asked for the share that it has,
-//! whatever the file says. A reload that says otherwise is refused. A server that starts with such a
-//! file goes on without the part that is wrong, since to stop would turn a bad edit into an outage.
+//! 1. **A group keeps the share that it started with.** Its servers ask for that share, and never for
+//!    the one that their files would give it.
+//! 2. **A group starts only if no other holds any of its keys.** An operator's command brings a
+//!    [`Census`] of the whole fleet to judge by. Under `auto_init` a server has only its own groups.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::bail;
-use viewsync::{Fleet, Name, Server, toml};
-use viewsync_ops::Application;
+use anyhow::{bail, ensure};
+use viewsync::{Configuration, Fleet, GroupSpec, Name, toml};
+use viewsync_ops::{Application, Census};
 
-use crate::atlas::{Atlas, Sighting};
 use crate::layout::{GroupSettings, Share};
 
-pub struct Planner(pub Arc<Atlas>);
+/// A group, and what it has agreed on, when this server asks it for another share.
+pub type Correction = (Name, Arc<Configuration>);
 
-struct Plan {
-    /// With each group's share in its `app` table.
-    fleet: Fleet,
-    /// For each group that the file would give other keys than it may have, why it may not.
-    objections: BTreeMap<Name, String>,
-    /// Those of them that have not started, and must not.
-    unwelcome: Vec<Name>,
-}
+pub struct Planner;
 
 impl Application for Planner {
-    fn prepare(&self, file: Fleet, running: Option<&Server>) -> Result<Fleet, String> {
-        let prepared = || {
-            let plan = self.plan(&file, running)?;
-            if let Some(objection) = plan.objections.values().next() {
-                bail!("{objection}. Keys cannot move between groups, so undo that edit");
-            }
-            Ok(plan.fleet)
-        };
-        prepared().map_err(|error| format!("{error:#}"))
+    fn prepare(&self, file: &Fleet, census: &Census) -> Result<Fleet, String> {
+        in_words(Plan::new(file, census).and_then(|plan| plan.fleet()))
+    }
+
+    fn allow_reload(&self, file: &Fleet, running: &Fleet, census: &Census) -> Result<(), String> {
+        in_words(Plan::new(file, census).and_then(|plan| plan.check_edit(running)))
+    }
+
+    fn start_vetoes(
+        &self,
+        file: &Fleet,
+        running: &Fleet,
+        census: &Census,
+    ) -> Result<BTreeMap<Name, String>, String> {
+        in_words(Plan::new(file, census).and_then(|plan| plan.start_vetoes(running)))
     }
 }
 
-impl Planner {
-    /// Brings a running server's fleet into line with what has been learnt since it was loaded. New
-    /// groups are judged only once the other servers have been asked.
-    pub fn revise(&self, server: &Server, has_surveyed: bool) -> anyhow::Result<()> {
-        let current = server.fleet();
-        let Plan { mut fleet, mut objections, unwelcome } = self.plan(&current, Some(server))?;
-        if has_surveyed {
-            fleet = fleet.without_groups(&unwelcome);
-        }
-        objections.retain(|group, _| fleet.group(group) != current.group(group));
-        if fleet != *current && server.amend(&current, fleet)? {
-            for objection in objections.values() {
-                tracing::error!("{objection}. That part of the fleet file is ignored");
-            }
-        }
-        Ok(())
-    }
+fn in_words<T>(outcome: anyhow::Result<T>) -> Result<T, String> {
+    outcome.map_err(|error| format!("{error:#}"))
+}
 
-    fn plan(&self, file: &Fleet, running: Option<&Server>) -> anyhow::Result<Plan> {
-        let known = running.map(|server| self.0.groups(server.name())).unwrap_or_default();
-        let (mut prefixes, mut objections) = (BTreeMap::new(), BTreeMap::new());
+struct Plan<'a> {
+    file: &'a Fleet,
+    census: &'a Census,
+    /// As the file has them.
+    prefixes: BTreeMap<Name, String>,
+    /// The shares of the groups that have started, in the file or not.
+    held: Vec<(&'a Name, Share)>,
+    /// What each group holds or, if it has not started, would hold.
+    shares: BTreeMap<Name, Share>,
+}
+
+impl<'a> Plan<'a> {
+    fn new(file: &'a Fleet, census: &'a Census) -> anyhow::Result<Plan<'a>> {
+        let (mut prefixes, mut held) = (BTreeMap::new(), Vec::new());
         for group in file.groups() {
             prefixes.insert(group.name.clone(), GroupSettings::wanted(group)?.prefix);
         }
-        for (group, Sighting { holding, .. }) in &known {
-            let agreed = &holding.share.prefix;
-            if let Some(wanted) = prefixes.get(group).filter(|wanted| *wanted != agreed) {
-                let why = format!("group {group} has the prefix {agreed:?}, and not {wanted:?}");
-                objections.insert(group.clone(), why);
-            }
-            // A group that the file leaves out still has its keys.
-            if holding.is_open || prefixes.contains_key(group) {
-                prefixes.insert(group.clone(), agreed.clone());
-            }
+        for (group, configuration) in &census.started {
+            held.push((group, GroupSettings::agreed(configuration)?.share));
         }
+        let by_file = prefixes.keys().map(|group| (group.clone(), Share::of(group, &prefixes)));
+        let mut shares: BTreeMap<_, _> = by_file.collect();
+        shares.extend(held.iter().map(|(group, share)| ((*group).clone(), share.clone())));
+        Ok(Plan { file, census, prefixes, held, shares })
+    }
 
-        let (mut shares, mut unwelcome) = (BTreeMap::new(), Vec::new());
-        for group in file.groups().iter().map(|spec| &spec.name) {
-            let held = known.get(group).map(|it| &it.holding);
-            let share = held.map_or_else(|| Share::of(group, &prefixes), |it| it.share.clone());
-            if !held.is_some_and(|it| it.is_open)
-                && let Some((rival, Sighting { server, holding })) =
-                    self.0.rivals(group, None, &share).first()
-            {
-                let why = format!("group {group} would take keys that {rival} holds, at {server}");
-                objections.insert(group.clone(), why);
-                unwelcome.extend((held.is_none() && holding.is_open).then(|| group.clone()));
-            }
-            shares.insert(group, (share.prefix.clone(), toml::Value::try_from(share)?));
-        }
-        let fleet = file.with_group_apps(|group, app| {
-            let (prefix, share) = shares[group].clone();
-            app.extend([("prefix".into(), prefix.into()), ("share".into(), share)]);
+    /// The file, with each group's share in its `app` table.
+    fn fleet(&self) -> anyhow::Result<Fleet> {
+        let fleet = self.file.with_group_apps(|group, app| {
+            let share = &self.shares[group];
+            app.insert("prefix".into(), share.prefix.clone().into());
+            app.insert("share".into(), toml::Value::try_from(share).expect("a share fits TOML"));
         })?;
-        Ok(Plan { fleet, objections, unwelcome })
+        // Under `auto_init` no operator's command stands between such a group and its start.
+        let intruders =
+            self.unstarted().filter(|it| self.file.auto_init() && self.overlap(it).is_some());
+        Ok(fleet.without_groups(&Vec::from_iter(intruders.cloned())))
+    }
+
+    /// A group that the running fleet has already is left to [`Plan::start_vetoes`]. It may well have
+    /// started, with another share, on servers that the census does not cover.
+    fn check_edit(&self, running: &Fleet) -> anyhow::Result<()> {
+        const CURE: &str = "Keys cannot move between groups, so undo that edit";
+        for (group, wanted) in &self.prefixes {
+            let agreed = &self.shares[group].prefix;
+            ensure!(
+                agreed == wanted,
+                "group {group} has the prefix {agreed:?}, and not {wanted:?}. {CURE}"
+            );
+        }
+        let mut added = self.unstarted().filter(|group| running.group(group).is_none());
+        match added.find_map(|group| self.overlap(group)) {
+            Some(overlap) => bail!("{overlap}. {CURE}"),
+            None => Ok(()),
+        }
+    }
+
+    fn start_vetoes(&self, running: &Fleet) -> anyhow::Result<BTreeMap<Name, String>> {
+        // This server's own file may still have a group that the operator's has dropped or changed.
+        let is_silent = |spec: &&GroupSpec| {
+            !self.census.has_started(&spec.name)
+                && spec.roster.iter().any(|server| self.census.silent.contains(server))
+        };
+        let mut silent = Vec::new();
+        for spec in self.file.groups().iter().chain(running.groups()).filter(is_silent) {
+            silent.push((&spec.name, GroupSettings::wanted(spec)?.prefix));
+        }
+        // A file cannot say which other groups there were when a silent one started, and so not
+        // which of the keys with its prefix it holds.
+        let doubt = |group: &Name| {
+            let share = Some(&self.shares[group]).filter(|_| !self.census.has_started(group))?;
+            let (other, _) =
+                silent.iter().find(|(it, prefix)| *it != group && share.is_related_to(prefix))?;
+            Some(format!(
+                "group {other} may hold some of the keys of {group}, and its servers do not answer"
+            ))
+        };
+        let veto =
+            |group: &Name| Some((group.clone(), self.overlap(group).or_else(|| doubt(group))?));
+        Ok(self.shares.keys().filter_map(veto).collect())
+    }
+
+    fn unstarted(&self) -> impl Iterator<Item = &Name> {
+        self.prefixes.keys().filter(|group| !self.census.has_started(group))
+    }
+
+    fn overlap(&self, group: &Name) -> Option<String> {
+        let share = &self.shares[group];
+        let (holder, _) =
+            self.held.iter().find(|(it, held)| *it != group && held.overlaps(share))?;
+        Some(format!("group {group} would take keys that {holder} holds"))
     }
 }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use viewsync::{Epoch, Origin, SnapshotWriter, View};
 
-use crate::layout::{OnLoss, Share};
+use crate::layout::{GroupSettings, OnLoss, Share};
 use crate::ledger::{BatchId, Ledger, Page};
 use crate::op::{Entry, Replies};
 use crate::store::{Store, cost};
@@ -23,9 +23,6 @@ pub enum Message {
     Resume,
     /// Changes nothing. Once it is stable, so is everything from earlier views.
     Marker,
-    /// The sender knows of no reason why the group should not open.
-    VoteToOpen,
-    Open(Share),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,7 +36,7 @@ enum SnapshotPart {
 pub struct State {
     pub store: Store,
     pub ledger: Ledger,
-    /// The keys that the group serves. `None` until it has been [opened](crate::opening).
+    /// The keys that the group serves. They are those of its first view, whatever later ones say.
     pub share: Option<Share>,
     /// Data may have been lost, and no operator has yet said to go on.
     pub halted: bool,
@@ -54,9 +51,11 @@ impl State {
     }
 
     /// Every view of an epoch tells how the epoch began, but it is news only once.
-    pub fn enter(&mut self, view: &View, on_loss: OnLoss) {
+    pub fn enter(&mut self, view: &View, settings: &GroupSettings) {
+        self.share.get_or_insert_with(|| settings.share.clone());
         let formed_anew = self.epoch.replace(view.id.epoch) != Some(view.id.epoch);
-        self.halted |= formed_anew && view.origin == Origin::MayHaveLost && on_loss == OnLoss::Halt;
+        self.halted |=
+            formed_anew && view.origin == Origin::MayHaveLost && settings.on_loss == OnLoss::Halt;
         if formed_anew && view.origin != Origin::NothingLost {
             self.ledger = Ledger::default();
         }
@@ -70,8 +69,7 @@ impl State {
                 answers.into_iter().for_each(|(id, replies)| self.ledger.record(id, replies));
             }
             Message::Resume => self.halted = false,
-            Message::Open(share) => self.share = self.share.take().or(Some(share)),
-            Message::Marker | Message::VoteToOpen => {}
+            Message::Marker => {}
         }
     }
 

@@ -1,4 +1,4 @@
-//! What one cache server can ask another (or itself) about a group, or about itself.
+//! What one cache server can ask another (or itself) about a group.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use viewsync::{MAX_MESSAGE_BYTES, View, ViewId};
 
-use crate::atlas::Report;
 use crate::ledger::{BatchId, Fate};
+use crate::lookup::Lead;
 use crate::op::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Op, Replies};
 
 /// How long a request is held before it gets an error: twice what a view change may take.
@@ -51,10 +51,8 @@ pub enum Question {
     /// Say what became of this batch, and if nothing has, see that nothing does.
     Fate(ViewId, BatchId),
     Route,
-    /// Say which groups you are in. The number is a digest of the addresses that the asker has.
-    Report {
-        addresses: u64,
-    },
+    /// Say where the group is. If the question names none, it is the one that holds this key.
+    Locate(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,7 +60,7 @@ pub enum Answer {
     Replies(Replies),
     Fate(Fate),
     Route(Route),
-    Report(Report),
+    Lead(Lead),
     /// Nothing was done, and nothing will be.
     Retry,
     /// The connection broke, or the owner itself does not know how its update ended.

@@ -1,27 +1,45 @@
 //! An application's say in what operators do to its server.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
-use viewsync::{Fleet, Name, Server};
+use viewsync::{Fleet, Name};
 
-/// Lets an application add to a fleet file, or refuse it, and refuse the first start of a group.
+use crate::census::Census;
+
+/// Lets an application add to a fleet file or refuse it, and object to a group's start.
 ///
 /// Its methods are called on the operator thread, and also for dry runs such as `viewsync check`.
 /// So they must be quick, and must change nothing. A refusal is shown to the operator as it is, and
 /// should say what to do instead.
+///
+/// `file` is a fleet file as it was written, and `running` is the fleet that this server has now. In
+/// a dry run the [`Census`] is of the whole fleet. Otherwise it has only this server's own groups.
 pub trait Application: Send + Sync + 'static {
-    /// Turns a fleet file into the fleet that the server is given. `running` is `None` when the
-    /// server is starting. The same file must give the same fleet at every server.
-    fn prepare(&self, file: Fleet, running: Option<&Server>) -> Result<Fleet, String> {
-        let _ = running;
-        Ok(file)
+    /// Turns a fleet file into the fleet that the server is given. It must give the same fleet at
+    /// every server, and must accept its own result in place of a file.
+    fn prepare(&self, file: &Fleet, census: &Census) -> Result<Fleet, String> {
+        let _ = census;
+        Ok(file.clone())
     }
 
-    /// Whether this group may start for the first time. `viewsync init` asks every server, on the
-    /// group's roster or not, and one refusal is enough. `fleet` is the operator's, once prepared.
-    fn allow_init(&self, group: &Name, fleet: &Fleet, server: &Server) -> Result<(), String> {
-        let _ = (group, fleet, server);
+    /// Whether a running server may take this file. A server that is starting is not asked, since to
+    /// stop it would turn a bad edit into an outage.
+    fn allow_reload(&self, file: &Fleet, running: &Fleet, census: &Census) -> Result<(), String> {
+        let _ = (file, running, census);
         Ok(())
+    }
+
+    /// The groups that an operator may not start, each with the reason. `viewsync init` and
+    /// `viewsync force` ask every server, on the group's roster or not, and one veto is enough.
+    fn start_vetoes(
+        &self,
+        file: &Fleet,
+        running: &Fleet,
+        census: &Census,
+    ) -> Result<BTreeMap<Name, String>, String> {
+        let _ = (file, running, census);
+        Ok(BTreeMap::new())
     }
 }
 

@@ -20,6 +20,7 @@ use viewsync::tls::tokio_rustls::TlsConnector;
 use viewsync::tls::{HOW_TO_TURN_ON, met_plaintext};
 use viewsync::{Fleet, Name, Plaintext, ServerStatus, Token};
 
+use crate::census::Census;
 use crate::error::Error;
 use crate::reload::{Preview, Reloaded};
 use crate::requests::{DryRun, Forced, Order};
@@ -134,8 +135,9 @@ impl Client {
     pub async fn preview(
         &self,
         servers: impl IntoIterator<Item = &Name>,
+        census: &Census,
     ) -> BTreeMap<Name, Result<Preview, RequestError>> {
-        let body = to_body(&DryRun { fleet: self.fleet.to_toml() });
+        let body = to_body(&DryRun { fleet: self.fleet.to_toml(), census: Some(census.clone()) });
         self.ask_each(servers, Method::POST, "/check", body).await
     }
 

@@ -17,6 +17,7 @@
 //! `docs/operations.md` describes it all for the person on call.
 
 mod application;
+mod census;
 mod client;
 mod dev;
 mod error;
@@ -31,10 +32,12 @@ mod reload;
 mod requests;
 mod service;
 mod signals;
+mod start_vetoes;
 mod survey;
 mod words;
 
 pub use application::Application;
+pub use census::Census;
 pub use client::{Client, RequestError};
 pub use dev::{DevArgs, free_ports};
 pub use error::Error;
@@ -50,5 +53,6 @@ pub use reload::{Preview, Reloaded};
 pub use requests::Forced;
 pub use service::{ServeArgs, Service};
 pub use signals::Termination;
+pub use start_vetoes::start_vetoes;
 pub use survey::Survey;
 pub use words::{few, word};

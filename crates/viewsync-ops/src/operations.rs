@@ -9,7 +9,7 @@ use prometheus_client::registry::Registry;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::time::MissedTickBehavior;
-use viewsync::Server;
+use viewsync::{Configuration, Name, Server};
 
 use crate::application::Application;
 use crate::error::Error;
@@ -40,7 +40,7 @@ impl OperationsBuilder {
         OperationsBuilder { listen: Some(address.into()), ..self }
     }
 
-    /// Gives the application a say in reloads and in `init`. The fleet that the server was started
+    /// Gives the application a say in reloads, `init` and `force`. The fleet that the server was started
     /// with should have been through [`Application::prepare`] too.
     pub fn application(self, application: Arc<dyn Application>) -> Self {
         OperationsBuilder { application, ..self }
@@ -125,6 +125,12 @@ impl Operations {
     /// Adds the application's own metrics to `/metrics`. They are read on the operator thread.
     pub fn register_metrics<T>(&self, register: impl FnOnce(&mut Registry) -> T) -> T {
         register(&mut self.port.app_metrics())
+    }
+
+    /// Runs [`Application::prepare`] on the running fleet, for an application that has learnt what a
+    /// group has agreed on. The census has this server's own groups, and the one in `heard`.
+    pub fn prepare_again(&self, heard: Option<(Name, Arc<Configuration>)>) -> Result<(), Error> {
+        self.port.reloader().prepare_again(heard)
     }
 
     /// Makes `/readyz` fail from now on. Call it before [`Server::shutdown`].

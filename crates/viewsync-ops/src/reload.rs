@@ -10,6 +10,7 @@ use tokio::runtime::Handle;
 use viewsync::{Configuration, Fleet, Name, Server, ServerStatus, Token};
 
 use crate::application::Application;
+use crate::census::Census;
 use crate::error::Error;
 
 /// What came of a reload that was not refused.
@@ -35,8 +36,8 @@ pub struct Preview {
     /// What it would ask of each group that it knows or would be in, with whatever its
     /// application adds.
     pub configurations: BTreeMap<Name, Configuration>,
-    /// The groups whose first start its application would refuse, and why.
-    pub init_vetoes: BTreeMap<Name, String>,
+    /// The groups that its application would not let an operator start, and why.
+    pub start_vetoes: BTreeMap<Name, String>,
 }
 
 /// FNV-1a, because unlike the standard library's hash it is the same in every build.
@@ -108,7 +109,7 @@ impl Reloader {
     fn try_reload(&mut self) -> Result<Reloaded, Error> {
         let file = Fleet::load(self.file.as_ref().ok_or(Error::NoFleetFile)?)?;
         let reloaded = Reloaded { fingerprint: fingerprint(&file) };
-        let wanted = self.prepare(file)?;
+        let wanted = self.accept(&file, &self.own_census())?;
         self.check(&wanted)?;
         let token = operator_token(&wanted, self.port)?;
         wanted.auth().client_token()?;
@@ -119,26 +120,47 @@ impl Reloader {
     }
 
     /// A dry run. The file comes from another machine, so none of the paths in it is opened.
-    pub(crate) fn preview(&self, text: &str) -> Result<Preview, Error> {
-        let fleet = self.prepare(Fleet::from_toml(text)?)?;
+    pub(crate) fn preview(&self, text: &str, census: Option<Census>) -> Result<Preview, Error> {
+        let (file, census) = (Fleet::from_toml(text)?, census.unwrap_or_else(|| self.own_census()));
+        let fleet = self.accept(&file, &census)?;
         let ServerStatus { groups, notes, .. } = self.server.status();
         let known = groups.into_iter().map(|status| status.group).chain(notes.into_keys());
         let listed = fleet.groups_of(self.server.name()).map(|spec| spec.name.clone());
         let configuration = |group: Name| Some((group.clone(), fleet.configuration(&group)?));
-        let veto = |group: &Name| Some((group.clone(), self.allow_init(group, &fleet).err()?));
+        let vetoes = self.application.start_vetoes(&file, &self.server.fleet(), &census);
         Ok(Preview {
             refusal: self.check(&fleet).err().map(|error| error.to_string()),
             configurations: known.chain(listed).filter_map(configuration).collect(),
-            init_vetoes: fleet.groups().iter().filter_map(|spec| veto(&spec.name)).collect(),
+            start_vetoes: vetoes.map_err(Error::Vetoed)?,
         })
     }
 
-    pub(crate) fn allow_init(&self, group: &Name, fleet: &Fleet) -> Result<(), String> {
-        self.application.allow_init(group, fleet, &self.server)
+    /// Has the application prepare the running fleet again. The file is not read, since it may hold
+    /// an edit that no operator has asked for yet.
+    pub(crate) fn prepare_again(
+        &mut self,
+        heard: Option<(Name, Arc<Configuration>)>,
+    ) -> Result<(), Error> {
+        let (running, mut census) = (self.server.fleet(), self.own_census());
+        census.started.extend(heard);
+        let wanted = self.application.prepare(&running, &census).map_err(Error::Vetoed)?;
+        if wanted != *running {
+            if let Err(why) = self.application.allow_reload(&running, &wanted, &census) {
+                tracing::error!("{why}. Until then, that part of the fleet file is ignored");
+            }
+            let _home = self.home.enter();
+            self.server.reload(wanted)?;
+        }
+        Ok(())
     }
 
-    fn prepare(&self, file: Fleet) -> Result<Fleet, Error> {
-        self.application.prepare(file, Some(&self.server)).map_err(Error::Vetoed)
+    fn own_census(&self) -> Census {
+        Census::of_answers([&self.server.status()])
+    }
+
+    fn accept(&self, file: &Fleet, census: &Census) -> Result<Fleet, Error> {
+        let allowed = self.application.allow_reload(file, &self.server.fleet(), census);
+        allowed.and_then(|()| self.application.prepare(file, census)).map_err(Error::Vetoed)
     }
 
     fn check(&self, wanted: &Fleet) -> Result<(), Error> {

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use viewsync::Name;
 
+use crate::census::Census;
+
 /// An operator's word that a group may form anew without servers that are gone for good, and however
 /// few servers remember it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -27,4 +29,6 @@ pub(crate) struct Order {
 #[serde(deny_unknown_fields)]
 pub(crate) struct DryRun {
     pub fleet: String,
+    /// Without it the server judges by its own groups alone.
+    pub census: Option<Census>,
 }

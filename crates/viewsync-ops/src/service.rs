@@ -6,6 +6,7 @@ use std::sync::Arc;
 use viewsync::{Fleet, Server};
 
 use crate::application::Application;
+use crate::census::Census;
 use crate::error::Error;
 use crate::logging::{LogFormat, init_logging};
 use crate::open_files;
@@ -50,8 +51,8 @@ impl ServeArgs {
         open_files::raise_limit();
         let termination = Termination::catch().map_err(Error::io("catch signals"))?;
 
-        let fleet = application.prepare(Fleet::load(&self.fleet)?, None).map_err(Error::Vetoed)?;
-        let mut server = Server::builder(fleet, &self.name);
+        let fleet = application.prepare(&Fleet::load(&self.fleet)?, &Census::default());
+        let mut server = Server::builder(fleet.map_err(Error::Vetoed)?, &self.name);
         if let Some(dir) = &self.data_dir {
             server = server.data_dir(dir);
         }
@@ -62,6 +63,8 @@ impl ServeArgs {
             operations = operations.listen(address);
         }
         let operations = operations.start()?;
+        // The server has now read its notes, and has joined nothing yet.
+        operations.prepare_again(None)?;
         tracing::info!(
             server = %server.name(),
             peers = %server.local_addr(),

@@ -60,10 +60,6 @@ fn a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_it() {
         let all = has_members(3);
         tokio::join!(a.run_until(&all), b.run_until(&all), c.run_until(&all));
 
-        a.0.open(a.place().0);
-        let is_open = |replica: &Replica| replica.state.share.is_some();
-        tokio::join!(a.run_until(is_open), b.run_until(is_open), c.run_until(is_open));
-
         // From here on b applies nothing.
         let (old_view, owner, key) = c.place();
         let id = BatchId { origin: 7, owner, number: 1 };

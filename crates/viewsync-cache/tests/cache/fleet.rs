@@ -130,6 +130,40 @@ impl Fleet {
         kib.unwrap().parse::<u64>().unwrap() >> 10
     }
 
+    /// The connections that this server has made or accepted at any server's client port.
+    pub fn client_port_connections(&self, server: usize) -> usize {
+        let id = self.processes[server].as_ref().unwrap().id();
+        let files = std::fs::read_dir(format!("/proc/{id}/fd")).unwrap().flatten();
+        let own: Vec<_> = files.filter_map(|file| std::fs::read_link(file.path()).ok()).collect();
+        let ports: Vec<_> =
+            (0..self.processes.len()).map(|it| format!(":{:04X}", self.port(it))).collect();
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let counts = |row: &Vec<&str>| {
+            let (ends, is_established, inode) = (&row[1..3], row[3] == "01", row[9]);
+            is_established
+                && ends.iter().any(|end| ports.iter().any(|port| end.ends_with(port)))
+                && own.contains(&format!("socket:[{inode}]").into())
+        };
+        table.lines().skip(1).map(|row| row.split_whitespace().collect()).filter(counts).count()
+    }
+
+    pub fn open_files(&self, server: usize) -> usize {
+        let id = self.processes[server].as_ref().unwrap().id();
+        std::fs::read_dir(format!("/proc/{id}/fd")).unwrap().count()
+    }
+
+    /// What `viewsync init` and `viewsync force` would hold against this group, given the current file.
+    pub fn start_veto(&self, group: &str, gone: &[&str]) -> Option<String> {
+        let fleet = viewsync::Fleet::load(self.dir.path().join("fleet.toml")).unwrap();
+        let client = viewsync_ops::Client::new(fleet, Duration::from_secs(3)).unwrap();
+        let gone: Vec<_> = gone.iter().map(|server| server.parse().unwrap()).collect();
+        let vetoes = async {
+            let survey = client.survey().await;
+            viewsync_ops::start_vetoes(&client, &survey, &[group.parse().unwrap()], &gone).await
+        };
+        tokio::runtime::Runtime::new().unwrap().block_on(vetoes).into_values().next()
+    }
+
     pub fn log(&self, server: usize) -> String {
         std::fs::read_to_string(self.dir.path().join(format!("s{server}.log"))).unwrap_or_default()
     }

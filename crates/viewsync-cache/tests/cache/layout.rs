@@ -1,6 +1,11 @@
 //! No edit of the fleet file moves a key to another group, where its seat would be for sale again.
 
-use crate::fleet::{Fleet, eventually};
+use std::time::Duration;
+
+use tokio::runtime::Runtime;
+use viewsync_ops::{Census, Client};
+
+use crate::fleet::Fleet;
 
 const G: &str = "groups.g.roster = ['s0', 's1', 's2']";
 const H_BESIDE_G: &str = "groups.h.roster = ['s0', 's1', 's2']";
@@ -32,24 +37,46 @@ fn edits_that_would_move_keys() -> [(String, &'static str); 5] {
     ]
 }
 
+#[track_caller]
+fn assert_vetoed(fleet: &Fleet, group: &str, why: &str) {
+    let veto = fleet.start_veto(group, &[]);
+    assert!(veto.as_ref().is_some_and(|veto| veto.contains(why)), "{veto:?}");
+}
+
+/// Starts s3, s4 and s5 with this file, under which groups wait for an operator.
+fn start_the_rest(fleet: &mut Fleet, toml: &str) {
+    fleet.configure(&format!("auto_init = false\n{toml}"));
+    (3..6).for_each(|server| fleet.restart(server));
+    (3..6).for_each(|server| drop(fleet.client(server)));
+}
+
 #[test]
-fn a_reload_that_would_move_keys_is_refused_by_members_and_by_others() {
+fn a_file_that_would_move_keys_is_refused_by_members_and_in_every_dry_run() {
     let mut fleet = sold(6, G);
     fleet.restart(3);
     assert_still_sold(&fleet, 0..4);
     for (edit, why) in edits_that_would_move_keys() {
         fleet.configure(&edit);
-        // `viewsync check` and `viewsync init` both begin with this dry run.
-        let file = std::fs::read_to_string(fleet.dir.path().join("fleet.toml")).unwrap();
-        let dry_run = format!("{{\"fleet\": {file:?}}}");
-        for server in 0..4 {
-            for (path, body) in [("/check", &*dry_run), ("/reload", "{}")] {
-                let reply = fleet.post(server, path, body);
-                assert!(reply.starts_with("HTTP/1.1 409") && reply.contains(why), "{reply}");
-            }
-            assert!(fleet.get(server, "/readyz").starts_with("HTTP/1.1 200"));
+        // `viewsync check` and `viewsync reload` both begin with this dry run.
+        let file = viewsync::Fleet::load(fleet.dir.path().join("fleet.toml")).unwrap();
+        let client = Client::new(file, Duration::from_secs(60)).unwrap();
+        let previews = Runtime::new().unwrap().block_on(async {
+            let survey = client.survey().await;
+            client.preview(survey.answers.keys(), &Census::of(&survey)).await
+        });
+        assert_eq!(previews.len(), 4);
+        for preview in previews.into_values() {
+            assert!(preview.unwrap_err().to_string().contains(why));
+        }
+        for server in 0..3 {
+            let reply = fleet.post(server, "/reload", "{}");
+            assert!(reply.starts_with("HTTP/1.1 409") && reply.contains(why), "{reply}");
         }
         assert_still_sold(&fleet, 0..4);
+        // A server outside the group cannot judge a SIGHUP. It takes the file, and no key moves.
+        fleet.reload([3], &format!("auto_init = false\n{edit}"));
+        assert_eq!(fleet.sell(3, "bob"), ["ann"]);
+        fleet.reload([3], G);
     }
 }
 
@@ -71,69 +98,98 @@ fn restarting_each_server_with_such_a_file_moves_no_key_even_on_empty_disks() {
                 assert_still_sold(&fleet, 0..3);
             }
         }
-        (3..6).for_each(|server| fleet.restart(server));
-        assert_still_sold(&fleet, 0..6);
-        (0..6).for_each(|server| assert!(fleet.log(server).contains(why), "s{server}: {edit}"));
+        (0..3).for_each(|server| assert!(fleet.log(server).contains(why), "s{server}: {edit}"));
+        start_the_rest(&mut fleet, &edit);
+        (0..6)
+            .for_each(|server| assert_eq!(fleet.sell(server, "bob"), ["ann"], "s{server}: {edit}"));
+        assert_vetoed(&fleet, "h", why);
+
+        // The notes have the share that g started with, and so it has that after a loss too.
+        (0..3).for_each(|server| fleet.kill(server));
+        (0..3).for_each(|server| fleet.restart(server));
+        fleet.until(0..3, "group_g:state=halted");
+        assert_vetoed(&fleet, "h", why);
+    }
+}
+
+/// Only h's own servers have the new file, so nobody has had a chance to refuse it.
+#[test]
+fn a_second_group_for_the_same_keys_may_not_start_whether_or_not_the_first_answers() {
+    for layout in ["", "groups.h.app.prefix = 'seat:'"] {
+        let mut fleet = sold(6, G);
+        start_the_rest(&mut fleet, &format!("{G}\n{H_APART}\n{layout}"));
+        assert_vetoed(&fleet, "h", "group h would take keys that g holds");
+        (0..2).for_each(|server| fleet.kill(server));
+        assert_vetoed(&fleet, "h", "group h would take keys that g holds");
+        fleet.kill(2);
+        assert_vetoed(&fleet, "h", "group g may hold some of the keys of h");
+        // A server that is blank does not speak for those that are silent.
+        std::fs::remove_dir_all(fleet.dir.path().join("data/s0")).unwrap();
+        fleet.restart(0);
+        fleet.client(0);
+        assert_vetoed(&fleet, "h", "group g may hold some of the keys of h");
+        assert_eq!(fleet.start_veto("h", &["s1", "s2"]), None);
     }
 }
 
 #[test]
-fn a_group_that_is_started_while_the_old_one_is_out_of_reach_serves_nothing() {
-    let mut fleet = sold(6, G);
-    (0..3).for_each(|server| fleet.signal(server, "STOP"));
-    // By this file the two have no key in common, but g holds them all.
-    let prefixes = "groups.g.app.prefix = 'other:'\ngroups.h.app.prefix = 'seat:'";
-    fleet.configure(&format!("auto_init = true\n{G}\n{H_APART}\n{prefixes}"));
-    (3..6).for_each(|server| fleet.restart(server));
-    fleet.until(3..6, "group_h:state=opening");
-    let refusal =
-        "CLUSTERDOWN group h is not serving yet: it has not heard which keys group g holds";
-    assert_eq!(fleet.sell(3, "bob"), [refusal]);
-
-    (0..3).for_each(|server| fleet.signal(server, "CONT"));
-    for server in 3..6 {
-        eventually("g to be found", || {
-            fleet.get(server, "/status").contains("holds some of its keys")
-        });
+fn a_silent_group_that_the_file_drops_or_changes_counts_while_any_server_has_the_old_file() {
+    let changed = format!("{G}\ngroups.g.app.prefix = 'other:'\ngroups.h.app.prefix = 'seat:'");
+    for old_group in ["", &changed] {
+        let mut fleet = sold(7, G);
+        fleet.restart(6);
+        fleet.client(6);
+        (0..3).for_each(|server| fleet.kill(server));
+        start_the_rest(&mut fleet, &format!("{H_APART}\n{old_group}"));
+        assert_vetoed(&fleet, "h", "s6 refuses: group g may hold some of the keys of h");
     }
-    fleet.until(0..3, "members=3");
-    assert_still_sold(&fleet, 0..6);
-    fleet.until(3..6, "group_h:state=opening");
 }
 
-/// The same name on other servers is another group, and the layer does not bring the two together.
 #[test]
-fn a_second_group_of_the_same_name_serves_nothing() {
-    let mut fleet = sold(6, G);
-    fleet.configure("auto_init = true\ngroups.g.roster = ['s3', 's4', 's5']");
-    (3..6).for_each(|server| fleet.restart(server));
-    fleet.until(3..6, "group_g:state=opening");
-    let replies = fleet.sell(3, "bob");
-    assert!(replies.iter().all(|reply| reply.starts_with("CLUSTERDOWN")), "{replies:?}");
-    assert!(fleet.get(3, "/status").contains("holds some of its keys"));
-    assert_still_sold(&fleet, 0..3);
+fn a_group_may_not_start_from_files_other_than_the_one_that_was_judged() {
+    let seats = format!("{G}\ngroups.g.app.prefix = 'seat:'\n{H_APART}");
+    let mut fleet = sold(6, &format!("{G}\ngroups.g.app.prefix = 'seat:'"));
+    start_the_rest(&mut fleet, &format!("{seats}\ngroups.h.app.prefix = 'seat:'"));
+    fleet.until(3..6, "group_h");
+    fleet.configure(&format!("{seats}\ngroups.h.app.prefix = 'cart:'"));
+    assert_vetoed(&fleet, "h", "the file at s3 has other settings");
 }
 
-/// Nothing can tell the second from a new cache, until the first is back.
 #[test]
-fn two_groups_that_hold_the_same_keys_both_halt_when_they_meet() {
-    let mut fleet = sold(6, G);
-    (0..3).for_each(|server| fleet.signal(server, "STOP"));
-    fleet.configure(&format!("auto_init = true\n{H_APART}"));
+fn a_new_group_starts_and_serves_while_an_unrelated_one_is_down() {
+    let seats = format!("{G}\ngroups.g.app.prefix = 'seat:'");
+    let mut fleet = sold(6, &seats);
+    (0..3).for_each(|server| fleet.kill(server));
+    let both = format!("{seats}\n{H_APART}\ngroups.h.app.prefix = 'cart:'");
+    start_the_rest(&mut fleet, &both);
+    assert_eq!(fleet.start_veto("h", &[]), None);
+    fleet.configure(&format!("auto_init = true\n{both}"));
     (3..6).for_each(|server| fleet.restart(server));
-    fleet.until(3..6, "group_h:state=serving");
-    (0..3).for_each(|server| fleet.signal(server, "CONT"));
-    fleet.until(0..6, "halted,");
-    for server in [0, 3] {
-        fleet.client(server).transcript("SET seat:1 bob NX => HALTED...");
-    }
+    fleet.client(3).transcript("SET cart:1 ann NX => OK");
+}
 
-    fleet.reload(3..6, G);
-    for server in 3..6 {
+/// Nothing starts there without an operator, and `init` sees that the group is running.
+#[test]
+fn servers_whose_file_wrongly_puts_the_group_on_them_forward_to_it() {
+    let mut fleet = sold(6, G);
+    start_the_rest(&mut fleet, "groups.g.roster = ['s3', 's4', 's5']");
+    (0..6).for_each(|server| assert_eq!(fleet.sell(server, "bob"), ["ann"]));
+}
+
+/// By the file, g would then hold every key with its prefix, and so would ask for another share.
+#[test]
+fn a_group_keeps_its_part_of_a_prefix_and_can_move_when_the_other_part_has_been_removed() {
+    let mut fleet = sold(6, &format!("{G}\n{H_BESIDE_G}"));
+    fleet.reload(0..3, G);
+    for server in 0..3 {
         assert!(fleet.post(server, "/remove", r#"{"group": "h"}"#).starts_with("HTTP/1.1 200"));
     }
-    fleet.until(0..3, "state=serving");
-    assert_still_sold(&fleet, 0..6);
+    let moved = "groups.g.roster = ['s3', 's4', 's5']";
+    start_the_rest(&mut fleet, moved);
+    fleet.reload(0..3, &format!("auto_init = false\n{moved}"));
+    fleet.until(3..6, "group_g:state=serving");
+    let homeless = "CLUSTERDOWN this key's group is not in the fleet file, and cannot be found";
+    assert_eq!(fleet.sell(3, "bob"), [homeless, "ann"]);
 }
 
 #[test]
@@ -171,8 +227,6 @@ fn a_group_that_has_served_needs_no_other_group_to_serve_again() {
          groups.h.roster = ['s1']",
     );
     fleet.client(0).transcript("SET cart:1 ann => OK");
-    let files = || std::fs::read_dir(fleet.dir.path().join("data/s0")).unwrap().flatten();
-    eventually("the file", || files().any(|it| it.path().extension() == Some("open".as_ref())));
     fleet.kill(1);
     fleet.restart(0);
     fleet.client(0).transcript("SET cart:1 bob NX => OK");

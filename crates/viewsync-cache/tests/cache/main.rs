@@ -4,6 +4,7 @@
 mod commands;
 mod failures;
 mod fleet;
+mod idle;
 mod layout;
 mod links;
 mod misconfigured;

@@ -99,7 +99,7 @@ fn a_server_follows_a_group_to_servers_that_its_file_has_never_heard_of() {
     // Now there is nobody left to tell it.
     std::fs::write(fleet.dir.path().join("fleet.toml"), old_file).unwrap();
     fleet.restart(3);
-    let lost = "LOADING none of the servers in this one's fleet file has group g running";
+    let lost = "LOADING this server cannot find group g running";
     assert_eq!(fleet.sell(3, "bob"), [lost]);
 }
 

@@ -182,17 +182,18 @@ impl Port {
         reply(StatusCode::OK, JSON, body.clone())
     }
 
-    fn check(&self, DryRun { fleet }: DryRun) -> Response {
-        match lock(&self.reloader).preview(&fleet) {
+    pub(crate) fn reloader(&self) -> MutexGuard<'_, Reloader> {
+        lock(&self.reloader)
+    }
+
+    fn check(&self, DryRun { fleet, census }: DryRun) -> Response {
+        match lock(&self.reloader).preview(&fleet, census) {
             Ok(preview) => json(&preview),
             Err(error) => say(StatusCode::CONFLICT, error),
         }
     }
 
     async fn init(&self, Order { group }: Order) -> Response {
-        if let Err(veto) = lock(&self.reloader).allow_init(&group, &self.server.fleet()) {
-            return say(StatusCode::CONFLICT, veto);
-        }
         tracing::info!(%group, "an operator says that the group has never run");
         let server = self.server.clone();
         self.carry_out(async move { server.init(&group).await }).await

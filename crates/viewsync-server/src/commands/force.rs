@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{bail, ensure};
 use viewsync::{Name, Origin};
-use viewsync_ops::{Client, Forced, GroupOverview, Overview, Survey};
+use viewsync_ops::{Client, Forced, GroupOverview, Overview, Survey, start_vetoes};
 
 use super::status::{say_remedy, say_servers};
 use super::target::{RunningFleet, look};
@@ -38,6 +38,9 @@ pub async fn run(Args { group: name, gone, yes, target }: Args) -> anyhow::Resul
         ensure!(group.roster == believed, "a server has come back with another roster: look again");
         survivors = self::survivors(&client, &group, &survey, &gone)?;
     }
+
+    let vetoes = start_vetoes(&client, &survey, std::slice::from_ref(&name), &gone).await;
+    ensure!(vetoes.is_empty(), "{name} may not start: {}", vetoes[&name]);
 
     // The servers would reject a name that only the operator's file has, or a retired server's note.
     let needed = group.needed_to_force(&survey);

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use viewsync::{Name, Phase};
-use viewsync_ops::{Client, Preview, RequestError, Survey};
+use viewsync_ops::{Census, Client, Preview, RequestError, Survey, start_vetoes};
 
 use super::target::{self, LOOK_EVERY, RunningFleet};
 use super::text::{few, say, say_problems};
@@ -52,7 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let survey = loop {
         let waited = began.elapsed();
         let survey = client.survey().await;
-        let previews = client.preview(survey.answers.keys()).await;
+        let previews = client.preview(survey.answers.keys(), &Census::of(&survey)).await;
         let mut is_settled = true;
         founders.clear();
         pending.retain(|group| {
@@ -78,6 +78,9 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         tokio::time::sleep(LOOK_EVERY).await;
     };
+
+    failed.extend(start_vetoes(&client, &survey, &pending, &[]).await);
+    founders.retain(|group, _| !failed.contains_key(group));
 
     // One order for each group, and no second try: two founders could each find a majority.
     let mut started = Vec::new();
@@ -111,16 +114,10 @@ fn examine(client: &Client, survey: &Survey, previews: &Previews, group: &Name) 
             few(remembering, 8)
         ));
     }
-    for (server, preview) in previews {
-        match preview.as_ref().map(|preview| preview.init_vetoes.get(group)) {
-            Ok(None) => {}
-            Ok(Some(why)) | Err(RequestError::Refused(why)) => {
-                return Finding::Refused(format!("{server} refuses: {why}"));
-            }
-            Err(RequestError::Unreachable(why)) => {
-                return Finding::NotYet(format!("{server} has stopped answering: {why}"));
-            }
-        }
+    if let Some((server, Err(RequestError::Refused(why)))) =
+        previews.iter().find(|(_, preview)| matches!(preview, Err(RequestError::Refused(_))))
+    {
+        return Finding::Refused(format!("{server} refuses: {why}"));
     }
 
     let roster = &client.fleet().group(group).expect("only the file's groups are examined").roster;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use viewsync::{Configuration, Fleet, Name};
-use viewsync_ops::{Client, GroupOverview, Overview, RequestError, differences};
+use viewsync_ops::{Census, Client, GroupOverview, Overview, RequestError, differences};
 
 use super::text::{few, say_problems};
 
@@ -37,7 +37,7 @@ impl Plan {
         let (fleet, survey) = (client.fleet(), client.survey().await);
         let mut plan = Plan { unreachable: survey.unreachable.clone(), ..Plan::default() };
         let mut prepared = BTreeMap::new();
-        for (server, reply) in client.preview(survey.answers.keys()).await {
+        for (server, reply) in client.preview(survey.answers.keys(), &Census::of(&survey)).await {
             match reply {
                 Ok(preview) => {
                     prepared.extend(preview.configurations);

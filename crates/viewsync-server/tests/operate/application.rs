@@ -1,9 +1,10 @@
 //! A Rust service that has a say in its fleet file, under the real commands.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use viewsync::{Fleet, Name, Server};
-use viewsync_ops::{Application, Operations};
+use viewsync_ops::{Application, Census, Operations};
 
 use crate::cluster::{Cluster, TOLD_TO_START, group};
 
@@ -11,7 +12,7 @@ use crate::cluster::{Cluster, TOLD_TO_START, group};
 struct Counting;
 
 impl Application for Counting {
-    fn prepare(&self, file: Fleet, _: Option<&Server>) -> Result<Fleet, String> {
+    fn prepare(&self, file: &Fleet, _: &Census) -> Result<Fleet, String> {
         let groups = file.groups().len() as i64;
         if groups > 2 {
             return Err("too many groups".into());
@@ -19,8 +20,14 @@ impl Application for Counting {
         Ok(file.with_group_apps(|_, app| _ = app.insert("groups".into(), groups.into())).unwrap())
     }
 
-    fn allow_init(&self, group: &Name, _: &Fleet, _: &Server) -> Result<(), String> {
-        if &**group == "g" { Ok(()) } else { Err("only g may start".into()) }
+    fn start_vetoes(
+        &self,
+        file: &Fleet,
+        _: &Fleet,
+        _: &Census,
+    ) -> Result<BTreeMap<Name, String>, String> {
+        let others = file.groups().iter().filter(|spec| &*spec.name != "g");
+        Ok(others.map(|spec| (spec.name.clone(), "only g may start".into())).collect())
     }
 }
 
@@ -28,7 +35,7 @@ impl Application for Counting {
 async fn an_application_adds_to_the_file_and_can_refuse_it_or_an_init() {
     let cluster = Cluster::new("ab", &[TOLD_TO_START, &group("g", "a")]);
     let path = cluster.path("fleet.toml");
-    let fleet = Counting.prepare(Fleet::load(&path).unwrap(), None).unwrap();
+    let fleet = Counting.prepare(&Fleet::load(&path).unwrap(), &Census::default()).unwrap();
     let server = Server::start(fleet, "a").await.unwrap();
     let operations = Operations::builder(&server).fleet_file(path).application(Arc::new(Counting));
     let _operations = operations.start().unwrap();
@@ -49,7 +56,9 @@ async fn an_application_adds_to_the_file_and_can_refuse_it_or_an_init() {
         cluster.run("init h").expect(1, &["a refuses: too many groups"]);
 
         cluster.write_fleet("ab", &[TOLD_TO_START, &group("g", "a"), &h]);
+        cluster.run("reload b --no-wait").expect(0, &[]);
         cluster.run("init h").expect(1, &["a refuses: only g may start"]);
+        cluster.run("force h --yes").expect(1, &["a refuses: only g may start"]);
         cluster.run("reload a").expect(0, &["g: will change app.groups", "as the file says: g"]);
     };
     tokio::task::spawn_blocking(operate).await.unwrap();

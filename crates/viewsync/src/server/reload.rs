@@ -25,29 +25,14 @@ impl Server {
             credentials.reload(dir)?;
         }
         self.0.network.learn_addresses(&new);
-        self.replace_fleet(None, new).map(drop)
-    }
-
-    /// Lets an application change what the fleet asks of its groups, in the light of what it has
-    /// learnt. `new` must differ from `old` in its groups alone. Returns `false`, and does nothing, if
-    /// `old` is no longer [`Server::fleet`], so that an operator's reload is never undone.
-    pub fn amend(&self, old: &Arc<Fleet>, new: Fleet) -> Result<bool, Error> {
-        self.check_reload(&new)?;
-        self.replace_fleet(Some(old), Arc::new(new))
-    }
-
-    fn replace_fleet(&self, old: Option<&Arc<Fleet>>, new: Arc<Fleet>) -> Result<bool, Error> {
         let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
-        if old.is_some_and(|old| !Arc::ptr_eq(old, &self.fleet())) {
-            return Ok(false);
-        }
         for (id, group) in state.joined() {
             // Cannot fail: the fleet has checked its groups.
             state.node.want(self.0.hold.now(), id, new.configuration(&group))?;
         }
         self.brief_node(&mut state, &new);
         self.0.fleet.send_replace(new);
-        Ok(true)
+        Ok(())
     }
 
     /// Whether [`Server::reload`] would take this fleet, but for its certificates. Nothing changes.

@@ -1,0 +1,58 @@
+//! What an idle server costs does not grow with the fleet.
+
+use std::time::Duration;
+
+use crate::fleet::{Fleet, eventually};
+
+/// Groups of three, none of which shares a server with another. Group `gN` has the prefix `N:`.
+fn serving(groups: usize) -> Fleet {
+    let group = |number: usize| {
+        let roster = [0, 1, 2].map(|place| format!("s{}", 3 * number + place));
+        format!("groups.g{number} = {{ roster = {roster:?}, app.prefix = '{number}:' }}\n")
+    };
+    let tables: String = (0..groups).map(group).collect();
+    let fleet = Fleet::start(3 * groups as u16, &format!("auto_init = true\n{tables}"));
+    fleet.until(0..3 * groups, "members=3");
+    fleet
+}
+
+#[track_caller]
+fn assert_stays_unconnected(fleet: &Fleet, servers: std::ops::Range<usize>) {
+    let total = || servers.clone().map(|it| fleet.client_port_connections(it)).sum::<usize>();
+    eventually("connections to close", || total() == 0);
+    for _ in 0..10 {
+        std::thread::sleep(Duration::from_millis(250));
+        assert_eq!(total(), 0);
+    }
+}
+
+#[test]
+fn an_idle_server_holds_no_more_connections_in_a_large_fleet_than_in_a_small_one() {
+    let (small, large) = (serving(1), serving(8));
+    assert_stays_unconnected(&small, 0..3);
+    assert_stays_unconnected(&large, 0..24);
+    let most = (0..3).map(|server| small.open_files(server)).max().unwrap();
+    for server in 0..24 {
+        eventually("spare links to close", || large.open_files(server) <= most);
+    }
+
+    let mut client = large.client(0);
+    assert_eq!(client.pipeline((0..20).map(|it| format!("SET 7:{it} ann"))), ["OK"; 20]);
+    assert!(large.client_port_connections(0) >= 3);
+    drop(client);
+    assert_stays_unconnected(&large, 0..24);
+}
+
+#[test]
+fn a_server_stops_asking_after_a_group_with_no_majority_when_its_clients_do() {
+    let mut fleet = serving(2);
+    fleet.client(0).transcript("SET 1:seat ann => OK");
+    (4..6).for_each(|server| fleet.kill(server));
+    fleet.client(0).transcript("GET 1:seat => CLUSTERDOWN no majority...");
+    assert_stays_unconnected(&fleet, 0..4);
+
+    // What it last heard must not be held against the next request.
+    (4..6).for_each(|server| fleet.restart(server));
+    fleet.until(3..6, "members=3");
+    fleet.client(0).transcript("GET 1:seat => HALTED...");
+}

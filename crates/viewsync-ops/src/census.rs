@@ -1,0 +1,54 @@
+//! Which groups exist, for an application whose rules span groups.
+//!
+//! A server knows only its own groups. An operator's command has asked every server, so it sends
+//! what it found with each dry run.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use viewsync::{Configuration, Name, ServerStatus};
+
+use crate::survey::Survey;
+
+/// The groups that are known to have started, and the servers that could not be asked.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Census {
+    /// Groups with the configurations that they have agreed on, oldest first. A group is here once for
+    /// each different `app` table that some server remembers.
+    pub started: Vec<(Name, Arc<Configuration>)>,
+    /// The servers that did not answer, and so may be running any group.
+    pub silent: BTreeSet<Name>,
+}
+
+impl Census {
+    /// What a survey found.
+    pub fn of(survey: &Survey) -> Census {
+        let silent = survey.unreachable.keys().cloned().collect();
+        Census { silent, ..Census::of_answers(survey.answers.values()) }
+    }
+
+    /// What these servers know, leaving aside any that did not answer.
+    pub fn of_answers<'a>(answers: impl IntoIterator<Item = &'a ServerStatus>) -> Census {
+        let mut records = Vec::new();
+        for ServerStatus { server, groups, notes, .. } in answers {
+            let views = groups.iter().filter_map(|it| Some((&it.group, it.view.as_ref()?)));
+            records.extend(views.map(|(group, view)| (view.id, group, &view.configuration)));
+            // A server that has left a group keeps its note, even after the group has been removed.
+            let notes = notes.iter().filter_map(|(group, note)| Some((group, note.as_ref()?)));
+            let own = notes.filter(|(_, note)| note.configuration.lists(server));
+            records.extend(own.map(|(group, note)| (note.as_of, group, &note.configuration)));
+        }
+        records.sort_by_key(|(as_of, ..)| *as_of);
+        let distinct: BTreeMap<_, _> = records.iter().map(|it| ((it.1, &it.2.app), it)).collect();
+        let mut distinct: Vec<_> = distinct.into_values().collect();
+        distinct.sort_by_key(|(as_of, ..)| *as_of);
+        let started = distinct.iter().map(|(_, group, it)| ((*group).clone(), Arc::clone(it)));
+        Census { started: started.collect(), silent: BTreeSet::new() }
+    }
+
+    /// Whether some server has a view or a legible note of this group.
+    pub fn has_started(&self, group: &Name) -> bool {
+        self.started.iter().any(|(started, _)| started == group)
+    }
+}
