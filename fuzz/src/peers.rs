@@ -3,7 +3,7 @@
 //! A peer that lies can break any promise about messages: the protocol tolerates crashes, not
 //! malice. What it must never do is make a server panic, hang, or outgrow its budget.
 
-use viewsync_proto::Delivery;
+use viewsync_proto::{Answers, Delivery, Order};
 
 use crate::forge::{self, KINDS};
 use crate::input::Input;
@@ -110,7 +110,11 @@ fn act(world: &mut World, input: &mut Input) {
         6 => server.node.leave(world.now, server.group),
         7 => {
             let gone = world.roster.iter().filter(|_| input.below(2) == 0).cloned().collect();
-            let _ = server.node.force(world.now, server.group, gone);
+            let own = server.node.standing(world.now, &"g".parse().unwrap());
+            let answers = Answers::gather(server.node.surveyed(server.group).chain([&own]));
+            if let Ok(plan) = answers.judge(Some(&Order::Force { gone })) {
+                let _ = server.node.found(world.now, server.group, plan);
+            }
         }
         8 => _ = world.view.as_ref().map(|view| server.node.barrier(server.group, view.id)),
         _ => _ = server.node.send(server.group, input.take(3), None),

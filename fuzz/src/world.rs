@@ -66,14 +66,16 @@ impl World {
         self.starts += 1;
         let settings = Settings { group_budget_bytes: BUDGET_BYTES };
         let (cluster, server) = ("c".parse().unwrap(), self.roster[index].clone());
-        let mut node = Node::new(Config { cluster, server, seed: self.starts, settings }, self.now);
+        let wall_clock = Default::default();
+        let config = Config { cluster, server, seed: self.starts, wall_clock, settings };
+        let mut node = Node::new(config, self.now);
         let config = GroupConfig {
             name: "g".parse().unwrap(),
             wanted: Some(Configuration {
                 delivery: self.delivery,
                 ..Configuration::new(self.roster.clone())
             }),
-            note: None,
+            note: Default::default(),
             first_start: FirstStart::ByItself { neighbours: Vec::new() },
             spill: None,
         };

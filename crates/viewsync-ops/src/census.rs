@@ -35,7 +35,7 @@ impl Census {
             let views = groups.iter().filter_map(|it| Some((&it.group, it.view.as_ref()?)));
             records.extend(views.map(|(group, view)| (view.id, group, &view.configuration)));
             // A server that has left a group keeps its note, even after the group has been removed.
-            let notes = notes.iter().filter_map(|(group, note)| Some((group, note.as_ref()?)));
+            let notes = notes.iter().filter_map(|(group, note)| Some((group, note.legible()?)));
             let own = notes.filter(|(_, note)| note.configuration.lists(server));
             records.extend(own.map(|(group, note)| (note.as_of, group, &note.configuration)));
         }

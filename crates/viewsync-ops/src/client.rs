@@ -18,12 +18,12 @@ use tokio::task::JoinSet;
 use viewsync::tls::rustls::pki_types::ServerName;
 use viewsync::tls::tokio_rustls::TlsConnector;
 use viewsync::tls::{HOW_TO_TURN_ON, met_plaintext};
-use viewsync::{Fleet, Name, Plaintext, ServerStatus, Token};
+use viewsync::{Fleet, Name, Plaintext, Plan, Server, ServerStatus, Standing, Token};
 
 use crate::census::Census;
 use crate::error::Error;
 use crate::reload::{Preview, Reloaded};
-use crate::requests::{DryRun, Forced, Order};
+use crate::requests::{DryRun, Founding, Inquiry, Removal};
 use crate::survey::Survey;
 
 /// Few enough to fit a limit of 1,024 open files, and enough that 600 dead servers take five
@@ -33,7 +33,7 @@ const AT_ONCE: usize = 128;
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 /// Orders for different groups may all go to one server, which takes only so many connections.
 const ORDERS_AT_ONCE: usize = 32;
-/// The longest that [`viewsync::Server::init`] and [`viewsync::Server::force`] wait for a group to form.
+/// The longest that [`Server::found`] waits for a group to form.
 const FORMING_TAKES: Duration = Duration::from_secs(10);
 
 /// Why a server gave no answer, or the answer with which it refused.
@@ -83,14 +83,40 @@ impl Client {
         &self.fleet
     }
 
-    /// Asks every server of the fleet for its status. A group may be running on any of them,
-    /// whatever this fleet says of its roster.
+    /// Asks every server of the fleet for its status, and then where it stands in the groups that
+    /// are not running. A group may have run on any of them, whatever this fleet says of its roster.
     pub async fn survey(&self) -> Survey {
         self.survey_knowing(None).await
     }
 
     /// As [`Client::survey`], for a server that need not ask itself.
-    pub(crate) async fn survey_knowing(&self, own: Option<ServerStatus>) -> Survey {
+    pub(crate) async fn survey_knowing(&self, me: Option<&Server>) -> Survey {
+        let mut survey = self.statuses(me.map(Server::status)).await;
+        let mut groups = survey.groups();
+        groups.extend(self.fleet.groups().iter().map(|spec| &spec.name));
+        groups.retain(|group| survey.primaries(group).is_empty());
+        let inquiry = Inquiry { groups: groups.into_iter().cloned().collect() };
+        if inquiry.groups.is_empty() {
+            return survey;
+        }
+        let others = survey.answers.keys().filter(|it| me.is_none_or(|me| me.name() != *it));
+        let mut replies: BTreeMap<Name, Result<BTreeMap<Name, Standing>, _>> =
+            self.ask_each(others, Method::POST, "/standings", to_body(&inquiry)).await;
+        replies.extend(me.map(|me| (me.name().clone(), inquiry.put_to(me).map_err(unreachable))));
+        for (server, reply) in replies {
+            let standings = reply.unwrap_or_else(|error| {
+                survey.answers.remove(&server);
+                survey.unreachable.insert(server, error.to_string());
+                BTreeMap::new()
+            });
+            for (group, standing) in standings {
+                survey.standings.entry(group).or_default().push(standing);
+            }
+        }
+        survey
+    }
+
+    async fn statuses(&self, own: Option<ServerStatus>) -> Survey {
         let servers = self.fleet.servers().iter().map(|spec| &spec.name);
         let others = servers.filter(|it| own.as_ref().is_none_or(|own| own.server != **it));
         let mut replies = self.ask_each(others, Method::GET, "/status", Bytes::new()).await;
@@ -120,16 +146,6 @@ impl Client {
         self.ask_each(servers, Method::POST, "/reload", Bytes::new()).await
     }
 
-    /// Gives each of these servers an operator's word. Each answers once it is in the new primary,
-    /// or has given up.
-    pub async fn force(
-        &self,
-        servers: &[Name],
-        forced: &Forced,
-    ) -> BTreeMap<Name, Result<(), RequestError>> {
-        self.patient().ask_each(servers, Method::POST, "/force", to_body(forced)).await
-    }
-
     /// Asks each of these servers what it would make of this client's fleet. Nothing changes. A
     /// refusal is its application's.
     pub async fn preview(
@@ -141,16 +157,17 @@ impl Client {
         self.ask_each(servers, Method::POST, "/check", body).await
     }
 
-    /// Tells one server for each group to start it. The answers are by group: false if it was
-    /// running already.
-    pub async fn init(
+    /// Gives each group's plan to its founder, which answers once it is in the new primary or has
+    /// given up. The answers are by group.
+    pub async fn found(
         &self,
-        founders: &BTreeMap<Name, Name>,
-    ) -> BTreeMap<Name, Result<bool, RequestError>> {
-        let requests = founders.iter().map(|(group, founder)| {
-            (group.clone(), founder.clone(), to_body(&Order { group: group.clone() }))
+        plans: impl IntoIterator<Item = (Name, Plan)>,
+    ) -> BTreeMap<Name, Result<(), RequestError>> {
+        let requests = plans.into_iter().map(|(group, plan)| {
+            (group.clone(), plan.founder.clone(), to_body(&Founding { group, plan }))
         });
-        self.patient().ask_all(ORDERS_AT_ONCE, Method::POST, "/init", requests).await
+        let patient = Client { timeout: self.timeout + FORMING_TAKES, ..self.clone() };
+        patient.ask_all(ORDERS_AT_ONCE, Method::POST, "/found", requests).await
     }
 
     /// Tells each of these servers to drop a group and forget it.
@@ -159,12 +176,8 @@ impl Client {
         servers: &[Name],
         group: &Name,
     ) -> BTreeMap<Name, Result<(), RequestError>> {
-        let body = to_body(&Order { group: group.clone() });
+        let body = to_body(&Removal { group: group.clone() });
         self.ask_each(servers, Method::POST, "/remove", body).await
-    }
-
-    fn patient(&self) -> Client {
-        Client { timeout: self.timeout + FORMING_TAKES, ..self.clone() }
     }
 
     async fn ask_each<T: DeserializeOwned + Send + 'static>(
@@ -246,7 +259,7 @@ impl Client {
 }
 
 fn to_body(request: &impl Serialize) -> Bytes {
-    serde_json::to_vec(request).expect("a request has no maps").into()
+    serde_json::to_vec(request).expect("every key is a string").into()
 }
 
 async fn connect(address: &str) -> Result<TcpStream, RequestError> {

@@ -21,6 +21,7 @@ mod census;
 mod client;
 mod dev;
 mod error;
+mod explain;
 mod http;
 mod logging;
 mod metrics;
@@ -41,16 +42,16 @@ pub use census::Census;
 pub use client::{Client, RequestError};
 pub use dev::{DevArgs, free_ports};
 pub use error::Error;
+pub use explain::{explain_loss, explain_obstacle};
 pub use logging::{LogFormat, init_logging};
 pub use open_files::room_for_clients;
 pub use operations::{Operations, OperationsBuilder};
 pub use overview::{
-    Blame, GroupOverview, Health, Move, Overview, Remedy, Role, ServerInGroup, Side, ViewSummary,
+    GroupOverview, Health, Move, Overview, Remedy, Role, ServerInGroup, Side, ViewSummary,
     differences,
 };
 pub use prometheus_client;
 pub use reload::{Preview, Reloaded};
-pub use requests::Forced;
 pub use service::{ServeArgs, Service};
 pub use signals::Termination;
 pub use start_vetoes::start_vetoes;

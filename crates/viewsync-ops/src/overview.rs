@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use viewsync::{Fleet, Name, Plaintext, ServerStatus};
 
-pub use self::group::{Blame, GroupOverview, Health, Role, ServerInGroup, ViewSummary};
+pub use self::group::{GroupOverview, Health, Role, ServerInGroup, ViewSummary};
 pub use self::moves::{Move, differences};
 pub use self::remedy::Remedy;
 pub use self::sides::Side;

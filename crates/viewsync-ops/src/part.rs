@@ -14,6 +14,10 @@ pub(crate) struct Part {
     pub in_primary: bool,
     /// The word for its [`Phase`], or `not_joined`.
     pub phase: String,
+    /// Whether the server knows of no time at which the group has run.
+    is_blank: bool,
+    /// Whether the whole roster has answered that it knows of none either.
+    awaits_init: bool,
 }
 
 impl Part {
@@ -24,7 +28,7 @@ impl Part {
         let part = |group: Name| {
             let joined = status.groups.iter().find(|joined| joined.group == group);
             let phase = joined.map(|joined| joined.phase);
-            let noted = || Some(&status.notes.get(&group)?.as_ref()?.configuration);
+            let noted = || Some(&status.notes.get(&group)?.legible()?.configuration);
             let agreed = joined.and_then(|joined| joined.configuration.as_ref()).or_else(noted);
             let is_listed = agreed.is_none_or(|agreed| agreed.lists(server.name()));
             // Its note may also be of an earlier group of this name, which nobody will ever update.
@@ -33,11 +37,22 @@ impl Part {
                 is_dropped && joined.needs == Some(Need::Admission)
             });
             (is_listed && !is_retired || phase == Some(Phase::Learning)).then(|| Part {
-                group,
                 in_primary: phase.is_some_and(in_primary),
                 phase: phase.map_or("not_joined".into(), word),
+                is_blank: agreed.is_none() && !status.notes.contains_key(&group),
+                awaits_init: joined
+                    .is_some_and(|it| it.needs == Some(Need::Init) && it.waiting_for.is_empty()),
+                group,
             })
         };
         groups.into_iter().filter_map(part).collect()
+    }
+
+    /// Whether the group is new to this server, and so is no reason to stop sending it other groups' work.
+    ///
+    /// A server that has restarted with an empty disk is blank too, and must not be ready before it
+    /// is back in the groups that it started with. So for those it takes the whole roster's word.
+    pub fn is_new(&self, groups_at_start: &[Name]) -> bool {
+        self.is_blank && (self.awaits_init || !groups_at_start.contains(&self.group))
     }
 }

@@ -1,26 +1,37 @@
 //! The bodies of requests to the operator port.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use viewsync::Name;
+use viewsync::{Name, Plan, Server, Standing};
 
 use crate::census::Census;
 
-/// An operator's word that a group may form anew without servers that are gone for good, and however
-/// few servers remember it.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Forced {
-    /// The group.
-    pub group: Name,
-    /// The servers that will never come back with their state.
-    #[serde(default)]
-    pub gone: Vec<Name>,
-}
-
-/// The group to start or to remove.
+/// A plan for a new epoch, on its way to its founder.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct Order {
+pub(crate) struct Founding {
+    pub group: Name,
+    pub plan: Plan,
+}
+
+/// The groups in which a server is asked where it stands.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Inquiry {
+    pub groups: Vec<Name>,
+}
+
+impl Inquiry {
+    pub fn put_to(&self, server: &Server) -> Result<BTreeMap<Name, Standing>, viewsync::Error> {
+        self.groups.iter().map(|group| Ok((group.clone(), server.standing(group)?))).collect()
+    }
+}
+
+/// The group to remove.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Removal {
     pub group: Name,
 }
 

@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use viewsync::{GroupStatus, Name, Note, Phase, ServerStatus, View};
+use viewsync::{
+    Answers, Cause, Epoch, Fleet, GroupStatus, Name, Obstacle, Order, Phase, Plan, ServerStatus,
+    Standing, View, Wait, Why,
+};
 
 /// The answers of a fleet's servers to a request for their status.
 #[derive(Debug, Clone, Default)]
@@ -11,6 +14,8 @@ pub struct Survey {
     pub answers: BTreeMap<Name, ServerStatus>,
     /// Those that did not, and why.
     pub unreachable: BTreeMap<Name, String>,
+    /// For each group that is not running, where each server stands in it.
+    pub standings: BTreeMap<Name, Vec<Standing>>,
 }
 
 impl Survey {
@@ -33,34 +38,82 @@ impl Survey {
         self.answers.keys().filter(remembers).collect()
     }
 
-    /// The legible notes that servers hold of this group.
-    pub fn notes(&self, group: &Name) -> impl Iterator<Item = &Note> {
-        self.answers.values().filter_map(|status| status.notes.get(group)?.as_ref())
-    }
-
     /// Every group that some server has joined, or remembers being on the roster of.
     pub fn groups(&self) -> BTreeSet<&Name> {
         let mut groups = BTreeSet::new();
         for ServerStatus { server, groups: joined, notes, .. } in self.answers.values() {
-            let is_listed = |note: &Note| note.configuration.lists(server);
-            let noted = notes.iter().filter(|(_, note)| note.as_ref().is_some_and(is_listed));
-            groups.extend(joined.iter().map(|it| &it.group).chain(noted.map(|(group, _)| group)));
+            let noted = notes.iter().filter_map(|(group, note)| {
+                note.legible()?.configuration.lists(server).then_some(group)
+            });
+            groups.extend(joined.iter().map(|it| &it.group).chain(noted));
         }
         groups
     }
 
-    /// Whether this server answers for a group that it has no part in.
-    pub fn is_bystander(&self, server: &Name, group: &Name) -> bool {
-        self.answers.get(server).is_some_and(|status| status.bystanding.contains(group))
+    /// The newest view of each epoch in which a majority of the members say that they are a primary.
+    /// One member's word is not enough: it may have been paused until a moment ago.
+    pub fn primaries(&self, group: &Name) -> Vec<&View> {
+        let mut epochs = BTreeMap::<Epoch, BTreeMap<&Name, &View>>::new();
+        for (server, status) in self.statuses(group).filter(|(_, it)| in_primary(it.phase)) {
+            let Some(view) = &status.view else { continue };
+            epochs.entry(view.id.epoch).or_default().insert(server, view);
+        }
+        let live = epochs.into_values().filter_map(|claims| {
+            let newest = claims.values().copied().max_by_key(|view| view.id)?;
+            let claiming = newest.members.iter().filter(|it| claims.contains_key(&it.server));
+            (claiming.count() >= newest.majority()).then_some(newest)
+        });
+        live.collect()
+    }
+
+    /// The servers that have a say in whether a group that is not running may begin a new epoch.
+    pub fn participants(&self, group: &Name) -> Answers<'_> {
+        Answers::gather(self.standings.get(group).into_iter().flatten())
+    }
+
+    /// What the group's own rules make of these answers. An order must also account for the roster in
+    /// the operator's file, which is one more record of where the group may be running.
+    pub fn judge(
+        &self,
+        group: &Name,
+        fleet: &Fleet,
+        order: Option<&Order>,
+    ) -> Result<Plan, Obstacle> {
+        if !self.primaries(group).is_empty() {
+            return Err(Obstacle { cause: Cause::Running, waiting_for: Vec::new() });
+        }
+        let participants = self.participants(group);
+        let verdict = participants.judge(order);
+        let is_unheard_of = participants.iter().next().is_none();
+        let mut obstacle = match &verdict {
+            _ if order.is_none() && !is_unheard_of => return verdict,
+            Ok(_) => Obstacle { cause: Cause::Absent, waiting_for: Vec::new() },
+            Err(obstacle) if obstacle.cause == Cause::Absent => obstacle.clone(),
+            Err(_) => return verdict,
+        };
+        for server in fleet.group(group).into_iter().flat_map(|spec| &spec.roster) {
+            let why = match self.answers.contains_key(server) {
+                true if is_unheard_of => Why::FileDiffers,
+                false if !order.is_some_and(|it| it.excused().contains(server)) => Why::Silent,
+                _ => continue,
+            };
+            if obstacle.waiting_for.iter().all(|wait| wait.server != *server) {
+                obstacle.waiting_for.push(Wait { server: server.clone(), why });
+            }
+        }
+        if obstacle.waiting_for.is_empty() { verdict } else { Err(obstacle) }
+    }
+
+    /// The servers that `force` would have to be told are gone.
+    pub fn missing(&self, group: &Name, fleet: &Fleet) -> BTreeSet<Name> {
+        let verdict = self.judge(group, fleet, Some(&Order::Force { gone: BTreeSet::new() }));
+        let waits = verdict.err().into_iter().flat_map(|obstacle| obstacle.waiting_for);
+        let missing = waits.filter(|wait| matches!(wait.why, Why::Silent | Why::TurnedAway));
+        missing.map(|wait| wait.server).collect()
     }
 }
 
 /// Whether a server in this phase has its state and takes sends.
 pub(crate) fn in_primary(phase: Phase) -> bool {
     matches!(phase, Phase::Primary | Phase::Flushing)
-}
-
-/// The view that a server is a member of, as opposed to one that it follows or has left.
-pub(crate) fn own_view(status: &GroupStatus) -> Option<&View> {
-    status.view.as_ref().filter(|_| in_primary(status.phase) || status.phase == Phase::Minority)
 }

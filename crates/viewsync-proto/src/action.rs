@@ -165,30 +165,16 @@ pub enum JoinError {
     NamesCollide(Name, Name),
 }
 
-/// Why a group cannot be started for the first time.
+/// Why a server does not take a [`Plan`](crate::Plan).
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum InitError {
+pub enum OrderError {
     /// This server takes no part in the group.
     #[error("this server takes no part in the group")]
     NotJoined,
-    /// The group has run before.
-    #[error("server {0} remembers the group, so this would not be its first start")]
-    Remembered(Name),
-}
-
-/// Why a group cannot be forced to form anew.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum ForceError {
-    /// There is nothing to force.
-    #[error("the group has a primary, so there is nothing to force")]
+    /// The group is running.
+    #[error("the group has a primary already")]
     HasPrimary,
-    /// This server takes no part in the group.
-    #[error("this server takes no part in the group")]
-    NotJoined,
-    /// A server that was named as gone is not on the roster.
-    #[error("{0} is not on the group's roster")]
-    NotOnRoster(Name),
-    /// A server that was named as gone still answers.
-    #[error("{0} still answers, so it is not gone: stop it for good first")]
-    StillAnswers(Name),
+    /// The plan's founder is another server, or an earlier process of this one.
+    #[error("the plan was made for another server, or before this one restarted")]
+    NotFounder,
 }

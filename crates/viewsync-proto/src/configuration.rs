@@ -86,7 +86,7 @@ impl fmt::Debug for Identity {
     }
 }
 
-/// All that a server keeps on disk about a group. A server that has no note is *blank*.
+/// All that a server keeps on disk about a group.
 ///
 /// A note may be lost or out of date, so it never counts as a vote. It rules out a first start, an
 /// older roster, and a claim that an earlier epoch was the last.
@@ -101,15 +101,6 @@ pub struct Note {
 }
 
 impl Note {
-    /// Stands in for a note that is there but cannot be read. It says only that the group has run.
-    pub fn illegible(wanted: Configuration) -> Note {
-        Note { identity: Identity(0), as_of: ViewId::default(), configuration: Arc::new(wanted) }
-    }
-
-    pub(crate) fn is_legible(&self) -> bool {
-        self.as_of != ViewId::default()
-    }
-
     /// What a server in this view would remember.
     pub fn of(view: &View) -> Note {
         Note { identity: view.identity, as_of: view.id, configuration: view.configuration.clone() }
@@ -119,4 +110,43 @@ impl Note {
     pub fn supersedes(&self, other: &Note) -> bool {
         self.identity == other.identity && self.as_of > other.as_of
     }
+}
+
+/// What a server's disk holds of a group.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SavedNote {
+    /// Nothing. The server is *blank*.
+    #[default]
+    Blank,
+    /// Something that cannot be read. It says only that the group has run.
+    Illegible,
+    /// A note.
+    Legible(Note),
+}
+
+impl SavedNote {
+    /// The note, if there is one that can be read.
+    pub fn legible(&self) -> Option<&Note> {
+        if let SavedNote::Legible(note) = self { Some(note) } else { None }
+    }
+
+    /// Whether there is no sign that the group has ever run.
+    pub fn is_blank(&self) -> bool {
+        *self == SavedNote::Blank
+    }
+}
+
+impl From<Option<Note>> for SavedNote {
+    fn from(note: Option<Note>) -> SavedNote {
+        note.map_or(SavedNote::Blank, SavedNote::Legible)
+    }
+}
+
+/// What a server knows of a group without having joined it.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Records {
+    pub note: SavedNote,
+    /// What its file asks for, if it names the group.
+    pub wanted: Option<Arc<Configuration>>,
 }

@@ -14,10 +14,14 @@ fn name(text: &str) -> Name {
 fn running() -> (Node, ViewId, Time) {
     let (cluster, server, settings) = (name("c"), name("a"), Settings::default());
     let mut now = Time::default();
-    let mut node = Node::new(Config { cluster, server, seed: 1, settings }, now);
+    let mut node = Node::new(
+        Config { cluster, server, seed: 1, wall_clock: Default::default(), settings },
+        now,
+    );
     let wanted = Some(Configuration::new([name("a")]));
     let first_start = FirstStart::ByItself { neighbours: Vec::new() };
-    let config = GroupConfig { name: name("g"), wanted, note: None, first_start, spill: None };
+    let config =
+        GroupConfig { name: name("g"), wanted, note: Default::default(), first_start, spill: None };
     let group = node.join(now, config).unwrap();
     node.set_fleet(now, ["a", "b", "stranger"].map(name));
     let mut taken = 0;

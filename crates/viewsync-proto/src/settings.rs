@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::configuration::{Configuration, Note};
+use crate::configuration::{Configuration, SavedNote};
 use crate::name::Name;
 
 /// The largest message, and the largest part of a snapshot.
@@ -29,6 +29,9 @@ pub struct Config {
     /// The only source of randomness. It must be fresh for each process: a restarted server is told
     /// from its old self by a number drawn from it.
     pub seed: u64,
+    /// The time since the Unix epoch when the node is made. New epochs are numbered from it, so that
+    /// they outrank what is left of older ones. If it is wrong, a recovery may have to wait for an operator.
+    pub wall_clock: Duration,
     /// Its limits.
     pub settings: Settings,
 }
@@ -120,7 +123,7 @@ pub struct GroupConfig {
     /// The configuration that this server's file asks for, if it names the group.
     pub wanted: Option<Configuration>,
     /// What [`Action::Remember`](crate::Action::Remember) last asked to be kept.
-    pub note: Option<Note>,
+    pub note: SavedNote,
     /// What happens if no server remembers the group.
     pub first_start: FirstStart,
     /// Where a learner puts messages that pile up behind a snapshot. Without one, a join starts
@@ -131,7 +134,7 @@ pub struct GroupConfig {
 /// How a group that no server remembers comes to start.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum FirstStart {
-    /// When an operator calls [`Node::init`](crate::Node::init).
+    /// When an operator gives an [`Order`](crate::Order).
     WhenTold,
     /// As soon as its whole roster is running. This is for development and tests, since a group that
     /// has lost every disk starts in the same way, and says that it is new.

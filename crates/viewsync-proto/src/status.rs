@@ -56,9 +56,9 @@ impl GroupStatus {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Need {
-    /// No server remembers the group. It needs `init` if it is new, or `force` if it has lost everything.
+    /// No server remembers the group. It needs `force` if it has lost everything, or `init` if it is new.
     Init,
-    /// Too few servers remember the group to be sure that it has not moved to others. It needs `force`.
+    /// It needs `force`, since too few servers remember it, or since its best state is off the roster.
     Force,
     /// This server is not on the agreed roster. The members' files must ask for it.
     Admission,
@@ -105,11 +105,18 @@ pub enum Why {
     Lagging,
     /// Its file asks for another roster, or other settings.
     FileDiffers,
-    /// It is on the wanted roster, and is not a member yet.
+    /// It is on the wanted roster and is not a member yet, or its application has not joined the group.
     NotJoined,
-    /// It holds one of two histories of the group, as [`Need::Choice`] describes, or remembers another
-    /// group of this name.
+    /// It holds one of two histories of the group, as [`Need::Choice`] describes.
     Diverged,
+    /// Its note is of an earlier roster, and names servers that do not answer.
+    OldNote,
+    /// It has lately called a server whose file lacks it, and may be running the group.
+    TurnedAway,
+    /// It remembers the group, which `init` says has never run.
+    Remembers,
+    /// It is off the roster, and holds a more advanced state than any server on it.
+    HoldsState,
     /// It is the donor, and the state has not all arrived.
     Donating,
 }

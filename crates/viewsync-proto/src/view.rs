@@ -27,7 +27,8 @@ pub struct Member {
 /// One unbroken chain of views. It changes only when a group is formed anew.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch {
-    /// Higher than that of every epoch which the founding servers knew of.
+    /// Higher than that of every epoch which the founding servers knew of, and no lower than the
+    /// founder's wall clock in milliseconds. So a later epoch ranks higher even if it knew of none.
     pub round: u64,
     /// Random, so that servers which have forgotten everything cannot reuse an epoch.
     pub nonce: u64,
@@ -77,6 +78,10 @@ pub struct View {
     pub identity: Identity,
     /// The roster and settings in force. The roster lists every member.
     pub configuration: Arc<Configuration>,
+    /// Whether, when this epoch began, some server's file asked for other [`Configuration::app`]
+    /// settings than the note that it was founded on. After a loss that note may be out of date, so an
+    /// application should then not trust a setting that tells it to carry on.
+    pub app_settings_in_doubt: bool,
     /// Whether an operator forced this epoch on with its founder as the only server left.
     pub(crate) sole_survivor: bool,
     /// Unstable bytes that all senders together may have out: what the smallest member can hold.
@@ -154,6 +159,7 @@ pub(crate) mod tests {
             origin: Origin::FirstStart,
             identity: Identity(1),
             configuration: configuration(roster),
+            app_settings_in_doubt: false,
             sole_survivor: false,
             window_bytes: 0,
         }

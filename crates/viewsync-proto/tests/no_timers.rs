@@ -30,10 +30,14 @@ impl Mesh {
         let start = |server: &Name| {
             let (name, seed) = ("g".parse::<Name>().unwrap(), random.u64(..));
             let (cluster, server, settings) = (name.clone(), server.clone(), Default::default());
-            let mut node = Node::new(Config { cluster, server, seed, settings }, now);
+            let mut node = Node::new(
+                Config { cluster, server, seed, wall_clock: Default::default(), settings },
+                now,
+            );
             let wanted = Some(Configuration::new(names.clone()));
             let first_start = FirstStart::ByItself { neighbours: Vec::new() };
-            let config = GroupConfig { name, wanted, note: None, first_start, spill: None };
+            let config =
+                GroupConfig { name, wanted, note: Default::default(), first_start, spill: None };
             let group = node.join(now, config).unwrap();
             (node, group)
         };

@@ -10,13 +10,21 @@ use viewsync_proto::{
 fn patience(connects: &[bool]) -> Vec<u64> {
     let name = |text: &str| text.parse::<Name>().unwrap();
     let mut now = Time::default();
-    let config =
-        Config { cluster: name("c"), server: name("a"), seed: 1, settings: Settings::default() };
+    let config = Config {
+        cluster: name("c"),
+        server: name("a"),
+        seed: 1,
+        wall_clock: Default::default(),
+        settings: Settings::default(),
+    };
     let mut node = Node::new(config, now);
     let roster = vec![name("a"), name("b")];
     let (wanted, first_start) = (Some(Configuration::new(roster)), FirstStart::WhenTold);
-    node.join(now, GroupConfig { name: name("g"), wanted, note: None, first_start, spill: None })
-        .unwrap();
+    node.join(
+        now,
+        GroupConfig { name: name("g"), wanted, note: Default::default(), first_start, spill: None },
+    )
+    .unwrap();
 
     let (mut dialled_at, mut lasted) = (now, Vec::new());
     while lasted.len() < connects.len() {

@@ -151,7 +151,7 @@ impl Operator {
     pub fn init(&mut self, world: &mut World, server: usize) {
         let starter = self.starter.filter(|&(server, life)| world.life_of(server) == Some(life));
         let server = starter.map_or(server, |(server, _)| server);
-        if !world.has_run(self.group) && world.init(server, self.group) {
+        if !world.has_run(self.group) && world.init(self.group, &[]) {
             self.starter = world.life_of(server).map(|life| (server, life));
         }
     }
@@ -183,7 +183,7 @@ impl Operator {
         };
         let is_elsewhere = agreed != known && others.iter().any(is_apart);
         self.has_balked |= is_elsewhere;
-        !is_elsewhere && world.force(server, self.group, gone)
+        !is_elsewhere && world.force(self.group, gone)
     }
 
     fn statuses(&self, world: &mut World) -> Vec<(usize, GroupStatus)> {

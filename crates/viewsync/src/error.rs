@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use viewsync_proto::{ForceError, InitError, JoinError, MAX_MEMBERS, Name, Wait, Why};
+use viewsync_proto::{JoinError, MAX_MEMBERS, Name, OrderError, Wait, Why};
 
 use crate::tls::TlsError;
 
@@ -49,18 +49,21 @@ pub enum Error {
          take some off in one edit, and add the rest in another"
     )]
     MoveTooLarge(Name),
-    /// The group cannot be started.
-    #[error(transparent)]
-    Init(#[from] InitError),
     /// The group cannot be removed, since it would only come back.
     #[error("this server's fleet file still puts it in group {0}: take the group out, and reload")]
     StillWanted(Name),
     /// The group has been dropped, but a restart would bring it back.
     #[error("cannot delete the note of group {0} from the data directory: {1}")]
     NoteRemains(Name, io::Error),
-    /// The group cannot be forced to form anew.
+    /// This server does not take the plan.
     #[error(transparent)]
-    Force(#[from] ForceError),
+    Order(#[from] OrderError),
+    /// The founder's own answers from the participants did not lead to the plan that it was given.
+    #[error(
+        "the founder reached another plan, so a server has changed since this one was made, or the \
+         founder hears from one that was not asked: look again"
+    )]
+    PlanChanged,
     /// The group was started or forced, but did not form.
     #[error("the group has not formed{}", waiting_for(.0))]
     NotFormed(Vec<Wait>),
@@ -75,7 +78,12 @@ fn waiting_for(waits: &[Wait]) -> String {
         Why::Diverged => format!("{server} belongs to another history of the group"),
         Why::Lagging => format!("the application at {server} is behind"),
         Why::Donating => format!("{server} has not handed over its state"),
-        Why::Crashed | Why::Silent | Why::NotJoined => format!("{server} does not answer"),
+        Why::OldNote => format!("{server} remembers an earlier roster"),
+        Why::TurnedAway => format!("{server} has called a server whose fleet file lacks it"),
+        Why::Remembers => format!("{server} remembers the group"),
+        Why::HoldsState => format!("{server} has a more advanced state, but is off the roster"),
+        Why::NotJoined => format!("no application has joined the group at {server}"),
+        Why::Crashed | Why::Silent => format!("{server} does not answer"),
     };
     let reasons: Vec<_> = waits.iter().map(reason).collect();
     if reasons.is_empty() { String::new() } else { format!(": {}", reasons.join(", ")) }

@@ -178,8 +178,7 @@ fn two_primaries_stop_selling_when_they_meet_and_the_one_that_is_kept_halts() {
     fleet.until(0..3, ALL_THREE);
     [1, 2].into_iter().for_each(|server| fleet.signal(server, "STOP"));
     fleet.until([0], "state=minority");
-    let forced = fleet.post(0, "/force", r#"{"group": "g", "gone": ["s1", "s2"]}"#);
-    assert!(forced.starts_with("HTTP/1.1 200"), "{forced}");
+    fleet.force("g", &["s1", "s2"]);
     fleet.until([0], "halted,");
     fleet.client(0).transcript("RESUME g => OK \n SET seat ann NX => OK");
 

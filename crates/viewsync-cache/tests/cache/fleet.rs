@@ -194,6 +194,18 @@ impl Fleet {
         self.request(server, &format!("POST {path} HTTP/1.1\r\n{headers}\r\n\r\n{json}"))
     }
 
+    /// Does what `viewsync force` would.
+    pub fn force(&self, group: &str, gone: &[&str]) {
+        let fleet = viewsync::Fleet::load(self.dir.path().join("fleet.toml")).unwrap();
+        let client = viewsync_ops::Client::new(fleet, Duration::from_secs(1)).unwrap();
+        let gone = gone.iter().map(|server| server.parse().unwrap()).collect();
+        let (group, order) = (group.parse().unwrap(), viewsync::Order::Force { gone });
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let plan = client.survey().await.judge(&group, client.fleet(), Some(&order)).unwrap();
+            assert_eq!(client.found([(group.clone(), plan)]).await[&group], Ok(()));
+        });
+    }
+
     fn request(&self, server: usize, text: &str) -> String {
         let mut socket = TcpStream::connect(("127.0.0.1", self.port(server) + 3)).unwrap();
         socket.write_all(text.as_bytes()).unwrap();

@@ -12,7 +12,7 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
-use viewsync::{AppState, Server};
+use viewsync::{AppState, Name, Server};
 
 use super::access;
 use crate::client::Client;
@@ -21,7 +21,7 @@ use crate::metrics::{self, Scrape, Waited};
 use crate::overview::Overview;
 use crate::part::Part;
 use crate::reload::{Reloaded, Reloader};
-use crate::requests::{DryRun, Forced, Order};
+use crate::requests::{DryRun, Founding, Inquiry, Removal};
 
 const JSON: &str = "application/json";
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -42,6 +42,7 @@ type Response = hyper::Response<Full<Bytes>>;
 #[derive(Debug)]
 pub(crate) struct Port {
     server: Server,
+    groups_at_start: Vec<Name>,
     /// The runtime that the server runs on.
     home: Handle,
     reloader: Mutex<Reloader>,
@@ -55,6 +56,7 @@ pub(crate) struct Port {
 impl Port {
     pub(crate) fn new(server: Server, home: Handle, reloader: Reloader) -> Port {
         Port {
+            groups_at_start: server.groups(),
             server,
             home,
             reloader: Mutex::new(reloader),
@@ -112,13 +114,13 @@ impl Port {
                 Err(error) => say(StatusCode::CONFLICT, error),
             },
             (("POST", "/check"), _) => with_body(body, async |it| self.check(it)).await,
-            (("POST", "/init"), _) => with_body(body, |it| self.init(it)).await,
-            (("POST", "/force"), _) => with_body(body, |it| self.force(it)).await,
+            (("POST", "/standings"), _) => with_body(body, async |it| self.standings(&it)).await,
+            (("POST", "/found"), _) => with_body(body, |it| self.found(it)).await,
             (("POST", "/remove"), _) => with_body(body, |it| self.remove(it)).await,
             _ => say(
                 StatusCode::NOT_FOUND,
                 "GET /, /healthz, /readyz, /metrics, /status or /fleet; \
-                 POST /check, /reload, /init, /force or /remove",
+                 POST /check, /reload, /standings, /found or /remove",
             ),
         }
     }
@@ -138,7 +140,10 @@ impl Port {
             Some(AppState::Halted(why)) => Some(format!("{}: halted: {why}", part.group)),
             _ => None,
         };
-        let parts = Part::all(&self.server, &status);
+        let mut parts = Part::all(&self.server, &status);
+        if parts.iter().any(|part| part.in_primary) {
+            parts.retain(|part| !part.is_new(&self.groups_at_start));
+        }
         let mut problems: Vec<_> = parts.into_iter().filter_map(problem).collect();
         if self.leaving.load(Ordering::Relaxed) {
             problems.push("shutting down".into());
@@ -175,8 +180,7 @@ impl Port {
             Ok(client) => client,
             Err(error) => return say(StatusCode::INTERNAL_SERVER_ERROR, error),
         };
-        let overview =
-            Overview::of(&fleet, &client.survey_knowing(Some(self.server.status())).await);
+        let overview = Overview::of(&fleet, &client.survey_knowing(Some(&self.server)).await);
         let rest = (SURVEY_REST_PER_SERVER * overview.servers as u32).max(SURVEY_LEAST_REST);
         let (body, _) = survey.insert((to_json(&overview), Instant::now() + rest));
         reply(StatusCode::OK, JSON, body.clone())
@@ -193,19 +197,20 @@ impl Port {
         }
     }
 
-    async fn init(&self, Order { group }: Order) -> Response {
-        tracing::info!(%group, "an operator says that the group has never run");
-        let server = self.server.clone();
-        self.carry_out(async move { server.init(&group).await }).await
+    fn standings(&self, inquiry: &Inquiry) -> Response {
+        match inquiry.put_to(&self.server) {
+            Ok(standings) => json(&standings),
+            Err(error) => say(StatusCode::SERVICE_UNAVAILABLE, error),
+        }
     }
 
-    async fn force(&self, Forced { group, gone }: Forced) -> Response {
-        tracing::warn!(%group, ?gone, "an operator forces the group to form anew");
+    async fn found(&self, Founding { group, plan }: Founding) -> Response {
+        tracing::warn!(%group, order = ?plan.order, "an operator gives this server a plan");
         let server = self.server.clone();
-        self.carry_out(async move { server.force(&group, &gone).await }).await
+        self.carry_out(async move { server.found(&group, plan).await }).await
     }
 
-    async fn remove(&self, Order { group }: Order) -> Response {
+    async fn remove(&self, Removal { group }: Removal) -> Response {
         tracing::warn!(%group, "an operator removes the group");
         let server = self.server.clone();
         self.carry_out(async move { server.remove(&group).await }).await

@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use viewsync::{
-    AppState, Configuration, Fleet, GroupStatus, Name, Need, Origin, Phase, View, ViewChange, Wait,
-    Why,
+    AppState, Cause, Configuration, Fleet, GroupStatus, Name, Need, Origin, Phase, View,
+    ViewChange, Wait, Why,
 };
 
 use super::moves::Move;
 use super::remedy::Remedy;
-use super::sides::{Side, live_epochs};
-use crate::survey::{Survey, in_primary, own_view};
+use super::sides::Side;
+use crate::survey::{Survey, in_primary};
 
 /// How far behind an application must be before it is called hung.
 const HUNG_AFTER_MS: u64 = 2000;
@@ -46,7 +46,7 @@ pub struct GroupOverview {
     /// The size of the primary view or, if there is no primary, how many still answer as members.
     pub members: usize,
     /// Who is holding the group up, most widely blamed first.
-    pub waiting_for: Vec<Blame>,
+    pub waiting_for: Vec<Wait>,
     /// The age of the oldest send that is not yet stable.
     pub oldest_unstable_ms: u64,
     /// The roster, and any other server that has joined the group.
@@ -88,17 +88,6 @@ pub struct ViewSummary {
     pub origin: Origin,
     /// The members' servers, oldest first.
     pub members: Vec<Name>,
-}
-
-/// A server that others are waiting for.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Blame {
-    /// Which one.
-    pub server: Name,
-    /// What is wrong with it, by the commonest account.
-    pub why: Why,
-    /// How many servers are waiting for it.
-    pub reported_by: usize,
 }
 
 /// One server's part in one group, by its own account.
@@ -148,7 +137,7 @@ impl GroupOverview {
         let all: Vec<_> = answers.iter().map(|&(_, status)| status).collect();
 
         // A server that has just woken up still believes in an old view, so only the newest counts.
-        let live = live_epochs(&answers);
+        let live = survey.primaries(group);
         let is_live = |view: &View| live.iter().any(|it| it.id.epoch == view.id.epoch);
         let newest = all.iter().copied().filter_map(own_view).max_by_key(|it| (is_live(it), it.id));
         let is_current = |status: &&GroupStatus| {
@@ -160,7 +149,7 @@ impl GroupOverview {
 
         let agreed = match newest.filter(|_| !primary.is_empty()) {
             Some(view) => Some(view.configuration.clone()),
-            None => last_agreed(group, survey),
+            None => survey.participants(group).newest_note().map(|note| note.configuration),
         };
         let roster = (agreed.as_ref().map(|it| it.roster.clone()))
             .or_else(|| fleet.configuration(group).map(|it| it.roster))
@@ -179,7 +168,12 @@ impl GroupOverview {
 
         // A primary goes on without absent servers: only its own members can hold it up.
         let mut waiting_for = blame(witnesses);
-        waiting_for.retain(|blame| primary.is_empty() || members.contains(&blame.server));
+        waiting_for.retain(|wait| primary.is_empty() || members.contains(&wait.server));
+        let obstacle = survey.judge(group, fleet, None).err();
+        let obstacle = obstacle.filter(|it| primary.is_empty() && it.cause != Cause::Running);
+        let is_split = live.len() > 1
+            || obstacle.as_ref().is_some_and(|it| it.cause == Cause::TwoHistories)
+            || all.iter().any(|it| it.needs == Some(Need::Choice));
 
         let mut overview = GroupOverview {
             group: group.clone(),
@@ -194,7 +188,7 @@ impl GroupOverview {
                 .iter()
                 .find(|(_, it)| is_hung_founder(it, newest))
                 .map(|(server, _)| (*server).clone()),
-            sides: Side::all(&answers, &live),
+            sides: if is_split { Side::all(group, survey) } else { Vec::new() },
             view: newest.map(|view| ViewSummary {
                 epoch: view.id.epoch.to_string(),
                 number: view.id.number,
@@ -205,20 +199,23 @@ impl GroupOverview {
                 true => all.iter().filter(|status| status.phase == Phase::Minority).count(),
                 false => members.len(),
             },
-            waiting_for,
+            waiting_for: obstacle.as_ref().map_or(waiting_for, |it| it.waiting_for.clone()),
             oldest_unstable_ms: witnesses.iter().map(|s| s.oldest_unstable_ms).max().unwrap_or(0),
             servers,
             recent_views: history(&all),
         };
         if let Some(server) = overview.hung_founder.clone() {
-            overview.waiting_for = vec![Blame { server, why: Why::Lagging, reported_by: 1 }];
+            overview.waiting_for = vec![Wait { server, why: Why::Lagging }];
         }
-        overview.health =
-            match live.len() > 1 || all.iter().any(|it| it.needs == Some(Need::Choice)) {
-                true => Health::TwoPrimaries,
-                false => overview.judge(&primary),
-            };
-        overview.remedy = Remedy::of(&overview, fleet, survey);
+        overview.health = if is_split { Health::TwoPrimaries } else { overview.judge(&primary) };
+        overview.remedy = match (&overview.hung_founder, &obstacle) {
+            _ if overview.sides.len() > 1 => Some(Remedy::choose_a_side(&overview.sides)),
+            _ if overview.health == Health::Unknown && all.is_empty() => None,
+            (Some(founder), _) => Some(Remedy::wake_the_founder(founder)),
+            (_, Some(obstacle)) => Some(Remedy::overcome(obstacle, group, fleet, survey)),
+            _ if primary.is_empty() => Some(Remedy::mend_links(&overview.waiting_for)),
+            _ => Remedy::discard_leftovers(&answers),
+        };
         overview
     }
 
@@ -246,34 +243,11 @@ impl GroupOverview {
             Health::Ok
         }
     }
+}
 
-    /// The servers that those taking part would wait for under `force`: the rosters that they
-    /// remember, and every server that their files name, since the group may have moved there.
-    pub fn needed_to_force(&self, survey: &Survey) -> BTreeSet<Name> {
-        let statuses = survey.statuses(&self.group).map(|(_, status)| status);
-        let remembered = self.agreed.iter().filter(|agreed| {
-            survey.statuses(&self.group).any(|(_, it)| it.configuration.as_ref() == Some(agreed))
-        });
-        let rosters = statuses
-            .filter_map(|it| it.wanted.as_ref())
-            .chain(remembered)
-            .flat_map(|it| &it.roster);
-        rosters.chain(self.waiting_for.iter().map(|blame| &blame.server)).cloned().collect()
-    }
-
-    /// The servers that `force` must be told are gone: those that it needs or that are on the agreed
-    /// roster, if they neither take part nor stand by, and those on the fleet's roster that do not answer.
-    pub fn absent(&self, fleet: &Fleet, survey: &Survey) -> BTreeSet<Name> {
-        let mut absent = self.needed_to_force(survey);
-        absent.extend(self.agreed.iter().flat_map(|agreed| &agreed.roster).cloned());
-        absent.retain(|server| {
-            survey.status(server, &self.group).is_none()
-                && !survey.is_bystander(server, &self.group)
-        });
-        let listed = fleet.group(&self.group).into_iter().flat_map(|spec| &spec.roster);
-        absent.extend(listed.filter(|it| !survey.answers.contains_key(*it)).cloned());
-        absent
-    }
+/// The view that a server is a member of, as opposed to one that it follows or has left.
+fn own_view(status: &GroupStatus) -> Option<&View> {
+    status.view.as_ref().filter(|_| in_primary(status.phase) || status.phase == Phase::Minority)
 }
 
 /// A founder begins alone in its view, so nobody can evict it. It shows as a learner until its
@@ -284,14 +258,6 @@ fn is_hung_founder(status: &GroupStatus, newest: Option<&View>) -> bool {
         && view.configuration.roster.len() > 1
         && newest.is_none_or(|newest| newest.id <= view.id)
         && status.lag_ms >= HUNG_AFTER_MS
-}
-
-/// The newest configuration in any server's view or note.
-fn last_agreed(group: &Name, survey: &Survey) -> Option<Arc<Configuration>> {
-    let views = survey.statuses(group).filter_map(|(_, status)| status.view.as_ref());
-    let noted = survey.notes(group).map(|note| (note.as_of, &note.configuration));
-    let all = views.map(|view| (view.id, &view.configuration)).chain(noted);
-    all.max_by_key(|&(as_of, _)| as_of).map(|(_, configuration)| configuration.clone())
 }
 
 impl ServerInGroup {
@@ -322,19 +288,19 @@ impl ServerInGroup {
     }
 }
 
-fn blame(witnesses: &[&GroupStatus]) -> Vec<Blame> {
+/// The most widely blamed server comes first. Each has the commonest account of what is wrong with it.
+fn blame(witnesses: &[&GroupStatus]) -> Vec<Wait> {
     let mut accounts = BTreeMap::<&Name, Vec<Why>>::new();
     for wait in witnesses.iter().flat_map(|status| &status.waiting_for) {
         accounts.entry(&wait.server).or_default().push(wait.why);
     }
-    let mut blamed: Vec<_> = (accounts.into_iter())
-        .filter_map(|(server, whys)| {
-            let why = *whys.iter().max_by_key(|why| whys.iter().filter(|w| w == why).count())?;
-            Some(Blame { server: server.clone(), why, reported_by: whys.len() })
-        })
-        .collect();
-    blamed.sort_by_key(|blame| Reverse(blame.reported_by));
-    blamed
+    let mut accounts: Vec<_> = accounts.into_iter().collect();
+    accounts.sort_by_key(|(_, whys)| Reverse(whys.len()));
+    let wait = |(server, whys): (&Name, Vec<Why>)| {
+        let why = *whys.iter().max_by_key(|why| whys.iter().filter(|w| w == why).count())?;
+        Some(Wait { server: server.clone(), why })
+    };
+    accounts.into_iter().filter_map(wait).collect()
 }
 
 /// The most views that a merged history keeps.

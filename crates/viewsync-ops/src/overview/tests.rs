@@ -31,7 +31,7 @@ fn status(phase: Phase, number: u64, members: &str, waits: &[(char, Why)]) -> Gr
         phase,
         me: None,
         view: Some(serde_json::from_value(view).unwrap()),
-        state_as_of: None,
+        state_as_of: serde_json::from_value(id(number)).unwrap(),
         waiting_for: waits.iter().map(|&(at, why)| Wait { server: name(at), why }).collect(),
         lag_ms: 0,
         oldest_unstable_ms: 0,
@@ -66,6 +66,7 @@ fn merge(said: &[(&str, GroupStatus)]) -> GroupOverview {
 fn two_epochs_are_two_primaries_only_if_each_has_a_majority() {
     let mut forced = status(Phase::Primary, 2, "ab", &[]);
     forced.view.as_mut().unwrap().id.epoch.round = 2;
+    forced.state_as_of.as_mut().unwrap().epoch.round = 2;
     let old = status(Phase::Primary, 5, "abcde", &[]);
     assert_eq!(merge(&[("ab", forced.clone()), ("cd", old.clone())]).health, Health::Degraded);
 
@@ -78,13 +79,8 @@ fn two_epochs_are_two_primaries_only_if_each_has_a_majority() {
 fn one_server_that_has_stopped_for_two_primaries_is_believed_even_without_state() {
     let seeking = status(Phase::Seeking, 1, "abcde", &[]);
     let stopped = GroupStatus { needs: Some(viewsync::Need::Choice), view: None, ..seeking };
+    let stopped = GroupStatus { state_as_of: None, ..stopped };
     assert_eq!(merge(&[("a", stopped)]).health, Health::TwoPrimaries);
-}
-
-#[test]
-fn force_is_advised_by_the_agreed_roster_and_not_the_file() {
-    let group = merge(&[("ab", status(Phase::Minority, 1, "abcde", &[]))]);
-    assert_eq!(group.remedy.unwrap().command.unwrap(), "viewsync force g --gone c,d,e");
 }
 
 #[test]
@@ -115,8 +111,8 @@ fn the_most_widely_blamed_comes_first_with_the_commonest_reason() {
         ("bc", status(Phase::Primary, 1, "abcde", &[('e', Why::Lagging)])),
     ]);
     assert_eq!(group.health, Health::HeldUp);
-    let blame = |server, why, reported_by| Blame { server: name(server), why, reported_by };
-    assert_eq!(group.waiting_for, [blame("e", Why::Lagging, 3), blame("d", Why::Silent, 1)]);
+    let wait = |server, why| Wait { server: name(server), why };
+    assert_eq!(group.waiting_for, [wait("e", Why::Lagging), wait("d", Why::Silent)]);
 }
 
 #[test]

@@ -10,6 +10,9 @@ const WHY = {
   file_differs: "has another fleet file",
   not_joined: "has not joined",
   diverged: "holds the state of one of two primaries",
+  old_note: "remembers an earlier roster",
+  turned_away: "has been turned away, and may be running the group",
+  holds_state: "has the best state, but is off the roster",
   donating: "is sending its state",
 };
 const ADVICE = {

@@ -73,7 +73,7 @@ impl Outreach {
         wish: Option<&Configuration>,
         barriers: &Barriers,
     ) -> Option<Split> {
-        let (epoch, identity) = (view.id.epoch, Some(view.identity));
+        let epoch = view.id.epoch;
         if self.claim_at <= cx.now {
             self.claim_at = cx.now + CLAIM_BEATS * cx.beat();
             let roster = &view.configuration;
@@ -82,17 +82,18 @@ impl Outreach {
             for server in roster.roster.iter().chain(newcomers) {
                 if view.rank_of_server(server).is_none() {
                     let claim = Claim { epoch, outlived: None };
-                    cx.send_recovery(server, identity, Recovery::Claim(claim));
+                    cx.send_recovery(server, Recovery::Claim(claim));
                 }
             }
         }
         for (&theirs, rival) in &self.rivals {
             if !barriers.has_passed(rival.barrier) {
             } else if rival.has_outlived {
-                return Some(Split([epoch, theirs]));
+                let servers = [cx.server().clone(), rival.server.clone()];
+                return Some(Split { epochs: [epoch, theirs], servers });
             } else {
                 let claim = Claim { epoch, outlived: Some(theirs) };
-                cx.send_recovery(&rival.server, identity, Recovery::Claim(claim));
+                cx.send_recovery(&rival.server, Recovery::Claim(claim));
             }
         }
         // A rival that is real claims again, and is then answered again.

@@ -49,8 +49,8 @@ impl Seeker {
         let welcomes = |theirs: &Standing| {
             on_roster || theirs.is_moving && wanted.is_some() && theirs.wanted.as_ref() == wanted
         };
-        let willing = survey.answers().filter(|(_, it)| it.place.primary && welcomes(it));
-        let ranks = willing.filter_map(|(_, it)| view.rank_of(it.place.me.as_ref()?));
+        let willing = survey.answers().filter(|it| it.place.primary && welcomes(it));
+        let ranks = willing.filter_map(|it| view.rank_of(it.place.me.as_ref()?));
         // Each donor gets a turn before any gets a second. The younger half has the least other work.
         let donor = ranks.min_by_key(|&rank| {
             let tried = self.tried.iter().position(|tried| *tried == view.members[rank].server);

@@ -15,7 +15,7 @@ use crate::action::{Action, Closed, ConnectionId};
 use crate::name::Name;
 use crate::settings::LONGEST_HANDSHAKE;
 use crate::time::Time;
-use crate::wire::Hello;
+use crate::wire::{Hello, MOST_TURNED_AWAY};
 
 /// Short enough that a healed cut is noticed well inside the five seconds of promise 5.
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,6 +24,8 @@ pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// waits twice as long each time, and whoever is dialled always waits the longest.
 const HELLO_TIMEOUTS: [Duration; 3] =
     [Duration::from_secs(4), Duration::from_secs(8), LONGEST_HANDSHAKE];
+/// Several times the longest wait between a caller's dials.
+const TURNED_AWAY_FOR: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_millis(200);
 
 impl Links {
@@ -101,7 +103,7 @@ impl Links {
         let (dialled, expected) = (connection.dialled, connection.peer.clone());
         let hello = Hello::decode(body);
         let claimed = hello.as_ref().ok().map(|hello| hello.server.clone());
-        let checked = hello.and_then(|hello| self.check(hello, expected.as_ref()));
+        let checked = hello.and_then(|hello| self.check(now, hello, expected.as_ref()));
         if !dialled {
             let known = checked.as_ref().ok().and_then(|hello| self.peers.get(&hello.server));
             self.say_hello(now, id, known.map_or(0, |peer| peer.generation));
@@ -112,7 +114,7 @@ impl Links {
         }
     }
 
-    fn check(&self, hello: Hello, expected: Option<&Name>) -> Result<Hello, String> {
+    fn check(&mut self, now: Time, hello: Hello, expected: Option<&Name>) -> Result<Hello, String> {
         if hello.cluster != self.me.cluster {
             Err(format!(
                 "it is in cluster {} and this server in {}: correct `cluster` or the address",
@@ -126,10 +128,19 @@ impl Links {
         } else if hello.server == self.me.server {
             Err("it has this server's own name: correct the address".to_owned())
         } else if !self.peers.contains_key(&hello.server) && !self.fleet.contains(&hello.server) {
+            self.turned_away.retain(|(caller, _)| *caller != hello.server);
+            self.turned_away.push_front((hello.server, now));
+            self.turned_away.truncate(MOST_TURNED_AWAY);
             Err("it is not in this server's fleet file".to_owned())
         } else {
             Ok(hello)
         }
+    }
+
+    /// The servers of this cluster that have lately called, and are not in this server's file.
+    pub fn turned_away(&self, now: Time) -> Vec<Name> {
+        let recent = self.turned_away.iter().filter(|(_, at)| now - *at < TURNED_AWAY_FOR);
+        recent.map(|(caller, _)| caller.clone()).collect()
     }
 
     fn turn_away(&mut self, now: Time, id: ConnectionId, server: Option<Name>, problem: String) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::recovery::Recovery;
-use crate::configuration::{Configuration, Identity};
+use crate::configuration::Configuration;
 use crate::name::Name;
 use crate::ranks::{Rank, Ranks};
 use crate::status::Change;
@@ -19,7 +19,7 @@ pub(crate) enum Message {
     /// About one state transfer, which goes by a number that the learner draws.
     Transfer(u64, Transfer),
     /// With the group's identity, if the author knows it, to show that it is no stranger.
-    Recovery(Option<Identity>, Recovery),
+    Recovery(Recovery),
 }
 
 /// Between the members of one view.

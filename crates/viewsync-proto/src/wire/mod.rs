@@ -11,4 +11,5 @@ pub(crate) use frame::{
 };
 pub(crate) use hello::{Hello, MAX_HELLO_BYTES};
 pub(crate) use message::*;
+pub use recovery::Standing;
 pub(crate) use recovery::*;

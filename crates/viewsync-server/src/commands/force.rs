@@ -1,14 +1,16 @@
-//! `viewsync force`: it can lose data, and can make two primaries, so it argues.
+//! `viewsync force`: it can lose data, and can make two primaries, so it shows its plan and asks.
 
 use std::process::ExitCode;
 
-use anyhow::{bail, ensure};
-use viewsync::{Name, Origin};
-use viewsync_ops::{Client, Forced, GroupOverview, Overview, Survey, start_vetoes};
+use anyhow::{anyhow, bail, ensure};
+use tokio::time::Instant;
+use viewsync::{Cause, Fleet, Name, Order, Origin, Plan};
+use viewsync_ops::{GroupOverview, Overview, Survey, explain_obstacle, start_vetoes};
 
+use super::order::{SECOND_LOOK_AFTER, check_names, say_plan};
 use super::status::{say_remedy, say_servers};
 use super::target::{RunningFleet, look};
-use super::text::{confirm, few, say, say_problems};
+use super::text::{confirm, few, say};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -26,61 +28,59 @@ pub struct Args {
 
 pub async fn run(Args { group: name, gone, yes, target }: Args) -> anyhow::Result<ExitCode> {
     let client = target.client()?;
-    let (mut group, mut survey) = look(&client, &name).await?;
-    say_group(&client, &group, &survey);
-    let mut survivors = survivors(&client, &group, &survey, &gone)?;
-    say_risks(&group, &gone, &survivors);
+    let (fleet, order) = (client.fleet(), Order::Force { gone: gone.iter().cloned().collect() });
+    let (group, survey) = look(&client, &name).await?;
+    let second_look = Instant::now() + SECOND_LOOK_AFTER;
+    say_servers(&Overview::of_groups(fleet, &survey, []), &group);
+    check_names(&order, std::slice::from_ref(&name), fleet, &survey)?;
+    let plan = plan(&group, fleet, &survey, &order)?;
+    say_plan(&name, &plan, &survey);
+    let place = if gone.is_empty() { String::new() } else { format!("{}, or on ", few(&gone, 8)) };
+    say(format_args!(
+        "If {name} can still run on {place}servers that it has moved to since, there will be two \
+         primaries, each taking sends. Make sure that they are switched off."
+    ));
     if !yes {
         confirm(&name)?;
-        // The operator may have thought about it for some time.
-        let believed = group.roster;
-        (group, survey) = look(&client, &name).await?;
-        ensure!(group.roster == believed, "a server has come back with another roster: look again");
-        survivors = self::survivors(&client, &group, &survey, &gone)?;
     }
 
+    tokio::time::sleep_until(second_look).await;
+    let (group, survey) = look(&client, &name).await?;
+    ensure!(
+        self::plan(&group, fleet, &survey, &order)? == plan,
+        "a server has changed since the plan was made, so nothing was done: run this again"
+    );
     let vetoes = start_vetoes(&client, &survey, std::slice::from_ref(&name), &gone).await;
     ensure!(vetoes.is_empty(), "{name} may not start: {}", vetoes[&name]);
 
-    // The servers would reject a name that only the operator's file has, or a retired server's note.
-    let needed = group.needed_to_force(&survey);
-    let known = gone.iter().filter(|server| needed.contains(*server)).cloned().collect();
-    // One that hears late refuses, because the rest have formed the group: only the outcome counts.
-    let replies = client.force(&survivors, &Forced { group: name.clone(), gone: known }).await;
-    let (group, survey) = look(&client, &name).await?;
-    let Some(view) = group.view.as_ref().filter(|_| group.has_primary) else {
-        say_group(&client, &group, &survey);
-        say_problems(
-            "at",
-            replies.iter().filter_map(|(at, reply)| Some((at, reply.as_ref().err()?))),
-        );
+    let (founder, origin) = (plan.founder.clone(), plan.origin);
+    let reply = client.found([(name.clone(), plan)]).await.remove(&name);
+    let (group, _) = look(&client, &name).await?;
+    if let Some(Err(error)) = reply {
         say_remedy(&group, &target.file);
-        bail!("{name} has not formed");
-    };
-    let loss = match view.origin {
-        Origin::MayHaveLost => "applications are told that data may have been lost",
-        Origin::FirstStart => "it was started meanwhile, as a new group",
-        Origin::NothingLost => "nothing was lost",
-    };
-    say(format_args!("{name} has a primary in epoch {}; {loss}.", view.epoch));
-    if !gone.is_empty() {
-        say(format_args!("Now replace {} in the fleet file, and reload.", few(&gone, 8)));
+        bail!("{name} was not forced: {founder}: {error}");
     }
-    say_remedy(&group, &target.file);
+    say(match origin {
+        Origin::NothingLost => format!("{name} has a primary; nothing was lost."),
+        _ => format!("{name} has a primary; applications are told that data may have been lost."),
+    });
+    if !gone.is_empty() {
+        say(format_args!(
+            "Now take {} off the roster in every file, and reload. Until then, any later recovery \
+             waits for them too.",
+            few(&gone, 8)
+        ));
+    }
     Ok(ExitCode::SUCCESS)
 }
 
-fn say_group(client: &Client, group: &GroupOverview, survey: &Survey) {
-    say_servers(&Overview::of_groups(client.fleet(), survey, []), group);
-}
-
-/// Those who will form the group, unless what can be seen from here contradicts the operator.
-fn survivors(
-    client: &Client,
+/// The plan, unless what can be seen from here contradicts the operator.
+fn plan(
     group: &GroupOverview,
+    fleet: &Fleet,
     survey: &Survey,
-    gone: &[Name],
-) -> anyhow::Result<Vec<Name>> {
+    order: &Order,
+) -> anyhow::Result<Plan> {
     let name = &group.group;
     ensure!(group.sides.len() < 2, "{name} has had two primaries: see `viewsync status {name}`");
     ensure!(!group.has_primary, "{name} has a primary, so there is nothing to force");
@@ -89,44 +89,17 @@ fn survivors(
             "{name} has formed, and waits for the application at {founder}: see `viewsync status {name}`"
         );
     }
-    let absent = group.absent(client.fleet(), survey);
-    for server in gone {
-        ensure!(
-            survey.status(server, name).is_none() && !survey.is_bystander(server, name),
-            "{server} is not gone: it has just answered"
-        );
-        ensure!(absent.contains(server), "{server} is not one of the servers of {name}");
+    let participants = survey.participants(name);
+    if let Some(server) = order.excused().iter().find(|it| participants.of(it).is_some()) {
+        bail!("{server} is not gone: it has just answered");
     }
-    if let Some(server) = absent.iter().find(|server| !gone.contains(server)) {
-        let role = if survey.answers.contains_key(server) { "not_joined" } else { "unreachable" };
-        bail!("{server} is {role}: bring it back, or name it as gone");
-    }
-    let survivors: Vec<_> = survey.statuses(name).map(|(server, _)| server.clone()).collect();
-    ensure!(!survivors.is_empty(), "no server of {name} would be left");
-    Ok(survivors)
-}
-
-fn say_risks(group: &GroupOverview, gone: &[Name], survivors: &[Name]) {
-    let name = &group.group;
-    let [roster, gone, survivors] = [&group.roster, gone, survivors].map(|it| few(it, usize::MAX));
-    say(match group.agreed {
-        Some(_) => format!("\nThe newest roster of {name} that any server remembers is {roster}."),
-        None => format!("\nNo server remembers the roster of {name}. The file says {roster}."),
-    });
-    let without = if gone.is_empty() { String::new() } else { format!(", without {gone}") };
-    say(format_args!("This forms {name} anew from {survivors}{without}.\nWhat may be lost:"));
-    if !gone.is_empty() {
-        say(format_args!("  - Whatever only {gone} had, even if it was reported stable."));
-    }
-    say(match group.servers.iter().any(|server| server.state_as_of.is_some()) {
-        true => {
-            "  - The state of every survivor but the most advanced, from which the others start again."
-        }
-        false => "  - Everything: no survivor has any state, so the group starts empty.",
-    });
-    let place = if gone.is_empty() { String::new() } else { format!("{gone}, or on ") };
-    say(format_args!(
-        "If {name} can still run on {place}servers that it has moved to since, there will be two \
-         primaries, each taking sends. Make sure that they are switched off."
-    ));
+    survey.judge(name, fleet, Some(order)).map_err(|obstacle| {
+        let mut missing = survey.missing(name, fleet);
+        missing.retain(|server| !order.excused().contains(server));
+        let hint = match obstacle.cause == Cause::Absent && !missing.is_empty() {
+            true => format!(" If {} will never be back, name them as gone.", few(missing, 8)),
+            false => String::new(),
+        };
+        anyhow!("{name} cannot be forced. {}{hint}", explain_obstacle(&obstacle))
+    })
 }

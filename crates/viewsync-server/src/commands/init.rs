@@ -1,26 +1,27 @@
 //! `viewsync init`: the first start of groups that have never run.
 //!
-//! A founder checks only the servers that it hears from. This command asks every server in the file,
-//! since a group may be running on others than the file's roster.
+//! That is the one claim that nobody can check, since a group that has lost every disk looks just the
+//! same. So it is never routine: once a fleet knows of any group, the operator has to name the new ones.
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use viewsync::{Name, Phase};
-use viewsync_ops::{Census, Client, Preview, RequestError, Survey, start_vetoes};
+use anyhow::bail;
+use viewsync::{Cause, Configuration, Fleet, Name, Order, Plan};
+use viewsync_ops::{Client, Survey, differences, explain_obstacle, start_vetoes};
 
+use super::order::{SECOND_LOOK_AFTER, check_names, say_plan};
 use super::target::{self, LOOK_EVERY, RunningFleet};
 use super::text::{few, say, say_problems};
 
-/// How long to hold out for every server, when a majority would do. One that is just starting may
-/// remember the group.
-const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
-
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Only these groups
+    /// The groups that are new. Without any: every group, in a fleet that has never run one
     groups: Vec<Name>,
+    /// Servers to start without. Each must be stopped, or not have joined, until this command ends
+    #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
+    absent: Vec<Name>,
     /// How long to wait for servers that are still starting
     #[arg(long, default_value_t = 10, value_name = "SECONDS")]
     wait: u32,
@@ -28,68 +29,38 @@ pub struct Args {
     target: RunningFleet,
 }
 
-type Previews = BTreeMap<Name, Result<Preview, RequestError>>;
-
 enum Finding {
     Running,
-    /// This server can start it. `is_complete` if nobody else could be waited for.
-    Ready {
-        founder: Name,
-        is_complete: bool,
-    },
+    Ready(Plan),
     /// Servers that are starting may change this.
     NotYet(String),
     Refused(String),
 }
 
+/// What has become of each group so far.
+#[derive(Default)]
+struct Outcome {
+    running: Vec<Name>,
+    /// With the end of the first look that led to each.
+    plans: BTreeMap<Name, (Plan, Instant)>,
+    failed: BTreeMap<Name, String>,
+}
+
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let client = args.target.client()?;
-    let mut pending = target::groups(client.fleet(), &args.groups)?;
-    let (began, wait) = (Instant::now(), Duration::from_secs(args.wait.into()));
-    let (mut running, mut failed, mut founders) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+    let (Outcome { running, mut plans, mut failed }, survey) = prepare(&client, &args).await?;
+    let planned: Vec<Name> = plans.keys().cloned().collect();
+    failed.extend(start_vetoes(&client, &survey, &planned, &args.absent).await);
+    plans.retain(|group, _| !failed.contains_key(group));
 
-    // No order is given until the last look, so that every order rests on what is true now.
-    let survey = loop {
-        let waited = began.elapsed();
-        let survey = client.survey().await;
-        let previews = client.preview(survey.answers.keys(), &Census::of(&survey)).await;
-        let mut is_settled = true;
-        founders.clear();
-        pending.retain(|group| {
-            match examine(&client, &survey, &previews, group) {
-                Finding::Running => running.push(group.clone()),
-                Finding::Ready { founder, is_complete } => {
-                    is_settled &= is_complete || waited >= WAIT_FOR_ALL.min(wait);
-                    founders.insert(group.clone(), founder);
-                    return true;
-                }
-                Finding::NotYet(_) if waited < wait => {
-                    is_settled = false;
-                    return true;
-                }
-                Finding::NotYet(why) | Finding::Refused(why) => {
-                    _ = failed.insert(group.clone(), why)
-                }
-            }
-            false
-        });
-        if is_settled {
-            break survey;
-        }
-        tokio::time::sleep(LOOK_EVERY).await;
-    };
-
-    failed.extend(start_vetoes(&client, &survey, &pending, &[]).await);
-    founders.retain(|group, _| !failed.contains_key(group));
-
-    // One order for each group, and no second try: two founders could each find a majority.
     let mut started = Vec::new();
-    for (group, reply) in client.init(&founders).await {
+    let orders = plans.iter().map(|(group, (plan, _))| (group.clone(), plan.clone()));
+    for (group, reply) in client.found(orders).await {
         match reply {
-            Ok(true) => started.push(group),
-            Ok(false) => running.push(group),
+            Ok(()) => started.push(group),
             Err(error) => {
-                _ = failed.insert(group.clone(), format!("{}: {error}", founders[&group]))
+                let founder = &plans[&group].0.founder;
+                failed.insert(group, format!("{founder}: {error}"));
             }
         }
     }
@@ -100,61 +71,113 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     }
     say_problems("not started", &failed);
+    if args.groups.is_empty() && !started.is_empty() && !failed.is_empty() {
+        let rest = failed.keys().map(|group| &**group).collect::<Vec<_>>().join(" ");
+        let command = args.target.file.complete(&format!("viewsync init {rest}"));
+        say(format_args!("The fleet has now run, so the rest must be named:\n    {command}"));
+    }
     Ok(if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn examine(client: &Client, survey: &Survey, previews: &Previews, group: &Name) -> Finding {
-    if survey.statuses(group).any(|(_, status)| status.phase == Phase::Primary) {
+/// Looks until every group is running, has failed, or has had the same plan for long enough. No order
+/// is given meanwhile, so each one rests on the last survey, which is returned.
+async fn prepare(client: &Client, args: &Args) -> anyhow::Result<(Outcome, Survey)> {
+    let (fleet, mut outcome) = (client.fleet(), Outcome::default());
+    let order = Order::Init { absent: args.absent.iter().cloned().collect() };
+    let groups = target::groups(fleet, &args.groups)?;
+    let mut pending = groups.clone();
+    let deadline = Instant::now() + Duration::from_secs(args.wait.into());
+    loop {
+        let began = Instant::now();
+        let (survey, is_late) = (client.survey().await, began >= deadline);
+        check_names(&order, &groups, fleet, &survey)?;
+        // Groups that start by themselves may be caught half way.
+        let is_starting = fleet.auto_init() && !is_late;
+        if args.groups.is_empty() && !is_starting {
+            check_that_the_fleet_is_new(&groups, &survey)?;
+        }
+        let mut is_settled = !(args.groups.is_empty() && is_starting);
+        pending.retain(|group| {
+            let before = outcome.plans.remove(group);
+            let why = match (examine(group, fleet, &survey, &order), before) {
+                (Finding::Running, _) => {
+                    outcome.running.push(group.clone());
+                    return false;
+                }
+                (Finding::Ready(plan), Some((shown, _))) if is_late && plan != shown => {
+                    "a server has changed since the plan was made".to_owned()
+                }
+                (Finding::Ready(plan), before) => {
+                    let seen = before.filter(|(shown, _)| *shown == plan).unwrap_or_else(|| {
+                        say_plan(group, &plan, &survey);
+                        (plan, Instant::now())
+                    });
+                    is_settled &= began >= seen.1 + SECOND_LOOK_AFTER;
+                    outcome.plans.insert(group.clone(), seen);
+                    return true;
+                }
+                (Finding::NotYet(_), _) if !is_late => {
+                    is_settled = false;
+                    return true;
+                }
+                (Finding::NotYet(why) | Finding::Refused(why), _) => why,
+            };
+            outcome.failed.insert(group.clone(), why);
+            false
+        });
+        if is_settled || pending.is_empty() {
+            return Ok((outcome, survey));
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+/// It is no mistake to run `init` when there is nothing left to start.
+fn check_that_the_fleet_is_new(groups: &[Name], survey: &Survey) -> anyhow::Result<()> {
+    // Any stray file in a data directory passes for an illegible note, so those count only for our groups.
+    let notes = survey.answers.values().flat_map(|status| &status.notes);
+    let noted = notes.filter(|(_, note)| note.legible().is_some()).map(|(group, _)| group);
+    let mut known = groups.iter().chain(survey.groups()).chain(noted);
+    let idle: Vec<_> = groups.iter().filter(|it| survey.primaries(it).is_empty()).collect();
+    match known.find(|group| !survey.remembering(group).is_empty()) {
+        Some(known) if !idle.is_empty() => bail!(
+            "this fleet has run before: {known} is remembered by {}. So nothing was started. Not \
+             running: {}. Name those that are new, as in `viewsync init GROUP`. For any that has \
+             run, see `viewsync status`",
+            few(survey.remembering(known), 8),
+            few(idle, 8),
+        ),
+        _ => Ok(()),
+    }
+}
+
+fn examine(group: &Name, fleet: &Fleet, survey: &Survey, order: &Order) -> Finding {
+    if !survey.primaries(group).is_empty() {
         return Finding::Running;
     }
-    let remembering = survey.remembering(group);
-    if !remembering.is_empty() {
-        return Finding::NotYet(format!(
-            "it has run before, and is remembered by {}: `viewsync status` says what it waits for",
-            few(remembering, 8)
-        ));
-    }
-    if let Some((server, Err(RequestError::Refused(why)))) =
-        previews.iter().find(|(_, preview)| matches!(preview, Err(RequestError::Refused(_))))
-    {
-        return Finding::Refused(format!("{server} refuses: {why}"));
-    }
-
-    let roster = &client.fleet().group(group).expect("only the file's groups are examined").roster;
-    let (mut ready, mut differing, mut not_joined, mut silent) = (vec![], vec![], vec![], vec![]);
-    for server in roster {
-        let preview = previews.get(server).and_then(|preview| preview.as_ref().ok());
-        match (preview, survey.status(server, group)) {
-            (None, _) => silent.push(server),
-            (_, None) => not_joined.push(server),
-            (Some(preview), Some(status)) => {
-                let agrees = status.wanted.as_deref() == preview.configurations.get(group);
-                if agrees { ready.push(server) } else { differing.push(server) }
-            }
+    let plan = match survey.judge(group, fleet, Some(order)) {
+        Ok(plan) => plan,
+        Err(obstacle) if obstacle.cause == Cause::Absent => {
+            let hint =
+                "Servers that are stopped can be named with --absent, if a majority is left.";
+            return Finding::NotYet(format!("{} {hint}", explain_obstacle(&obstacle)));
         }
+        Err(obstacle) => {
+            let why = format!("{} See `viewsync status {group}`.", explain_obstacle(&obstacle));
+            let is_forming = obstacle.cause == Cause::Running || fleet.auto_init();
+            return if is_forming { Finding::NotYet(why) } else { Finding::Refused(why) };
+        }
+    };
+    if let Some(server) = order.excused().iter().find(|it| survey.status(it, group).is_some()) {
+        return Finding::Refused(format!("{server} is not absent: it has joined the group"));
     }
-    if !differing.is_empty() {
-        return Finding::Refused(format!(
-            "the file at {} has another roster or other settings: copy this one there, and reload",
-            few(differing, 8)
-        ));
+    // The servers' applications may add to the `app` table, so that is left for them to compare.
+    let ours = fleet.configuration(group).expect("only the file's groups are examined");
+    let ours = Configuration { app: plan.configuration.app.clone(), ..ours };
+    match differences(&plan.configuration, &ours).join("; ") {
+        same if same.is_empty() => Finding::Ready(plan),
+        changes => Finding::Refused(format!(
+            "its servers have another file. This one would {changes}: copy it there, and reload"
+        )),
     }
-    let majority = roster.len() / 2 + 1;
-    // Always the same server, so that two operators at once give one order.
-    if let Some(&founder) = ready.iter().min().filter(|_| ready.len() >= majority) {
-        let is_complete = ready.len() == roster.len() && survey.unreachable.is_empty();
-        return Finding::Ready { founder: founder.clone(), is_complete };
-    }
-    let mut why = format!("it needs {majority} of its {} servers", roster.len());
-    if !silent.is_empty() {
-        why += &format!("; no answer from {}", few(silent, 8));
-    }
-    if !not_joined.is_empty() {
-        why += &format!(
-            "; no application has joined it at {} (reload the file there, or have a sidecar's \
-             client send JOIN)",
-            few(not_joined, 8)
-        );
-    }
-    Finding::NotYet(why)
 }

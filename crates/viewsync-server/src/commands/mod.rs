@@ -4,6 +4,7 @@ mod certs;
 mod check;
 mod force;
 mod init;
+mod order;
 mod plan;
 mod reload;
 mod remove;
@@ -28,7 +29,7 @@ pub enum Command {
     Check(check::Args),
     /// Make the authority, certificates and tokens that a fleet lacks
     Certs(certs::Args),
-    /// Start groups that have never run. It is safe to repeat
+    /// Start groups that have never run. Once the fleet has run any, the new ones must be named
     ///
     /// Exits with 1 unless every group asked for is running afterwards.
     Init(init::Args),

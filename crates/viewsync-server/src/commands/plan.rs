@@ -75,10 +75,14 @@ impl Plan {
             Some(_) if !is_change => return,
             Some(agreed) => format!("will {}", differences(agreed, &wanted).join("; ")),
             None => format!(
-                "is not known to any server that answers. If it is new, {}. If it runs on servers \
-                 that this file no longer has, nobody can tell them: put them back under [servers] \
-                 until it has moved",
-                if fleet.auto_init() { "it will start by itself" } else { "run `viewsync init`" }
+                "is not known to any server that answers. If it has run, see `viewsync status`. \
+                 If it runs on servers that this file no longer has, nobody can tell them: put them \
+                 back under [servers] until it has moved. If it is new, {}",
+                if fleet.auto_init() {
+                    "it will start by itself"
+                } else {
+                    "name it to `viewsync init`"
+                }
             ),
         };
         let members = group.view.as_ref().map_or(&group.roster, |view| &view.members);

@@ -72,6 +72,8 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 enum Progress {
     Done,
+    /// No server that answers remembers it, and it does not start by itself.
+    NotStarted,
     /// These servers have yet to catch up, if any.
     Moving(Vec<Name>),
     /// It will get no further by itself, for this reason.
@@ -92,6 +94,7 @@ async fn follow(client: &Client, mut targets: BTreeMap<Name, Target>, wait: Dura
                     done.extend(target.is_change.then(|| name.clone()));
                     return false;
                 }
+                Progress::NotStarted => return false,
                 Progress::Moving(awaited) => {
                     last_moved = Instant::now();
                     match few(awaited, 8) {
@@ -124,18 +127,17 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
         if is_agreed && !is_change {
             return Progress::Done;
         }
-        return Progress::Blocked(match group.agreed {
-            None if !client.fleet().auto_init() => {
-                "it has not been started with `viewsync init`".into()
-            }
-            _ => "it has no primary: `viewsync status` says what it waits for".into(),
-        });
+        if survey.remembering(name).is_empty() && !client.fleet().auto_init() {
+            return Progress::NotStarted;
+        }
+        let why = "it has no primary: `viewsync status` says what it waits for";
+        return Progress::Blocked(why.into());
     };
     if is_agreed {
         // A view change that began before the reloads may yet install what the old files asked for.
         let mut members = view.members.iter().filter_map(|server| survey.status(server, name));
         let is_flushing = members.any(|it| it.phase == Phase::Flushing);
-        return if is_flushing { Progress::Moving(Vec::new()) } else { Progress::Done };
+        return if is_flushing { Progress::Moving(Vec::new()) } else { saving(&group, survey) };
     }
     let wanting = |server: &Name| {
         survey.status(server, name).filter(|status| status.wanted.as_deref() == Some(target))
@@ -163,5 +165,29 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
         servers => {
             Progress::Blocked(format!("it goes on working, and its move waits for {servers}"))
         }
+    }
+}
+
+/// A power loss now would bring back whatever the disks say, so a move is done only when they say it.
+fn saving(group: &GroupOverview, survey: &Survey) -> Progress {
+    let failing = group.servers.iter().filter(|it| it.on_roster);
+    let failing = failing.filter_map(|it| Some((&it.server, it.disk_problem.as_ref()?)));
+    let failing = few(failing.map(|(server, problem)| format!("{server} ({problem})")), 8);
+    if !failing.is_empty() {
+        return Progress::Blocked(format!("its note cannot be written to disk at {failing}"));
+    }
+    let is_saved = |server: &Name| {
+        let has_heard = survey.status(server, &group.group).map(|it| &it.configuration);
+        has_heard == Some(&group.agreed)
+            && !survey.answers[server].unwritten_notes.contains(&group.group)
+    };
+    let members = group.servers.iter().filter(|it| it.in_view).map(|it| &it.server);
+    let (asked, silent): (Vec<_>, Vec<_>) =
+        members.partition(|it| survey.answers.contains_key(*it));
+    let unsaved: Vec<Name> = asked.into_iter().filter(|it| !is_saved(it)).cloned().collect();
+    match few(silent, 8) {
+        _ if !unsaved.is_empty() => Progress::Moving(unsaved),
+        silent if silent.is_empty() => Progress::Done,
+        silent => Progress::Blocked(format!("there is no word that {silent} has saved its note")),
     }
 }

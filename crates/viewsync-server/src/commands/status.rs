@@ -41,7 +41,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         say_summary(&overview);
     }
     let serves = |group: &GroupOverview| {
-        group.has_primary && group.health > Health::Halted && group.remedy.is_none()
+        group.has_primary && group.health > Health::Halted && group.hung_founder.is_none()
     };
     let is_well = overview.groups.iter().all(serves) && overview.duplicated.is_empty();
     Ok(if is_well { ExitCode::SUCCESS } else { TROUBLE.into() })

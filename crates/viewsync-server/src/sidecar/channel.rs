@@ -59,7 +59,7 @@ impl Channels {
             !channel.task.is_finished() && fleet.group(name).is_none_or(|it| is_channel(&it.app))
         });
         let was_channel = |group: &Name| {
-            let note = status.notes.get(group).and_then(Option::as_ref);
+            let note = status.notes.get(group).and_then(|note| note.legible());
             note.and_then(|it| toml::from_slice(&it.configuration.app).ok())
                 .is_some_and(|it| is_channel(&it))
         };

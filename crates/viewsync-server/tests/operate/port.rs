@@ -34,7 +34,7 @@ fn everything_but_probes_and_the_empty_page_needs_the_token() {
         http(cluster.http_port('a'), line, &format!("Authorization: Bearer {token}\r\n")).unwrap()
     };
     let token = fs::read_to_string(cluster.path("operator.token")).unwrap();
-    for line in ["GET /status", "GET /fleet", "GET /metrics", "POST /reload", "POST /force"] {
+    for line in ["GET /status", "GET /fleet", "GET /metrics", "POST /reload", "POST /found"] {
         for wrong in ["", "wrong", &token[..32]] {
             assert_eq!(ask(line, wrong).0, 401, "{line}");
         }

@@ -78,20 +78,11 @@ impl World {
         if self.is_running(server) {
             let known = self.servers[server].seats.iter().enumerate().map(|(group, seat)| {
                 let Records { file, disk, .. } = &seat.records;
-                (name(&format!("g{group}")), file.clone(), disk.last().cloned())
+                (name(&format!("g{group}")), file.clone(), disk.last().cloned().into())
             });
             let known: Vec<_> = known.collect();
             self.process(server).node.know_of(known);
         }
-    }
-
-    /// Tells a server to start a group. Says whether it took the order.
-    pub fn init(&mut self, server: usize, group: usize) -> bool {
-        let mut taken = false;
-        self.operate(server, group, format_args!("is told to start it"), |app, at| {
-            taken = at.node.init(at.clock, app.group).is_ok();
-        });
-        taken
     }
 
     /// A dead server's disk is destroyed, so that it can never come back as its old self.

@@ -4,6 +4,7 @@ mod controls;
 mod driver;
 mod files;
 mod majority;
+mod orders;
 mod state;
 
 pub use state::World;

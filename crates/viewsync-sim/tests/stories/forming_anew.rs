@@ -70,7 +70,7 @@ fn a_lone_survivor_goes_on_only_at_an_operators_word() {
     stage.wait(30 * SECOND);
     assert!(stage.app(c, 0).unwrap().in_minority());
 
-    assert!(stage.force(c, 0, &[a, b]));
+    assert!(stage.force(0, &[a, b]));
     stage.until_view_of(&[c]);
     assert!(stage.has(c, sale));
     assert_eq!(stage.view().origin, Origin::MayHaveLost);
@@ -103,7 +103,7 @@ fn a_founder_that_slept_between_its_rounds_founds_nothing() {
     stage.restart(a, Disk::Kept);
     stage.restart(b, Disk::Kept);
     stage.wait(SECOND);
-    assert!(stage.force(a, 0, &[c]));
+    assert!(stage.force(0, &[c]));
     stage.until_view_of(&[a, b]);
     let epoch = stage.view().id.epoch;
 
@@ -122,7 +122,7 @@ fn a_founder_that_slept_while_the_others_were_wiped_and_forced_founds_nothing_an
 
     [a, b].into_iter().for_each(|server| stage.restart(server, Disk::Empty));
     stage.wait(SECOND);
-    assert!(stage.force(a, 0, &[c]));
+    assert!(stage.force(0, &[c]));
     stage.until_view_of(&[a, b]);
     let epoch = stage.view().id.epoch;
 
@@ -166,7 +166,7 @@ fn a_group_that_has_lost_every_disk_waits_and_a_force_is_no_first_start() {
 
     [b, c].into_iter().for_each(|server| stage.vanish(server));
     stage.wait(SECOND);
-    assert!(stage.force(a, 0, &[b, c]));
+    assert!(stage.force(0, &[b, c]));
     stage.until_view_of(&[a]);
     assert_eq!(stage.view().origin, Origin::MayHaveLost);
 }
@@ -179,7 +179,7 @@ fn a_note_of_a_later_epoch_rules_out_nothing_lost() {
     // The first is still half of that view, and never hears that the second was forced on without it.
     stage.isolate(a);
     stage.wait(5 * SECOND);
-    assert!(stage.force(b, 0, &[a, c]));
+    assert!(stage.force(0, &[a, c]));
     stage.until_view_of(&[b]);
     stage.send_until_stable(b);
 

@@ -60,7 +60,7 @@ impl Stage {
     fn from<const N: usize>(layout: Layout) -> (Stage, [usize; N]) {
         let mut stage = Stage::boot(layout);
         if !stage.layout().starts_by_itself {
-            stage.init(0, 0);
+            stage.init(0, &[]);
         }
         stage.until_view_of(&(0..N).collect::<Vec<_>>());
         stage.wait(SECOND);

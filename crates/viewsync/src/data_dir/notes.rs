@@ -7,15 +7,11 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tracing::{info, warn};
-use viewsync_proto::{Name, Note};
+use viewsync_proto::{Name, Note, SavedNote};
 
 const EXTENSION: &str = "note";
 /// Several times what the longest roster takes.
 const MAX_FILE_BYTES: u64 = 128 << 10;
-
-/// There is a note, but what it says is lost.
-#[derive(Debug, PartialEq)]
-struct Illegible;
 
 #[derive(Debug)]
 pub(crate) struct Notes {
@@ -37,29 +33,28 @@ impl Notes {
         Notes { dir, unwritten: Mutex::default(), writing: Mutex::default() }
     }
 
-    /// Every group's note, or `None` for one that is illegible.
-    pub fn all(&self) -> impl Iterator<Item = (Name, Option<Note>)> {
-        self.groups().into_iter().filter_map(|it| Some((it.clone(), self.recall(&it)?.ok())))
+    /// What the directory holds of each group that it has any file of.
+    pub fn all(&self) -> BTreeMap<Name, SavedNote> {
+        let groups = self.files().into_iter().map(|(group, _)| group);
+        groups.map(|group| (group.clone(), self.recall(&group))).collect()
     }
 
-    /// The groups that have a note.
-    fn groups(&self) -> Vec<Name> {
-        let paths =
-            std::fs::read_dir(&self.dir).into_iter().flatten().flatten().map(|it| it.path());
-        let notes = paths.filter(|path| path.extension().is_some_and(|it| it == EXTENSION));
-        notes.filter_map(|path| path.file_stem()?.to_str()?.parse().ok()).collect()
+    /// Every file named `GROUP.SOMETHING`. Other builds have kept other files, and each of them shows
+    /// that the group has run.
+    fn files(&self) -> Vec<(Name, PathBuf)> {
+        let entries = std::fs::read_dir(&self.dir).into_iter().flatten().flatten();
+        let counts =
+            |path: &PathBuf| path.extension().is_some_and(|it| it == EXTENSION || path.is_file());
+        let paths = entries.map(|it| it.path()).filter(counts);
+        paths.filter_map(|path| Some((path.file_stem()?.to_str()?.parse().ok()?, path))).collect()
     }
 
-    fn recall(&self, group: &Name) -> Option<Result<Note, Illegible>> {
+    fn recall(&self, group: &Name) -> SavedNote {
         let path = self.path(group);
-        match read(&path) {
-            Ok(note) => Some(Ok(note)),
-            Err(error) if is_absent(&error) => None,
-            Err(error) => {
-                warn!(path = %path.display(), %error, "cannot read a note; it shows only that the group has run");
-                Some(Err(Illegible))
-            }
-        }
+        read(&path).map(SavedNote::Legible).unwrap_or_else(|error| {
+            warn!(path = %path.display(), %error, "cannot read a note; the group's files show only that it has run");
+            SavedNote::Illegible
+        })
     }
 
     /// Makes this the note that [`Notes::write`] writes next.
@@ -109,8 +104,13 @@ impl Notes {
     pub fn delete(&self, group: &Name) -> io::Result<()> {
         let _writing = lock(&self.writing);
         lock(&self.unwritten).remove(group);
-        std::fs::remove_file(self.path(group))
-            .or_else(|it| if is_absent(&it) { Ok(()) } else { Err(it) })
+        let mut files = self.files().into_iter().filter(|(owner, _)| owner == group);
+        files.try_for_each(|(_, path)| std::fs::remove_file(path))
+    }
+
+    /// The groups whose latest note has yet to reach the disk.
+    pub fn unwritten(&self) -> Vec<Name> {
+        lock(&self.unwritten).keys().cloned().collect()
     }
 
     /// For each group whose note has yet to reach the disk, why it has not.
@@ -129,10 +129,6 @@ impl Notes {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-fn is_absent(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
 }
 
 /// A line of JSON and a line with its checksum, so that damage cannot pass for another roster.
@@ -156,7 +152,9 @@ mod tests {
     use super::*;
 
     fn note(server: &str) -> Note {
-        Note::illegible(Configuration::new([server.parse().unwrap()]))
+        let configuration = Configuration::new([server.parse().unwrap()]).into();
+        let identity = serde_json::from_str("1").unwrap();
+        Note { identity, as_of: Default::default(), configuration }
     }
 
     #[test]
@@ -164,12 +162,12 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         let (notes, group) =
             (Notes::new(temp.path().join("made/later").into()), "g.h".parse().unwrap());
-        assert_eq!(notes.recall(&group), None);
+        assert!(notes.all().is_empty());
 
         notes.queue(&group, note("a"));
         assert!(notes.write(&group));
-        assert_eq!(notes.recall(&group), Some(Ok(note("a"))));
-        assert_eq!(notes.groups(), std::slice::from_ref(&group));
+        assert_eq!(notes.recall(&group), SavedNote::Legible(note("a")));
+        assert!(notes.all().keys().eq([&group]));
 
         let good = encode(&note("a")).into_bytes();
         for at in 0..good.len() {
@@ -177,9 +175,20 @@ mod tests {
             flipped[at] ^= 1;
             for damaged in [&flipped[..], &good[..at]] {
                 std::fs::write(notes.path(&group), damaged).unwrap();
-                assert_eq!(notes.recall(&group), Some(Err(Illegible)));
+                assert_eq!(notes.recall(&group), SavedNote::Illegible);
             }
         }
+    }
+
+    #[test]
+    fn any_file_of_a_group_shows_that_it_has_run_until_the_group_is_removed() {
+        let temp = tempfile::tempdir().unwrap();
+        std::fs::write(temp.path().join("g.epoch"), "1").unwrap();
+        let (notes, group) = (Notes::new(temp.path().into()), "g".parse::<Name>().unwrap());
+        assert_eq!(notes.all(), [(group.clone(), SavedNote::Illegible)].into());
+
+        notes.delete(&group).unwrap();
+        assert!(notes.all().is_empty());
     }
 
     #[test]
@@ -196,7 +205,7 @@ mod tests {
 
         std::fs::remove_file(obstacle).unwrap();
         assert!(notes.write(&group));
-        assert_eq!(notes.recall(&group), Some(Ok(note("b"))));
+        assert_eq!(notes.recall(&group), SavedNote::Legible(note("b")));
         assert!(notes.problems().is_empty());
     }
 }

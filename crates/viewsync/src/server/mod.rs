@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use viewsync_proto::{FirstStart, GroupConfig, GroupStatus, Name, Note, PeerStatus};
+use viewsync_proto::{FirstStart, GroupConfig, GroupStatus, Name, Note, PeerStatus, SavedNote};
 
 use crate::answer::Answer;
 use crate::app_state::AppState;
@@ -38,8 +38,8 @@ struct Inner {
     fleet: watch::Sender<Arc<Fleet>>,
     network: Arc<Network>,
     data_dir: Option<DataDir>,
-    /// Read once, so that looking at a server never waits for its disk. `None` if illegible.
-    notes_at_start: Mutex<BTreeMap<Name, Option<Note>>>,
+    /// Read once, so that looking at a server never waits for its disk.
+    notes_at_start: Mutex<BTreeMap<Name, SavedNote>>,
     stopped: Answer<()>,
 }
 
@@ -62,14 +62,12 @@ pub struct ServerStatus {
     /// For each group whose note cannot be written to the data directory, why not. It is being retried.
     #[serde(default)]
     pub disk_problems: BTreeMap<Name, String>,
-    /// What it remembers of each group for which it has no view to show, joined or not. `None` stands
-    /// for a note that cannot be read, which says only that the group has run.
+    /// The groups whose latest note has yet to reach the disk.
     #[serde(default)]
-    pub notes: BTreeMap<Name, Option<Note>>,
-    /// The groups that neither its file nor its note puts it in. It still answers their servers, so
-    /// they do not wait for it.
+    pub unwritten_notes: BTreeSet<Name>,
+    /// What it remembers of each group for which it has no view to show, joined or not.
     #[serde(default)]
-    pub bystanding: BTreeSet<Name>,
+    pub notes: BTreeMap<Name, SavedNote>,
 }
 
 impl Server {
@@ -78,20 +76,22 @@ impl Server {
     pub fn groups(&self) -> Vec<Name> {
         let lists_me = |note: &Note| note.configuration.lists(self.name());
         let noted =
-            self.notes().into_iter().filter(|(_, note)| note.as_ref().is_some_and(lists_me));
+            self.notes().into_iter().filter(|(_, note)| note.legible().is_some_and(lists_me));
         let mut groups: BTreeSet<Name> = noted.map(|(group, _)| group).collect();
         groups.extend(self.fleet().groups_of(self.name()).map(|spec| spec.name.clone()));
         groups.into_iter().collect()
     }
 
-    /// The newest note of each group that this server remembers, or `None` if it is illegible.
-    fn notes(&self) -> BTreeMap<Name, Option<Note>> {
+    /// The newest note of each group that this server remembers.
+    fn notes(&self) -> BTreeMap<Name, SavedNote> {
         self.0.hold.lock().map_or_else(BTreeMap::new, |state| self.notes_in(&state))
     }
 
-    fn notes_in(&self, state: &State) -> BTreeMap<Name, Option<Note>> {
+    fn notes_in(&self, state: &State) -> BTreeMap<Name, SavedNote> {
         let mut notes = self.notes_at_start().clone();
-        notes.extend(state.notes.iter().map(|(it, note)| (it.clone(), Some(note.clone()))));
+        notes.extend(
+            state.notes.iter().map(|(it, note)| (it.clone(), SavedNote::Legible(note.clone()))),
+        );
         notes
     }
 
@@ -102,11 +102,15 @@ impl Server {
         let notes = self.notes_in(state);
         let named = fleet.groups().iter().map(|spec| &spec.name).chain(notes.keys());
         state.node.know_of(named.collect::<BTreeSet<_>>().into_iter().map(|group| {
-            (group.clone(), fleet.configuration(group), notes.get(group).cloned().flatten())
+            (
+                group.clone(),
+                fleet.configuration(group),
+                notes.get(group).cloned().unwrap_or_default(),
+            )
         }));
     }
 
-    fn notes_at_start(&self) -> MutexGuard<'_, BTreeMap<Name, Option<Note>>> {
+    fn notes_at_start(&self) -> MutexGuard<'_, BTreeMap<Name, SavedNote>> {
         self.0.notes_at_start.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -114,11 +118,11 @@ impl Server {
     /// state, and joins again whenever it is excluded; [`Events`] tells the story. The events end when
     /// the group has moved to a roster without this server.
     ///
-    /// A group that has never run waits for [`Server::init`], unless [`Fleet::auto_init`] is set.
+    /// A group that has never run waits for [`Server::found`], unless [`Fleet::auto_init`] is set.
     pub fn join(&self, group: &str) -> Result<(Group, Events), Error> {
         let unknown = || Error::UnknownGroup(group.to_owned());
         let name: Name = group.parse().map_err(|_| unknown())?;
-        let recalled = self.notes().remove(&name);
+        let note = self.notes().remove(&name).unwrap_or_default();
         let budget_bytes = (self.fleet().settings().group_budget_mib as usize) << 20;
         let spill = self.0.data_dir.as_ref().map(|dir| dir.spill(budget_bytes));
 
@@ -126,8 +130,7 @@ impl Server {
         // Read under the lock, so that a reload cannot pass this group by.
         let fleet = self.fleet();
         let wanted = fleet.configuration(group);
-        let note = recalled.and_then(|note| note.or(wanted.clone().map(Note::illegible)));
-        if wanted.is_none() && note.is_none() {
+        if wanted.is_none() && note.legible().is_none() {
             return Err(unknown());
         }
         let first_start = match fleet.group(group).filter(|_| fleet.auto_init()) {
@@ -167,11 +170,11 @@ impl Server {
 
     /// How each group is doing, and whom it is waiting for.
     pub fn status(&self) -> ServerStatus {
-        let (groups, mut peers, app_states, bystanding) =
+        let (groups, mut peers, app_states, mut unwritten_notes) =
             self.0.hold.lock().map_or_else(Default::default, |mut state| {
                 let now = self.0.hold.now();
-                let bystanding = state.node.bystanding().cloned().collect();
-                (state.node.status(now), state.node.peers(now), state.app_states(), bystanding)
+                let unwritten: BTreeSet<Name> = state.notes_to_write().collect();
+                (state.node.status(now), state.node.peers(now), state.app_states(), unwritten)
             });
         for peer in peers.iter_mut().filter(|peer| !peer.connected) {
             peer.problem = self.0.network.problems.of(&peer.server).or(peer.problem.take());
@@ -180,6 +183,7 @@ impl Server {
         let (cluster, tls) =
             (fleet.cluster().clone(), fleet.tls_dir().map(|_| fleet.allow_plaintext()));
         let disk_problems = self.0.data_dir.iter().flat_map(|dir| dir.notes.problems()).collect();
+        unwritten_notes.extend(self.0.data_dir.iter().flat_map(|dir| dir.notes.unwritten()));
         let server = self.0.name.clone();
         let mut notes = self.notes();
         notes.retain(|group, _| !groups.iter().any(|it| it.group == *group && it.view.is_some()));
@@ -191,8 +195,8 @@ impl Server {
             tls,
             app_states,
             disk_problems,
+            unwritten_notes,
             notes,
-            bystanding,
         }
     }
 

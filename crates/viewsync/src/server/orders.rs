@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use viewsync_proto::{ForceError, GroupStatus, InitError, Name, ORDER_LASTS, Phase};
+use viewsync_proto::{Name, ORDER_LASTS, OrderError, Phase, Plan, Standing, Wait, Why};
 
 use super::Server;
 use crate::error::Error;
@@ -11,40 +11,61 @@ use crate::error::Error;
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 
 impl Server {
-    /// Starts a group that has never run, and waits until this server is in its first view. Call it
-    /// on one server of the roster. A majority of the roster must have [joined](Server::join) the
-    /// group with the same fleet, and be reading its [`Events`](crate::Events).
-    ///
-    /// It is safe to repeat: it returns `false`, and does nothing, if this server is in the group's
-    /// primary or on its way there. It fails if the group is not running and a server remembers it.
-    pub async fn init(&self, group: &str) -> Result<bool, Error> {
-        let first = self.status_of(group).ok_or(InitError::NotJoined)?;
-        if matches!(first.phase, Phase::Primary | Phase::Flushing | Phase::Learning) {
-            return Ok(false);
-        }
-        {
-            let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
-            let id = state.find(group).ok_or(InitError::NotJoined)?;
-            state.node.init(self.0.hold.now(), id)?;
-        }
-        self.until_primary(group).await.map(|()| true)
+    /// What this server knows of a group, joined or not. To start a group or force it, gather these from
+    /// the whole fleet, make a plan with [`Answers`](crate::Answers), and give that to [`Server::found`].
+    /// `viewsync init` and `viewsync force` do so over the operator ports.
+    pub fn standing(&self, group: &Name) -> Result<Standing, Error> {
+        let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
+        Ok(state.node.standing(self.0.hold.now(), group))
     }
 
-    /// Forms a group anew without servers that are gone for good, and waits until this server is
-    /// in the new primary. Every other server of the roster must answer, and the group's
-    /// [`Events`](crate::Events) must be read meanwhile. With nobody named as gone, it restarts a
-    /// group that too few servers remember.
+    /// This server's standing and, if it has no primary, those that it has lately been given. A program
+    /// with no other way to reach the fleet can plan from these, though they miss any server that no
+    /// answer names.
+    pub fn standings(&self, group: &Name) -> Result<Vec<Standing>, Error> {
+        let own = self.standing(group)?;
+        let state = self.0.hold.lock().ok_or(Error::Stopped)?;
+        let others = state.find(group).into_iter().flat_map(|id| state.node.surveyed(id));
+        Ok(others.cloned().chain([own]).collect())
+    }
+
+    /// Carries out a plan whose founder is this server, and waits until it is in the new primary. The
+    /// group's [`Events`](crate::Events) must be read meanwhile.
     ///
-    /// Whatever only the gone servers held is lost, and the new epoch never passes for a first start.
-    /// If the group is in fact running somewhere out of reach, there will be two primaries. They
-    /// both stop when they meet.
-    pub async fn force(&self, group: &str, gone: &[Name]) -> Result<(), Error> {
-        {
+    /// It fails unless the participants' answers lead this server to the very same plan. If the plan's
+    /// [`Order`](crate::Order) is false and the group is running out of reach, there will be two
+    /// primaries. They both stop when they meet.
+    pub async fn found(&self, group: &Name, plan: Plan) -> Result<(), Error> {
+        let mut unheard: Vec<Name> = plan.participants.keys().cloned().collect();
+        let id = {
             let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
-            let id = state.find(group).ok_or(ForceError::NotJoined)?;
-            state.node.force(self.0.hold.now(), id, gone.to_vec())?;
+            let id = state.find(group).ok_or(OrderError::NotJoined)?;
+            state.node.found(self.0.hold.now(), id, plan)?;
+            id
+        };
+        let deadline = Instant::now() + ORDER_LASTS;
+        loop {
+            tokio::time::sleep(CHECK_EVERY).await;
+            let has_order = self.0.hold.lock().ok_or(Error::Stopped)?.node.has_order(id);
+            let heard = self.standings(group)?;
+            unheard.retain(|server| heard.iter().all(|it| it.server() != server));
+            let status = self.status().groups.into_iter().find(|status| status.group == *group);
+            let status = status.ok_or(OrderError::NotJoined)?;
+            match status.phase {
+                Phase::Primary => return Ok(()),
+                Phase::Seeking | Phase::Minority if !has_order && unheard.is_empty() => {
+                    return Err(Error::PlanChanged);
+                }
+                _ if Instant::now() >= deadline => {
+                    let silent = |server| Wait { server, why: Why::Silent };
+                    return Err(Error::NotFormed(match unheard.is_empty() {
+                        true => status.waiting_for,
+                        false => unheard.into_iter().map(silent).collect(),
+                    }));
+                }
+                _ => {}
+            }
         }
-        self.until_primary(group).await
     }
 
     /// Drops a group for good at this server: its [`Events`](crate::Events) end, and its note is
@@ -68,23 +89,5 @@ impl Server {
         deleted
             .map_err(|_| Error::Stopped)?
             .map_err(|error| Error::NoteRemains(group.clone(), error))
-    }
-
-    /// Waits for as long as an order lasts.
-    async fn until_primary(&self, group: &str) -> Result<(), Error> {
-        let deadline = Instant::now() + ORDER_LASTS;
-        loop {
-            tokio::time::sleep(CHECK_EVERY).await;
-            let status = self.status_of(group).ok_or(ForceError::NotJoined)?;
-            if status.phase == Phase::Primary {
-                return Ok(());
-            } else if Instant::now() >= deadline {
-                return Err(Error::NotFormed(status.waiting_for));
-            }
-        }
-    }
-
-    fn status_of(&self, group: &str) -> Option<GroupStatus> {
-        self.status().groups.into_iter().find(|status| &*status.group == group)
     }
 }

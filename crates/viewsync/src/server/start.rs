@@ -3,6 +3,7 @@
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
+use std::time::UNIX_EPOCH;
 
 use tokio::sync::watch;
 use viewsync_proto::Config;
@@ -75,8 +76,9 @@ impl ServerBuilder {
 
         let seed = getrandom::u64().expect("the operating system has randomness");
         let settings = protocol_settings(fleet.settings());
-        let shared =
-            Arc::new(Shared::new(Config { cluster, server: name.clone(), seed, settings }));
+        let wall_clock = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let config = Config { cluster, server: name.clone(), seed, wall_clock, settings };
+        let shared = Arc::new(Shared::new(config));
         let fleet = watch::Sender::new(fleet);
         let network = Arc::new(Network::new(shared.clone(), fleet.subscribe(), credentials));
         let stopped = Answer::new();
@@ -86,7 +88,6 @@ impl ServerBuilder {
             data_dir: data_dir.clone(),
             stopped: stopped.clone(),
         };
-        tokio::spawn(driver.run(listener));
         let hold = Hold::new(shared);
         let notes_at_start = Mutex::new(data_dir.iter().flat_map(|it| it.notes.all()).collect());
         let server = Server(Arc::new(Inner {
@@ -105,6 +106,8 @@ impl ServerBuilder {
             .lock()
             .into_iter()
             .for_each(|mut state| server.brief_node(&mut state, &server.fleet()));
+        // Only now, or a peer could be told that this server has no note.
+        tokio::spawn(driver.run(listener));
         Ok(server)
     }
 }

@@ -99,6 +99,13 @@ impl State {
         }
     }
 
+    /// The groups whose latest note has yet to have its first attempt at the disk.
+    pub fn notes_to_write(&mut self) -> impl Iterator<Item = Name> {
+        // A request to write one may still be among the actions.
+        self.dispatch();
+        self.groups.values().filter(|slot| slot.note_writes > 0).map(|slot| slot.name.clone())
+    }
+
     /// By group, for the applications that have something to report.
     pub fn app_states(&self) -> BTreeMap<Name, AppState> {
         let reporting = self.groups.values().filter(|slot| slot.app_state != AppState::Serving);

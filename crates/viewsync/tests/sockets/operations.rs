@@ -1,10 +1,35 @@
 //! Starting, reloading, forcing, removing and shutting down.
 
-use viewsync::{Delivery, Error, ForceError, InitError, Need, Origin, Settings};
+use viewsync::{
+    Answers, Cause, Delivery, Error, Need, Obstacle, Order, OrderError, Origin, Plan, Settings,
+};
 
 use crate::harness::*;
 
 const ALL: [&str; 3] = ["a", "b", "c"];
+
+fn init(absent: &[&str]) -> Order {
+    Order::Init { absent: absent.iter().map(|name| name.parse().unwrap()).collect() }
+}
+
+fn force(gone: &[&str]) -> Order {
+    Order::Force { gone: gone.iter().map(|name| name.parse().unwrap()).collect() }
+}
+
+/// What an operator who can reach these servers would plan.
+fn plan(cluster: &Cluster, servers: &[&str], order: Order) -> Result<Plan, Obstacle> {
+    let standing = |name: &&str| cluster.server(name).standing(&GROUP.parse().unwrap()).unwrap();
+    let standings: Vec<_> = servers.iter().map(standing).collect();
+    Answers::gather(&standings).judge(Some(&order))
+}
+
+async fn give(cluster: &Cluster, plan: Plan) -> Result<(), Error> {
+    soon(cluster.server(&plan.founder.clone()).found(&GROUP.parse().unwrap(), plan)).await
+}
+
+async fn carry_out(cluster: &Cluster, servers: &[&str], order: Order) {
+    give(cluster, plan(cluster, servers, order).unwrap()).await.unwrap();
+}
 
 #[tokio::test]
 async fn reloading_adds_a_server_and_a_group_and_removes_a_server() {
@@ -33,39 +58,54 @@ async fn reloading_adds_a_server_and_a_group_and_removes_a_server() {
 }
 
 #[tokio::test]
-async fn a_group_starts_only_when_told_to_and_then_needs_only_a_majority() {
+async fn a_group_starts_only_when_told_to_and_only_without_servers_that_are_named() {
     let mut cluster = Cluster::of(&ALL).with(|fleet| fleet.auto_init(false));
     let (a, _b) = (cluster.start("a").await, cluster.start("b").await);
     assert!(still_pending(a.view_of(&["a", "b"])).await);
     assert_eq!(cluster.status("a").needs, Some(Need::Init));
 
-    assert!(soon(cluster.server("a").init(GROUP)).await.unwrap());
+    assert_eq!(plan(&cluster, &["a", "b"], init(&[])).unwrap_err().cause, Cause::Absent);
+    let first = plan(&cluster, &["a", "b"], init(&["c"])).unwrap();
+    give(&cluster, first.clone()).await.unwrap();
     assert_eq!(a.view_of(&["a", "b"]).await.origin, Origin::FirstStart);
     a.send_stable(0..10, 8).await;
     let c = cluster.start("c").await;
     c.view_of(&ALL).await;
-    assert!(!cluster.server("c").init(GROUP).await.unwrap(), "to repeat it does nothing");
+    let again = give(&cluster, first.clone()).await;
+    assert!(matches!(again, Err(Error::Order(OrderError::HasPrimary))), "{again:?}");
     c.story().assert_has("a", 10);
 
     cluster.crash("a");
     cluster.crash("b");
     cluster.crash("c");
     let _a = cluster.start("a").await;
-    let again = cluster.server("a").init(GROUP).await;
-    assert!(matches!(again, Err(Error::Init(InitError::Remembered(_)))), "{again:?}");
+    assert_eq!(plan(&cluster, &["a"], init(&["c"])).unwrap_err().cause, Cause::HasRun);
+    let replayed = give(&cluster, first).await;
+    assert!(matches!(replayed, Err(Error::Order(OrderError::NotFounder))), "{replayed:?}");
+}
+
+#[tokio::test]
+async fn a_founder_drops_a_plan_that_overlooks_a_server_that_it_hears_from() {
+    let mut cluster = Cluster::of(&ALL).with(|fleet| fleet.auto_init(false));
+    let (a, _b, _c) =
+        (cluster.start("a").await, cluster.start("b").await, cluster.start("c").await);
+    eventually(|| cluster.status("a").waiting_for.is_empty()).await;
+    let outcome = give(&cluster, plan(&cluster, &["a", "b"], force(&["c"])).unwrap()).await;
+    assert!(matches!(outcome, Err(Error::PlanChanged)), "{outcome:?}");
+    assert!(a.story().view.is_none());
 }
 
 #[tokio::test]
 async fn a_group_that_has_lost_every_disk_waits_and_is_never_forced_into_a_first_start() {
     let mut cluster = Cluster::of(&["a"]).with(|fleet| fleet.auto_init(false));
     let _first = cluster.start("a").await;
-    soon(cluster.server("a").init(GROUP)).await.unwrap();
+    carry_out(&cluster, &["a"], init(&[])).await;
     cluster.crash("a");
     std::fs::remove_dir_all(cluster.path("a")).unwrap();
 
     let a = cluster.start("a").await;
     assert!(still_pending(a.view_of(&["a"])).await);
-    soon(cluster.server("a").force(GROUP, &[])).await.unwrap();
+    carry_out(&cluster, &["a"], force(&[])).await;
     assert_eq!(a.view_of(&["a"]).await.origin, Origin::MayHaveLost);
 }
 
@@ -164,9 +204,7 @@ async fn forcing_forms_a_group_without_the_servers_that_are_gone() {
     let mut cluster = Cluster::of(&ALL).with_proxies();
     let [a, _b, _c] = cluster.form().await;
     a.send_stable(0..100, 100).await;
-    let gone = ["b", "c"].map(|name| name.parse().unwrap());
-    let early = cluster.server("a").force(GROUP, &gone).await;
-    assert!(matches!(early, Err(Error::Force(ForceError::HasPrimary))), "{early:?}");
+    assert_eq!(plan(&cluster, &["a"], force(&["b", "c"])).unwrap_err().cause, Cause::Running);
 
     // Cut off first, or `a` and `c` could install a view of two between the crashes.
     cluster.cut_off("a");
@@ -175,7 +213,7 @@ async fn forcing_forms_a_group_without_the_servers_that_are_gone() {
     }
     cluster.heal();
     a.until(|story| story.saw("minority")).await;
-    soon(cluster.server("a").force(GROUP, &gone)).await.unwrap();
+    carry_out(&cluster, &["a"], force(&["b", "c"])).await;
     assert_eq!(a.view_of(&["a"]).await.origin, Origin::MayHaveLost);
     a.send_stable(100..101, 100).await;
     a.story().assert_has("a", 101);
@@ -187,8 +225,7 @@ async fn two_primaries_that_meet_both_stop_until_an_operator_discards_one() {
     let [a, b, _c] = cluster.form().await;
     cluster.cut_off("a");
     a.until(|story| story.saw("minority")).await;
-    let gone = ["b", "c"].map(|name| name.parse().unwrap());
-    soon(cluster.server("a").force(GROUP, &gone)).await.unwrap();
+    carry_out(&cluster, &["a"], force(&["b", "c"])).await;
     b.view_of(&["b", "c"]).await;
     a.send_stable(0..10, 8).await;
     b.send_stable(0..10, 8).await;
@@ -209,7 +246,7 @@ async fn two_primaries_that_meet_both_stop_until_an_operator_discards_one() {
 async fn a_group_that_was_started_again_by_mistake_stops_when_it_meets_the_old_state() {
     let mut cluster = Cluster::of(&ALL).with_proxies().with(|fleet| fleet.auto_init(false));
     let (a, _b, c) = (cluster.start("a").await, cluster.start("b").await, cluster.start("c").await);
-    soon(cluster.server("a").init(GROUP)).await.unwrap();
+    carry_out(&cluster, &ALL, init(&[])).await;
     c.view_of(&ALL).await;
     a.send_stable(0..10, 8).await;
 
@@ -220,7 +257,7 @@ async fn a_group_that_was_started_again_by_mistake_stops_when_it_meets_the_old_s
         (cluster.start("a").await, cluster.start("b").await)
     };
     let _mistaken = rebuild(&mut cluster).await;
-    soon(cluster.server("a").init(GROUP)).await.unwrap();
+    carry_out(&cluster, &["a", "b"], init(&["c"])).await;
     cluster.heal();
     eventually(|| ALL.iter().all(|name| cluster.status(name).needs == Some(Need::Choice))).await;
 

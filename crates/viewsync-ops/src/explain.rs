@@ -1,0 +1,84 @@
+//! The verdicts of the rules for a new epoch, in words. `status`, the status page, `init` and `force`
+//! all say them in the same way.
+
+use std::collections::BTreeMap;
+
+use viewsync::{Answers, Cause, Name, Obstacle, Origin, Plan, Wait, Why};
+
+use crate::words::few;
+
+/// Why no new epoch may begin: the rule, and then each server concerned, with the cure.
+pub fn explain_obstacle(obstacle: &Obstacle) -> String {
+    let rule = match obstacle.cause {
+        Cause::Running => "A majority of its last view is still up.",
+        Cause::TwoHistories => "It has had two primaries, and one side must be discarded first.",
+        Cause::Absent => "",
+        Cause::NotStarted => "No server that answers remembers it.",
+        Cause::HasRun => "It has run before.",
+        Cause::FewNotes => {
+            "Too few of its servers remember it to be sure that it has not moved to others."
+        }
+        Cause::StateOffRoster => "Its most advanced state is off its roster.",
+    };
+    format!("{rule} {}", explain_waits(&obstacle.waiting_for)).trim().to_owned()
+}
+
+/// A sentence or two for each kind of wait.
+fn explain_waits(waits: &[Wait]) -> String {
+    let mut sentences = BTreeMap::<_, Vec<&Name>>::new();
+    for Wait { server, why } in waits {
+        sentences.entry(sentence(*why)).or_default().push(server);
+    }
+    let sentences = sentences.into_iter().map(|(text, at)| text.replace("{}", &few(at, 8)));
+    sentences.collect::<Vec<_>>().join(" ")
+}
+
+fn sentence(why: Why) -> &'static str {
+    match why {
+        Why::Crashed | Why::Silent => "It waits for {}. Bring them back, even with empty disks.",
+        Why::TurnedAway => {
+            "Its servers have lately turned away {}, where it may be running. Put them under \
+             [servers] in every file and reload, or stop them."
+        }
+        Why::NotJoined => {
+            "No application has joined it at {}. Start it there, or have a sidecar's client send JOIN."
+        }
+        Why::FileDiffers => {
+            "The file at {} has another roster or other settings. If it is wrong, correct it and reload."
+        }
+        Why::OldNote => {
+            "The note at {} is of an earlier roster, with servers that do not answer. If its owner \
+             is retired, stop it and empty its data directory."
+        }
+        Why::Remembers => "It is remembered by {}.",
+        Why::HoldsState => "That state is at {}. Copy out whatever you need from it first.",
+        Why::Diverged => "Its states are at {}.",
+        Why::Lagging => "The application at {} is behind.",
+        Why::Donating => "The state is on its way from {}.",
+    }
+}
+
+/// Which state a plan keeps, and which it gives up.
+pub fn explain_loss(plan: &Plan, participants: &Answers) -> String {
+    let founder = &plan.founder;
+    let gone = few(plan.order.iter().flat_map(|order| order.excused()), 8);
+    let mut text = match (plan.origin, plan.state_as_of) {
+        (Origin::FirstStart, _) => {
+            return "It starts empty, and applications are told that it is new.".into();
+        }
+        (Origin::NothingLost, _) => {
+            return format!("Nothing is lost: the state at {founder} has every stable message.");
+        }
+        (_, None) => "It starts empty, since no server of its roster has any state.".to_owned(),
+        (_, Some(view)) => format!("It keeps the state at {founder}, as of view {view}."),
+    };
+    let better = participants.iter().filter(|it| it.state_as_of() > plan.state_as_of);
+    let better = few(better.map(|it| it.server()), 8);
+    if !better.is_empty() {
+        text += &format!(" The more advanced state at {better} is given up.");
+    }
+    if !gone.is_empty() {
+        text += &format!(" Whatever only {gone} had is lost, even if it was stable.");
+    }
+    text + " Applications are told that data may have been lost."
+}

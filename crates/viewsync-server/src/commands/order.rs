@@ -1,0 +1,55 @@
+//! What `init` and `force` share: an order becomes a plan, which is shown and then given to its founder.
+
+use std::time::Duration;
+
+use viewsync::{Fleet, Name, Order, Plan};
+use viewsync_ops::{Survey, explain_loss};
+
+use super::text::{few, say};
+
+/// A plan is given only if a second look, this much later, leads to it too. A server that is running
+/// the group out of sight calls at least once a second, so by then it has been seen at the door.
+pub const SECOND_LOOK_AFTER: Duration = Duration::from_millis(1200);
+
+/// Refuses a name that nothing here knows, since it is probably mistyped.
+pub fn check_names(
+    order: &Order,
+    groups: &[Name],
+    fleet: &Fleet,
+    survey: &Survey,
+) -> anyhow::Result<()> {
+    for server in order.excused().iter().filter(|server| fleet.server(server).is_none()) {
+        let is_known = |group: &Name| {
+            !survey.primaries(group).is_empty()
+                || survey.participants(group).iter().any(|it| it.names(server))
+                || survey.missing(group, fleet).contains(server)
+        };
+        anyhow::ensure!(
+            groups.iter().any(is_known),
+            "{server} is not one of the servers of {}",
+            few(groups, 8)
+        );
+    }
+    Ok(())
+}
+
+pub fn say_plan(group: &Name, plan: &Plan, survey: &Survey) {
+    let answers = survey.participants(group);
+    let participants = plan.participants.iter().map(|(it, process)| format!("{it} ({process:x})"));
+    say(format_args!("\nThe plan for {group}:"));
+    say(format_args!("  Roster:       {}", few(&plan.configuration.roster, usize::MAX)));
+    say(format_args!("  Founder:      {}", plan.founder));
+    say(format_args!("  Participants: {}", few(participants, usize::MAX)));
+    for server in plan.order.iter().flat_map(Order::excused) {
+        match few(answers.iter().filter(|it| it.names(server)).map(|it| it.server()), 8) {
+            namers if namers.is_empty() => say(format_args!("  Without:      {server}")),
+            namers => say(format_args!("  Without:      {server}, which is named by {namers}")),
+        }
+    }
+    say(format_args!("  State:        {}", explain_loss(plan, &answers)));
+    if plan.app_settings_in_doubt {
+        say(
+            "  Settings:     A file's `app` table differs from the note's. Applications are told so.",
+        );
+    }
+}

@@ -1,0 +1,49 @@
+//! What the operator's commands do: survey the running servers, judge their answers, and give the plan
+//! to its founder.
+
+use viewsync_proto::{Answers, Obstacle, Order, Plan, Standing};
+
+use super::state::{World, name};
+
+impl World {
+    /// What every running server says of a group.
+    pub fn survey(&mut self, group: usize) -> Vec<Standing> {
+        let (now, group) = (self.now(), name(&format!("g{group}")));
+        let running: Vec<_> = self.servers().filter(|it| self.is_running(*it)).collect();
+        let standing = |server| {
+            let process = self.process(server);
+            process.node.standing(process.clock(now), &group)
+        };
+        running.into_iter().map(standing).collect()
+    }
+
+    /// What `status` would conclude, or a command with this order.
+    pub fn judge(&mut self, group: usize, order: Option<&Order>) -> Result<Plan, Obstacle> {
+        Answers::gather(&self.survey(group)).judge(order)
+    }
+
+    /// Gives a plan to its founder. Says whether that took it.
+    pub fn give(&mut self, group: usize, plan: &Plan) -> bool {
+        let (founder, mut taken) = (self.server_named(&plan.founder), false);
+        self.operate(founder, group, format_args!("is given {plan:?}"), |app, at| {
+            taken = at.node.found(at.clock, app.group, plan.clone()).is_ok();
+        });
+        taken
+    }
+
+    /// `viewsync init GROUP --absent ...`. Says whether a founder took the plan.
+    pub fn init(&mut self, group: usize, absent: &[usize]) -> bool {
+        self.order(group, &Order::Init { absent: self.names(absent).into_iter().collect() })
+    }
+
+    /// `viewsync force GROUP --gone ...`. Says whether a founder took the plan.
+    pub fn force(&mut self, group: usize, gone: &[usize]) -> bool {
+        self.order(group, &Order::Force { gone: self.names(gone).into_iter().collect() })
+    }
+
+    fn order(&mut self, group: usize, order: &Order) -> bool {
+        let answers = |server| self.is_running(self.server_named(server));
+        !order.excused().iter().any(answers)
+            && self.judge(group, Some(order)).is_ok_and(|plan| self.give(group, &plan))
+    }
+}
