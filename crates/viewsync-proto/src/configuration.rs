@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::name::Name;
 use crate::settings::Delivery;
+use crate::timing;
 use crate::view::{MAX_MEMBERS, View, ViewId};
 
 /// The most bytes that an application can keep in a [`Configuration`]. They travel with every view.
@@ -32,8 +33,7 @@ pub struct Configuration {
 
 impl Configuration {
     /// The default for [`Configuration::evict_after`].
-    pub const EVICT_AFTER: Duration = Duration::from_millis(500);
-    const LONGEST_EVICT_AFTER: Duration = Duration::from_secs(3600);
+    pub const EVICT_AFTER: Duration = timing::EVICT_AFTER;
 
     /// This roster, with the default settings.
     pub fn new(roster: impl IntoIterator<Item = Name>) -> Configuration {
@@ -64,7 +64,8 @@ impl Configuration {
     pub fn is_well_formed(&self) -> bool {
         (1..=MAX_MEMBERS).contains(&self.roster.len())
             && self.roster.is_sorted_by(|one, next| one < next)
-            && (Duration::from_millis(1)..=Self::LONGEST_EVICT_AFTER).contains(&self.evict_after)
+            && (timing::SHORTEST_EVICT_AFTER..=timing::LONGEST_EVICT_AFTER)
+                .contains(&self.evict_after)
             && self.app.len() <= MAX_APP_BYTES
     }
 }

@@ -1,7 +1,6 @@
-//! What can be configured, and every timeout and limit that follows from it.
+//! What can be configured, and the limits that follow from it.
 
 use std::task::Poll;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -11,13 +10,6 @@ use crate::name::Name;
 
 /// The largest message, and the largest part of a snapshot.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 10;
-
-/// The longest that a dialler waits between connecting and being answered. A driver should give a
-/// caller this long to finish TLS.
-pub const LONGEST_HANDSHAKE: Duration = Duration::from_secs(16);
-
-/// How long an operator's `init` or `force` stays in effect.
-pub const ORDER_LASTS: Duration = Duration::from_secs(10);
 
 /// Who a [`Node`](crate::Node) is.
 #[derive(Debug, Clone)]
@@ -47,26 +39,6 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Settings {
         Settings { group_budget_bytes: 64 << 20 }
-    }
-}
-
-/// The timeouts that follow from a group's [`Configuration::evict_after`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Timing {
-    pub evict_after: Duration,
-}
-
-impl Default for Timing {
-    fn default() -> Timing {
-        Timing { evict_after: Configuration::EVICT_AFTER }
-    }
-}
-
-impl Timing {
-    /// How often a quiet neighbour is pinged, and the unit of every retry. It has a ceiling, so that
-    /// patience with slow members does not also put off every join, and the naming of a culprit.
-    pub fn beat(self) -> Duration {
-        (self.evict_after / 5).clamp(Duration::from_millis(1), Duration::from_secs(1))
     }
 }
 

@@ -9,11 +9,6 @@ use crate::ranks::Rank;
 use crate::time::Time;
 use crate::wire::{Malformed, Pieces};
 
-/// In beats: how long a fetch may get nowhere before the majority counts as out of reach.
-const FETCH_PATIENCE_BEATS: u32 = 10;
-/// In beats: a member that has been able to fetch nothing for this long no longer counts as alive.
-const HOPELESS_BEATS: u32 = 20;
-
 pub(super) struct Installer {
     /// In the new view.
     me: Rank,
@@ -47,7 +42,7 @@ impl Installer {
     }
 
     pub fn is_hopeful(&self, cx: &Context) -> bool {
-        cx.now - self.hopeful_at < HOPELESS_BEATS * cx.beat()
+        cx.now - self.hopeful_at < cx.timing().fetch_hopeless_after()
     }
 
     pub fn handle_repair(
@@ -74,7 +69,9 @@ impl Installer {
         if !self.repair.poll(cx, view, streams) {
             let progressed_at = self.repair.progressed_at().unwrap_or(cx.now);
             self.hopeful_at = self.hopeful_at.max(progressed_at);
-            if cx.is_due(progressed_at + FETCH_PATIENCE_BEATS * cx.beat()) {
+            let deadline = progressed_at + cx.timing().fetch_timeout();
+            cx.wake_at(deadline);
+            if cx.now >= deadline {
                 app.set_minority(cx, true);
             }
             return false;

@@ -18,8 +18,6 @@ use crate::time::Time;
 use crate::view::{Epoch, View};
 use crate::wire::{Claim, Recovery, Split};
 
-/// In beats: how often the claim is repeated.
-const CLAIM_BEATS: u32 = 10;
 /// So that made-up claims cannot fill memory.
 const MOST_RIVALS: usize = 4;
 
@@ -75,7 +73,7 @@ impl Outreach {
     ) -> Option<Split> {
         let epoch = view.id.epoch;
         if self.claim_at <= cx.now {
-            self.claim_at = cx.now + CLAIM_BEATS * cx.beat();
+            self.claim_at = cx.now + cx.timing().claim_interval();
             let roster = &view.configuration;
             let newcomers =
                 wish.iter().flat_map(|wish| &wish.roster).filter(|it| !roster.lists(it));

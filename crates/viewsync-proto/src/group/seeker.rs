@@ -23,7 +23,10 @@ impl Seeker {
         self.tried.retain(|tried| tried != donor);
         self.tried.push(donor.clone());
         self.tried.drain(..self.tried.len().saturating_sub(MAX_MEMBERS));
-        Seeker { rest_until: cx.now + cx.beat() / 2 + cx.jitter(cx.beat()), ..self }
+        Seeker {
+            rest_until: cx.now + cx.timing().rest_between_attempts() + cx.jitter(cx.beat()),
+            ..self
+        }
     }
 
     /// Chooses a member of `view`, a live primary, to learn from.
@@ -39,7 +42,8 @@ impl Seeker {
         // There is no point in giving up a state for a snapshot that cannot lead to admission. This
         // also rules out a view that still lists this server, whose state may be the best there is.
         let reaches_all = view.members.iter().all(|member| survey.has_answer_from(&member.server));
-        if !cx.is_due(self.rest_until) || knows_better || !reaches_all {
+        cx.wake_at(self.rest_until);
+        if cx.now < self.rest_until || knows_better || !reaches_all {
             return None;
         }
         let on_roster = view.configuration.lists(cx.server());

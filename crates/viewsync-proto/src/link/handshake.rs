@@ -13,20 +13,9 @@ use super::peer::Peer;
 use super::{Links, Notice, Source};
 use crate::action::{Action, Closed, ConnectionId};
 use crate::name::Name;
-use crate::settings::LONGEST_HANDSHAKE;
 use crate::time::Time;
+use crate::timing::{CONNECT_TIMEOUT, HELLO_TIMEOUTS, LINGER, LONGEST_HANDSHAKE, TURNED_AWAY_FOR};
 use crate::wire::{Hello, MOST_TURNED_AWAY};
-
-/// Short enough that a healed cut is noticed well inside the five seconds of promise 5.
-pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// For TLS and the hello. A peer whose host answers and whose process does not may be starved, and
-/// a fixed limit would have it spend all that it has on handshakes that come too late. So a dialler
-/// waits twice as long each time, and whoever is dialled always waits the longest.
-const HELLO_TIMEOUTS: [Duration; 3] =
-    [Duration::from_secs(4), Duration::from_secs(8), LONGEST_HANDSHAKE];
-/// Several times the longest wait between a caller's dials.
-const TURNED_AWAY_FOR: Duration = Duration::from_secs(10);
-const LINGER: Duration = Duration::from_millis(200);
 
 impl Links {
     pub(super) fn dial(&mut self, now: Time, server: &Name, timeout: Duration) {
@@ -45,7 +34,7 @@ impl Links {
     /// A lost peer is back, so a cut may have healed. Dials that it swallowed begin again now, and
     /// not when TCP or a back-off gets round to it, so that the rest come back together.
     pub(super) fn hurry_dials(&mut self, now: Time) {
-        let long_ago = now + CONNECT_TIMEOUT - self.timing.beat();
+        let long_ago = now + CONNECT_TIMEOUT - self.timing.beat;
         for connection in self.connections.values_mut() {
             if connection.stage == Stage::Dialling && connection.deadline <= long_ago {
                 connection.deadline = now;

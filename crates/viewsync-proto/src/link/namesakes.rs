@@ -5,12 +5,9 @@
 //! hello until it has read ours. So each connection gives two facts: the process had started when its
 //! hello came, and it had not ended when ours was sent. Two such spans that overlap are proof.
 
-use std::time::Duration;
-
 use crate::time::Time;
+use crate::timing::NAMESAKES_REPORTED_FOR;
 
-/// Namesakes take each other's connection about once a second, for as long as both run.
-const REPORTED_FOR: Duration = Duration::from_secs(10);
 const PROCESSES_KEPT: usize = 4;
 
 struct Life {
@@ -42,7 +39,7 @@ impl Namesakes {
     pub fn overlap(&self, now: Time) -> bool {
         let together = |one: &Life, other: &Life| {
             one.ended_after.min(other.ended_after).is_some_and(|until| {
-                until > one.started_by.max(other.started_by) && now - until < REPORTED_FOR
+                until > one.started_by.max(other.started_by) && now - until < NAMESAKES_REPORTED_FOR
             })
         };
         let mut lives = self.0.iter().enumerate();
@@ -52,6 +49,8 @@ impl Namesakes {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     fn at(second: u64) -> Time {

@@ -6,11 +6,10 @@
 use std::time::Duration;
 
 use crate::time::Time;
+use crate::timing::Timing;
 
 /// Roughly how many of the latest messages count.
 const MEMORY: u64 = 64;
-/// In beats: how long it is held to that. The load may have fallen for good.
-const HELD_BEATS: u32 = 150;
 
 #[derive(Default)]
 pub(super) struct ServiceTime {
@@ -39,8 +38,9 @@ impl ServiceTime {
     }
 
     /// A member's stay has ended while its application was behind.
-    pub fn handle_eviction(&mut self, now: Time, beat: Duration) {
-        self.too_slow = self.per_message().map(|each| (each, now + HELD_BEATS * beat));
+    pub fn handle_eviction(&mut self, now: Time, timing: Timing) {
+        self.too_slow =
+            self.per_message().map(|each| (each, now + timing.slowness_forgiven_after()));
         (self.busy_at, self.busy, self.messages) = Default::default();
     }
 
@@ -53,8 +53,6 @@ impl ServiceTime {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const BEAT: Duration = Duration::from_millis(100);
 
     /// Takes a hundred messages, one at a time and with long rests between them.
     fn work(service: &mut ServiceTime, now: &mut Time, each: Duration) {
@@ -73,11 +71,12 @@ mod tests {
         work(&mut service, &mut now, slow);
         assert!(!service.is_still_too_slow(now), "it has not been evicted");
 
-        service.handle_eviction(now, BEAT);
+        service.handle_eviction(now, Timing::default());
         assert!(!service.is_still_too_slow(now), "there is nothing to go by");
         work(&mut service, &mut now, slow);
         assert!(
-            service.is_still_too_slow(now) && !service.is_still_too_slow(now + HELD_BEATS * BEAT)
+            service.is_still_too_slow(now)
+                && !service.is_still_too_slow(now + Duration::from_secs(15))
         );
         work(&mut service, &mut now, quick);
         assert!(!service.is_still_too_slow(now));

@@ -50,7 +50,9 @@ impl ClosedView {
     pub fn release(&mut self, cx: &mut Context) {
         if self.streams.is_some() {
             let at = *self.release_at.get_or_insert_with(|| cx.now.next_multiple_of(cx.beat()));
-            if self.streams.take_if(|_| cx.is_due(at)).is_some() {
+            cx.wake_at(at);
+            if cx.now >= at {
+                self.streams = None;
                 cx.review_peers();
             }
         }

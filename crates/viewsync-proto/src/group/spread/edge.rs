@@ -19,6 +19,12 @@ pub(super) const PATIENCE: Duration = Duration::from_millis(8);
 /// This much is worth a write of its own, whoever's turn it is.
 const WORTH_A_WRITE_BYTES: usize = 64 << 10;
 
+/// Holds a write back until `moment`: sets the timer for it, and returns whether the wait is over.
+pub(super) fn wait_until(cx: &mut Context, moment: Time) -> bool {
+    cx.wake_at(moment);
+    cx.now >= moment
+}
+
 /// How things stand with this member's application.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Offer {

@@ -104,7 +104,7 @@ impl Planner {
             self.timed.get_or_insert((waves.started, cx.now));
         }
         if let Some(time) = self.stalls_at(cx, shape) {
-            cx.is_due(time);
+            cx.wake_at(time);
         }
     }
 

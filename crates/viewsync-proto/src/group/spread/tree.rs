@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use super::edge::{Edge, Offer, PATIENCE};
+use super::edge::{Edge, Offer, PATIENCE, wait_until};
 use super::layout::Branches;
 use super::planner::Waves;
 use crate::group::context::Context;
@@ -204,13 +204,13 @@ impl Tree {
                 let asked_at = *self.asked_at.get_or_insert(cx.now);
                 let caught_up = offer.busy_since.is_none_or(|since| since > asked_at);
                 caught_up && self.children_answered() > self.answered
-                    || (offer.has_sends || self.acks_moved) && cx.is_due(asked_at + PATIENCE)
+                    || (offer.has_sends || self.acks_moved) && wait_until(cx, asked_at + PATIENCE)
             }
             Some(parent) => {
                 let has_news =
                     offer.has_sends || parent.has_chunks() || self.has_acks_for_parent(streams);
                 let free = !self.wave.hold && self.unasked_turns < UNASKED_TURNS;
-                has_news && (free || cx.is_due(self.spoke_at + PATIENCE))
+                has_news && (free || wait_until(cx, self.spoke_at + PATIENCE))
             }
         }
     }
@@ -236,10 +236,10 @@ impl Tree {
             || self.wave_due
             || answered
                 && (0..streams.len()).any(is_unstable)
-                && cx.is_due(self.spoke_at + cx.beat() / 4);
+                && wait_until(cx, self.spoke_at + cx.beat() / 4);
         let go = has_chunks
-            && (answered || cx.is_due(self.spoke_at + PATIENCE))
-            && cx.is_due(self.fare.paid_at);
+            && (answered || wait_until(cx, self.spoke_at + PATIENCE))
+            && wait_until(cx, self.fare.paid_at);
         if go {
             self.wave =
                 Wave { number: self.wave.number + 1, hold: self.fare.spend(cx.now, streams.len()) };
