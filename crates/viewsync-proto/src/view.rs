@@ -44,8 +44,9 @@ pub struct ViewId {
 }
 
 impl ViewId {
+    /// It wraps, so that not even a made-up view has the same id as its successor.
     pub(crate) fn next(self) -> ViewId {
-        ViewId { epoch: self.epoch, number: self.number.saturating_add(1) }
+        ViewId { epoch: self.epoch, number: self.number.wrapping_add(1) }
     }
 }
 

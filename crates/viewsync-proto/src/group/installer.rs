@@ -76,6 +76,7 @@ impl Installer {
             }
             return false;
         }
+        assert!(streams.is_stable_within(&decision.cut), "a cut covers all that is stable");
         for (sender, &last) in decision.cut.iter().enumerate() {
             while let Some((number, chunk)) = streams.next_to_queue(sender, last) {
                 if self.as_joiner {
@@ -86,6 +87,8 @@ impl Installer {
                 }
             }
         }
+        let mut queued = streams.all_queued().into_iter().zip(&decision.cut);
+        assert!(queued.all(|(queued, &last)| queued >= last), "the application gets the whole cut");
         donor.record_decision(cx, decision);
         true
     }
