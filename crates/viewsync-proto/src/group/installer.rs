@@ -93,3 +93,73 @@ impl Installer {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::group::rig::{A, Arrival, B, Rig, name};
+    use crate::settings::Settings;
+
+    /// A kept member that lacks two chunks of the cut.
+    struct Scene {
+        rig: Rig,
+        closed: ClosedView,
+        app: App,
+        installer: Installer,
+    }
+
+    impl Scene {
+        fn new() -> Scene {
+            let mut rig = Rig::new(2, A);
+            rig.wait(10);
+            let decision = rig.proposal(&[1, 3], B);
+            let installer = Installer::for_survivor(rig.now, A, Repair::new(&decision), rig.now);
+            assert_eq!(installer.flush_began(), rig.now);
+            let closed = ClosedView::new(rig.view.clone(), decision, rig.streams(&[]));
+            Scene { rig, closed, app: App::new(&Settings::default()), installer }
+        }
+
+        fn poll_after(&mut self, millis: u64) -> bool {
+            self.rig.wait(millis);
+            let cx = &mut self.rig.cx();
+            self.installer.poll(cx, &mut self.closed, &mut self.app, &mut Donor::default())
+        }
+
+        fn receive(&mut self, number: u64) {
+            let (cx, arrival) = (self.rig.cx(), Arrival::of(&[(B, number)], 8));
+            self.installer
+                .handle_repair(&cx, &mut self.closed, &name(B), arrival.pieces())
+                .unwrap();
+        }
+
+        fn is_hopeful(&mut self) -> bool {
+            self.installer.is_hopeful(&self.rig.cx())
+        }
+    }
+
+    #[test]
+    fn nothing_is_queued_for_the_application_until_the_whole_cut_is_held() {
+        let mut scene = Scene::new();
+        scene.receive(2);
+        assert!(!scene.poll_after(0) && scene.app.inbox.is_drained());
+        scene.receive(3);
+        assert!(scene.poll_after(0));
+        assert_eq!(std::iter::from_fn(|| scene.app.inbox.take()).count(), 2);
+    }
+
+    #[test]
+    fn a_fetch_that_gets_nowhere_means_a_minority_and_then_no_hope() {
+        let mut scene = Scene::new();
+        scene.poll_after(0);
+        scene.rig.wait(900);
+        scene.receive(2);
+        for (wait, is_minority, is_hopeful) in
+            [(999, false, true), (1, true, true), (999, true, true), (1, true, false)]
+        {
+            scene.poll_after(wait);
+            assert_eq!((scene.app.is_minority(), scene.is_hopeful()), (is_minority, is_hopeful));
+        }
+        scene.installer.renew_hope(scene.rig.now);
+        assert!(scene.is_hopeful());
+    }
+}

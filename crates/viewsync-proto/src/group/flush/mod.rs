@@ -7,6 +7,8 @@ mod closed;
 mod coordinator;
 mod proposal;
 mod repair;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use acceptor::Acceptor;
 pub(crate) use closed::ClosedView;

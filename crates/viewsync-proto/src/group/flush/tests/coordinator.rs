@@ -1,0 +1,327 @@
+use std::time::Duration;
+
+use super::{ballot, promise};
+use crate::group::failure::{Detector, Introspection};
+use crate::group::flush::{Coordinator, Step};
+use crate::group::rig::{A, B, C, D, E, Rig};
+use crate::ranks::{Rank, Ranks};
+use crate::time::Time;
+use crate::wire::{Ballot, InView, Opinion, Pace, Proposal, Tone};
+
+/// One of five members, whose detector hears the same opinions every millisecond.
+struct Scene {
+    rig: Rig,
+    me: Rank,
+    /// `None` for a member that says nothing.
+    opinions: [Option<Opinion>; 5],
+    detector: Detector,
+    coordinator: Coordinator,
+    promised: Option<(Ballot, Time)>,
+    last_begun: Option<Ballot>,
+}
+
+impl Scene {
+    fn calm(me: Rank) -> Scene {
+        let rig = Rig::new(5, me);
+        let detector = Detector::new(rig.now, rig.view.clone(), me);
+        let (opinions, coordinator) = ([Some(Opinion::default()); 5], Coordinator::default());
+        Scene { rig, me, opinions, detector, coordinator, promised: None, last_begun: None }
+    }
+
+    /// Everyone has seen `E` crash.
+    fn after_a_crash(me: Rank) -> Scene {
+        let mut scene = Scene::calm(me);
+        scene.crash(E);
+        scene
+    }
+
+    fn crash(&mut self, rank: Rank) {
+        self.detector.handle_gone(rank);
+        self.opinions[rank] = None;
+        self.everyone_says(|opinion| opinion.crashed.insert(rank));
+    }
+
+    fn everyone_says(&mut self, change: impl FnMut(&mut Opinion)) {
+        self.opinions.iter_mut().flatten().for_each(change);
+    }
+
+    fn says(&mut self, rank: Rank) -> &mut Opinion {
+        self.opinions[rank].get_or_insert_default()
+    }
+
+    fn poll(&mut self) -> Option<Step> {
+        let view = self.rig.view.clone();
+        let cx = &mut self.rig.cx();
+        for (from, opinion) in self.opinions.iter().enumerate() {
+            if let Some(opinion) = opinion.filter(|_| from != self.me) {
+                self.detector.hear(cx.now, from);
+                self.detector.handle_opinion(cx, from, opinion, Tone::Telling);
+            }
+        }
+        let inside = Introspection {
+            neighbours: Ranks::NONE,
+            can_bypass: false,
+            chunks: 0,
+            unsettled: false,
+            lag: Duration::ZERO,
+            minority: false,
+            wedged: false,
+            wants_change: false,
+        };
+        self.detector.review(cx, &inside);
+        self.coordinator.poll(cx, &view, self.me, &self.detector, self.promised)
+    }
+
+    /// Runs for up to three seconds, until a step that `pick` takes. Returns the milliseconds too.
+    fn until<T>(&mut self, pick: impl Fn(Step) -> Option<T>) -> Option<(u64, T)> {
+        (0..3000).find_map(|millis| {
+            self.rig.wait(millis.min(1));
+            Some((millis, pick(self.poll()?)?))
+        })
+    }
+
+    /// How many milliseconds pass before it begins another ballot.
+    fn until_ballot(&mut self) -> Option<u64> {
+        let last = self.last_begun;
+        let (millis, ballot) = self.until(|step| match step {
+            Step::Vote(InView::Prepare(ballot)) if Some(ballot) != last => Some(ballot),
+            _ => None,
+        })?;
+        self.last_begun = Some(ballot);
+        self.coordinator.observe_prepare(&mut self.rig.cx(), ballot);
+        Some(millis)
+    }
+
+    fn until_proposal(&mut self) -> Option<(u64, Proposal)> {
+        self.until(|step| match step {
+            Step::Proposed(InView::Accept(_, proposal), _) => Some(*proposal),
+            _ => None,
+        })
+    }
+
+    /// These promise its latest ballot. Each holds a chunk of its own that no other does.
+    fn promise(&mut self, ranks: &[Rank]) {
+        for &from in ranks {
+            let held = [A, B, C, D, E].map(|sender| if sender == from { 2 } else { 1 });
+            self.coordinator.handle_promise(from, self.last_begun.unwrap(), promise(&held));
+        }
+    }
+
+    /// `A`, which has just proposed a view without `E`.
+    fn proposing() -> Scene {
+        let mut scene = Scene::after_a_crash(A);
+        scene.until_ballot();
+        scene.promise(&[A, B, C, D]);
+        assert!(matches!(scene.until_proposal(), Some((0, _))), "the crashed are not waited for");
+        scene
+    }
+}
+
+fn members(proposal: &Proposal) -> String {
+    proposal.next.members.iter().map(|member| &*member.server).collect()
+}
+
+#[test]
+fn a_ballot_needs_a_reason_and_a_wedged_member_is_one() {
+    let mut scene = Scene::calm(A);
+    assert_eq!(scene.until_ballot(), None);
+    scene.says(C).wedged = true;
+    assert_eq!(scene.until_ballot(), Some(0));
+}
+
+#[test]
+fn members_take_their_turns_a_beat_apart() {
+    let turns = [A, B, C, D].map(|me| Scene::after_a_crash(me).until_ballot());
+    assert_eq!(turns, [0, 100, 200, 300].map(Some));
+}
+
+#[test]
+fn turns_are_counted_afresh_when_the_first_in_line_fails() {
+    let mut scene = Scene::after_a_crash(C);
+    scene.poll();
+    scene.rig.wait(150);
+    scene.crash(A);
+    assert_eq!(scene.until_ballot(), Some(100));
+}
+
+#[test]
+fn a_member_that_is_to_be_dropped_neither_coordinates_nor_is_waited_for() {
+    for (me, begins) in [(A, None), (B, Some(0))] {
+        let mut scene = Scene::calm(me);
+        scene.everyone_says(|opinion| opinion.silent.insert(A));
+        assert_eq!(scene.until_ballot(), begins);
+    }
+}
+
+#[test]
+fn nobody_wedges_a_view_for_a_verdict_that_would_leave_no_majority() {
+    let mut scene = Scene::calm(A);
+    scene.everyone_says(|opinion| opinion.silent = [C, D, E].into_iter().collect());
+    assert_eq!(scene.until_ballot(), None);
+}
+
+#[test]
+fn a_leave_waits_for_everyones_opinion_which_the_first_in_line_asks_for() {
+    let is_question = |body: &InView| matches!(body, InView::Opinion(_, Tone::Asking));
+    for (me, asked, begins) in [(A, vec![D], 0), (B, vec![], 100)] {
+        let mut scene = Scene::calm(me);
+        scene.says(C).wants_change = true;
+        scene.opinions[D] = None;
+        assert!(scene.poll().is_none() && scene.poll().is_none());
+        assert_eq!(scene.rig.take_recipients(is_question), asked);
+        scene.says(D);
+        assert_eq!(scene.until_ballot(), Some(begins));
+    }
+}
+
+#[test]
+fn a_leave_waits_while_anyone_is_uneasy_but_a_crash_does_not() {
+    let mut scene = Scene::calm(A);
+    scene.says(C).wants_change = true;
+    scene.says(D).uneasy = true;
+    assert_eq!(scene.until_ballot(), None);
+    scene.crash(E);
+    assert_eq!(scene.until_ballot(), Some(0));
+}
+
+#[test]
+fn a_member_that_has_promised_gives_its_coordinator_time_unless_that_has_crashed() {
+    for (coordinator, begins) in [(A, 700), (B, 100), (E, 100)] {
+        let mut scene = Scene::after_a_crash(B);
+        scene.promised = Some((ballot(1, coordinator), scene.rig.now));
+        assert_eq!(scene.until_ballot(), Some(begins));
+    }
+}
+
+#[test]
+fn a_coordinator_that_has_had_its_time_and_begun_again_is_not_waited_for() {
+    for (after, round, begins) in [(500, 2, 0), (499, 2, 700), (500, 1, 700)] {
+        let mut scene = Scene::after_a_crash(B);
+        scene.coordinator.observe_prepare(&mut scene.rig.cx(), ballot(1, A));
+        scene.rig.wait(after);
+        scene.coordinator.observe_prepare(&mut scene.rig.cx(), ballot(round, A));
+        scene.promised = Some((ballot(round, A), scene.rig.now));
+        assert_eq!(scene.until_ballot(), Some(begins));
+    }
+}
+
+#[test]
+fn a_coordinator_that_is_outbid_rests_ever_longer_and_then_bids_higher() {
+    let mut scene = Scene::after_a_crash(A);
+    scene.until_ballot();
+    for (round, rest) in [(10, 100), (20, 200), (30, 400), (40, 800), (50, 800)] {
+        scene.coordinator.observe(&mut scene.rig.cx(), ballot(round, B));
+        assert!((rest..=2 * rest).contains(&scene.until_ballot().unwrap()));
+        assert_eq!(scene.last_begun, Some(ballot(round + 1, A)));
+    }
+}
+
+#[test]
+fn a_request_is_repeated_each_beat_to_those_who_have_not_answered() {
+    let mut scene = Scene::after_a_crash(A);
+    let is_prepare = |body: &InView| matches!(body, InView::Prepare(_));
+    scene.until_ballot();
+    assert_eq!(scene.rig.take_recipients(is_prepare), [B, C, D, E]);
+    scene.promise(&[A, C]);
+    for (wait, asked) in [(99, vec![]), (1, vec![B, D, E])] {
+        scene.rig.wait(wait);
+        assert!(scene.poll().is_none(), "its own acceptor has answered");
+        assert_eq!(scene.rig.take_recipients(is_prepare), asked);
+    }
+}
+
+#[test]
+fn a_ballot_that_no_majority_promises_is_abandoned_for_a_rest() {
+    let mut scene = Scene::after_a_crash(A);
+    scene.until_ballot();
+    for rest in [100, 200] {
+        scene.promise(&[A, B]);
+        assert!((500 + rest..=525 + rest).contains(&scene.until_ballot().unwrap()));
+    }
+}
+
+#[test]
+fn answers_count_only_for_the_ballot_that_they_name() {
+    let mut scene = Scene::after_a_crash(A);
+    scene.until_ballot();
+    for from in [A, B, C, D] {
+        scene.coordinator.handle_promise(from, ballot(0, A), promise(&[1; 5]));
+    }
+    assert!(scene.poll().is_none());
+
+    let mut scene = Scene::proposing();
+    for (round, from, decides) in [(0, A, false), (1, B, false), (1, C, false), (1, D, true)] {
+        scene.coordinator.handle_accepted(from, ballot(round, A));
+        assert_eq!(matches!(scene.poll(), Some(Step::Decided(_))), decides);
+    }
+}
+
+#[test]
+fn a_straggler_gets_its_time_once_in_a_flush_and_a_beat_in_each_later_ballot() {
+    let mut scene = Scene::after_a_crash(A);
+    for wait in [500, 100] {
+        scene.until_ballot();
+        scene.promise(&[A, B, C]);
+        let (waited, proposal) = scene.until_proposal().unwrap();
+        assert_eq!((waited, members(&proposal)), (wait, "abc".into()));
+    }
+}
+
+#[test]
+fn nobody_waits_for_the_promise_of_a_member_that_is_to_be_dropped() {
+    let mut scene = Scene::calm(A);
+    scene.says(E).pace = Pace::Lagging;
+    scene.until_ballot();
+    scene.promise(&[A, B, C, D]);
+    assert_eq!(scene.until_proposal().unwrap().0, 0);
+}
+
+/// A member behind a slow link is heard just too late in every view.
+#[test]
+fn a_member_that_was_accused_when_the_ballot_began_is_dropped_even_if_it_promises() {
+    let by_all = |scene: &mut Scene| scene.everyone_says(|opinion| opinion.silent.insert(E));
+    let by_one = |scene: &mut Scene| scene.says(B).silent.insert(E);
+    for accuse in [by_all, by_one] {
+        for is_pardoned in [false, true] {
+            let mut scene = Scene::calm(A);
+            accuse(&mut scene);
+            scene.until_ballot();
+            if is_pardoned {
+                scene.everyone_says(|opinion| opinion.silent = Ranks::NONE);
+            }
+            scene.promise(&[A, B, C, D, E]);
+            assert_eq!(members(&scene.until_proposal().unwrap().1), "abcd");
+        }
+    }
+}
+
+#[test]
+fn a_member_that_crashes_after_its_promise_is_dropped_on_the_coordinators_word_alone() {
+    let mut scene = Scene::after_a_crash(A);
+    scene.until_ballot();
+    scene.promise(&[A, B, C, D]);
+    scene.detector.handle_gone(D);
+    assert_eq!(members(&scene.until_proposal().unwrap().1), "abc");
+}
+
+#[test]
+fn a_coordinator_stands_down_if_the_absent_are_absent_through_its_own_bad_links() {
+    let mut scene = Scene::calm(A);
+    scene.says(B).wedged = true;
+    scene.until_ballot();
+    scene.promise(&[A, B, C]);
+    scene.rig.wait(500);
+    [D, E].into_iter().for_each(|rank| scene.says(rank).silent.insert(A));
+    assert!(scene.poll().is_none());
+
+    scene.everyone_says(|opinion| opinion.silent = Ranks::NONE);
+    assert!((300..=325).contains(&scene.until_ballot().unwrap()));
+}
+
+#[test]
+fn a_proposal_that_no_majority_accepts_is_abandoned_and_sooner_if_a_holder_has_crashed() {
+    assert!((500..=525).contains(&Scene::proposing().until_ballot().unwrap()));
+    let mut scene = Scene::proposing();
+    scene.crash(D);
+    assert!((25..=50).contains(&scene.until_ballot().unwrap()));
+}
