@@ -236,3 +236,93 @@ fn an_answer_to_an_earlier_barrier_does_not_confirm_a_later_one() {
     stage.until(|stage| stage.app(a, 0).unwrap().open_barriers() < 2);
     assert_eq!(stage.app(a, 0).unwrap().open_barriers(), 1);
 }
+
+#[test]
+fn a_promise_made_to_an_earlier_ballot_does_not_count_for_the_same_coordinators_next() {
+    let (mut stage, [a, b, c, d, e]) = Stage::of();
+    stage.crash(e);
+
+    // The first coordinator is suspended, and two of the promises to it are held up on the way.
+    stage.until_it(a, "began a ballot");
+    stage.mute(c, &[a]);
+    stage.mute(d, &[a]);
+    stage.pause(a, true);
+
+    // The second begins a ballot. The first runs just long enough to hear of it and give way.
+    stage.until_it(b, "began a ballot");
+    stage.mute(a, &[c, d]);
+    stage.mute(c, &[b]);
+    stage.mute(d, &[b]);
+    for _ in 0..2 {
+        stage.resume(a);
+        stage.wait(4 * MS);
+        stage.pause(a, true);
+        stage.wait(100 * MS);
+    }
+
+    // The second gets a view decided, and dies before it can tell anyone.
+    stage.unmute(c, &[b]);
+    stage.unmute(d, &[b]);
+    stage.mute(b, &[a]);
+    stage.until_it(b, "decided");
+    stage.lose_last_words(b);
+    stage.crash(b);
+    stage.unmute(b, &[a]);
+
+    // The first tries again, and only now gets the old promises, which say that nothing is accepted.
+    stage.resume(a);
+    stage.until_it(a, "began a ballot");
+    stage.unmute(c, &[a]);
+    stage.unmute(d, &[a]);
+    stage.wait(5 * MS);
+    stage.heal();
+    stage.until_anyone("took up a value that an earlier ballot may have decided");
+    stage.until_view_of(&[a, c, d]);
+    assert!(stage.views()[1].contains(&b), "the second's decision stands");
+}
+
+#[test]
+fn a_view_is_not_handed_out_on_a_barrier_from_before_the_last_acknowledgement() {
+    let (mut stage, [a, b, c, d, e]) = Stage::of();
+    stage.set_pace(d, 0, 100 * MS);
+    let message = stage.send(a);
+    stage.until(|stage| stage.has(d, message));
+
+    // It is kept in view 2 while its application is still working on the message.
+    stage.crash(e);
+    stage.wait(50 * MS);
+    assert_eq!((stage.number_at(a), stage.number_at(d)), (Some(2), Some(1)));
+
+    // It is dropped before it has finished, so the message becomes stable without it.
+    stage.pause(d, true);
+    stage.isolate(d);
+    stage.until_view_of(&[a, b, c]);
+    stage.until(|stage| stage.outcome(message) == Some(Outcome::Stable));
+
+    stage.resume(d);
+    stage.wait(SECOND);
+    assert_eq!(stage.number_at(d), Some(1));
+}
+
+#[test]
+fn chunks_that_are_offered_with_the_votes_spare_a_flush_any_fetch() {
+    let flush_takes = |is_uneven| {
+        let (mut stage, [a, b, c, d, e]) = Stage::of();
+        if is_uneven {
+            stage.mute(e, &[b, c, d]);
+        }
+        let message = stage.send(e);
+        stage.wait(20 * MS);
+        stage.lose_last_words(e);
+        stage.vanish(e);
+
+        stage.until_it(a, "proposed");
+        let proposed_at = stage.now();
+        stage.until_it(a, "decided");
+        let took = stage.now() - proposed_at;
+        stage.until_view_of(&[a, b, c, d]);
+        assert!(stage.has(d, message));
+        took
+    };
+    assert!(flush_takes(true) < flush_takes(false) + MS, "a fetch would add a round trip");
+}

@@ -115,3 +115,35 @@ fn a_joiner_whose_donor_fails_it_tries_another() {
         stage.wait(MS / 2);
     }
 }
+
+#[test]
+fn the_cut_covers_what_a_leaving_donor_has_fed_to_a_learner_that_it_had_already_sponsored() {
+    let (mut stage, [a, b, c, d, e, joiner]) = Stage::of();
+    stage.leave(joiner, 0);
+    stage.until_view_of(&[a, b, c, d, e]);
+    stage.wait(SECOND);
+    stage.join(joiner, 0);
+    let donor = stage.until_anyone("began to feed a learner");
+    let mut survivors: Vec<_> = [a, b, c, d, e].into_iter().filter(|s| *s != donor).collect();
+    let sender = survivors.pop().unwrap();
+
+    // The join is held up, since the coordinator cannot hear the sender. Only the donor can.
+    stage.mute(sender, &survivors);
+    stage.until_it(joiner, "a learner is ready to be admitted");
+    stage.until_it(donor, "went on alert");
+    let message = stage.send(sender);
+    stage.until(|stage| stage.has(joiner, message));
+
+    // The donor never hears that the joiner has the message, and neither it nor the sender is kept.
+    stage.mute(joiner, &[donor]);
+    stage.leave(donor, 0);
+    stage.lose_last_words(sender);
+    stage.crash(sender);
+    stage.unmute(sender, &survivors);
+
+    let before = stage.view().id.number;
+    survivors.push(joiner);
+    stage.until_view_of(&survivors);
+    assert_eq!(stage.view().id.number, before + 1);
+    assert!(survivors.iter().all(|server| stage.has(*server, message)));
+}

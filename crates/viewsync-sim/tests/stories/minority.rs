@@ -53,6 +53,18 @@ fn old_answers_to_a_minoritys_own_questions_are_no_majority() {
 }
 
 #[test]
+fn an_echo_that_was_held_up_for_longer_than_silence_is_borne_is_no_majority() {
+    let (mut stage, [a, b]) = Stage::of();
+    stage.mute(b, &[a]);
+    stage.until(|stage| stage.app(a, 0).unwrap().in_minority());
+
+    // The other still hears the probes and echoes them, but is frozen by the time that those arrive.
+    stage.wait(150 * MS);
+    heal_with_frozen(&mut stage, &[b]);
+    assert_stays_in_minority(&mut stage, a);
+}
+
+#[test]
 fn an_old_decision_installs_a_view_but_ends_no_minority() {
     let (mut stage, [a, b, c, d]) = Stage::of();
     stage.crash(d);
