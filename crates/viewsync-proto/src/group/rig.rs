@@ -49,7 +49,13 @@ impl Rig {
     pub fn new(size: usize, me: Rank) -> Rig {
         let (now, settings) = (Time::default(), Settings::default());
         let view = View { window_bytes: settings.window_bytes(), ..view(size) };
-        let config = Config { cluster: name(A), server: name(me), seed: 1, settings };
+        let config = Config {
+            cluster: name(A),
+            server: name(me),
+            seed: 1,
+            settings,
+            wall_clock: Duration::ZERO,
+        };
         let rng = fastrand::Rng::with_seed(1);
         let mut links = Links::new(&config, 1, rng.clone());
         links.set_peers(now, view.configuration.roster.iter().cloned().collect());
@@ -69,6 +75,7 @@ impl Rig {
             rng,
             actions: VecDeque::new(),
             last_stay: 1,
+            wall_clock: Default::default(),
             peers_changed: false,
         };
         let label = Label { id: GroupId(1), name: name(A), key: 1 };

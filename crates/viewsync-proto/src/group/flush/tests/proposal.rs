@@ -36,6 +36,7 @@ fn the_cut_is_the_most_that_any_reporter_holds_and_the_base_the_least_that_any_k
     let made = vec![promise(&[5, 2, 3]), promise(&[4, 6, 2]), leaver];
     let proposal = propose(&rig::view(3), made, Verdict::default());
     assert_eq!((members(&proposal), proposal.next.window_bytes), ("ab".into(), 1 << 20));
+    assert!(proposal.follows(&rig::view(3)));
     assert_eq!((proposal.cut, proposal.base), (vec![5, 6, 9], vec![4, 2, 2]));
     assert_eq!(proposal.changes, [(name(C), Change::Left)]);
 }
