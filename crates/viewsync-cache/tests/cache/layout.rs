@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::runtime::Runtime;
 use viewsync_ops::{Census, Client};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, eventually};
 
 const G: &str = "groups.g.roster = ['s0', 's1', 's2']";
 const H_BESIDE_G: &str = "groups.h.roster = ['s0', 's1', 's2']";
@@ -130,6 +130,18 @@ fn a_second_group_for_the_same_keys_may_not_start_whether_or_not_the_first_answe
         assert_vetoed(&fleet, "h", "group g may hold some of the keys of h");
         assert_eq!(fleet.start_veto("h", &["s1", "s2"]), None);
     }
+}
+
+#[test]
+fn a_group_that_was_never_started_is_forgotten_when_the_file_drops_it() {
+    let mut fleet = sold(6, G);
+    start_the_rest(&mut fleet, &format!("{G}\n{H_APART}"));
+    fleet.until(3..6, "group_h:state=loading");
+    fleet.reload(3..6, &format!("auto_init = false\n{G}"));
+    for server in 3..6 {
+        eventually("h to be left", || !fleet.client(server).say("INFO").contains("group_h"));
+    }
+    assert_still_sold(&fleet, 0..6);
 }
 
 #[test]

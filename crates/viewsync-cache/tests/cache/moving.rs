@@ -104,6 +104,18 @@ fn a_server_follows_a_group_to_servers_that_its_file_has_never_heard_of() {
 }
 
 #[test]
+fn a_member_that_restarts_with_a_file_that_lacks_another_member_still_forwards_to_it() {
+    let mut fleet = Fleet::start(3, &roster(&[0, 1, 2]));
+    assert_eq!(fleet.sell(0, "ann"), ["nil"]);
+    fleet.until(0..3, "members=3");
+    fleet.listed = 2;
+    fleet.configure(&roster(&[0, 1]));
+    fleet.restart(0);
+    fleet.until(0..3, "members=3");
+    (0..3).for_each(|server| assert_eq!(fleet.sell(server, "bob"), ["ann"]));
+}
+
+#[test]
 fn delivery_changes_by_reload_and_fails_no_request() {
     let fleet = Fleet::start(4, &roster(&[0, 1, 2]));
     under_load(&fleet, &[0, 1, 2, 3], |progress| {
