@@ -54,8 +54,9 @@ impl State {
     pub fn enter(&mut self, view: &View, settings: &GroupSettings) {
         self.share.get_or_insert_with(|| settings.share.clone());
         let formed_anew = self.epoch.replace(view.id.epoch) != Some(view.id.epoch);
-        self.halted |=
-            formed_anew && view.origin == Origin::MayHaveLost && settings.on_loss == OnLoss::Halt;
+        // An old note may say to carry on although every file has since been changed to halt.
+        let halts = settings.on_loss == OnLoss::Halt || view.app_settings_in_doubt;
+        self.halted |= formed_anew && view.origin == Origin::MayHaveLost && halts;
         if formed_anew && view.origin != Origin::NothingLost {
             self.ledger = Ledger::default();
         }

@@ -13,7 +13,9 @@ use crate::wire::Route;
 
 const WHY_HALTED: &str = "data may have been lost, so its keys are refused until RESUME";
 const WHY_DEGRADED: &str = "its settings give it other keys than those that it holds and serves";
-const SWEEP_EVERY: Duration = Duration::from_millis(50);
+const SWEEP_EVERY: Duration = Duration::from_millis(250);
+/// While keys are expiring. An idle server is not woken so often.
+const SWEEP_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 struct Stay<'a> {
     shard: &'a Shard,
@@ -56,7 +58,9 @@ impl Stay<'_> {
                     None => return Ok(()),
                 },
                 _ = sweeps.tick() => self.with_replica(|replica| {
-                    replica.sweep();
+                    if replica.sweep() {
+                        sweeps.reset_after(SWEEP_AGAIN_AFTER);
+                    }
                     gauges.measure(&replica.state.store, replica.settings.max_memory_mib);
                 }),
             }

@@ -54,6 +54,25 @@ fn servers_that_differ_on_halting_do_not_start_a_group_and_halt_as_they_last_agr
 }
 
 #[test]
+fn a_note_that_says_to_carry_on_is_believed_only_if_the_files_say_so_too() {
+    let group =
+        |on_loss| format!("groups.g = {{ roster = ['s0', 's1'], app.on_loss = '{on_loss}' }}");
+    let mut fleet = Fleet::start(2, &group("carry_on"));
+    fleet.client(0).transcript("SET seat ann NX => OK");
+    for (on_loss, reply) in [("carry_on", "OK"), ("halt", "HALTED...")] {
+        let has_note = |server| {
+            let files = std::fs::read_dir(fleet.dir.path().join(format!("data/s{server}")));
+            files.unwrap().flatten().any(|file| file.file_name() == "g.note")
+        };
+        eventually("the notes", || (0..2).all(has_note));
+        (0..2).for_each(|server| fleet.kill(server));
+        fleet.configure(&group(on_loss));
+        (0..2).for_each(|server| fleet.restart(server));
+        fleet.client(0).transcript(&format!("SET seat bob NX => {reply}"));
+    }
+}
+
+#[test]
 fn a_member_keeps_to_the_agreed_memory_limit_until_every_file_has_the_new_one() {
     let limit =
         |mib| format!("groups.g = {{ roster = ['s0', 's1', 's2'], app.max_memory_mib = {mib} }}");
