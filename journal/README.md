@@ -19,6 +19,7 @@ One file for each key decision: the problem, the options with their numbers and 
 - **Agreed rosters:** [the design](2027-01-04-agreed-rosters.md), [starting a group](2027-01-04-starting-a-group.md), [retired servers](2027-01-04-retired-servers.md),
   [two primaries](2027-01-04-two-primaries.md), [what the models found](2027-01-04-modelling-reconfiguration.md),
   [forming anew with one server absent](2027-01-04-forming-anew-with-one-absent.md), [the cache's shares](2027-01-04-cache-shares.md),
+  [keeping them apart without polling](2027-01-05-cache-without-polling.md),
   [the operator's commands](2027-01-04-operator-commands.md), [checking the operator from outside](2027-01-04-checking-the-operator.md),
   [turning TLS on](2027-01-04-turning-tls-on.md)
 - **Faults that reviews found:** [stale majorities](2027-01-04-fresh-majority.md), [stalled members](2027-01-04-stalled-members.md),

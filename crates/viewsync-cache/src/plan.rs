@@ -103,6 +103,7 @@ impl<'a> Plan<'a> {
         // This server's own file may still have a group that the operator's has dropped or changed.
         let is_silent = |spec: &&GroupSpec| {
             !self.census.has_started(&spec.name)
+                && !self.census.starting.contains(&spec.name)
                 && spec.roster.iter().any(|server| self.census.silent.contains(server))
         };
         let mut silent = Vec::new();
@@ -116,7 +117,8 @@ impl<'a> Plan<'a> {
             let (other, _) =
                 silent.iter().find(|(it, prefix)| *it != group && share.is_related_to(prefix))?;
             Some(format!(
-                "group {other} may hold some of the keys of {group}, and its servers do not answer"
+                "group {other} may hold some of the keys of {group}, and some of its servers do not \
+                 answer: bring them back or, if they are gone for good, take them off its roster and reload"
             ))
         };
         let veto =

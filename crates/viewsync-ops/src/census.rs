@@ -19,6 +19,8 @@ pub struct Census {
     pub started: Vec<(Name, Arc<Configuration>)>,
     /// The servers that did not answer, and so may be running any group.
     pub silent: BTreeSet<Name>,
+    /// The groups that the operator is starting, and so vouches are not running on any silent server.
+    pub starting: BTreeSet<Name>,
 }
 
 impl Census {
@@ -44,7 +46,7 @@ impl Census {
         let mut distinct: Vec<_> = distinct.into_values().collect();
         distinct.sort_by_key(|(as_of, ..)| *as_of);
         let started = distinct.iter().map(|(_, group, it)| ((*group).clone(), Arc::clone(it)));
-        Census { started: started.collect(), silent: BTreeSet::new() }
+        Census { started: started.collect(), ..Census::default() }
     }
 
     /// Whether some server has a view or a legible note of this group.

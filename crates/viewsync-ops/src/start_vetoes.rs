@@ -13,15 +13,13 @@ use crate::reload::Preview;
 use crate::survey::Survey;
 
 /// For each of these groups that may not be started, why not. Call it on the survey that the order
-/// rests on. `gone` are the servers that the operator has vouched for, whose silence hides nothing.
+/// rests on. Give only groups that have a plan, since each is taken not to be running anywhere.
 pub async fn start_vetoes(
     client: &Client,
     survey: &Survey,
     groups: &[Name],
-    gone: &[Name],
 ) -> BTreeMap<Name, String> {
-    let mut census = Census::of(survey);
-    census.silent.retain(|server| !gone.contains(server));
+    let census = Census { starting: groups.iter().cloned().collect(), ..Census::of(survey) };
     let previews = client.preview(survey.answers.keys(), &census).await;
     let veto = |group: &Name| {
         let mut vetoes = previews.iter().filter_map(|(server, preview)| {

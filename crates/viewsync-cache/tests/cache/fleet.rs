@@ -152,16 +152,16 @@ impl Fleet {
         std::fs::read_dir(format!("/proc/{id}/fd")).unwrap().count()
     }
 
-    /// What `viewsync init` and `viewsync force` would hold against this group, given the current file.
-    pub fn start_veto(&self, group: &str, gone: &[&str]) -> Option<String> {
+    /// What `viewsync init` and `viewsync force` would hold against the first of these groups, given the current file.
+    pub fn start_veto(&self, groups: &[&str]) -> Option<String> {
         let fleet = viewsync::Fleet::load(self.dir.path().join("fleet.toml")).unwrap();
         let client = viewsync_ops::Client::new(fleet, Duration::from_secs(3)).unwrap();
-        let gone: Vec<_> = gone.iter().map(|server| server.parse().unwrap()).collect();
+        let groups: Vec<_> = groups.iter().map(|group| group.parse().unwrap()).collect();
         let vetoes = async {
             let survey = client.survey().await;
-            viewsync_ops::start_vetoes(&client, &survey, &[group.parse().unwrap()], &gone).await
+            viewsync_ops::start_vetoes(&client, &survey, &groups).await
         };
-        tokio::runtime::Runtime::new().unwrap().block_on(vetoes).into_values().next()
+        tokio::runtime::Runtime::new().unwrap().block_on(vetoes).remove(&groups[0])
     }
 
     pub fn log(&self, server: usize) -> String {

@@ -39,7 +39,7 @@ fn edits_that_would_move_keys() -> [(String, &'static str); 5] {
 
 #[track_caller]
 fn assert_vetoed(fleet: &Fleet, group: &str, why: &str) {
-    let veto = fleet.start_veto(group, &[]);
+    let veto = fleet.start_veto(&[group]);
     assert!(veto.as_ref().is_some_and(|veto| veto.contains(why)), "{veto:?}");
 }
 
@@ -128,7 +128,8 @@ fn a_second_group_for_the_same_keys_may_not_start_whether_or_not_the_first_answe
         fleet.restart(0);
         fleet.client(0);
         assert_vetoed(&fleet, "h", "group g may hold some of the keys of h");
-        assert_eq!(fleet.start_veto("h", &["s1", "s2"]), None);
+        // Unless the operator starts both, and so says that g has never run.
+        assert_eq!(fleet.start_veto(&["h", "g"]), None);
     }
 }
 
@@ -174,7 +175,7 @@ fn a_new_group_starts_and_serves_while_an_unrelated_one_is_down() {
     (0..3).for_each(|server| fleet.kill(server));
     let both = format!("{seats}\n{H_APART}\ngroups.h.app.prefix = 'cart:'");
     start_the_rest(&mut fleet, &both);
-    assert_eq!(fleet.start_veto("h", &[]), None);
+    assert_eq!(fleet.start_veto(&["h"]), None);
     fleet.configure(&format!("auto_init = true\n{both}"));
     (3..6).for_each(|server| fleet.restart(server));
     fleet.client(3).transcript("SET cart:1 ann NX => OK");

@@ -50,7 +50,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let client = args.target.client()?;
     let (Outcome { running, mut plans, mut failed }, survey) = prepare(&client, &args).await?;
     let planned: Vec<Name> = plans.keys().cloned().collect();
-    failed.extend(start_vetoes(&client, &survey, &planned, &args.absent).await);
+    failed.extend(start_vetoes(&client, &survey, &planned).await);
     plans.retain(|group, _| !failed.contains_key(group));
 
     let mut started = Vec::new();
