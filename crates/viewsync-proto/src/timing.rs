@@ -9,7 +9,6 @@
 //!
 //! Only [`Timing::new`] ties one to the other. The figures in brackets are those of the defaults.
 //! Safety rests on none of these: a wrong value can only delay a group, or cost it a member.
-//! The few delays that batch writes belong to the ways of spreading data, in `group/spread/`.
 
 use std::time::Duration;
 
@@ -48,6 +47,24 @@ pub(crate) const KEEPALIVE: Duration = Duration::from_secs(8);
 /// How long two processes with one name are reported after they last met. They take each other's
 /// connection about once a second, for as long as both run.
 pub(crate) const NAMESAKES_REPORTED_FOR: Duration = Duration::from_secs(10);
+
+/// With relays, passes are at least this far apart for each neighbour: several times what a write costs.
+pub(crate) const TICK_FOR_EACH_NEIGHBOUR: Duration = Duration::from_micros(70);
+pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(10);
+/// Without relays, nobody waits longer than this for an answer before sending more. So on a long, lossy
+/// or stuck path batches overlap, at a rate that even a small machine can take.
+pub(crate) const LONGEST_BATCH: Duration = Duration::from_millis(8);
+/// A stream that brings nothing is given at least this long before another source is asked for it.
+pub(crate) const SHORTEST_STARVATION: Duration = Duration::from_millis(2);
+/// A sender's chunks are given at least this long to become stable before it raises an alarm.
+pub(crate) const SHORTEST_STALL: Duration = Duration::from_millis(25);
+/// How often a sender considers its share of the window.
+pub(crate) const SHARE_REVIEW_INTERVAL: Duration = Duration::from_millis(200);
+
+/// How long a sender waits for stability before each alarm. It leaves time for four hops and a repair.
+pub(crate) fn stall_after(starvation: Duration) -> Duration {
+    (4 * starvation).clamp(SHORTEST_STALL, 10 * SHORTEST_STALL)
+}
 
 /// The timeouts of one group. The lesser of two is the less patient.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,7 +137,7 @@ impl Timing {
         self.beat.mul_f64(0.75 * patience.div_duration_f64(self.evict_after))
     }
 
-    /// How long a barrier, a wave or a view change may be outstanding before it counts as held up
+    /// How long a barrier, a greeting or a view change may be outstanding before it counts as held up
     /// (100 ms). Each should take only a round trip or two.
     pub fn held_up_after(self) -> Duration {
         self.beat

@@ -144,7 +144,6 @@ impl Rig {
             base: vec![Streams::VIEW_CHUNK; cut.len()],
             holders: vec![holder; cut.len()],
             changes: Vec::new(),
-            shape: Default::default(),
         }
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::data::{Data, ShareRequest};
 use super::recovery::Recovery;
 use crate::configuration::Configuration;
 use crate::name::Name;
@@ -25,14 +26,8 @@ pub(crate) enum Message {
 /// Between the members of one view.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum InView {
-    /// Counters, with chunks as the frame's pieces.
     Data(Data),
-    /// "I hold this much of each stream. Go on from there, in this layout."
-    Resume {
-        layout: Layout,
-        held: Vec<u64>,
-        answer: bool,
-    },
+    ShareRequest(ShareRequest),
     Opinion(Opinion, Tone),
     /// "Are you still in this view, and not wedged?"
     Check(u64),
@@ -53,8 +48,8 @@ pub(crate) enum InView {
     Fetch(Vec<Want>),
     /// Answers `Fetch`, or forestalls it, with chunks as the frame's pieces.
     Repair,
-    /// To a parent in a tree: "everyone has got this far, as I heard in an earlier layout."
-    Agreed(Vec<Progress>),
+    /// Answers the [`ShareRequest`] of this number, with the bytes that are granted.
+    ShareGranted(u64, u64),
     /// "Are you in this view now?" It holds the microseconds on its author's clock, to be echoed.
     Probe(u64),
     Echo(u64),
@@ -74,7 +69,7 @@ impl InView {
     pub fn expects_answer(&self) -> bool {
         matches!(
             self,
-            InView::Resume { answer: false, .. }
+            InView::Data(Data { is_greeting: true, .. })
                 | InView::Opinion(_, Tone::Asking | Tone::Alarmed)
                 | InView::Prepare(_)
                 | InView::Accept(..)
@@ -82,56 +77,6 @@ impl InView {
                 | InView::Fetch(_)
         )
     }
-}
-
-/// How far a stream has got, at one member or at the least advanced of several.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Progress {
-    pub held: u64,
-    pub delivered: u64,
-}
-
-impl Progress {
-    pub fn least(self, other: Progress) -> Progress {
-        Progress { held: self.held.min(other.held), delivered: self.delivered.min(other.delivered) }
-    }
-
-    pub fn most(self, other: Progress) -> Progress {
-        Progress { held: self.held.max(other.held), delivered: self.delivered.max(other.delivered) }
-    }
-}
-
-/// Describes who talks to whom in a large view.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Layout {
-    /// Rises with each change within the view, and decides who is where.
-    pub number: u64,
-    pub shape: Shape,
-}
-
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Shape {
-    #[default]
-    Tree,
-    Grid,
-}
-
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Data {
-    /// Counters speak for a subtree or a row, so they mean nothing in another layout.
-    pub layout: u64,
-    pub wave: Wave,
-    /// By sender, those that have changed. Towards the root, or towards that sender: the least
-    /// progress of those whom the author speaks for. The other way: the least in the whole view.
-    pub counters: Vec<(u8, Progress)>,
-}
-
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Wave {
-    /// Going down, the latest wave. Going up, the latest that has been answered. In a grid, the round.
-    pub number: u64,
-    /// "Another wave will follow shortly, so speak only when asked."
-    pub hold: bool,
 }
 
 /// What one member thinks of the others and of itself.
@@ -192,7 +137,6 @@ pub(crate) struct Promise {
     /// What the author's file asks for, if that is not the view's own configuration.
     pub wish: Option<Arc<Configuration>>,
     pub window_bytes: u64,
-    pub shape: Shape,
 }
 
 impl Promise {
@@ -228,8 +172,6 @@ pub(crate) struct Proposal {
     /// For each sender, whom to ask first for missing chunks. Only a hint: it may differ by ballot.
     pub holders: Vec<Rank>,
     pub changes: Vec<(Name, Change)>,
-    /// What `next` begins as. The load outlives a view, so the shape that suited it does too.
-    pub shape: Shape,
 }
 
 impl Proposal {

@@ -1,10 +1,12 @@
 //! What servers say to each other, and how it is laid out in bytes.
 
+mod data;
 mod frame;
 mod hello;
 mod message;
 mod recovery;
 
+pub(crate) use data::{Ack, Agreed, Data, News, Progress, ShareRequest, Stamps};
 pub(crate) use frame::{
     Congestion, Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Piece, Pieces,
     digest, parse,

@@ -1,6 +1,11 @@
-//! The steady state: each sender's numbered chunks, and when they are stable.
+//! The steady state: each sender's numbered chunks, when they are committed and stable, and how many
+//! may be unstable.
 
 mod blocks;
+mod shares;
 mod streams;
+mod tally;
 
-pub(crate) use streams::{Changes, Streams};
+pub(crate) use shares::Shares;
+pub(crate) use streams::Streams;
+pub(crate) use tally::Tally;

@@ -24,6 +24,5 @@ fn promise(held: &[u64]) -> Promise {
         leaving: false,
         wish: None,
         window_bytes: 1 << 20,
-        shape: Default::default(),
     }
 }

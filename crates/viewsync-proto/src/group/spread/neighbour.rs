@@ -1,0 +1,164 @@
+//! What this member and one neighbour have told each other in one view, and what is still to be sent.
+//!
+//! Nothing is queued here. Frames are made from the streams when the connection has room, so a slow or
+//! broken connection costs no memory, and to begin again is only to forget what was sent.
+
+use std::time::Duration;
+
+use crate::chunk::Chunk;
+use crate::group::stream::Streams;
+use crate::ranks::{Rank, Ranks};
+use crate::time::Time;
+use crate::wire::{Data, Frame, Stamps};
+
+/// This much is worth a write of its own, whether or not a pass is due.
+const WORTH_A_WRITE_BYTES: usize = 64 << 10;
+
+pub(super) struct Neighbour {
+    pub rank: Rank,
+    /// The streams for which this member is its usual source, and the others that it has asked for.
+    usual: Ranks,
+    asked: Ranks,
+    /// The streams that this member takes from it, and those of them that it must be asked for.
+    pub taken: Ranks,
+    pub wanted: Ranks,
+    /// For each sender, the last chunk that it has said that it holds, and the last that it was sent.
+    held: Vec<u64>,
+    sent: Vec<u64>,
+    /// The streams with chunks that it has not been sent, and roughly how much those hold.
+    unsent: Ranks,
+    unsent_bytes: usize,
+    /// The stream that goes first in the next frame, so that none is starved when frames fill up.
+    next_sender: Rank,
+    /// The streams whose latest news it has not had. That goes with the next frame, but causes none.
+    pub untold: Ranks,
+    /// The streams for which the next frame repeats every acknowledgement that this member knows of.
+    pub repeat_acks: Ranks,
+    /// Whether it is to be written to in the next pass, even if there are no chunks for it.
+    pub is_owed: bool,
+    /// Whether a frame was due when the connection had no room.
+    pub is_blocked: bool,
+    /// Whether the next frame is a greeting, and whether anything has come since the last one was due.
+    pub must_greet: bool,
+    pub is_heard: bool,
+    /// The time on its clock in its latest frame, and when that came.
+    stamp: Option<(u64, Time)>,
+    /// When this member wrote the latest frame that it is known to have read, and the latest with chunks.
+    read_up_to: Option<Time>,
+    chunks_sent_at: Option<Time>,
+    pub round_trip: Option<Duration>,
+}
+
+impl Neighbour {
+    pub fn new(rank: Rank, size: usize, usual: Ranks, taken: Ranks) -> Neighbour {
+        Neighbour {
+            rank,
+            usual,
+            asked: Ranks::NONE,
+            taken,
+            wanted: Ranks::NONE,
+            held: vec![Streams::VIEW_CHUNK; size],
+            sent: vec![Streams::VIEW_CHUNK; size],
+            unsent: Ranks::NONE,
+            unsent_bytes: 0,
+            next_sender: 0,
+            untold: Ranks::NONE,
+            repeat_acks: Ranks::NONE,
+            is_owed: false,
+            is_blocked: false,
+            must_greet: true,
+            is_heard: false,
+            stamp: None,
+            read_up_to: None,
+            chunks_sent_at: None,
+            round_trip: None,
+        }
+    }
+
+    /// The streams whose chunks this member passes on to it.
+    pub fn served(&self) -> Ranks {
+        self.usual | self.asked
+    }
+
+    pub fn held(&self, sender: Rank) -> u64 {
+        self.held[sender]
+    }
+
+    /// All that it was sent may have been lost, with a connection or before it had installed the view.
+    pub fn begin_again(&mut self) {
+        self.sent.copy_from_slice(&self.held);
+        (self.unsent, self.untold) = (self.served(), Ranks::all(self.held.len()));
+        (self.repeat_acks, self.chunks_sent_at) = (self.taken, None);
+        self.is_blocked = true;
+    }
+
+    /// The frame's ranks have been checked.
+    pub fn handle_data(&mut self, now: Time, data: &Data) {
+        for news in &data.news {
+            let held = &mut self.held[usize::from(news.sender)];
+            *held = news.held.max(*held);
+        }
+        self.unsent = (self.unsent | (data.wanted - self.asked)) & (self.usual | data.wanted);
+        (self.asked, self.is_heard, self.stamp) = (data.wanted, true, Some((data.stamps.now, now)));
+        if let Some((stamp, kept_micros)) = data.stamps.echo {
+            let written_at = Time::from_micros(stamp).min(now);
+            self.read_up_to = self.read_up_to.max(Some(written_at));
+            self.round_trip =
+                Some((now - written_at).saturating_sub(Duration::from_micros(kept_micros)));
+        }
+    }
+
+    /// These streams have gained chunks, which hold this much.
+    pub fn handle_growth(&mut self, grown: Ranks, bytes: usize) {
+        let served = grown & self.served();
+        if !served.is_empty() {
+            self.unsent = self.unsent | served;
+            self.unsent_bytes += bytes * served.len() / grown.len();
+        }
+    }
+
+    pub fn has_chunks_to_get(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// Whether it should be written to at once, without waiting for a pass.
+    pub fn is_pressing(&self) -> bool {
+        self.must_greet || self.is_blocked || self.unsent_bytes >= WORTH_A_WRITE_BYTES
+    }
+
+    /// When it was sent chunks that it is not yet known to have read.
+    pub fn unanswered_since(&self) -> Option<Time> {
+        self.chunks_sent_at.filter(|_| self.chunks_sent_at > self.read_up_to)
+    }
+
+    /// Whether it is known to have read a frame that was written at this time or later.
+    pub fn has_read_since(&self, time: Time) -> bool {
+        self.read_up_to >= Some(time)
+    }
+
+    pub fn stamps(&self, now: Time) -> Stamps {
+        let echo = self.stamp.map(|(stamp, came_at)| (stamp, (now - came_at).as_micros() as u64));
+        Stamps { now: now.as_micros(), echo }
+    }
+
+    /// Adds the chunks that it lacks, until the frame is full.
+    pub fn fill(&mut self, now: Time, frame: &mut Frame, streams: &Streams) {
+        frame.reserve(std::mem::take(&mut self.unsent_bytes).min(WORTH_A_WRITE_BYTES));
+        let early = self.unsent & Ranks::all(self.next_sender);
+        for sender in (self.unsent - early).iter().chain(early.iter()) {
+            let sent = &mut self.sent[sender];
+            // It may have had some from another source, and those may be long gone from here.
+            *sent = self.held[sender].max(streams.agreed(sender).stable).max(*sent);
+            while !frame.is_full()
+                && let Some(chunk) = streams.get(sender, sent.saturating_add(1)).map(Chunk::bytes)
+            {
+                *sent += 1;
+                frame.push(sender as u8, *sent, chunk);
+                (self.next_sender, self.chunks_sent_at) = (sender + 1, Some(now));
+            }
+            if !frame.is_full() || *sent >= streams.held(sender) {
+                self.unsent.remove(sender);
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! A timer with the kernel's precision, for naps. Tokio's own rounds up to a whole millisecond, which
+//! is longer than most naps. Where there is no better one, they are simply longer.
+
+#[cfg(target_os = "linux")]
+pub(crate) use self::linux::Alarm;
+#[cfg(not(target_os = "linux"))]
+pub(crate) use self::portable::Alarm;
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use std::io;
+    use std::os::fd::OwnedFd;
+    use std::task::{Context, Poll};
+    use std::time::Duration;
+
+    use rustix::time::{
+        self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec,
+    };
+    use tokio::io::Interest;
+    use tokio::io::unix::AsyncFd;
+
+    pub(crate) struct Alarm(AsyncFd<OwnedFd>);
+
+    impl Alarm {
+        pub fn new() -> io::Result<Alarm> {
+            let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+            let timer = time::timerfd_create(TimerfdClockId::Monotonic, flags)?;
+            // SAFETY: the descriptor is owned, and is neither closed nor replaced until this is dropped.
+            #[allow(unsafe_code)]
+            Ok(Alarm(unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?))
+        }
+
+        /// Wakes the task after this long, in place of any earlier request.
+        pub fn set(&mut self, wait: Duration) {
+            let it_value = Timespec::try_from(wait).expect("a nap is short");
+            let once = Itimerspec { it_interval: Timespec::default(), it_value };
+            time::timerfd_settime(self.0.get_ref(), TimerfdTimerFlags::empty(), &once)
+                .expect("a timer can be set");
+        }
+
+        /// Call in each poll of the task that is to be woken.
+        pub fn watch(&mut self, cx: &mut Context<'_>) {
+            // Each expiry is an edge of its own, so the timer need not be read.
+            while let Poll::Ready(Ok(mut rung)) = self.0.poll_read_ready(cx) {
+                rung.clear_ready();
+            }
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod portable {
+    use std::io;
+    use std::pin::Pin;
+    use std::task::Context;
+    use std::time::Duration;
+
+    use tokio::time::{Sleep, sleep};
+
+    pub(crate) struct Alarm(Pin<Box<Sleep>>);
+
+    impl Alarm {
+        pub fn new() -> io::Result<Alarm> {
+            Ok(Alarm(Box::pin(sleep(Duration::ZERO))))
+        }
+
+        pub fn set(&mut self, wait: Duration) {
+            self.0.set(sleep(wait));
+        }
+
+        pub fn watch(&mut self, cx: &mut Context<'_>) {
+            let _ = self.0.as_mut().poll(cx);
+        }
+    }
+}
