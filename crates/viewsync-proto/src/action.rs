@@ -45,6 +45,14 @@ pub enum Action {
     Readable(GroupId),
     /// A send or snapshot part that found no room should be tried again.
     Room(GroupId),
+    /// A majority of the view holds some sends. They will never be refused, and every member that
+    /// survives into the next view delivers them in this one. Said once, and before they are stable.
+    Committed {
+        /// Where they were sent.
+        group: GroupId,
+        /// Which sends.
+        ticket: Ticket,
+    },
     /// What became of some sends.
     Outcome {
         /// Where they were sent.
@@ -90,7 +98,8 @@ pub enum Outcome {
     Stable,
     /// Nobody has delivered it or ever will, so it is safe to try again.
     Refused(Refusal),
-    /// The sender lost its majority, or was excluded, before it could know.
+    /// The sender lost its majority, or was excluded, before it could know that the send is
+    /// stable. If the send has been reported committed, that still stands.
     InDoubt,
 }
 

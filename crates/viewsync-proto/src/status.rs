@@ -119,6 +119,8 @@ pub enum Why {
 pub struct Counters {
     /// Sends that were taken in.
     pub sent: u64,
+    /// Sends reported committed.
+    pub committed: u64,
     /// Sends reported stable.
     pub stable: u64,
     /// Sends refused, at once or later.

@@ -1,11 +1,14 @@
 //! A value that is given later and awaited by many.
 
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::task::{Context, Poll, Waker};
 
 /// The answer to one question, shared by everyone who asked it. It may be given provisionally
 /// before it is settled. As a future it is ready with the latest answer of either kind.
+///
+/// On the way it may pass one milestone, which wakes only those who asked to hear of it.
 #[derive(Debug, Clone)]
 pub(crate) struct Answer<T> {
     cell: Arc<Cell<T>>,
@@ -17,7 +20,15 @@ pub(crate) struct Answer<T> {
 struct Cell<T> {
     provisional: OnceLock<T>,
     settled: OnceLock<T>,
-    waiters: Mutex<Vec<Waker>>,
+    passed: AtomicBool,
+    /// By [`Interest`].
+    waiters: Mutex<[Vec<Waker>; 2]>,
+}
+
+#[derive(Clone, Copy)]
+enum Interest {
+    Answer,
+    MilestoneOrAnswer,
 }
 
 impl<T: Copy> Answer<T> {
@@ -25,6 +36,7 @@ impl<T: Copy> Answer<T> {
         let cell = Cell {
             provisional: OnceLock::new(),
             settled: OnceLock::new(),
+            passed: AtomicBool::new(false),
             waiters: Mutex::default(),
         };
         Answer { cell: Arc::new(cell), place: 0 }
@@ -41,7 +53,28 @@ impl<T: Copy> Answer<T> {
     fn give(&self, kind: &OnceLock<T>, value: T) {
         kind.get_or_init(|| value);
         let waiters = std::mem::take(&mut *self.waiters());
+        waiters.into_iter().flatten().for_each(Waker::wake);
+    }
+
+    pub fn pass_milestone(&self) {
+        self.cell.passed.store(true, Ordering::Release);
+        let waiters = std::mem::take(&mut self.waiters()[Interest::MilestoneOrAnswer as usize]);
         waiters.into_iter().for_each(Waker::wake);
+    }
+
+    pub fn has_passed_milestone(&self) -> bool {
+        self.cell.passed.load(Ordering::Acquire)
+    }
+
+    /// Waits for the milestone, or gives the answer if one comes without it. A provisional answer
+    /// is passed over if `patient`.
+    pub async fn milestone(mut self, patient: bool) -> Result<(), T> {
+        let read = |this: &Self| {
+            // The answer is read first, so that a milestone which came before it is not missed.
+            let answer = if patient { this.cell.settled.get().copied() } else { this.latest() };
+            if this.has_passed_milestone() { Some(Ok(())) } else { answer.map(Err) }
+        };
+        std::future::poll_fn(|cx| self.poll_for(cx, Interest::MilestoneOrAnswer, read)).await
     }
 
     pub fn latest(&self) -> Option<T> {
@@ -50,29 +83,36 @@ impl<T: Copy> Answer<T> {
 
     /// Waits past any provisional answer.
     pub async fn settled(mut self) -> T {
-        std::future::poll_fn(|cx| self.poll_for(cx, |this| this.cell.settled.get().copied())).await
+        let read = |this: &Self| this.cell.settled.get().copied();
+        std::future::poll_fn(|cx| self.poll_for(cx, Interest::Answer, read)).await
     }
 
-    fn poll_for(&mut self, cx: &Context<'_>, read: impl Fn(&Self) -> Option<T>) -> Poll<T> {
+    fn poll_for<U>(
+        &mut self,
+        cx: &Context<'_>,
+        interest: Interest,
+        read: impl Fn(&Self) -> Option<U>,
+    ) -> Poll<U> {
         if let Some(value) = read(self) {
             return Poll::Ready(value);
         }
-        let mut waiters = self.waiters();
+        let mut locked = self.waiters();
         // Again under the lock, in case it was given and its waiters woken in between.
         if let Some(value) = read(self) {
             return Poll::Ready(value);
         }
+        let waiters = &mut locked[interest as usize];
         let mut likely = waiters.get(self.place).into_iter().chain(waiters.last());
         if !likely.any(|waker| waker.will_wake(cx.waker())) {
             let place = waiters.len();
             waiters.push(cx.waker().clone());
-            drop(waiters);
+            drop(locked);
             self.place = place;
         }
         Poll::Pending
     }
 
-    fn waiters(&self) -> MutexGuard<'_, Vec<Waker>> {
+    fn waiters(&self) -> MutexGuard<'_, [Vec<Waker>; 2]> {
         self.cell.waiters.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -81,7 +121,7 @@ impl<T: Copy> Future for Answer<T> {
     type Output = T;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<T> {
-        self.poll_for(cx, Answer::latest)
+        self.poll_for(cx, Interest::Answer, Answer::latest)
     }
 }
 
@@ -104,7 +144,7 @@ mod tests {
             })
             .await;
         }
-        assert_eq!(answer.waiters().len(), 1);
+        assert_eq!(answer.waiters()[Interest::Answer as usize].len(), 1);
         answer.settle("stable");
         assert_eq!(settled.await, "stable");
         assert_eq!(answer.latest(), Some("stable"));

@@ -9,6 +9,8 @@ use crate::answer::Answer;
 
 /// What will become of a send. Await it for the [`Outcome`], or drop it: the send goes out either way.
 ///
+/// A send is [committed](Receipt::committed) before it is stable, and no single slow member delays that.
+///
 /// Sends that travel together share one allocation, so any number of receipts can be in flight.
 #[derive(Debug, Clone)]
 pub struct Receipt(pub(crate) Answer<Outcome>);
@@ -20,11 +22,52 @@ impl Receipt {
         self.0.latest()
     }
 
+    /// Whether the send is known to be committed. Once true, it stays so, whatever the outcome.
+    #[inline]
+    pub fn is_committed(&self) -> bool {
+        self.0.has_passed_milestone()
+    }
+
+    /// Waits until a majority of the view holds the send. It will then never be refused, and every
+    /// member that survives into the next view delivers it in this one. Some may not have yet, and
+    /// that includes this member.
+    ///
+    /// If this member then loses its majority, the outcome is still [`Outcome::InDoubt`], since it
+    /// cannot tell whether everyone has delivered the send. That the send is committed is not in doubt.
+    pub fn committed(&self) -> impl Future<Output = Result<(), Uncommitted>> + Send + use<> {
+        commitment(self.0.clone(), false)
+    }
+
+    /// As [`committed`](Receipt::committed), but waits past a minority, as
+    /// [`resolved`](Receipt::resolved) does.
+    pub fn commit_resolved(&self) -> impl Future<Output = Result<(), Uncommitted>> + Send + use<> {
+        commitment(self.0.clone(), true)
+    }
+
     /// Waits past [`Outcome::InDoubt`] until the send is stable or refused. The answer is still
     /// `InDoubt` if this member is excluded first, and so can never know.
     pub fn resolved(&self) -> impl Future<Output = Outcome> + Send + use<> {
         self.0.clone().settled()
     }
+}
+
+/// Why a send is not known to be committed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Uncommitted {
+    /// Nobody has delivered it or ever will, so it is safe to try again.
+    #[error(transparent)]
+    Refused(Refusal),
+    /// The sender lost its majority, or was excluded, before it could know.
+    #[error("the send may or may not have reached a majority of the group")]
+    InDoubt,
+}
+
+async fn commitment(answer: Answer<Outcome>, patient: bool) -> Result<(), Uncommitted> {
+    answer.milestone(patient).await.map_err(|outcome| match outcome {
+        Outcome::Refused(why) => Uncommitted::Refused(why),
+        Outcome::InDoubt => Uncommitted::InDoubt,
+        Outcome::Stable => unreachable!("a send is reported committed before it is stable"),
+    })
 }
 
 impl Future for Receipt {

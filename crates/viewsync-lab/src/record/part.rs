@@ -53,6 +53,9 @@ pub struct Second {
     pub latency: Histogram,
     /// How many never did, though no fault hit the sender.
     pub lost: u64,
+    /// The same two for being committed.
+    pub commit_latency: Histogram,
+    pub uncommitted: u64,
     /// The sends that became stable in it, whenever they were due.
     pub made_stable: u64,
     pub delivered: u64,
@@ -72,6 +75,8 @@ impl Second {
         self.sends.at_faulted += other.sends.at_faulted;
         self.latency.add(&other.latency);
         self.lost += other.lost;
+        self.commit_latency.add(&other.commit_latency);
+        self.uncommitted += other.uncommitted;
         self.made_stable += other.made_stable;
         self.delivered += other.delivered;
         self.cpu += other.cpu;

@@ -19,6 +19,7 @@ pub enum Step {
     Stable,
     Refused,
     InDoubt,
+    Committed,
 }
 
 /// Consecutive sends that took the same step at the same moment.
@@ -73,7 +74,7 @@ pub fn read(folder: &Path) -> io::Result<Vec<Entry>> {
     };
     let entries = bytes.as_chunks::<8>().0.as_chunks::<ENTRY_WORDS>().0.iter().map_while(|words| {
         let [what, which, at] = words.map(u64::from_ne_bytes);
-        let steps = [Step::Issued, Step::Stable, Step::Refused, Step::InDoubt];
+        let steps = [Step::Issued, Step::Stable, Step::Refused, Step::InDoubt, Step::Committed];
         let step = steps.into_iter().find(|&step| step as u8 == what as u8 && at != 0)?;
         let (group, count) = ((which >> 32) as usize, u64::from(which as u32));
         Some(Entry { group, first: what >> 8, count, step, at: at as Micros })

@@ -21,6 +21,7 @@ pub struct Report {
     pub sends: Sends,
     pub stable_ms: Quantiles,
     pub all_sends_ms: Quantiles,
+    pub committed_ms: Quantiles,
     pub deliver_ms: Quantiles,
     pub stable_per_s: f64,
     pub deliveries_per_s: f64,

@@ -143,6 +143,7 @@ fn traffic(layout: &Layout, parts: &[Part], window: Window) -> Report {
         sends: whole.sends,
         stable_ms: quantiles(&whole.latency, 0),
         all_sends_ms: quantiles(&whole.latency, whole.lost),
+        committed_ms: quantiles(&whole.commit_latency, whole.uncommitted),
         deliver_ms: one_machine.map(|part| quantiles(&part.delivery_times, 0)).unwrap_or_default(),
         stable_per_s: rate(whole.made_stable, length),
         deliveries_per_s: rate(whole.delivered, length),

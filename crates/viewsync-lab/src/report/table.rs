@@ -40,6 +40,7 @@ pub fn figures(report: &Report) -> Vec<(&'static str, String)> {
                 shown(report.worst_second, 3, "none")
             ),
         ),
+        ("to committed", latencies(&report.committed_ms, "never")),
         ("to stable", latencies(&report.stable_ms, "none")),
         ("all sends", latencies(&report.all_sends_ms, "never")),
         ("to delivery", latencies(&report.deliver_ms, "none")),

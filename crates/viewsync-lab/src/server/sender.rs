@@ -38,9 +38,12 @@ pub struct Sender {
     pub expects_refusals: bool,
     flights: VecDeque<Flight>,
     doubts: VecDeque<Flight>,
+    /// The sends that may yet be reported committed, which happens in this order.
+    uncommitted: VecDeque<Flight>,
     payload: Vec<u8>,
 }
 
+#[derive(Clone)]
 struct Flight {
     place: u64,
     due: Micros,
@@ -61,6 +64,7 @@ impl Sender {
             expects_refusals: false,
             flights: VecDeque::new(),
             doubts: VecDeque::new(),
+            uncommitted: VecDeque::new(),
             payload: Vec::new(),
         }
     }
@@ -139,7 +143,9 @@ impl Sender {
         if std::mem::take(&mut self.expects_refusals) {
             recorder.note(now, *group, News::TakenInMinority(seq));
         }
-        self.flights.push_back(Flight { place, due, receipt });
+        let flight = Flight { place, due, receipt };
+        self.uncommitted.push_back(flight.clone());
+        self.flights.push_back(flight);
     }
 
     fn draw_size(&self, rng: &mut Rng) -> usize {
@@ -155,6 +161,15 @@ impl Sender {
     /// Tapes the outcomes that have come, none of which can have come after `now`: the library
     /// runs on this thread. Returns the number of this member's latest send to become stable.
     pub fn collect(&mut self, now: Micros) -> Option<u64> {
+        let is_known = |flight: &&Flight| {
+            flight.receipt.is_committed() || final_outcome(&flight.receipt).is_some()
+        };
+        while let Some(flight) = self.uncommitted.front().filter(is_known) {
+            if flight.receipt.is_committed() {
+                self.ledger.record(flight.place, Step::Committed, now);
+            }
+            self.uncommitted.pop_front();
+        }
         let (mut latest, mut waited) = (None, 0);
         while let Some(outcome) = self.flights.front().and_then(|flight| flight.receipt.peek()) {
             let flight = self.flights.pop_front()?;
@@ -181,9 +196,15 @@ impl Sender {
         Some(latest?.checked_sub(*first)? + 1)
     }
 
-    /// Waits for an outcome or for room. Cancel-safe.
+    /// Waits for a commit, an outcome or room. Cancel-safe.
     pub async fn news(&mut self) {
-        let Sender { group, flights, doubts, wants_room, .. } = self;
+        let Sender { group, flights, doubts, uncommitted, wants_room, .. } = self;
+        let commit = async {
+            match uncommitted.front() {
+                Some(flight) => flight.receipt.commit_resolved().await,
+                None => pending().await,
+            }
+        };
         let outcome = async {
             match flights.front_mut() {
                 Some(flight) => (&mut flight.receipt).await,
@@ -198,6 +219,7 @@ impl Sender {
         };
         tokio::select! {
             biased;
+            _ = commit => {}
             _ = outcome => {}
             _ = resolution => {}
             () = group.room(), if *wants_room => {}
@@ -257,6 +279,7 @@ impl Ledger {
                 self.recorder.board.add(Gauge::Stable, run.count as i64);
                 "stable"
             }
+            Step::Committed => "committed",
             Step::InDoubt => "in_doubt",
             _ => "refused",
         };

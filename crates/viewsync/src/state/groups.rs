@@ -228,10 +228,16 @@ impl GroupSlot {
         self.signals.room.notify_waiters();
     }
 
+    fn place_of(&self, ticket: Ticket) -> Option<usize> {
+        self.receipts.binary_search_by_key(&ticket, |&(ticket, _)| ticket).ok()
+    }
+
+    pub fn commit(&mut self, ticket: Ticket) {
+        self.place_of(ticket).inspect(|&index| self.receipts[index].1.pass_milestone());
+    }
+
     pub fn report(&mut self, ticket: Ticket, outcome: Outcome, last: bool) {
-        let Ok(index) = self.receipts.binary_search_by_key(&ticket, |&(ticket, _)| ticket) else {
-            return;
-        };
+        let Some(index) = self.place_of(ticket) else { return };
         if !last {
             self.receipts[index].1.suggest(outcome);
         } else if let Some((_, answer)) = self.receipts.remove(index) {
