@@ -26,8 +26,11 @@
 #ifndef LOSSES      /* servers that go for good, which an operator may then name */
 #define LOSSES 0
 #endif
-#ifndef ORDERED     /* the servers, as a mask, that an operator has told to `init`; if any, nobody else begins an attempt */
+#ifndef ORDERED     /* the servers, as a mask, that may each be given a plan for `init`; if any, nobody else begins an attempt */
 #define ORDERED 0
+#endif
+#ifndef CUT_OFF     /* 1: the servers that an `init` names as absent need not be stopped, but only not yet running the group */
+#define CUT_OFF 0
 #endif
 /* Ways to form anew while a roster server is absent. The protocol has none of them; checks.txt shows why. */
 #define plain      1    /* all but one of the roster answer */
@@ -45,7 +48,7 @@ mtype = {
     confirming_gives_up, founder_checks_itself, ballot_above_epochs, half_are_witnesses, witness_accepted_nothing,
     witness_has_one_founder, first_view_once, first_view_no_higher, donor_is_newer,
     founder_most_advanced, origin_needs_witnesses, init_needs_majority, init_needs_blank, confirm_same_note,
-    confirmers_block_init, founder_blocks_init,
+    plan_names_processes,
     /* Assumptions, which only the operator can keep. */
     gone_means_gone
 };
@@ -80,7 +83,6 @@ byte pledged;           /* has confirmed another server's attempt since */
 byte stateful;          /* its application has the state of `last` */
 byte learners;
 byte backed[SERVERS];   /* with ABSENT: whose attempts those were */
-byte confirmers;        /* with ORDERED: has ever confirmed an attempt, or founded an epoch */
 byte handed;            /* with ORDERED: its application has been handed a view */
 #define MEMBER(i)    (last[i] != NONE && IN(i, views[last[i]].stay))
 #define ACCEPTED(i)  IN(i, views[last[i]].votes)
@@ -93,13 +95,15 @@ typedef Attempt {
     byte willing;       /* answered the first round, and would confirm */
     byte newest, witnesses, best, best_holders;     /* folded from the standings */
     byte needed, waiting;                           /* who must confirm; who did, and would install the first view */
-    bool remembered, contested,                     /* whether any who answered is in `handed`; in `confirmers` */
+    bool remembered,                                /* whether any who answered is in `handed` */
          nothing_lost, by_half, by_force, by_init
 };
 Attempt attempts[BALLOTS + 1];
 #define attempt attempts[b]
 
-byte restarts, gone, orders = ORDERED;
+byte unordered = ORDERED;
+byte plan[SERVERS];     /* the participants of the `init` that a server holds, or 0 */
+byte restarts, gone;
 bool started, has_run;
 
 byte b, v, i, set;      /* scratch */
@@ -121,7 +125,7 @@ inline close(a) {
     attempts[a].willing = 0; attempts[a].newest = 0; attempts[a].witnesses = 0; attempts[a].best = 0;
     attempts[a].best_holders = 0; attempts[a].needed = 0; attempts[a].waiting = 0;
     attempts[a].nothing_lost = false; attempts[a].by_half = false; attempts[a].by_force = false;
-    attempts[a].by_init = false; attempts[a].remembered = false; attempts[a].contested = false
+    attempts[a].by_init = false; attempts[a].remembered = false
 }
 inline crash() {
     end_stay(me);
@@ -135,7 +139,9 @@ inline crash() {
         fi
     }
     last[me] = NONE; promised[me] = 0; REMOVE(me, pledged); REMOVE(me, stateful); REMOVE(me, learners);
-    backed[me] = 0; REMOVE(me, confirmers); REMOVE(me, handed); REMOVE(me, orders)
+    backed[me] = 0; REMOVE(me, handed); plan[me] = 0;
+    /* No founder will again reach a plan that lists this process. */
+    for (i : 0 .. SERVERS - 1) { plan[i] = (IN(me, plan[i]) && RULE(plan_names_processes) -> 0 : plan[i]) }
 }
 inline accept() {
     ADD(me, views[last[me]].votes);
@@ -171,7 +177,6 @@ inline answer() {
     promised[me] = b;
     ADD(me, attempt.answered); ADD(me, attempt.willing);
     attempt.remembered = attempt.remembered || IN(me, handed);
-    attempt.contested = attempt.contested || IN(me, confirmers);
     if
     :: NEWER(last[me], attempt.newest) -> attempt.newest = last[me]; attempt.witnesses = 0
     :: else
@@ -199,14 +204,14 @@ inline judge() {
     :: attempt.answered == EVERYONE && (attempt.remembered || !ORDERED)
     :: ABSENT && ABSENT != witnessed && COUNT(attempt.answered) == SERVERS - 1
     :: ABSENT == witnessed && ENOUGH_WITNESSES && MAJORITY(attempt.answered, views[attempt.newest].members)
-    :: IN(me, orders) && (!attempt.remembered || !RULE(init_needs_blank)) &&
-       (MAJORITY(attempt.answered, EVERYONE) || !RULE(init_needs_majority)) &&
-       (attempt.answered == EVERYONE || !attempt.contested || !RULE(confirmers_block_init)) ->
+    :: attempt.answered == plan[me] && (!attempt.remembered || !RULE(init_needs_blank)) &&
+       (MAJORITY(attempt.answered, EVERYONE) || !RULE(init_needs_majority)) ->
         attempt.by_init = true; attempt.best = NONE
     :: attempt.newest != NONE && SUBSET(views[attempt.newest].members, attempt.answered) &&
        (ENOUGH_WITNESSES || !RULE(half_are_witnesses) && IN(me, attempt.witnesses)) ->
         attempt.by_half = PROBE == 1 && attempt.answered != EVERYONE
-    :: LOSSES && SUBSET(EVERYONE & ~attempt.answered, (RULE(gone_means_gone) -> gone : EVERYONE)) ->
+    :: LOSSES && (attempt.remembered || !ORDERED) &&
+       SUBSET(EVERYONE & ~attempt.answered, (RULE(gone_means_gone) -> gone : EVERYONE)) ->
         attempt.by_force = PROBE == 2 && attempt.answered != EVERYONE
     :: else -> attempt.round = over
     fi;
@@ -218,7 +223,7 @@ inline judge() {
         attempt.nothing_lost = ENOUGH_WITNESSES || !RULE(origin_needs_witnesses) && last[me] != NONE;
         attempt.needed = (RULE(second_round) -> attempt.answered : BIT(me));
         attempt.answered = 0; attempt.newest = 0; attempt.witnesses = 0;
-        attempt.remembered = false; attempt.contested = false;
+        attempt.remembered = false;
         attempt.best = attempt.best != NONE; attempt.best_holders = 0
     :: else -> close(b)
     fi
@@ -244,8 +249,7 @@ inline found() {
         views[v].members = BIT(me) | (set -> set : attempt.waiting)
     :: else
     fi;
-    REMOVE(me, orders);
-    confirmers = confirmers | (ORDERED && RULE(founder_blocks_init) -> BIT(me) : 0);
+    plan[me] = 0;
     views[v].stay = attempt.waiting & views[v].members;
     install(v);
     close(b)
@@ -314,6 +318,15 @@ end:
         fi;
         tidy() }
 
+    :: atomic { /* take a plan for `init`, from an operator who is right that the group has never run */
+        IN(me, unordered) && !has_run ->
+        if
+        :: CUT_OFF -> choose(set, EVERYONE & ~BIT(me))
+        :: else -> set = gone
+        fi;
+        REMOVE(me, unordered); plan[me] = EVERYONE & ~set;
+        tidy() }
+
     /* Forming anew. */
     :: atomic {
         select(b : 1 .. BALLOTS);
@@ -331,7 +344,6 @@ end:
             fi;
             REMOVE(me, attempt.willing); ADD(me, attempt.answered); ADD(me, pledged);
             backed[me] = backed[me] | (ABSENT -> BIT(attempt.founder) : 0);
-            confirmers = confirmers | (ORDERED -> BIT(me) : 0);
             attempt.waiting = attempt.waiting | (attempt.best && !PAIRED -> 0 : BIT(me))
         :: attempt.round == confirming && attempt.founder == me && SUBSET(attempt.needed, attempt.answered | BIT(me)) &&
            (IN(me, attempt.willing) || !RULE(founder_checks_itself)) &&
