@@ -87,7 +87,7 @@ impl fmt::Display for Campaign {
             let count = self.excused.len();
             writeln!(
                 f,
-                "{count} seeds lost a roster from both disks and files, the first {first}"
+                "{count} seeds were excused, having broken the assumption about forgotten rosters; the first is {first}"
             )?;
         }
         let Campaign { runs, largest, steps, slowest: (slowest, seed), .. } = self;

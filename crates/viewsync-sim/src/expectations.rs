@@ -3,7 +3,7 @@
 use viewsync_proto::{Need, Outcome, Phase, View};
 
 use crate::agenda::{MS, Micros, SECOND};
-use crate::marks::{server_name, tell};
+use crate::marks::server_name;
 use crate::operator::Operator;
 use crate::violation::{Checked, Violation};
 use crate::world::World;
@@ -24,33 +24,14 @@ pub(crate) fn await_that(
     let deadline = world.now() + within;
     while let Some(what) = missing(world) {
         if world.now() >= deadline {
-            return Err(overdue(world, promise, within, &what));
+            return Err(overdue(promise, within, &what));
         }
         world.run_for(GLANCE)?;
     }
     Ok(())
 }
 
-pub(crate) fn overdue(
-    world: &mut World,
-    promise: &'static str,
-    after: Micros,
-    what: &str,
-) -> Violation {
-    for (server, group) in world.seats() {
-        if let Some(status) = world.status(server, group) {
-            let members = status.view.map(|view| (view.id, view.members));
-            let (server, waits) = (server_name(server), status.waiting_for);
-            tell!(
-                "{server} is {:?} as {:?} in {members:?}, waiting for {waits:?} {:?} {:?}; roster {:?}",
-                status.phase,
-                status.me,
-                status.needs,
-                status.move_waits_for,
-                status.configuration.map(|it| it.roster.clone()),
-            );
-        }
-    }
+pub(crate) fn overdue(promise: &'static str, after: Micros, what: &str) -> Violation {
     Violation { promise, detail: format!("after {} s, {what}", after / SECOND) }
 }
 

@@ -33,6 +33,8 @@ pub struct Layout {
     pub timeouts: Vec<Micros>,
     /// Whether groups start without an operator's order.
     pub starts_by_itself: bool,
+    /// Whether servers often start with a wall clock that is behind or ahead.
+    pub has_wrong_clocks: bool,
     /// The network.
     pub wiring: Wiring,
     /// The longest that a process takes to get round to its input.
@@ -51,6 +53,7 @@ impl Layout {
             groups: vec![((0..servers).collect(), delivery)],
             timeouts: vec![EVICT_AFTER],
             starts_by_itself: true,
+            has_wrong_clocks: false,
             wiring: Wiring { latency: MS, jitter: 0, buffer_bytes: 256 << 10, backs_off: false },
             turn_delay: 0,
             snapshot_ballast: 0,
@@ -100,6 +103,7 @@ impl Layout {
             groups,
             timeouts,
             starts_by_itself: false,
+            has_wrong_clocks: dice.one_in(5),
             wiring: Wiring {
                 latency,
                 jitter: latency * dice.pick(&[0, 1, 1, 3]),

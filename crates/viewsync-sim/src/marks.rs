@@ -27,7 +27,7 @@ pub(crate) const RARE_BRANCHES: &[Mark] = &[
     "gave way to a rival coordinator",
     "kept a member only to make up a majority",
     "a ready learner has lost its donor, and asks how the view ends",
-    "the first round showed that the group is not to be formed anew",
+    "the first round did not lead to the same plan",
     "the group has gone on without this server",
     "the group has been formed anew without this server",
 ];
@@ -50,7 +50,7 @@ struct Listener {
     now: Micros,
     server: usize,
     known: HashMap<callsite::Identifier, Mark>,
-    heard: Vec<Mark>,
+    heard: Vec<(Mark, Option<String>)>,
 }
 
 thread_local! {
@@ -74,8 +74,8 @@ pub(crate) fn attribute(now: Micros, server: usize) {
     LISTENER.with_borrow_mut(|listener| (listener.now, listener.server) = (now, server));
 }
 
-/// Hands over the marks heard since the last call.
-pub(crate) fn drain(each: impl FnMut(Mark)) {
+/// Hands over the marks heard since the last call, each with the ballot that it names, if any.
+pub(crate) fn drain(each: impl FnMut((Mark, Option<String>))) {
     LISTENER.with_borrow_mut(|listener| listener.heard.drain(..).for_each(each));
 }
 
@@ -115,6 +115,7 @@ pub(crate) use {detail, tell};
 struct Line {
     message: String,
     fields: String,
+    ballot: Option<String>,
 }
 
 impl Line {
@@ -127,6 +128,9 @@ impl Line {
 
 impl Visit for Line {
     fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
+        if field.name() == "ballot" {
+            self.ballot = Some(format!("{value:?}"));
+        }
         let _infallible = match field.name() {
             "message" => write!(self.message, "{value:?}"),
             name => write!(self.fields, " {name}={value:?}"),
@@ -150,7 +154,9 @@ impl Subscriber for Ear {
         let verbosity = LISTENER.with_borrow_mut(|listener| {
             if *event.metadata().level() != Level::TRACE {
                 let mark = listener.known.entry(event.metadata().callsite());
-                listener.heard.push(mark.or_insert_with(|| Line::of(event).message.leak()));
+                let mark = *mark.or_insert_with(|| Line::of(event).message.leak());
+                let ballot = event.metadata().fields().field("ballot");
+                listener.heard.push((mark, ballot.and_then(|_| Line::of(event).ballot)));
             }
             listener.verbosity
         });

@@ -34,14 +34,14 @@ enum Fault {
     Edit,
     /// One server gets a wrong file.
     WrongFile,
-    Init,
-    Force,
+    /// The operator gives `init` or `force` at once, without waiting to be asked for it.
+    Order,
     /// No fault, but what makes one count: sends and barriers are in flight.
     Flurry,
 }
 
 /// With their weights. Every run allows at least one of the first four.
-const FAULTS: [(u64, Fault); 16] = [
+const FAULTS: [(u64, Fault); 15] = [
     (10, Fault::BadPaths),
     (4, Fault::Weather),
     (6, Fault::Crash),
@@ -55,8 +55,7 @@ const FAULTS: [(u64, Fault); 16] = [
     (1, Fault::AbortSnapshots),
     (3, Fault::Edit),
     (2, Fault::WrongFile),
-    (1, Fault::Init),
-    (1, Fault::Force),
+    (3, Fault::Order),
     (3, Fault::Flurry),
 ];
 
@@ -209,10 +208,7 @@ impl<'a> Nemesis<'a> {
                 paths.into_iter().for_each(|(from, to)| self.world.set_path(from, to, Path::Open));
             }
             Plot::Rejoin { server, group } => self.world.join(server, group),
-            Plot::Init(group) => {
-                let server = self.anyone();
-                self.operators[group].init(self.world, server);
-            }
+            Plot::Init(group) => self.order(group),
             Plot::Operate(group) => {
                 if self.operators[group].step(self.world) {
                     self.plots.after(self.dice.spread(MS, 100 * MS), Plot::Operate(group));
@@ -280,20 +276,11 @@ impl<'a> Nemesis<'a> {
             }
             Fault::AbortSnapshots => self.world.abort_snapshots(victim, group),
             Fault::WrongFile => self.operators[group].slip(self.world, &mut self.dice, victim),
-            Fault::Init => self.operators[group].init(self.world, victim),
             Fault::Edit => {
                 self.operators[group].edit(self.world, &mut self.dice, victim);
                 self.plots.after(0, Plot::Operate(group));
             }
-            Fault::Force => {
-                let waits =
-                    self.world.status(victim, group).into_iter().flat_map(|it| it.waiting_for);
-                let awaited = waits.map(|wait| self.world.server_named(&wait.server));
-                let gone: Vec<_> = awaited.filter(|server| !self.world.is_alive(*server)).collect();
-                if self.operators[group].force(self.world, victim, &gone) {
-                    self.condemned.extend(gone);
-                }
-            }
+            Fault::Order => self.order(group),
             Fault::Flurry => {
                 for server in self.some_with(victim) {
                     self.world.send(server, group, 0, self.dice.one_in(4))?;
@@ -302,6 +289,10 @@ impl<'a> Nemesis<'a> {
             }
         }
         Ok(())
+    }
+
+    fn order(&mut self, group: usize) {
+        self.condemned.extend(self.operators[group].order(self.world).unwrap_or_default());
     }
 
     fn kill(&mut self, victim: usize, how: fn(&mut World, usize)) {

@@ -5,7 +5,10 @@
 
 use std::time::Duration;
 
-use viewsync_proto::{Configuration, Delivery, GroupStatus, Name, Need, Phase, Why};
+use bytes::Bytes;
+use viewsync_proto::{
+    Answers, Cause, Configuration, Delivery, GroupStatus, Need, Obstacle, Phase, Why,
+};
 
 use crate::agenda::{Micros, SECOND};
 use crate::dice::Dice;
@@ -20,32 +23,17 @@ pub(crate) struct Operator {
     old_plans: Vec<Configuration>,
     /// These servers have yet to be given the plan, the last one first.
     behind: Vec<usize>,
-    /// Dead servers that it is willing to declare gone for good, and those that it has.
+    /// Dead servers that it is willing to declare gone for good.
     given_up: Vec<usize>,
-    declared: Vec<usize>,
-    /// The one server that it has told to start the group, while that process lives.
-    starter: Option<(usize, u64)>,
-    forced_at: Option<Micros>,
+    ordered_at: Option<Micros>,
     has_edited: bool,
-    has_balked: bool,
 }
 
 impl Operator {
     pub fn new(world: &World, group: usize) -> Operator {
-        let (old_plans, behind, given_up, declared, starter, forced_at) = Default::default();
+        let (old_plans, behind, given_up, ordered_at, has_edited) = Default::default();
         let plan = world.first_file(group);
-        Operator {
-            group,
-            plan,
-            old_plans,
-            behind,
-            given_up,
-            declared,
-            starter,
-            forced_at,
-            has_edited: false,
-            has_balked: false,
-        }
+        Operator { group, plan, old_plans, behind, given_up, ordered_at, has_edited }
     }
 
     pub fn plan(&self) -> &Configuration {
@@ -128,6 +116,7 @@ impl Operator {
         }
         if dice.one_in(3) {
             plan.delivery = dice.pick(&[Delivery::OnReceipt, Delivery::Safe]);
+            plan.app = Bytes::from_static(dice.pick(&[b"", b"halt"]));
             plan.evict_after = Duration::from_micros(dice.pick(&world.layout().timeouts));
         }
         plan.with_roster(world.names(&roster))
@@ -147,43 +136,30 @@ impl Operator {
         while self.step(world) {}
     }
 
-    /// Tells a server to start the group, if that has never run and no other may be starting it.
-    pub fn init(&mut self, world: &mut World, server: usize) {
-        let starter = self.starter.filter(|&(server, life)| world.life_of(server) == Some(life));
-        let server = starter.map_or(server, |(server, _)| server);
-        if !world.has_run(self.group) && world.init(self.group, &[]) {
-            self.starter = world.life_of(server).map(|life| (server, life));
-        }
-    }
-
     /// These servers will not be restarted, so it may force the group on without them.
     pub fn give_up_on(&mut self, dead: Vec<usize>) {
-        (self.given_up, self.declared, self.has_balked) = (dead, Vec::new(), false);
+        self.given_up = dead;
     }
 
-    /// Whether it could not truthfully force the group on without those, and so needs them back.
-    pub fn has_balked(&self) -> bool {
-        self.has_balked && !self.given_up.is_empty()
-    }
-
-    /// Tells a server that these dead ones are gone. It first makes sure that the group is not running
-    /// on servers which that one does not know of.
-    pub fn force(&mut self, world: &mut World, server: usize, gone: &[usize]) -> bool {
-        let Some(status) = world.status(server, self.group) else { return false };
-        let (known, agreed) = (status.roster(), world.names(&world.agreed_roster(self.group)));
-        let others: Vec<_> =
-            world.servers().filter_map(|it| world.status(it, self.group)).collect();
-        let is_living = |it: &Name| world.is_alive(world.server_named(it));
-        let is_apart = |other: &GroupStatus| {
-            let overlaps = other.roster().iter().any(|it| known.contains(it) && is_living(it));
-            let is_outside = other.me.as_ref().is_some_and(|me| !known.contains(&me.server));
-            // One that asks for an order has found that the group is running nowhere that it knows of.
-            other.needs != Some(Need::Force)
-                && (is_outside || other.identity.is_some() && !overlaps)
+    /// Gives `init` if the group has never run, and `force` if it has or that is refused. It names the servers that `status`
+    /// calls silent, and returns them if the order is taken.
+    ///
+    /// It gives no order that would be false. Those servers must be dead, and no paused server, which
+    /// `status` cannot see, may be running the group or be about to.
+    pub fn order(&mut self, world: &mut World) -> Option<Vec<usize>> {
+        let obstacle = world.judge(self.group, None).err();
+        let gone = obstacle.map_or(Vec::new(), |it| silent(world, &it));
+        let paused: Vec<_> = world.servers().filter(|it| !world.is_running(*it)).collect();
+        let is_at_work = |server| {
+            world.holds_order(server, self.group)
+                || world.status(server, self.group).is_some_and(|it| is_member(&it))
         };
-        let is_elsewhere = agreed != known && others.iter().any(is_apart);
-        self.has_balked |= is_elsewhere;
-        !is_elsewhere && world.force(self.group, gone)
+        if paused.into_iter().any(is_at_work) || gone.iter().any(|it| world.is_alive(*it)) {
+            return None;
+        }
+        self.ordered_at = Some(world.now());
+        let is_started = !world.has_run(self.group) && world.init(self.group, &gone);
+        (is_started || world.force(self.group, &gone)).then_some(gone)
     }
 
     fn statuses(&self, world: &mut World) -> Vec<(usize, GroupStatus)> {
@@ -196,48 +172,40 @@ impl Operator {
         self.discard_old_history(world);
         let statuses = self.statuses(world);
         self.lend_files(world, &statuses);
-        for (server, status) in &statuses {
-            let waits = status.waiting_for.iter().map(|wait| world.server_named(&wait.server));
-            // With no note anywhere, there is no roster to lend to a server that takes no part.
-            let is_absent = |it: &usize| {
-                status.needs == Some(Need::Init) && world.app(*it, self.group).is_none()
-            };
-            let mut gone: Vec<_> =
-                waits.filter(|it| !world.is_alive(*it) || is_absent(it)).collect();
-            let is_lost = match status.needs {
-                Some(Need::Init) if !world.has_run(self.group) && gone.is_empty() => {
-                    self.init(world, *server);
-                    continue;
-                }
-                Some(Need::Init | Need::Force) => world.is_mostly_forgotten(self.group, status),
-                _ => false,
-            };
-            let is_due = self.forced_at.is_none_or(|at| world.now() - at >= SECOND / 2);
-            if gone.iter().all(|it| self.given_up.contains(it) || world.is_alive(*it))
-                && (!gone.is_empty() || is_lost && is_due)
-            {
-                gone.extend(&self.declared);
-                gone.sort();
-                gone.dedup();
-                let taken = self.force(world, *server, &gone);
-                self.declared = if taken { gone } else { Vec::new() };
-                self.forced_at = taken.then_some(world.now()).or(self.forced_at);
+        if self.ordered_at.is_some_and(|at| world.now() - at < SECOND / 2) {
+            return;
+        }
+        let survey = world.survey(self.group);
+        let answers = Answers::gather(&survey);
+        let Err(obstacle) = answers.judge(None) else {
+            // The operator hears from retired servers that the others may never ask.
+            if statuses.iter().any(|(_, it)| it.needs == Some(Need::Force)) {
+                self.order(world);
             }
+            return;
+        };
+        let is_asked = match obstacle.cause {
+            Cause::Running | Cause::TwoHistories | Cause::HasRun => false,
+            Cause::NotStarted | Cause::StateOffRoster => true,
+            Cause::Absent => obstacle.waiting_for.iter().any(|it| it.why != Why::NotJoined),
+            // It checks this one, since a needless `force` would hide a recovery that is stuck.
+            Cause::FewNotes => answers
+                .newest_note()
+                .is_none_or(|it| world.is_mostly_forgotten(self.group, &it.configuration.roster)),
+        };
+        if is_asked && silent(world, &obstacle).iter().all(|it| self.given_up.contains(it)) {
+            self.order(world);
         }
     }
 
     /// A group that was forced back from nothing is a new one. If a server says that the two histories
-    /// have met, those that remember the old one have their data directories emptied.
+    /// have met, those that hold the state of the old one are stopped, and their notes are deleted.
     pub fn discard_old_history(&self, world: &mut World) {
         let statuses = self.statuses(world);
         let Some(live) = world.newest_decided(self.group).map(|view| view.identity) else { return };
-        let must_choose = statuses.iter().any(|(_, it)| {
-            it.needs == Some(Need::Choice)
-                || it.waiting_for.iter().any(|it| it.why == Why::Diverged)
-        });
+        let must_choose = statuses.iter().any(|(_, it)| it.needs == Some(Need::Choice));
         for (server, status) in statuses.iter().filter(|_| must_choose) {
-            let identity = status.identity.or(status.view.as_ref().map(|view| view.identity));
-            if status.configuration.is_some() && identity != Some(live) {
+            if status.state_as_of.is_some() && status.identity != Some(live) {
                 world.abandon(*server, self.group);
                 world.scrap_disk(*server, self.group);
                 world.join(*server, self.group);
@@ -248,7 +216,6 @@ impl Operator {
     /// A server that is still on the roster takes no part if it has lost its disk and its file no
     /// longer lists it. If a status names it as the obstacle, it gets an old file until it is a member.
     fn lend_files(&self, world: &mut World, statuses: &[(usize, GroupStatus)]) {
-        let is_member = |it: &GroupStatus| matches!(it.phase, Phase::Primary | Phase::Flushing);
         let members: Vec<_> = statuses.iter().filter(|(_, it)| is_member(it)).collect();
         for server in world.servers() {
             let name = &world.names(&[server])[0];
@@ -270,4 +237,13 @@ impl Operator {
             world.set_file(server, self.group, Some(lent.unwrap_or_else(|| self.plan.clone())));
         }
     }
+}
+
+fn is_member(status: &GroupStatus) -> bool {
+    matches!(status.phase, Phase::Primary | Phase::Flushing)
+}
+
+fn silent(world: &World, obstacle: &Obstacle) -> Vec<usize> {
+    let waits = obstacle.waiting_for.iter().filter(|it| it.why == Why::Silent);
+    waits.map(|wait| world.server_named(&wait.server)).collect()
 }

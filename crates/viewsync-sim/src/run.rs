@@ -29,8 +29,8 @@ const ABOUT_EPOCHS: [&str; 4] = ["epoch-justified", "one-epoch", "epoch-keeps-st
 pub struct Report {
     /// The first promise that was broken, if any was.
     pub violation: Option<Violation>,
-    /// Whether the run ended early, in the one case that the promises leave out: servers whose disks
-    /// and files had both lost a later roster formed the group anew.
+    /// Whether the run ended early, in the one case that the promises leave out: an epoch was founded
+    /// by servers whose notes, views and files no longer named all of the roster that had run last.
     pub excused: bool,
     /// How many servers there were.
     pub servers: usize,
@@ -66,6 +66,9 @@ pub fn run(seed: u64, options: Options) -> Report {
         let detail = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic").into();
         Err(Violation { promise: "no-crash", detail })
     });
+    if result.is_err() && options.verbosity > Verbosity::Quiet {
+        world.groups().for_each(|group| world.describe(group));
+    }
     let is_excused = |it: &Violation| {
         let mut epochs = world.epochs_founded_in_ignorance();
         ABOUT_EPOCHS.contains(&it.promise)

@@ -12,7 +12,7 @@ fn campaign(seeds: u64, members: Option<usize>) -> Campaign {
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_branches() {
     let campaign = campaign(2_000, None);
-    for branch in hunted_marks().chain(["an operator has named servers as gone for good"]) {
+    for branch in hunted_marks().chain(["took an operator's plan"]) {
         assert!(campaign.reached.contains_key(branch), "never reached {branch:?}:\n{campaign}");
     }
 }

@@ -214,7 +214,7 @@ impl<'a> Field<'a> {
     }
 
     fn newest_view(&self) -> Option<&View> {
-        self.world.decided(self.group).last()
+        self.world.newest_decided(self.group)
     }
 
     /// The members of the newest view, by age.

@@ -14,7 +14,10 @@ pub(crate) struct Oracle {
     pub decided: BTreeMap<ViewId, View>,
     /// The one of those that was installed last, stragglers aside.
     pub newest_decided: Option<View>,
-    /// Epochs that began among servers whose disks and files had both lost a later roster.
+    /// Every epoch that any protocol has installed a view of, in the order of founding.
+    pub founded: Vec<Epoch>,
+    pub has_seen_wrong_clock: bool,
+    /// Epochs whose participants no longer named all of the roster that had run last.
     pub founded_in_ignorance: Vec<Epoch>,
     /// For each epoch, the newest roster from before it.
     pub agreed_before: BTreeMap<Epoch, Vec<Name>>,
@@ -37,7 +40,7 @@ pub(super) struct ViewRecord {
     pub delivered: State,
     /// The part of that which was reported stable.
     pub stable: State,
-    /// Members that lacked one of its messages when that was reported stable.
+    /// Members that had not acknowledged one of its messages when that was reported stable.
     pub must_not_survive: Vec<(Member, MessageId)>,
 }
 
@@ -55,8 +58,7 @@ pub(crate) struct StayId(pub(super) usize);
 pub(super) struct Stay {
     pub member: Member,
     pub view: ViewId,
-    /// What its application has been handed, and what it has acknowledged.
-    pub taken: State,
+    /// What its application has finished with. To have been handed a message is not enough.
     pub acknowledged: State,
     pub last_send: Option<MessageId>,
 }
@@ -77,6 +79,8 @@ impl Oracle {
         Oracle {
             starts_by_itself,
             newest_decided: None,
+            founded: Vec::new(),
+            has_seen_wrong_clock: false,
             founded_in_ignorance: Vec::new(),
             agreed_before: BTreeMap::new(),
             views: BTreeMap::new(),

@@ -48,7 +48,6 @@ impl Oracle {
 
     /// A member's application was handed a message, which says that it belongs to `claimed`.
     pub fn delivered(&mut self, stay: StayId, message: MessageId, claimed: ViewId) -> Checked {
-        self.stays[stay.0].taken.insert(message);
         let Stay { member: me, view: id, .. } = &self.stays[stay.0];
         let (id, send) = (*id, &mut self.sends[message.0]);
         require!(claimed == id, "one-view", "{me}, in {id}, is handed {message:?} of {claimed}");
@@ -125,8 +124,6 @@ impl Oracle {
                     "stable",
                     "{message:?} is stable, and {member} has not delivered it"
                 );
-            }
-            if !stay.is_some_and(|stay| stay.taken.contains(message)) {
                 lacking.push((member.clone(), message));
             }
         }

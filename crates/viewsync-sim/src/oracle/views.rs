@@ -17,6 +17,7 @@ impl Oracle {
         if self.is_of_a_new_epoch(&view) || self.newest_decided.as_ref().is_some_and(follows) {
             self.newest_decided = Some(view.clone());
         }
+        self.founded.extend(self.is_of_a_new_epoch(&view).then_some(view.id.epoch));
         let first = self.decided.entry(view.id).or_insert_with(|| view.clone());
         require!(*first == view, "single-successor", "both {first:?} and {view:?} were decided");
         Ok(())
@@ -24,7 +25,7 @@ impl Oracle {
 
     /// It need not be the first view: a founder that is alone may pass that before anybody has looked.
     pub fn is_of_a_new_epoch(&self, view: &View) -> bool {
-        self.decided.keys().all(|id| id.epoch != view.id.epoch)
+        !self.founded.contains(&view.id.epoch)
     }
 
     /// An application with this state was handed a view. `stay` is the one it was in, if any.
@@ -48,7 +49,6 @@ impl Oracle {
                 self.stays.push(Stay {
                     member: me.clone(),
                     view: id,
-                    taken: state.clone(),
                     acknowledged: state.clone(),
                     last_send: None,
                 });

@@ -1,6 +1,6 @@
 //! Each server's fleet file and its note on disk: the two records of a roster that outlive a process.
 
-use viewsync_proto::{Configuration, Epoch, GroupStatus, Name, Note, View};
+use viewsync_proto::{Configuration, Name, Note, SavedNote, View};
 
 use super::state::{World, name};
 use crate::disk::Disk;
@@ -10,8 +10,8 @@ use crate::disk::Disk;
 pub(super) struct Records {
     pub file: Option<Configuration>,
     /// Every note that it has written and not lost, oldest first.
-    pub disk: Vec<Note>,
-    has_lost_notes: bool,
+    disk: Vec<SavedNote>,
+    has_written: bool,
 }
 
 impl Records {
@@ -19,14 +19,32 @@ impl Records {
         Records { file: Some(file), ..Records::default() }
     }
 
+    pub fn write(&mut self, note: Note) {
+        self.disk.push(SavedNote::Legible(note));
+        self.has_written = true;
+    }
+
+    pub fn note(&self) -> &SavedNote {
+        self.disk.last().unwrap_or(&SavedNote::Blank)
+    }
+
     pub fn restore(&mut self, disk: Disk) {
-        self.has_lost_notes |= self.disk.drain(disk.keeps(self.disk.len())..).count() > 0;
+        match (disk, self.disk.last_mut()) {
+            (Disk::Kept, _) | (_, None) => {}
+            (Disk::Old, _) => drop(self.disk.pop()),
+            (Disk::Empty, _) => self.disk.clear(),
+            (Disk::Garbled, Some(note)) => *note = SavedNote::Illegible,
+        }
+    }
+
+    /// Those of its note and its file.
+    pub fn rosters(&self) -> impl Iterator<Item = &Configuration> {
+        self.note().legible().map(|note| &*note.configuration).into_iter().chain(&self.file)
     }
 
     /// Whether the server would join the group.
     pub fn lists(&self, server: &Name) -> bool {
-        let noted = self.disk.last().map(|note| &*note.configuration);
-        noted.into_iter().chain(&self.file).any(|it| it.lists(server))
+        self.rosters().any(|it| it.lists(server))
     }
 }
 
@@ -77,16 +95,15 @@ impl World {
     pub(super) fn tell_of_groups(&mut self, server: usize) {
         if self.is_running(server) {
             let known = self.servers[server].seats.iter().enumerate().map(|(group, seat)| {
-                let Records { file, disk, .. } = &seat.records;
-                (name(&format!("g{group}")), file.clone(), disk.last().cloned().into())
+                (name(&format!("g{group}")), seat.records.file.clone(), seat.records.note().clone())
             });
             let known: Vec<_> = known.collect();
             self.process(server).node.know_of(known);
         }
     }
 
-    /// A dead server's disk is destroyed, so that it can never come back as its old self.
-    pub(crate) fn scrap_disk(&mut self, server: usize, group: usize) {
+    /// Deletes a server's note of a group that it is not running.
+    pub fn scrap_disk(&mut self, server: usize, group: usize) {
         self.servers[server].seats[group].records.restore(Disk::Empty);
         self.tell_of_groups(server);
     }
@@ -94,23 +111,18 @@ impl World {
     /// Whether any server has ever had a note of the group.
     pub(crate) fn has_run(&self, group: usize) -> bool {
         let mut records = self.servers.iter().map(|server| &server.seats[group].records);
-        records.any(|it| !it.disk.is_empty() || it.has_lost_notes)
+        records.any(|it| it.has_written)
     }
 
     /// The note of each server that has one.
     pub(crate) fn notes(&self, group: usize) -> impl Iterator<Item = &Note> {
-        self.servers.iter().filter_map(move |server| server.seats[group].records.disk.last())
+        self.servers.iter().filter_map(move |server| server.seats[group].records.note().legible())
     }
 
-    /// Whether the roster in this status, or in the newest note, has no majority of notes, which is when an order is due.
-    pub(crate) fn is_mostly_forgotten(&self, group: usize, status: &GroupStatus) -> bool {
-        let newest = self.notes(group).max_by_key(|note| note.as_of);
-        let is_forgotten = |roster: &[Name]| {
-            let seats = roster.iter().map(|it| &self.servers[self.server_named(it)].seats[group]);
-            2 * seats.filter(|seat| !seat.records.disk.is_empty()).count() <= roster.len()
-        };
-        is_forgotten(status.roster())
-            || newest.is_some_and(|it| is_forgotten(&it.configuration.roster))
+    /// Whether no majority of this roster has a legible note.
+    pub(crate) fn is_mostly_forgotten(&self, group: usize, roster: &[Name]) -> bool {
+        let seats = roster.iter().map(|it| &self.servers[self.server_named(it)].seats[group]);
+        2 * seats.filter(|seat| seat.records.note().legible().is_some()).count() <= roster.len()
     }
 
     /// The newest view that any server has installed.
@@ -125,26 +137,5 @@ impl World {
             .notes(group)
             .filter(|it| it.as_of.epoch == seen.as_of.epoch && it.supersedes(&seen));
         self.servers_on(&later.max_by_key(|note| note.as_of).unwrap_or(&seen).configuration)
-    }
-
-    /// Whether a new epoch with this view is the case that no protocol can rule out: its servers have
-    /// lost the newest roster both from their disks and from their files, and leave out one of it.
-    pub(super) fn is_founded_in_ignorance(&self, group: usize, first: &View) -> bool {
-        let later = self.names(&self.agreed_roster(group));
-        let left_out: Vec<_> = later.iter().filter(|it| !first.configuration.lists(it)).collect();
-        let founders = self.servers_on(&first.configuration);
-        let records = || founders.iter().map(|&it| &self.servers[it].seats[group].records);
-        let has_note = |it: &Records| {
-            let before = it.disk.iter().rfind(|note| note.as_of.epoch != first.id.epoch);
-            before.is_some_and(|note| note.configuration.roster == later)
-        };
-        let files = records().filter_map(|it| it.file.as_ref());
-        let naming = files.filter(|file| left_out.iter().any(|it| file.lists(it))).count();
-        !left_out.is_empty() && !records().any(has_note) && naming < founders.len().min(2)
-    }
-
-    /// The epochs of this run that began in that way.
-    pub(crate) fn epochs_founded_in_ignorance(&self) -> impl Iterator<Item = &Epoch> {
-        self.oracles.iter().flat_map(|oracle| &oracle.founded_in_ignorance)
     }
 }

@@ -3,8 +3,10 @@
 mod controls;
 mod driver;
 mod files;
+mod founding;
 mod majority;
 mod orders;
+mod reasons;
 mod state;
 
 pub use state::World;

@@ -3,7 +3,7 @@
 
 use viewsync_proto::{Answers, Obstacle, Order, Plan, Standing};
 
-use super::state::{World, name};
+use super::state::{Process, World, name};
 
 impl World {
     /// What every running server says of a group.
@@ -28,6 +28,10 @@ impl World {
         self.operate(founder, group, format_args!("is given {plan:?}"), |app, at| {
             taken = at.node.found(at.clock, app.group, plan.clone()).is_ok();
         });
+        if taken {
+            let gone = plan.order.iter().flat_map(Order::excused).cloned().collect();
+            self.process(founder).orders.insert(group, gone);
+        }
         taken
     }
 
@@ -39,6 +43,23 @@ impl World {
     /// `viewsync force GROUP --gone ...`. Says whether a founder took the plan.
     pub fn force(&mut self, group: usize, gone: &[usize]) -> bool {
         self.order(group, &Order::Force { gone: self.names(gone).into_iter().collect() })
+    }
+
+    /// Whether this server has been given a plan, and has neither carried it out nor dropped it.
+    pub fn holds_order(&self, server: usize, group: usize) -> bool {
+        self.servers[server].process.as_ref().is_some_and(|it| it.orders.contains_key(&group))
+    }
+
+    /// Whether an order that some server still holds names this one.
+    pub(super) fn is_named_as_gone(&self, server: usize, group: usize) -> bool {
+        let mut orders =
+            self.servers.iter().filter_map(|it| it.process.as_ref()?.orders.get(&group));
+        orders.any(|gone| gone.contains(&self.servers[server].name))
+    }
+
+    pub(super) fn forget_ended_orders(&mut self, server: usize) {
+        let Process { node, apps, orders, .. } = self.process(server);
+        orders.retain(|group, _| apps[*group].as_ref().is_some_and(|it| node.has_order(it.group)));
     }
 
     fn order(&mut self, group: usize, order: &Order) -> bool {

@@ -179,7 +179,9 @@ fn a_note_of_a_later_epoch_rules_out_nothing_lost() {
     // The first is still half of that view, and never hears that the second was forced on without it.
     stage.isolate(a);
     stage.wait(5 * SECOND);
+    stage.pause(a, true);
     assert!(stage.force(0, &[a, c]));
+    stage.resume(a);
     stage.until_view_of(&[b]);
     stage.send_until_stable(b);
 
@@ -199,4 +201,21 @@ fn a_hung_application_that_was_evicted_does_not_block_forming_anew() {
     [a, b, c].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
     stage.until_view_of(&[a, b, c, d]);
     assert!(stage.has(a, sale));
+}
+
+#[test]
+fn a_server_that_is_leaving_with_the_best_state_is_named_until_it_has_gone() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    // It stays to serve the end of its view to the other two, which will never ask for it.
+    stage.leave(c, 0);
+    stage.until_it(c, "left the view");
+    [a, b].into_iter().for_each(|server| stage.lose_last_words(server));
+    [a, b].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+    stage.wait(SECOND);
+    assert!(stage.app(c, 0).is_some());
+    let waits = stage.status(a, 0).unwrap().waiting_for;
+    assert_eq!(stage.named(&waits), [(c, Why::NotJoined)]);
+
+    stage.join(c, 0);
+    stage.until(|stage| stage.epochs() == 2);
 }

@@ -1,8 +1,9 @@
 //! One group on an even network with a latency of a millisecond, and verbs to tell stories with.
 
+use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 
-use viewsync_proto::{Delivery, Outcome, SendError, View, Wait, Why};
+use viewsync_proto::{Cause, Delivery, Outcome, SendError, View, Wait, Why};
 use viewsync_sim::{Disk, Layout, MS, Mark, MessageId, Micros, Path, SECOND, Verbosity, World};
 
 /// Promise 5, which is also all the patience that a story has.
@@ -75,6 +76,17 @@ impl Stage {
 
     pub fn named(&self, waits: &[Wait]) -> Vec<(usize, Why)> {
         waits.iter().map(|wait| (self.server_named(&wait.server), wait.why)).collect()
+    }
+
+    /// Why the group has no primary, as `viewsync status` would say.
+    pub fn obstacle(&mut self) -> (Cause, Vec<(usize, Why)>) {
+        let obstacle = self.judge(0, None).unwrap_err();
+        (obstacle.cause, self.named(&obstacle.waiting_for))
+    }
+
+    /// How many epochs applications have been told of.
+    pub fn epochs(&self) -> usize {
+        self.history(0).map(|view| view.id.epoch).collect::<BTreeSet<_>>().len()
     }
 
     /// The newest view that any application has installed.
@@ -150,6 +162,15 @@ impl Stage {
     #[track_caller]
     pub fn wait(&mut self, span: Micros) {
         self.run_for(span).unwrap();
+    }
+
+    /// Waits while an operator's mistake takes effect, and returns the promises that it broke.
+    pub fn wait_despite_the_operator(&mut self, span: Micros) -> Vec<&'static str> {
+        let (end, mut broken) = (self.now() + span, Vec::new());
+        while self.now() < end {
+            broken.extend(self.advance(end).err().map(|violation| violation.promise));
+        }
+        broken
     }
 
     #[track_caller]

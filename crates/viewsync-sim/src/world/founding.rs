@@ -1,0 +1,80 @@
+//! The one assumption, judged from the simulator's own records and not from the protocol's reasoning.
+//!
+//! Whenever a group starts a new epoch, the servers that take part must still name, between them,
+//! in their notes, views or files, every server on the roster of its last view.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use viewsync_proto::{Epoch, Name, Note, View};
+
+use super::state::World;
+use crate::marks::{server_name, tell};
+use crate::violation::{Checked, broken, require};
+
+/// What the servers that took part in a founder's first round had when they answered.
+#[derive(Default)]
+pub(super) struct Participants {
+    /// The servers that their notes, views and files named.
+    named: BTreeSet<Name>,
+    /// The application's settings in their files.
+    app_settings: BTreeSet<Bytes>,
+}
+
+impl World {
+    /// A ballot does not say which group it is for, so this records them all.
+    pub(super) fn record_answer(&mut self, server: usize, ballot: String) {
+        for group in self.groups() {
+            let view = self.status(server, group).and_then(|status| status.view);
+            let records = &self.servers[server].seats[group].records;
+            let rosters = records.rosters().chain(view.as_ref().map(|view| &*view.configuration));
+            let all = self.participants.entry((ballot.clone(), group)).or_default();
+            all.named.extend(rosters.flat_map(|it| it.roster.iter().cloned()));
+            all.app_settings.extend(records.file.as_ref().map(|file| file.app.clone()));
+        }
+    }
+
+    /// This is the first view of its epoch that anyone has been seen to install.
+    pub(super) fn check_participants(&mut self, group: usize, first: &View) -> Checked {
+        let (epoch, last) = (first.id.epoch, self.names(&self.agreed_roster(group)));
+        let Some(participants) = self.participants.get(&(epoch.to_string(), group)) else {
+            broken!("epoch-justified", "{} begins, and nobody was asked", first.id);
+        };
+        if !last.iter().all(|server| participants.named.contains(server)) {
+            tell!("== {epoch} breaks the assumption: the last view's roster is {last:?}");
+            self.oracles[group].founded_in_ignorance.push(epoch);
+        }
+        self.oracles[group].agreed_before.insert(epoch, last);
+        let files_agree = participants.app_settings.iter().all(|it| *it == first.configuration.app);
+        require!(
+            first.id.number > 1 || first.app_settings_in_doubt != files_agree,
+            "settings-in-doubt",
+            "{epoch} is wrong about whether a participant's file has other settings"
+        );
+        Ok(())
+    }
+
+    /// The assumption is about what faults and operators destroy. So a note that the protocol fails to
+    /// write is a violation of its own, and never an excuse.
+    pub(super) fn check_note(&self, server: usize, group: usize, view: &View) -> Checked {
+        let note = self.servers[server].seats[group].records.note();
+        let is_stale = |note: &Note| {
+            note.identity == view.identity
+                && note.as_of < view.id
+                && (note.as_of.epoch != view.id.epoch || note.configuration != view.configuration)
+        };
+        require!(
+            !note.legible().is_some_and(is_stale),
+            "noted",
+            "{} is in {}, and has not noted its epoch and roster",
+            server_name(server),
+            view.id
+        );
+        Ok(())
+    }
+
+    /// The epochs of this run that broke the assumption.
+    pub fn epochs_founded_in_ignorance(&self) -> impl Iterator<Item = &Epoch> {
+        self.oracles.iter().flat_map(|oracle| &oracle.founded_in_ignorance)
+    }
+}

@@ -1,0 +1,216 @@
+//! Notes and states that are left from a group's earlier life, or from its other one.
+
+use bytes::Bytes;
+use viewsync_proto::{Cause, Configuration, Need, Origin, Why};
+use viewsync_sim::{Disk, MS, MessageId, Path, SECOND};
+
+use crate::stage::Stage;
+
+const MINUTE: i64 = 60 * SECOND as i64;
+
+/// Restarts these servers together, and gives them time to form the group anew.
+fn reboot(stage: &mut Stage, servers: &[usize], disk: Disk) {
+    servers.iter().for_each(|server| stage.crash(*server));
+    servers.iter().for_each(|server| stage.start(*server, disk));
+    stage.wait(2 * SECOND);
+}
+
+/// A retired server has a note of an epoch that the others have forgotten, whose founder's clock was
+/// `clock_error` ahead. The group has since moved to `a` and `x`, and `a` has just restarted.
+fn with_a_forgotten_epoch(clock_error: i64) -> (Stage, [usize; 4], MessageId) {
+    let (mut stage, [a, b, retired], [x]) = Stage::with_spares();
+    stage.edit(&[a, b]);
+    stage.until(|stage| stage.app(retired, 0).is_none());
+    [a, b].into_iter().for_each(|server| stage.set_clock_error(server, clock_error));
+    reboot(&mut stage, &[a, b], Disk::Kept);
+    // The retired server runs with its old file for long enough to take a note, and is switched off.
+    stage.set_roster(retired, 0, &[a, b, retired]);
+    stage.wait(SECOND);
+    stage.crash(retired);
+
+    [a, b].into_iter().for_each(|server| stage.set_clock_error(server, 0));
+    reboot(&mut stage, &[a, b], Disk::Old);
+    [a, b, x].into_iter().for_each(|server| stage.set_roster(server, 0, &[a, x]));
+    stage.until_view_of(&[a, x]);
+    let sale = stage.send_until_stable(x);
+    stage.wait(SECOND);
+
+    stage.set_paths(&[a], &[x], Path::Cut);
+    stage.restart(a, Disk::Kept);
+    stage.start(retired, Disk::Kept);
+    stage.wait(SECOND);
+    stage.heal();
+    stage.wait(5 * SECOND);
+    (stage, [a, b, retired, x], sale)
+}
+
+#[test]
+fn a_retired_servers_note_of_a_forgotten_epoch_is_simply_older() {
+    let (mut stage, [a, .., x], sale) = with_a_forgotten_epoch(0);
+    stage.until_view_of(&[a, x]);
+    assert!(stage.has(a, sale) && stage.view().origin == Origin::NothingLost);
+}
+
+#[test]
+fn a_note_from_a_wrong_clock_costs_a_wait_and_not_the_only_state() {
+    let (mut stage, [a, _, retired, x], sale) = with_a_forgotten_epoch(MINUTE);
+    assert_eq!(stage.obstacle(), (Cause::StateOffRoster, vec![(x, Why::HoldsState)]));
+    assert_eq!(stage.status(a, 0).unwrap().needs, Some(Need::Force));
+
+    stage.restart(retired, Disk::Empty);
+    stage.until_view_of(&[a, x]);
+    assert!(stage.has(a, sale) && stage.view().origin == Origin::NothingLost);
+}
+
+#[test]
+fn a_better_state_off_the_roster_is_given_up_only_by_force() {
+    let (mut stage, [a, .., x], sale) = with_a_forgotten_epoch(MINUTE);
+    let epochs = stage.epochs();
+    stage.wait(30 * SECOND);
+    assert!(stage.epochs() == epochs && stage.has(x, sale));
+
+    assert!(stage.force(0, &[]));
+    assert_eq!(stage.wait_despite_the_operator(5 * SECOND), ["epoch-keeps-stable"]);
+    assert!(!stage.has(a, sale) && stage.view().origin == Origin::MayHaveLost);
+}
+
+#[test]
+fn epochs_are_numbered_upwards_whatever_the_clocks_say_while_a_note_is_left() {
+    let (mut stage, everyone) = Stage::of::<3>();
+    for error in [MINUTE, 0, -MINUTE] {
+        let before = stage.view().id.epoch;
+        everyone.into_iter().for_each(|server| stage.set_clock_error(server, error));
+        reboot(&mut stage, &everyone, Disk::Kept);
+        stage.until_view_of(&everyone);
+        assert!(stage.view().id.epoch > before);
+    }
+}
+
+#[test]
+fn an_epoch_says_so_if_a_file_has_other_settings_for_the_application_than_the_note() {
+    let (mut stage, everyone @ [a, ..]) = Stage::of::<3>();
+    reboot(&mut stage, &everyone, Disk::Kept);
+    assert!(!stage.view().app_settings_in_doubt);
+
+    // Every file was changed, and the group agreed. But the disks are from before that.
+    let halt = Configuration { app: Bytes::from("halt"), ..stage.first_file(0) };
+    everyone.into_iter().for_each(|server| stage.set_file(server, 0, Some(halt.clone())));
+    stage.wait(SECOND);
+    reboot(&mut stage, &everyone, Disk::Old);
+    stage.send_until_stable(a);
+    let last = stage.view();
+    let epoch: Vec<_> = stage.history(0).filter(|it| it.id.epoch == last.id.epoch).collect();
+    assert!(epoch[0].configuration.app.is_empty() && last.configuration.app == halt.app);
+    assert!(epoch.iter().all(|view| view.app_settings_in_doubt));
+}
+
+#[test]
+fn a_server_with_a_note_of_a_later_identity_answers_a_founder_of_an_earlier_one() {
+    let (mut stage, everyone @ [a, b, c, d], []) = Stage::with_spares();
+    // Everything is lost but for the first server's disk, and the group is forced back on the second.
+    everyone.into_iter().for_each(|server| stage.crash(server));
+    stage.edit(&[b]);
+    [b, c, d].into_iter().for_each(|server| stage.start(server, Disk::Empty));
+    assert!(stage.force(0, &[]));
+    stage.until_view_of(&[b]);
+
+    // The fourth takes a note of that as it begins to join, and then it is the only one that has one.
+    stage.edit(&[b, d]);
+    stage.until_it(d, "began to learn");
+    stage.wait(MS);
+    stage.crash(b);
+    stage.edit(&[b, c]);
+    stage.restart(d, Disk::Kept);
+    stage.start(b, Disk::Empty);
+    stage.start(a, Disk::Kept);
+    stage.wait(SECOND);
+    assert!(stage.force(0, &[]));
+    stage.until_view_of(&[b, c]);
+}
+
+#[test]
+fn the_state_of_another_identity_is_never_overwritten() {
+    let (mut stage, [a, b], [x, y]) = Stage::with_spares();
+    let sale = stage.send_until_stable(a);
+    // The operator cannot reach the only copy, and forces the group back, empty, on other servers.
+    stage.crash(b);
+    stage.pause(a, false);
+    stage.edit(&[x, y]);
+    assert!(stage.force(0, &[]));
+    stage.wait_despite_the_operator(SECOND);
+    stage.until_view_of(&[x, y]);
+
+    // The holder is asked to join the empty group while that runs, and then while it forms anew.
+    stage.resume(a);
+    stage.edit(&[a, x, y]);
+    stage.set_roster(b, 0, &[a, b]);
+    stage.start(b, Disk::Kept);
+    stage.wait(10 * SECOND);
+    assert!(stage.has(a, sale));
+    stage.restart(y, Disk::Kept);
+    stage.wait(10 * SECOND);
+    assert!(stage.has(a, sale) && !stage.force(0, &[]));
+    assert_eq!(
+        stage.obstacle(),
+        (Cause::TwoHistories, vec![(a, Why::Diverged), (x, Why::Diverged)])
+    );
+
+    [x, y].into_iter().for_each(|server| stage.restart(server, Disk::Empty));
+    stage.until_view_of(&[a, b]);
+    stage.edit(&[a, x, y]);
+    stage.until_view_of(&[a, x, y]);
+    assert!(stage.has(x, sale));
+}
+
+#[test]
+fn a_split_on_disjoint_rosters_waits_for_an_operator() {
+    let (mut stage, [a, b, stale], new @ [x, y]) = Stage::with_spares();
+    stage.isolate(stale);
+    stage.edit(&new);
+    stage.set_roster(stale, 0, &[a, b, stale]);
+    stage.until_view_of(&new);
+    let sale = stage.send_until_stable(x);
+
+    // The operator forces the server that slept through the move, and misses those that run the group.
+    [a, b].into_iter().for_each(|server| stage.vanish(server));
+    new.into_iter().for_each(|server| stage.pause(server, true));
+    assert!(stage.force(0, &[a, b]));
+    new.into_iter().for_each(|server| stage.resume(server));
+    assert_eq!(stage.wait_despite_the_operator(5 * SECOND), ["epoch-justified"]);
+
+    stage.set_paths(&[stale], &new, Path::Open);
+    stage.set_roster(stale, 0, &[stale, x, y]);
+    stage.wait(30 * SECOND);
+    for server in [stale, x, y] {
+        assert_eq!(stage.status(server, 0).unwrap().needs, Some(Need::Choice));
+    }
+    assert!(stage.epochs() == 2 && !stage.force(0, &[a, b]));
+
+    stage.set_roster(stale, 0, &new);
+    stage.restart(stale, Disk::Empty);
+    stage.until(|stage| stage.epochs() == 3);
+    stage.until_view_of(&new);
+    assert!(stage.has(y, sale));
+}
+
+/// This is the case that the promises leave out, and the simulator must recognise it as that.
+#[test]
+fn a_sleeper_and_two_wiped_servers_make_a_second_primary_only_if_no_file_names_the_new_roster() {
+    for is_named in [true, false] {
+        let (mut stage, old @ [a, b, sleeper], new) = Stage::with_spares::<3, 3>();
+        stage.isolate(sleeper);
+        stage.edit(&new);
+        stage.until_view_of(&new);
+        [a, b].into_iter().for_each(|server| stage.crash(server));
+        stage.set_paths(&old, &new, Path::Cut);
+        [a, b].into_iter().for_each(|server| stage.sever(sleeper, server));
+        stage.set_paths(&old, &old, Path::Open);
+        old.into_iter().for_each(|server| stage.set_roster(server, 0, &old));
+        stage.set_roster(a, 0, if is_named { &new } else { &old });
+        [a, b].into_iter().for_each(|server| stage.start(server, Disk::Empty));
+
+        let broken = stage.wait_despite_the_operator(10 * SECOND);
+        assert_eq!(broken.is_empty(), is_named, "{broken:?}");
+        assert_eq!(stage.epochs_founded_in_ignorance().count(), usize::from(!is_named));
+    }
+}
