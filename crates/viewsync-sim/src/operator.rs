@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use viewsync_proto::{
-    Answers, Cause, Configuration, Delivery, GroupStatus, Need, Obstacle, Phase, Why,
+    Answers, Cause, Configuration, Delivery, GroupStatus, Need, Order, Phase, Why,
 };
 
 use crate::agenda::{Micros, SECOND};
@@ -147,8 +147,7 @@ impl Operator {
     /// It gives no order that would be false. Those servers must be dead, and no paused server, which
     /// `status` cannot see, may be running the group or be about to.
     pub fn order(&mut self, world: &mut World) -> Option<Vec<usize>> {
-        let obstacle = world.judge(self.group, None).err();
-        let gone = obstacle.map_or(Vec::new(), |it| silent(world, &it));
+        let gone = self.silent(world);
         let paused: Vec<_> = world.servers().filter(|it| !world.is_running(*it)).collect();
         let is_at_work = |server| {
             world.holds_order(server, self.group)
@@ -162,6 +161,13 @@ impl Operator {
         (is_started || world.force(self.group, &gone)).then_some(gone)
     }
 
+    /// The servers that `force` would have to be told are gone.
+    fn silent(&self, world: &mut World) -> Vec<usize> {
+        let obstacle = world.judge(self.group, Some(&Order::Force { gone: [].into() })).err();
+        let waits = obstacle.into_iter().flat_map(|it| it.waiting_for);
+        waits.filter(|it| it.why == Why::Silent).map(|it| world.server_named(&it.server)).collect()
+    }
+
     fn statuses(&self, world: &mut World) -> Vec<(usize, GroupStatus)> {
         let running: Vec<_> = world.servers().filter(|it| world.is_running(*it)).collect();
         running.into_iter().filter_map(|it| Some((it, world.status(it, self.group)?))).collect()
@@ -172,19 +178,24 @@ impl Operator {
         self.discard_old_history(world);
         let statuses = self.statuses(world);
         self.lend_files(world, &statuses);
-        if self.ordered_at.is_some_and(|at| world.now() - at < SECOND / 2) {
-            return;
+        if self.ordered_at.is_none_or(|at| world.now() - at >= SECOND / 2)
+            && self.is_asked_for_an_order(world, &statuses)
+            && self.silent(world).iter().all(|it| self.given_up.contains(it))
+        {
+            self.order(world);
         }
+    }
+
+    fn is_asked_for_an_order(&self, world: &mut World, statuses: &[(usize, GroupStatus)]) -> bool {
         let survey = world.survey(self.group);
         let answers = Answers::gather(&survey);
         let Err(obstacle) = answers.judge(None) else {
-            // The operator hears from retired servers that the others may never ask.
-            if statuses.iter().any(|(_, it)| it.needs == Some(Need::Force)) {
-                self.order(world);
-            }
-            return;
+            // The operator hears from retired servers, which the others may have no reason to ask.
+            return statuses
+                .iter()
+                .any(|(_, it)| matches!(it.needs, Some(Need::Init | Need::Force)));
         };
-        let is_asked = match obstacle.cause {
+        match obstacle.cause {
             Cause::Running | Cause::TwoHistories | Cause::HasRun => false,
             Cause::NotStarted | Cause::StateOffRoster => true,
             Cause::Absent => obstacle.waiting_for.iter().any(|it| it.why != Why::NotJoined),
@@ -192,9 +203,6 @@ impl Operator {
             Cause::FewNotes => answers
                 .newest_note()
                 .is_none_or(|it| world.is_mostly_forgotten(self.group, &it.configuration.roster)),
-        };
-        if is_asked && silent(world, &obstacle).iter().all(|it| self.given_up.contains(it)) {
-            self.order(world);
         }
     }
 
@@ -203,7 +211,10 @@ impl Operator {
     pub fn discard_old_history(&self, world: &mut World) {
         let statuses = self.statuses(world);
         let Some(live) = world.newest_decided(self.group).map(|view| view.identity) else { return };
-        let must_choose = statuses.iter().any(|(_, it)| it.needs == Some(Need::Choice));
+        let must_choose = statuses.iter().any(|(_, it)| {
+            it.needs == Some(Need::Choice)
+                || it.waiting_for.iter().any(|it| it.why == Why::Diverged)
+        });
         for (server, status) in statuses.iter().filter(|_| must_choose) {
             if status.state_as_of.is_some() && status.identity != Some(live) {
                 world.abandon(*server, self.group);
@@ -221,11 +232,10 @@ impl Operator {
             let name = &world.names(&[server])[0];
             let has_loan = world.file(server, self.group) != Some(&self.plan);
             let is_awaited = statuses.iter().any(|(_, status)| {
-                let mut waits = status.move_waits_for.iter().filter(|it| it.why == Why::NotJoined);
-                let is_unadmitted = status.needs == Some(Need::Admission);
-                waits.any(|wait| wait.server == *name)
-                    || is_unadmitted
-                        && (has_loan || status.waiting_for.iter().any(|it| it.server == *name))
+                status
+                    .move_waits_for
+                    .iter()
+                    .any(|it| it.why == Why::NotJoined && it.server == *name)
             });
             let is_out = has_loan || world.app(server, self.group).is_none();
             let is_done = members.len() > 1 || members.iter().any(|(it, _)| *it == server);
@@ -241,9 +251,4 @@ impl Operator {
 
 fn is_member(status: &GroupStatus) -> bool {
     matches!(status.phase, Phase::Primary | Phase::Flushing)
-}
-
-fn silent(world: &World, obstacle: &Obstacle) -> Vec<usize> {
-    let waits = obstacle.waiting_for.iter().filter(|it| it.why == Why::Silent);
-    waits.map(|wait| world.server_named(&wait.server)).collect()
 }
