@@ -16,6 +16,8 @@ pub(crate) struct Oracle {
     pub newest_decided: Option<View>,
     /// Every epoch that any protocol has installed a view of, in the order of founding.
     pub founded: Vec<Epoch>,
+    /// Those whose founders held an operator's order.
+    pub ordered: Vec<Epoch>,
     pub has_seen_wrong_clock: bool,
     /// Epochs whose participants no longer named all of the roster that had run last.
     pub founded_in_ignorance: Vec<Epoch>,
@@ -80,6 +82,7 @@ impl Oracle {
             starts_by_itself,
             newest_decided: None,
             founded: Vec::new(),
+            ordered: Vec::new(),
             has_seen_wrong_clock: false,
             founded_in_ignorance: Vec::new(),
             agreed_before: BTreeMap::new(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use viewsync_proto::{Delivery, View};
+use viewsync_proto::{Delivery, View, ViewId};
 
 use super::record::{Oracle, Stay, StayId, ViewRecord};
 use crate::state::State;
@@ -13,6 +13,7 @@ impl Oracle {
     pub fn decided(&mut self, view: View) -> Checked {
         let stray = view.members.iter().find(|member| !view.configuration.lists(&member.server));
         require!(stray.is_none(), "on-roster", "{stray:?} is in {} and not on its roster", view.id);
+        self.check_lone_step(&view)?;
         let follows = |newest: &View| newest.id.epoch == view.id.epoch && newest.id < view.id;
         if self.is_of_a_new_epoch(&view) || self.newest_decided.as_ref().is_some_and(follows) {
             self.newest_decided = Some(view.clone());
@@ -20,6 +21,20 @@ impl Oracle {
         self.founded.extend(self.is_of_a_new_epoch(&view).then_some(view.id.epoch));
         let first = self.decided.entry(view.id).or_insert_with(|| view.clone());
         require!(*first == view, "single-successor", "both {first:?} and {view:?} were decided");
+        Ok(())
+    }
+
+    /// A founder is alone in its view until others join. Its file alone must change nothing meanwhile,
+    /// unless it is the whole roster or an operator has said so.
+    fn check_lone_step(&self, view: &View) -> Checked {
+        let before = self.decided.get(&ViewId { number: view.id.number - 1, ..view.id });
+        let is_lone_step = before.is_some_and(|it| {
+            it.members.len() == 1
+                && it.configuration.roster.len() > 1
+                && it.configuration != view.configuration
+        });
+        let is_allowed = !is_lone_step || self.ordered.contains(&view.id.epoch);
+        require!(is_allowed, "one-file", "one server's file has changed the roster in {}", view.id);
         Ok(())
     }
 
