@@ -168,9 +168,9 @@ spec:
 ---
 # Starts the groups, once. Applying this file again does nothing while the finished Job is there, so
 # keep it: give it no ttlSecondsAfterFinished, do not make it a hook that runs at each release, and
-# leave its image alone, since a Job's template cannot be changed. If it is made again, it leaves
-# alone any group that a pod remembers. But if every volume has been lost too, it starts the groups
-# empty, as if they were new. For a group that is added later:
+# leave its image alone, since a Job's template cannot be changed. If it is made again, it starts
+# nothing once any pod remembers a group. But if every volume has been lost too, it starts the groups
+# empty, as if they were new. For a group that is added later, or that the Job's log says was not started:
 #
 #   kubectl exec seats-0 -c viewsync -- viewsync init GROUP
 apiVersion: batch/v1
@@ -195,7 +195,7 @@ spec:
       containers:
         - name: init
           image: viewsync:0.1.0
-          # It waits for names to resolve, and for the application to join in a majority of the pods.
+          # It waits for names to resolve, and for the application to join in every pod.
           args: [init, --wait=600]
           env:
             - { name: VIEWSYNC_FLEET, value: /etc/viewsync/fleet/fleet.toml }

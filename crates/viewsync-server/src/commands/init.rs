@@ -155,6 +155,9 @@ fn examine(group: &Name, fleet: &Fleet, survey: &Survey, order: &Order) -> Findi
     if !survey.primaries(group).is_empty() {
         return Finding::Running;
     }
+    if let Some(server) = order.excused().iter().find(|it| survey.status(it, group).is_some()) {
+        return Finding::Refused(format!("{server} is not absent: it has joined the group"));
+    }
     let plan = match survey.judge(group, fleet, Some(order)) {
         Ok(plan) => plan,
         Err(obstacle) if obstacle.cause == Cause::Absent => {
@@ -168,9 +171,6 @@ fn examine(group: &Name, fleet: &Fleet, survey: &Survey, order: &Order) -> Findi
             return if is_forming { Finding::NotYet(why) } else { Finding::Refused(why) };
         }
     };
-    if let Some(server) = order.excused().iter().find(|it| survey.status(it, group).is_some()) {
-        return Finding::Refused(format!("{server} is not absent: it has joined the group"));
-    }
     // The servers' applications may add to the `app` table, so that is left for them to compare.
     let ours = fleet.configuration(group).expect("only the file's groups are examined");
     let ours = Configuration { app: plan.configuration.app.clone(), ..ours };

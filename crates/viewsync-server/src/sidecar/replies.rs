@@ -38,9 +38,9 @@ pub fn event(event: Event<'_>, wanted: impl FnOnce(SnapshotWriter) -> u64) -> (V
     (value, 0)
 }
 
-/// A member's last event. It says if another `JOIN` would be refused.
-pub fn left(is_on_roster: bool) -> Value {
-    if is_on_roster { tagged("left", []) } else { tagged("left", [Value::bulk("off-roster")]) }
+/// A member's last event.
+pub fn left(was_taken_off: bool) -> Value {
+    tagged("left", was_taken_off.then(|| Value::bulk("off-roster")))
 }
 
 /// The event that tells what became of a `SUBMIT`.

@@ -30,7 +30,6 @@ pub struct Stream {
     submitted: mpsc::UnboundedSender<Outcomes>,
     tickets: Arc<Semaphore>,
     last_ticket: u64,
-    leaving: bool,
 }
 
 /// What a read in progress shares with the commands that start meanwhile.
@@ -48,6 +47,8 @@ struct Ledger {
     unacknowledged: VecDeque<(u64, Mark)>,
     /// Whether `left`, the last event, is among them.
     finished: bool,
+    /// Whether the client has sent `LEAVE`.
+    leaving: bool,
 }
 
 struct Source {
@@ -77,12 +78,11 @@ impl Stream {
             submitted: sender,
             tickets: Arc::new(Semaphore::new(MAX_TICKETS)),
             last_ticket: 0,
-            leaving: false,
         }
     }
 
     pub fn is_leaving(&self) -> bool {
-        self.leaving
+        self.shared.ledger.lock().unwrap().leaving
     }
 
     pub fn is_finished(&self) -> bool {
@@ -90,7 +90,7 @@ impl Stream {
     }
 
     pub fn leave(&mut self) {
-        if !std::mem::replace(&mut self.leaving, true) {
+        if !std::mem::replace(&mut self.shared.ledger.lock().unwrap().leaving, true) {
             let group = self.shared.membership.group.clone();
             tokio::spawn(async move { group.leave().await });
         }
@@ -187,9 +187,7 @@ impl Shared {
                 outcomes.extend(std::iter::from_fn(|| submitted.try_recv().ok()));
                 let event = match outcomes.next().await {
                     Some(outcome) => outcome,
-                    None if self.finish() => {
-                        replies::left(self.seats.exists(self.membership.group.name()))
-                    }
+                    None if self.finish() => replies::left(self.was_taken_off()),
                     None => return None,
                 };
                 break ((event, 0), None);
@@ -213,6 +211,14 @@ impl Shared {
         ledger.position += 1;
         ledger.unacknowledged.extend(mark.map(|mark| (ledger.position, mark)));
         Some(event)
+    }
+
+    /// Goes by why the events have ended, since the server may be back on the roster by the time that
+    /// its client reads of it. A client that is told only `left` does not join again.
+    fn was_taken_off(&self) -> bool {
+        let is_leaving = self.ledger.lock().unwrap().leaving;
+        !is_leaving && !self.seats.server.is_shutting_down()
+            || !self.seats.exists(self.membership.group.name())
     }
 
     /// True the first time only.

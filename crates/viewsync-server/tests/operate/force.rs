@@ -1,3 +1,5 @@
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::process::Signal;
@@ -18,12 +20,14 @@ fn force_forms_a_group_anew_only_when_told_the_truth_and_confirmed() {
     cluster.kill_together("cde");
     cluster.wait_for("g", |g| !g.has_primary);
     cluster.run("force g --gone b,c,d,e --yes").expect(1, &["b is not gone"]);
-    cluster.run("force g --gone c,d --yes").expect(1, &["e is unreachable"]);
+    cluster.run("force g --gone c,d --yes").expect(1, &["It waits for e."]);
     cluster.run("force g --gone c,d,e,z --yes").expect(1, &["z is not one of"]);
-    cluster.run_typing("force g --gone c,d,e", "y\n").expect(1, &["may be lost", "not confirmed"]);
+    cluster
+        .run_typing("force g --gone c,d,e", "y\n")
+        .expect(1, &["only c, d, e had is lost", "not confirmed"]);
     cluster.run("status").expect(3, &["g no_primary"]);
 
-    let phrases = ["anew from a, b, without c, d, e", "told that data may have been lost"];
+    let phrases = ["Without: c, which is named by a, b", "has a primary; applications are told"];
     cluster.run_typing(cluster.advised("g", "force g --gone c,d,e"), "g\n").expect(0, &phrases);
     let view = cluster.wait_for("g", |g| g.has_primary && members(g) == "ab").view.unwrap();
     assert_eq!(view.origin, Origin::MayHaveLost);
@@ -42,10 +46,10 @@ fn force_must_account_for_the_agreed_roster_and_for_the_operators_file() {
     cluster.kill_together("bc");
     cluster.write_fleet("ad", &[TOLD_TO_START, NO_EVICTION, &channel("g", "ad")]);
     let force = cluster.advised("g", "force g --gone b,c,d");
-    cluster.run("force g --gone d --yes").expect(1, &["b is unreachable"]);
-    cluster.run("force g --gone b,c --yes").expect(1, &["d is unreachable"]);
+    cluster.run("force g --gone d --yes").expect(1, &["It waits for b, c."]);
+    cluster.run("force g --gone b,c --yes").expect(1, &["It waits for d."]);
     cluster.run("status --fleet ./fleet.toml").expect(3, &["--gone b,c,d --fleet ./fleet.toml"]);
-    cluster.run_typing(force, "g\n").expect(0, &["remembers is a, b, c", "has a primary"]);
+    cluster.run_typing(force, "g\n").expect(0, &["Roster: a, b, c", "has a primary"]);
 
     cluster.start('d');
     cluster.run("reload").expect(0, &["will add d; take off b, c"]);
@@ -97,8 +101,61 @@ fn a_hung_application_does_not_block_force() {
 
     cluster.kill_together("abc");
     let force = cluster.advised("g", "force g --gone a,b,c");
-    cluster.run_typing(force, "g\n").expect(0, &["anew from d, e", "has a primary"]);
+    cluster.run_typing(force, "g\n").expect(0, &["Founder: d", "has a primary"]);
     apps[4].hung.store(false, Relaxed);
     cluster.wait_for("g", |g| members(g) == "de");
     assert_eq!(apps[4].counts.lock().unwrap()["a"], 2);
+}
+
+#[test]
+fn one_force_makes_one_primary_when_the_survivors_have_different_files() {
+    let mut cluster = Cluster::new("abcde", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    "abc".chars().for_each(|server| cluster.copy_fleet_to(server));
+    cluster.start_all("abc");
+    cluster.run("init").expect(0, &["started g"]);
+    cluster.wait_until_whole();
+    cluster.kill_together("bc");
+    cluster.write_fleet("abcde", &[TOLD_TO_START, NO_EVICTION, &channel("g", "cde")]);
+    cluster.start_all("bde");
+
+    let force = cluster.advised("g", "force g --gone c");
+    let plan = ["Roster: a, b, c Founder: a", "keeps the state at a", "named by a, b, d, e"];
+    cluster.run_typing(force, "g\n").expect(0, &plan);
+    cluster.wait_for("g", |g| members(g) == "ab");
+    assert_eq!(cluster.send('a', "g"), "STABLE");
+    assert!("de".chars().all(|server| cluster.send(server, "g").contains("REFUSED")));
+}
+
+#[test]
+fn force_says_when_nothing_will_be_lost() {
+    let mut cluster = Cluster::formed("abc", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    cluster.stop('c', Signal::KILL);
+    cluster.wait_for("g", |g| members(g) == "ab");
+    assert_eq!(cluster.send('a', "g"), "STABLE");
+    cluster.stop('b', Signal::KILL);
+    cluster.start('c');
+
+    let force = cluster.advised("g", "force g --gone b");
+    cluster.run("status").expect(3, &["Risk: Nothing is lost"]);
+    cluster.run_typing(force, "g\n").expect(0, &["Nothing is lost", "nothing was lost"]);
+    let view = cluster.wait_for("g", |g| members(g) == "ac").view.unwrap();
+    assert_eq!(view.origin, Origin::NothingLost);
+}
+
+#[test]
+fn force_does_nothing_if_a_server_restarts_while_the_operator_thinks() {
+    let mut cluster = Cluster::formed("abcd", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abcd")]);
+    cluster.kill_together("cd");
+    let mut force = cluster.command(cluster.advised("g", "force g --gone c,d"));
+    force.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut force = force.spawn().unwrap();
+    let mut lines = BufReader::new(force.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("two primaries")));
+
+    cluster.stop('b', Signal::KILL);
+    cluster.start('b');
+    force.stdin.take().unwrap().write_all(b"g\n").unwrap();
+    let errors = String::from_utf8(force.wait_with_output().unwrap().stderr).unwrap();
+    assert!(errors.contains("a server has changed since the plan was made"), "{errors}");
+    assert!(!cluster.wait_for("g", |_| true).has_primary);
 }

@@ -36,6 +36,10 @@ pub struct Shared {
     pub finished: AtomicBool,
     /// While this is set, it acknowledges nothing more.
     pub hung: AtomicBool,
+    /// It reads one event at a time, and hangs after `excluded`.
+    pub pauses_before_leaving: AtomicBool,
+    /// Whether it has read `left off-roster`, after which a client should try to join again.
+    pub was_taken_off: AtomicBool,
 }
 
 /// Sends are numbered from 1. Those after `stable + unanswered` were refused or never made.
@@ -69,7 +73,9 @@ fn replicate(mut sidecar: Connection, group: &str, shared: &Shared) -> redis::Re
     cmd("JOIN").arg(group).exec(&mut sidecar)?;
     loop {
         eventually("the application wakes", || (!shared.hung.load(Relaxed)).then_some(()));
-        for event in cmd("NEXT").arg(group).query::<Vec<Vec<Value>>>(&mut sidecar)? {
+        let pauses = shared.pauses_before_leaving.load(Relaxed);
+        let batch: &[&str] = if pauses { &["COUNT", "1"] } else { &[] };
+        for event in cmd("NEXT").arg(group).arg(batch).query::<Vec<Vec<Value>>>(&mut sidecar)? {
             let mut counts = shared.counts.lock().unwrap();
             match &*text(&event[0]) {
                 "reset" => counts.clear(),
@@ -89,8 +95,12 @@ fn replicate(mut sidecar: Connection, group: &str, shared: &Shared) -> redis::Re
                     assert_eq!(number, count.to_string(), "from {sender} in {group}");
                 }
                 "view" => shared.in_view.store(true, Relaxed),
+                "excluded" if pauses => shared.hung.store(true, Relaxed),
                 "excluded" | "minority" => assert!(shared.server_is_leaving.load(Relaxed)),
-                "left" => return Ok(()),
+                "left" => {
+                    shared.was_taken_off.store(event.len() > 1, Relaxed);
+                    return Ok(());
+                }
                 _ => {}
             }
         }

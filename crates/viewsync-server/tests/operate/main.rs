@@ -6,6 +6,7 @@ mod cluster;
 mod dev;
 mod force;
 mod init;
+mod leftovers;
 mod load;
 mod moves;
 mod port;

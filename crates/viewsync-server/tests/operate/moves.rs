@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use viewsync::{Delivery, ServerStatus};
+use viewsync::{Delivery, Phase, ServerStatus};
+use viewsync_ops::{Role, ServerInGroup};
 
 use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, group, members};
 use crate::load::{App, Sent, listener, wait_for_progress};
@@ -176,4 +177,30 @@ fn a_server_that_restarts_with_a_file_that_has_dropped_it_still_takes_part_until
     assert_eq!(cluster.get('c', "/readyz"), Some((503, "g: not_joined\n".into())));
     let _leaving = listener(&cluster, 'c', "g");
     cluster.wait_for("g", |g| g.has_primary && g.roster.concat() == "ab");
+}
+
+#[test]
+fn a_client_that_hears_late_of_a_move_that_was_undone_is_still_told_to_join_again() {
+    let mut cluster = Cluster::new("abc", &[NO_EVICTION, &group("g", "abc")]);
+    cluster.start_all("abc");
+    let apps = ['a', 'b', 'c'].map(|server| listener(&cluster, server, "g"));
+    // The client at c reads `excluded`, and gets no further until the edit has been undone.
+    apps[2].pauses_before_leaving.store(true, Relaxed);
+    eventually("all are in", || apps.iter().all(|it| it.in_view.load(Relaxed)).then_some(()));
+    assert_eq!(
+        redis::cmd("SEND").arg("g").arg("a 1").query(&mut cluster.client('a')),
+        Ok("STABLE".to_owned())
+    );
+    cluster.write_fleet("abc", &[NO_EVICTION, &group("g", "ab")]);
+    cluster.run("reload").expect(0, &["will take off c"]);
+    let has_left = |it: &ServerInGroup| &*it.server == "c" && it.role == Role::Joined(Phase::Left);
+    cluster.wait_for("g", |g| g.servers.iter().any(has_left));
+    cluster.write_fleet("abc", &[NO_EVICTION, &group("g", "abc")]);
+    cluster.run("reload --no-wait").expect(0, &[]);
+
+    apps[2].hung.store(false, Relaxed);
+    eventually("c's client is told why", || apps[2].was_taken_off.load(Relaxed).then_some(()));
+    let _again = listener(&cluster, 'c', "g");
+    cluster.run("reload").expect(0, &[]);
+    assert_eq!(members(&cluster.wait_for("g", |_| true)), "abc");
 }

@@ -183,3 +183,21 @@ fn certificates_and_the_token_are_replaced_without_a_view_change() {
     assert_eq!(expiry(&old_token), None);
     assert_eq!(view(), before);
 }
+
+#[test]
+fn reload_succeeds_only_once_the_new_roster_is_on_every_members_disk() {
+    let cluster = Cluster::formed("abcd", &[NO_EVICTION, &channel("g", "abcd")]);
+    fs::rename(cluster.path("data-b"), cluster.path("disk")).unwrap();
+    fs::write(cluster.path("data-b"), "a file where the directory should be").unwrap();
+    cluster.write_fleet("abcd", &[NO_EVICTION, &channel("g", "abc")]);
+    for _ in 0..2 {
+        cluster.run("reload").expect(3, &["g: its note cannot be written to disk at b"]);
+    }
+    assert_eq!(members(&cluster.wait_for("g", |_| true)), "abc");
+
+    fs::remove_file(cluster.path("data-b")).unwrap();
+    fs::rename(cluster.path("disk"), cluster.path("data-b")).unwrap();
+    eventually("reload succeeds", || (cluster.run("reload").code == 0).then_some(()));
+    let note = fs::read_to_string(cluster.path("data-b/g.note")).unwrap();
+    assert!(note.contains(r#""roster":["a","b","c"]"#), "{note}");
+}

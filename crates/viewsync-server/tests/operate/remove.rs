@@ -40,7 +40,7 @@ fn a_group_that_the_file_omits_keeps_running_until_it_is_removed() {
     }
 
     cluster.write_fleet("abc", &[TOLD_TO_START, NO_EVICTION, &g, &h]);
-    cluster.run("reload").expect(3, &["h: it has not been started with `viewsync init`"]);
-    cluster.run("init").expect(0, &["started h"]);
+    cluster.run("reload").expect(0, &["If it is new, name it to `viewsync init`"]);
+    cluster.run("init h").expect(0, &["started h"]);
     assert_eq!(cluster.wait_for("h", |_| true).view.unwrap().origin, Origin::FirstStart);
 }

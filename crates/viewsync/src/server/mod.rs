@@ -11,7 +11,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use viewsync_proto::{FirstStart, GroupConfig, GroupStatus, Name, Note, PeerStatus, SavedNote};
+use viewsync_proto::{
+    FirstStart, GroupConfig, GroupStatus, Name, Note, PeerStatus, Phase, SavedNote,
+};
 
 use crate::answer::Answer;
 use crate::app_state::AppState;
@@ -174,7 +176,14 @@ impl Server {
             self.0.hold.lock().map_or_else(Default::default, |mut state| {
                 let now = self.0.hold.now();
                 let unwritten: BTreeSet<Name> = state.notes_to_write().collect();
-                (state.node.status(now), state.node.peers(now), state.app_states(), unwritten)
+                let mut groups = state.node.status(now);
+                // The node counts a view as taken once we have taken it, though we may be holding it.
+                for status in groups.iter_mut().filter(|it| it.phase == Phase::Primary) {
+                    if state.held_back().any(|group| *group == status.group) {
+                        status.phase = Phase::Learning;
+                    }
+                }
+                (groups, state.node.peers(now), state.app_states(), unwritten)
             });
         for peer in peers.iter_mut().filter(|peer| !peer.connected) {
             peer.problem = self.0.network.problems.of(&peer.server).or(peer.problem.take());
@@ -207,6 +216,12 @@ impl Server {
             state.close(self.0.hold.now());
         }
         self.0.stopped.clone().await;
+    }
+
+    /// Whether [`Server::shutdown`] has been called. If a group's events end although it has not, and
+    /// the application has not left, then the server was taken off the roster. It may be back on it already.
+    pub fn is_shutting_down(&self) -> bool {
+        self.0.hold.lock().is_none_or(|state| state.is_closing())
     }
 }
 

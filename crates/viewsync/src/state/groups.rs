@@ -106,6 +106,16 @@ impl State {
         self.groups.values().filter(|slot| slot.note_writes > 0).map(|slot| slot.name.clone())
     }
 
+    /// The groups whose applications cannot send yet, because their first view waits for its note.
+    pub fn held_back(&self) -> impl Iterator<Item = &Name> {
+        let held = self.groups.values().filter(|slot| slot.held_view.is_some() && !slot.in_view);
+        held.map(|slot| &slot.name)
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.closing
+    }
+
     /// By group, for the applications that have something to report.
     pub fn app_states(&self) -> BTreeMap<Name, AppState> {
         let reporting = self.groups.values().filter(|slot| slot.app_state != AppState::Serving);

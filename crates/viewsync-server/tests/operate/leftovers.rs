@@ -1,0 +1,101 @@
+//! Old files, old notes and old states: what they hold up, and what `status` says will end that.
+
+use rustix::process::Signal;
+
+use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, members};
+
+fn write_roster(cluster: &Cluster, roster: &str) {
+    cluster.write_fleet("abcdef", &[TOLD_TO_START, NO_EVICTION, &channel("g", roster)]);
+}
+
+/// The group starts on a, b and c, and moves to a, b and d. Server c never gets the new file, so it
+/// keeps its state. Then the others lose their disks.
+fn only_a_retired_server_has_state() -> Cluster {
+    let mut cluster = Cluster::new("abcdef", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    cluster.copy_fleet_to('c');
+    cluster.start_all("abcdef");
+    cluster.run("init").expect(0, &["started g"]);
+    cluster.wait_until_whole();
+    write_roster(&cluster, "abd");
+    cluster.run("reload a b d").expect(0, &[]);
+    eventually("c knows", || cluster.send('c', "g").contains("not-member").then_some(()));
+    cluster.kill_together("abd");
+    "abd".chars().for_each(|server| cluster.wipe(server));
+    cluster
+}
+
+#[test]
+fn status_and_force_say_that_a_state_off_the_roster_is_given_up() {
+    let mut cluster = only_a_retired_server_has_state();
+    cluster.start_all("abd");
+    let force = cluster.advised("g", "force g");
+    let loss = ["It starts empty", "The more advanced state at c is given up"];
+    cluster.run("status").expect(3, &["c (holds_state)", loss[0], loss[1]]);
+    cluster.run_typing(force, "g\n").expect(0, &loss);
+    cluster.wait_for("g", |g| members(g) == "abd");
+}
+
+#[test]
+fn a_retired_server_with_the_state_of_an_earlier_life_is_no_second_primary() {
+    let mut cluster = only_a_retired_server_has_state();
+    cluster.signal('c', Signal::STOP);
+    cluster.start_all("abd");
+    cluster.run_typing(cluster.advised("g", "force g"), "g\n").expect(0, &["starts empty"]);
+    cluster.signal('c', Signal::CONT);
+
+    cluster.wait_for("g", |g| members(g) == "abd" && g.remedy.is_some());
+    cluster.run("status").expect(0, &["g ok", "The state at c is from an earlier group"]);
+    assert_eq!(cluster.send('a', "g"), "STABLE");
+    cluster.kill_together("c");
+    cluster.start('c');
+    assert!(cluster.wait_for("g", |g| g.has_primary).remedy.is_none());
+}
+
+#[test]
+fn a_stale_file_that_names_a_dead_server_is_named_and_correcting_it_ends_the_wait() {
+    let mut cluster = Cluster::new("abcdef", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    cluster.start_all("abc");
+    cluster.run("init").expect(0, &["started g"]);
+    cluster.wait_until_whole();
+    cluster.kill_together("abc");
+    write_roster(&cluster, "abcf");
+    cluster.copy_fleet_to('c');
+    write_roster(&cluster, "abc");
+    cluster.start_all("cab");
+
+    cluster.advised("g", "force g --gone f");
+    cluster.run("status").expect(3, &["It waits for f.", "The file at c has another roster"]);
+    cluster.copy_fleet_to('c');
+    cluster.run("reload c --no-wait").expect(0, &[]);
+    cluster.wait_for("g", |g| members(g) == "abc");
+}
+
+#[test]
+fn the_note_of_an_earlier_life_is_older_than_the_living_groups() {
+    let mut cluster =
+        Cluster::formed("abcdef", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    cluster.kill_together("abc");
+    "ab".chars().for_each(|server| cluster.wipe(server));
+    write_roster(&cluster, "def");
+    cluster.start_all("ab");
+    cluster.run("reload --no-wait").expect(3, &["no answer from c"]);
+    cluster.run_typing(cluster.advised("g", "force g"), "g\n").expect(0, &["Roster: d, e, f"]);
+    cluster.wait_for("g", |g| members(g) == "def");
+
+    cluster.kill_together("def");
+    cluster.start_all("cd");
+    assert_eq!(cluster.wait_for("g", |_| true).agreed.unwrap().roster.concat(), "def");
+    let force = cluster.advised("g", "force g --gone e,f");
+    cluster.run_typing(force, "g\n").expect(0, &["Roster: d, e, f Founder: d"]);
+}
+
+#[test]
+fn a_running_server_that_has_lost_the_group_is_not_waited_for() {
+    let (g, h) = (channel("g", "abc"), channel("h", "abc"));
+    let mut cluster = Cluster::formed("abc", &[TOLD_TO_START, NO_EVICTION, &g, &h]);
+    cluster.kill_together("abc");
+    cluster.wipe('a');
+    cluster.write_fleet("abc", &[TOLD_TO_START, NO_EVICTION, &h]);
+    cluster.start_all("abc");
+    cluster.wait_for("g", |g| g.has_primary && members(g) == "bc");
+}
