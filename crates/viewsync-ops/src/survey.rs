@@ -104,12 +104,11 @@ impl Survey {
         if obstacle.waiting_for.is_empty() { verdict } else { Err(obstacle) }
     }
 
-    /// The servers that `force` would have to be told are gone.
-    pub fn missing(&self, group: &Name, fleet: &Fleet) -> BTreeSet<Name> {
+    /// The servers that `force` would have to be told are gone: the silent, and callers that are turned away.
+    pub fn missing(&self, group: &Name, fleet: &Fleet) -> Vec<Wait> {
         let verdict = self.judge(group, fleet, Some(&Order::Force { gone: BTreeSet::new() }));
         let waits = verdict.err().into_iter().flat_map(|obstacle| obstacle.waiting_for);
-        let missing = waits.filter(|wait| matches!(wait.why, Why::Silent | Why::TurnedAway));
-        missing.map(|wait| wait.server).collect()
+        waits.filter(|wait| matches!(wait.why, Why::Silent | Why::TurnedAway)).collect()
     }
 }
 

@@ -1,5 +1,7 @@
 //! What an operator can do for a group that is waiting, and what that risks.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use viewsync::{Cause, Fleet, GroupStatus, Name, Obstacle, Order, Wait, Why};
 
@@ -20,17 +22,24 @@ pub struct Remedy {
 }
 
 impl Remedy {
-    /// Offers `force` only if the rules would let it through, and takes the risk from its plan.
+    /// Offers `force` only if the rules would let it through, and takes the risk from its plan. A caller
+    /// that is being turned away is evidently not gone, so no command names one.
     pub(super) fn overcome(
         obstacle: &Obstacle,
         group: &Name,
         fleet: &Fleet,
         survey: &Survey,
     ) -> Remedy {
-        let gone = survey.missing(group, fleet);
+        let (mut obstacle, mut gone) = (obstacle.clone(), BTreeSet::new());
+        for wait in survey.missing(group, fleet) {
+            gone.extend((wait.why == Why::Silent).then(|| wait.server.clone()));
+            if !obstacle.waiting_for.contains(&wait) {
+                obstacle.waiting_for.push(wait);
+            }
+        }
         let names = gone.iter().map(|server| &**server).collect::<Vec<_>>().join(",");
         let forced = survey.judge(group, fleet, Some(&Order::Force { gone }));
-        let advice = explain_obstacle(obstacle);
+        let advice = explain_obstacle(&obstacle);
         let Ok(plan) = forced else { return Remedy { advice, command: None, risk: None } };
 
         let mut risk = explain_loss(&plan, &survey.participants(group));

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{anyhow, bail, ensure};
 use tokio::time::Instant;
-use viewsync::{Cause, Fleet, Name, Order, Origin, Plan};
+use viewsync::{Fleet, Name, Order, Origin, Plan, Why};
 use viewsync_ops::{GroupOverview, Overview, Survey, explain_obstacle, start_vetoes};
 
 use super::order::{SECOND_LOOK_AFTER, check_names, say_plan};
@@ -94,12 +94,8 @@ fn plan(
         bail!("{server} is not gone: it has just answered");
     }
     survey.judge(name, fleet, Some(order)).map_err(|obstacle| {
-        let mut missing = survey.missing(name, fleet);
-        missing.retain(|server| !order.excused().contains(server));
-        let hint = match obstacle.cause == Cause::Absent && !missing.is_empty() {
-            true => format!(" If {} will never be back, name them as gone.", few(missing, 8)),
-            false => String::new(),
-        };
+        let is_silent = obstacle.waiting_for.iter().any(|wait| wait.why == Why::Silent);
+        let hint = if is_silent { " Name any that will never be back with --gone." } else { "" };
         anyhow!("{name} cannot be forced. {}{hint}", explain_obstacle(&obstacle))
     })
 }

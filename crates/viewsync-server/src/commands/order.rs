@@ -22,7 +22,7 @@ pub fn check_names(
         let is_known = |group: &Name| {
             !survey.primaries(group).is_empty()
                 || survey.participants(group).iter().any(|it| it.names(server))
-                || survey.missing(group, fleet).contains(server)
+                || survey.missing(group, fleet).iter().any(|it| it.server == *server)
         };
         anyhow::ensure!(
             groups.iter().any(is_known),

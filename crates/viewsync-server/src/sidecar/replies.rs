@@ -40,7 +40,7 @@ pub fn event(event: Event<'_>, wanted: impl FnOnce(SnapshotWriter) -> u64) -> (V
 
 /// A member's last event.
 pub fn left(was_taken_off: bool) -> Value {
-    tagged("left", was_taken_off.then(|| Value::bulk("off-roster")))
+    if was_taken_off { tagged("left", [Value::bulk("off-roster")]) } else { tagged("left", []) }
 }
 
 /// The event that tells what became of a `SUBMIT`.
