@@ -48,7 +48,7 @@ fn sentence(why: Why) -> &'static str {
         }
         Why::OldNote => {
             "The note at {} is of an earlier roster, with servers that do not answer. If its owner \
-             is retired, stop it and empty its data directory."
+             is retired, stop it and delete the group's note from its data directory."
         }
         Why::Remembers => "It is remembered by {}.",
         Why::HoldsState => "That state is at {}. Copy out whatever you need from it first.",

@@ -20,6 +20,7 @@ fn status(phase: Phase, number: u64, members: &str, waits: &[(char, Why)]) -> Gr
     let view = json!({
         "id": id(number), "members": members, "origin": "first_start", "window_bytes": 1,
         "identity": 1, "configuration": configuration, "sole_survivor": false,
+        "app_settings_in_doubt": false,
     });
     GroupStatus {
         group: name("g"),

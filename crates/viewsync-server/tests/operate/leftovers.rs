@@ -99,3 +99,17 @@ fn a_running_server_that_has_lost_the_group_is_not_waited_for() {
     cluster.start_all("abc");
     cluster.wait_for("g", |g| g.has_primary && members(g) == "bc");
 }
+
+#[test]
+fn force_goes_by_the_files_if_the_whole_roster_of_the_newest_note_is_lost() {
+    let mut cluster =
+        Cluster::formed("abcdef", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    write_roster(&cluster, "ab");
+    cluster.run("reload").expect(0, &[]);
+    cluster.kill_together("ab");
+    write_roster(&cluster, "def");
+    cluster.run("reload --no-wait").expect(3, &["no answer from a, b"]);
+    let plan = ["Roster: d, e, f", "Without: a, which is named by c"];
+    cluster.run_typing(cluster.advised("g", "force g --gone a,b"), "g\n").expect(0, &plan);
+    cluster.wait_for("g", |g| members(g) == "def");
+}
