@@ -110,11 +110,11 @@ mod tests {
 
     impl Scene {
         fn new() -> Scene {
-            let mut rig = Rig::new(2, A);
+            let mut rig = Rig::new(2, B);
             rig.wait(10);
-            let decision = rig.proposal(&[1, 3], B);
-            let installer = Installer::for_survivor(rig.now, A, Repair::new(&decision), rig.now);
-            assert_eq!(installer.flush_began(), rig.now);
+            let decision = rig.proposal(&[3, 1], A);
+            let installer = Installer::for_survivor(rig.now, B, Repair::new(&decision), rig.now);
+            assert_eq!((installer.rank(), installer.flush_began()), (B, rig.now));
             let closed = ClosedView::new(rig.view.clone(), decision, rig.streams(&[]));
             Scene { rig, closed, app: App::new(&Settings::default()), installer }
         }
@@ -126,9 +126,9 @@ mod tests {
         }
 
         fn receive(&mut self, number: u64) {
-            let (cx, arrival) = (self.rig.cx(), Arrival::of(&[(B, number)], 8));
+            let (cx, arrival) = (self.rig.cx(), Arrival::of(&[(A, number)], 8));
             self.installer
-                .handle_repair(&cx, &mut self.closed, &name(B), arrival.pieces())
+                .handle_repair(&cx, &mut self.closed, &name(A), arrival.pieces())
                 .unwrap();
         }
 
