@@ -25,7 +25,7 @@ Mutants that do not compile are left out, and one that hangs the tests counts as
 | first unit tests | all of those, and `stream/` | the protocol's unit tests alone | 25 of 366 |
 | after a second round | the same | the same | 12 of 366 |
 
-One of the last twelve, `Installer::rank`, was then given an assertion. Of the 25 that survived at 20cf238, only the first line below is left. These eleven are harmless:
+One of the last twelve, `Installer::rank`, was then given an assertion. Of the 25 that survived at 20cf238, one is left, in the first line below; a few were in arithmetic that has moved to `timing.rs`, which was not mutated. These eleven are harmless:
 
 | where | mutants | why |
 | --- | --- | --- |
