@@ -22,10 +22,11 @@ Mutants that do not compile are left out, and one that hangs the tests counts as
 | code | mutants of | tests | survive |
 | --- | --- | --- | --- |
 | 20cf238 | a third of `flush/`, the installer and barriers | all of the protocol's and the simulator's | 25 of 78 |
-| first unit tests | all of those, and `stream/` | the protocol's unit tests alone | 25 of 366 |
-| after a second round | the same | the same | 12 of 366 |
+| with the new tests | all of those, and `stream/` | the protocol's unit tests alone | 12 of 366 |
 
-One of the last twelve, `Installer::rank`, was then given an assertion. Of the 25 that survived at 20cf238, one is left, in the first line below; a few were in arithmetic that has moved to `timing.rs`, which was not mutated. These eleven are harmless:
+A run between the two is not counted. A mistake was planted by hand in the checkout while cargo-mutants was still copying it, so some of that run's catches were false.
+
+One of the twelve, `Installer::rank`, was then given an assertion. Of the 25 that survived at 20cf238, one is left, in the first line below; a few were in arithmetic that has moved to `timing.rs`, which was not mutated. These eleven are harmless:
 
 | where | mutants | why |
 | --- | --- | --- |
