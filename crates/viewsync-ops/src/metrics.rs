@@ -97,6 +97,7 @@ const PER_GROUP: &[(&str, MetricType, &str, Reading)] = &[
     }),
     ("group_memory_bytes", Gauge, "Message and snapshot bytes held", |g| g.memory_bytes as f64),
     ("sends", Counter, "Sends taken in", |g| g.counters.sent as f64),
+    ("sends_committed", Counter, "Sends reported committed", |g| g.counters.committed as f64),
     ("sends_stable", Counter, "Sends reported stable", |g| g.counters.stable as f64),
     ("sends_refused", Counter, "Sends refused, at once or later", |g| g.counters.refused as f64),
     ("sends_in_doubt", Counter, "Sends reported in doubt", |g| g.counters.in_doubt as f64),

@@ -21,7 +21,8 @@ pub enum Event {
     },
     /// Messages of the current view, this member's own included.
     Messages(Messages),
-    /// Messages that were sent before this member joined, and are not in its snapshot.
+    /// Messages that were sent before this member joined, and are not in its snapshot. The founder
+    /// of a new epoch gets in this way what it had not been given of the last view.
     Replay(Messages),
     /// This member cannot reach a majority, and refuses sends.
     Minority,

@@ -121,8 +121,14 @@ impl Client {
             SendError::Refused(Refusal::NotMember) if !self.seats.exists(name) => no_group(name),
             error => replies::not_sent(error),
         })?;
+        let at_committed = message.committed;
         Ok(Reply::later(async move {
-            replies::outcome(if resolve { receipt.resolved().await } else { receipt.await })
+            match (at_committed, resolve) {
+                (false, false) => replies::outcome(receipt.await),
+                (false, true) => replies::outcome(receipt.resolved().await),
+                (true, false) => replies::commitment(receipt.committed().await),
+                (true, true) => replies::commitment(receipt.commit_resolved().await),
+            }
         }))
     }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use viewsync::{
     Event, MAX_MESSAGE_BYTES, Member, Origin, Outcome, Phase, Refusal, SendError, SnapshotWriter,
-    View,
+    Uncommitted, View,
 };
 use viewsync_resp::Value;
 
@@ -59,6 +59,15 @@ pub fn outcome(outcome: Outcome) -> Value {
         Outcome::Stable => Value::simple("STABLE"),
         Outcome::Refused(refusal) => refused(refusal),
         Outcome::InDoubt => Value::error("INDOUBT the message may or may not have been delivered"),
+    }
+}
+
+/// The reply to a `SEND` with `COMMITTED`.
+pub fn commitment(result: Result<(), Uncommitted>) -> Value {
+    match result {
+        Ok(()) => Value::simple("COMMITTED"),
+        Err(Uncommitted::Refused(refusal)) => refused(refusal),
+        Err(Uncommitted::InDoubt) => outcome(Outcome::InDoubt),
     }
 }
 

@@ -15,8 +15,18 @@ pub const COMMANDS: &[CommandSpec] = &[
     CommandSpec::new("next", -2, READING, "Acknowledges earlier events and waits for more"),
     CommandSpec::new("read", -2, READING, "Waits for events, acknowledging none"),
     CommandSpec::new("ack", 3, "group position", "Acknowledges events up to a position"),
-    CommandSpec::new("send", -3, "group payload [VIEW id] [RESOLVE]", "Sends, and waits to know"),
-    CommandSpec::new("submit", -3, "group payload [VIEW id]", "Sends; the outcome is an event"),
+    CommandSpec::new(
+        "send",
+        -3,
+        "group payload [VIEW id] [COMMITTED] [RESOLVE]",
+        "Sends, and waits to know",
+    ),
+    CommandSpec::new(
+        "submit",
+        -3,
+        "group payload [VIEW id] [COMMITTED]",
+        "Sends; the outcome is an event",
+    ),
     CommandSpec::new("barrier", 3, "group view", "Confirms that a view is still current"),
     CommandSpec::new("snapshot", -4, "group id PART bytes|END parts|ABORT", "Gives a snapshot"),
     CommandSpec::new(
@@ -46,6 +56,8 @@ pub enum Request {
 pub struct Message {
     pub payload: Bytes,
     pub view: Option<ViewId>,
+    /// Whether the client wants to hear when the message is committed.
+    pub committed: bool,
 }
 
 pub enum SnapshotStep {
@@ -146,10 +158,12 @@ impl Args {
 
     /// Also says whether `RESOLVE` was given.
     fn message(&mut self) -> Result<(Message, bool), Value> {
-        let (mut message, mut resolve) = (Message { payload: self.bytes()?, view: None }, false);
+        let mut message = Message { payload: self.bytes()?, view: None, committed: false };
+        let mut resolve = false;
         while let Some(option) = self.keyword() {
             match &option[..] {
                 b"view" => message.view = Some(self.view()?),
+                b"committed" => message.committed = true,
                 b"resolve" => resolve = true,
                 _ => return Err(syntax("unknown option (quote a payload that has spaces)")),
             }

@@ -20,7 +20,7 @@ use super::seat::{Claim, Membership, Seats};
 const MAX_UNACKNOWLEDGED: usize = 1 << 16;
 const MAX_TICKETS: usize = 1 << 14;
 
-/// The outcome events of one `SUBMIT`: one, or two if it is in doubt first.
+/// The events of one `SUBMIT`.
 type Outcomes = BoxStream<'static, Value>;
 
 /// Held by the connection that joined. Dropping it leaves the group.
@@ -117,7 +117,10 @@ impl Stream {
     }
 
     /// Never waits for room, which may be waiting for this very client to read its events.
-    pub fn submit(&mut self, Message { payload, view }: Message) -> Result<u64, SendError> {
+    pub fn submit(
+        &mut self,
+        Message { payload, view, committed }: Message,
+    ) -> Result<u64, SendError> {
         let place = self.tickets.clone().try_acquire_owned().or(Err(SendError::Full))?;
         let group = &self.shared.membership.group;
         let receipt = match view {
@@ -125,7 +128,14 @@ impl Stream {
             None => group.try_send(&payload),
         }?;
         self.last_ticket += 1;
-        let _ = self.submitted.send(outcomes(self.last_ticket, receipt, place));
+        let ticket = OpenTicket {
+            number: self.last_ticket,
+            receipt,
+            owes_committed: committed,
+            doubted: false,
+            _place: place,
+        };
+        let _ = self.submitted.send(ticket.events());
         Ok(self.last_ticket)
     }
 
@@ -221,15 +231,45 @@ impl Shared {
     }
 }
 
-fn outcomes(ticket: u64, receipt: Receipt, place: OwnedSemaphorePermit) -> Outcomes {
-    let both = stream::unfold(Some((receipt, place, false)), move |state| async move {
-        let (mut receipt, place, doubted) = state?;
-        let outcome = if doubted { receipt.resolved().await } else { (&mut receipt).await };
-        let last = doubted || outcome != Outcome::InDoubt;
-        let event = replies::outcome_event(ticket, outcome, last);
-        Some((event, (!last).then_some((receipt, place, true))))
-    });
-    both.boxed()
+/// A `SUBMIT` whose last event has not been read yet.
+struct OpenTicket {
+    number: u64,
+    receipt: Receipt,
+    /// The client has asked to hear that the send is committed, and has not heard yet.
+    owes_committed: bool,
+    doubted: bool,
+    _place: OwnedSemaphorePermit,
+}
+
+impl OpenTicket {
+    fn events(self) -> Outcomes {
+        stream::unfold(Some(self), |open| async { Some(open?.next_event().await) }).boxed()
+    }
+
+    /// Also gives the ticket back, unless that event is its last.
+    async fn next_event(mut self) -> (Value, Option<OpenTicket>) {
+        let receipt = &mut self.receipt;
+        if self.owes_committed {
+            let _ = match self.doubted {
+                true => receipt.commit_resolved().await,
+                false => receipt.committed().await,
+            };
+        }
+        // The outcome is read first, so that `stable` can never overtake `committed`.
+        let known = receipt.peek();
+        if self.owes_committed && receipt.is_committed() {
+            self.owes_committed = false;
+            return (replies::tagged("committed", [replies::number(self.number)]), Some(self));
+        }
+        let outcome = match known {
+            _ if self.doubted => receipt.resolved().await,
+            Some(outcome) => outcome,
+            None => receipt.await,
+        };
+        let last = self.doubted || outcome != Outcome::InDoubt;
+        self.doubted = true;
+        (replies::outcome_event(self.number, outcome, last), (!last).then_some(self))
+    }
 }
 
 pub fn not_joined() -> Value {

@@ -65,6 +65,50 @@ fn a_send_is_stable_only_once_every_client_has_acknowledged_it() {
 }
 
 #[test]
+fn a_send_is_committed_while_a_client_has_yet_to_acknowledge_it() {
+    let cluster = Cluster::start(3, NO_EVICTION);
+    let [a, b, c] = three(&cluster);
+    let view = b.view_of(3);
+    assert_eq!(cluster.connect(0).call("SEND g warm"), STABLE);
+    let (mut a, c) = (a.stop(), c.stop());
+    for options in ["COMMITTED", &format!("resolve committed view {view}")] {
+        let reply = cluster.connect(1).call(&format!("SEND g sent {options}"));
+        assert_eq!(reply, Value::simple("COMMITTED"));
+    }
+    assert_eq!(a.call("SUBMIT g submitted COMMITTED"), Value::Integer(1));
+    let events = a.read_until("g", "committed");
+    assert_eq!(events.last().unwrap(), &["committed", "1"]);
+    assert!(events.iter().all(|event| event[0] != "outcome"), "{events:?}");
+
+    let [a, _c] = [a, c].map(Replica::resume);
+    assert_eq!(a.sees("outcome"), ["outcome", "1", "stable", ""]);
+}
+
+#[test]
+fn a_send_in_doubt_is_committed_once_the_majority_is_back() {
+    let cluster = Cluster::start(3, EVICTION);
+    let [a, _b, _c] = three(&cluster);
+    assert_eq!(cluster.connect(0).call("SEND g warm"), STABLE);
+    let mut member = a.stop();
+    [1, 2].into_iter().for_each(|index| cluster.signal(index, Signal::STOP));
+    assert_eq!(member.call("SUBMIT g doubted COMMITTED"), Value::Integer(1));
+    let (mut hasty, _) = start_send(&cluster, "SEND g hasty COMMITTED");
+    let (mut patient, assert_unanswered) = start_send(&cluster, "SEND g patient COMMITTED RESOLVE");
+    let events = member.read_until("g", "outcome");
+    assert_eq!(events.last().unwrap(), &["outcome", "1", "in-doubt", "pending"]);
+    assert!(events.iter().all(|event| event[0] != "committed"), "{events:?}");
+    assert_error(hasty.reply(), "INDOUBT");
+    assert_unanswered();
+    assert_error(cluster.connect(0).call("SEND g late COMMITTED"), "REFUSED minority");
+
+    [1, 2].into_iter().for_each(|index| cluster.signal(index, Signal::CONT));
+    let events = member.read_until("g", "outcome");
+    assert!(events.iter().any(|event| event == &["committed", "1"]), "{events:?}");
+    assert_eq!(events.last().unwrap(), &["outcome", "1", "stable", ""]);
+    assert_eq!(patient.reply(), Some(Value::simple("COMMITTED")));
+}
+
+#[test]
 fn a_stalled_client_is_evicted_and_comes_back_with_the_state() {
     let cluster = Cluster::start(3, EVICTION);
     let [a, _b, c] = three(&cluster);

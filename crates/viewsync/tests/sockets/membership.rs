@@ -142,10 +142,42 @@ async fn doubt_is_resolved_when_the_majority_comes_back() {
     let mut receipt = a.group.try_send(&numbered(0, 8)).unwrap();
     assert_eq!(soon(&mut receipt).await, Outcome::InDoubt);
     assert!(still_pending(receipt.resolved()).await);
+    assert_eq!(soon(receipt.committed()).await, Err(viewsync::Uncommitted::InDoubt));
+    assert!(still_pending(receipt.commit_resolved()).await);
     cluster.heal();
+    assert_eq!(soon(receipt.commit_resolved()).await, Ok(()));
     assert_eq!(soon(receipt.resolved()).await, Outcome::Stable);
     assert_eq!(receipt.peek(), Some(Outcome::Stable));
     b.story().assert_has("a", 1);
+}
+
+#[tokio::test]
+async fn a_committed_send_stays_so_in_a_minority_and_reaches_the_founder_of_the_next_epoch() {
+    let mut cluster = Cluster::of(&["a", "b"]).with_proxies();
+    let [a, b] = cluster.form().await;
+    let old = a.story().view.unwrap().id;
+    a.send_stable(0..1, 8).await;
+    b.set_paused(true);
+    let receipts: Vec<_> =
+        (1..=3).map(|n| a.group.try_send(&numbered(n, 100_000)).unwrap()).collect();
+    let mut receipt = receipts[2].clone();
+    assert_eq!(soon(receipt.committed()).await, Ok(()));
+    assert_eq!(receipt.peek(), None);
+    cluster.cut_off("a");
+    assert_eq!(soon(&mut receipt).await, Outcome::InDoubt);
+    assert_eq!(soon(receipt.committed()).await, Ok(()));
+
+    cluster.crash("a");
+    cluster.heal();
+    let a = cluster.start("a").await;
+    eventually(|| cluster.status("b").view.is_some_and(|view| view.id.epoch > old.epoch)).await;
+    b.set_paused(false);
+    for replica in [a, b] {
+        let in_new_epoch = |story: &Story| story.view.iter().any(|view| view.id.epoch > old.epoch);
+        let story = replica.until(in_new_epoch).await;
+        assert_eq!(story.view.as_ref().unwrap().origin, viewsync::Origin::NothingLost);
+        story.assert_has("a", 4);
+    }
 }
 
 #[tokio::test]
