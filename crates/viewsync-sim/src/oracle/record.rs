@@ -35,7 +35,8 @@ pub(super) struct ViewRecord {
     pub state: State,
     /// What any member, survivor or not, delivered in it.
     pub delivered: State,
-    /// The part of that which was reported stable.
+    /// The parts of that which were reported committed, and stable.
+    pub committed: State,
     pub stable: State,
     /// Members that lacked one of its messages when that was reported stable.
     pub must_not_survive: Vec<(Member, MessageId)>,
@@ -47,6 +48,7 @@ pub(super) struct EpochRecord {
     pub origin: Origin,
     /// The first send that was made after it began.
     pub began_at: MessageId,
+    pub committed: State,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -58,6 +60,8 @@ pub(super) struct Stay {
     /// What its application has been handed, and what it has acknowledged.
     pub taken: State,
     pub acknowledged: State,
+    /// Its own sends that were reported committed.
+    pub committed: State,
     pub last_send: Option<MessageId>,
 }
 

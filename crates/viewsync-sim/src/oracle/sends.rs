@@ -71,7 +71,7 @@ impl Oracle {
             require!(kept, "uniform", "{me} delivers {message:?} in {id}; the survivors did not");
         }
         self.view_mut(id).delivered.insert(message);
-        Ok(())
+        self.check_kept_after_its_view(message)
     }
 
     pub fn acknowledged(&mut self, stay: StayId, message: MessageId) {
@@ -91,6 +91,9 @@ impl Oracle {
             !send.settled && (last || (send.outcome, outcome) == (None, Outcome::InDoubt));
         require!(allowed, "one-outcome", "{message:?} is {outcome:?} after {:?}", send.outcome);
         (send.outcome, send.settled) = (Some(outcome), last);
+        let is_committed = self.is_committed(message);
+        let fits = outcome == Outcome::InDoubt || is_committed == (outcome == Outcome::Stable);
+        require!(fits, "committed", "{message:?} is {outcome:?}; was committed: {is_committed}");
         match outcome {
             Outcome::Stable => self.check_stable(message, current)?,
             Outcome::Refused(_) => {
@@ -140,7 +143,7 @@ impl Oracle {
         record.stable.insert(message);
         lacking.retain(|(new, _)| record.must_not_survive.iter().all(|(known, _)| known != new));
         record.must_not_survive.extend(lacking);
-        self.check_stable_across_epochs(message, id)
+        self.check_kept_across_epochs(message, id, "stable")
     }
 
     /// Whether some application has already moved past this view, so that no barrier may confirm it.

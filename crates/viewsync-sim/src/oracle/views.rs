@@ -50,6 +50,7 @@ impl Oracle {
                     view: id,
                     taken: state.clone(),
                     acknowledged: state.clone(),
+                    committed: State::default(),
                     last_send: None,
                 });
                 stay
@@ -94,6 +95,7 @@ impl Oracle {
             view: view.clone(),
             state: state.clone(),
             delivered: State::default(),
+            committed: State::default(),
             stable: State::default(),
             must_not_survive: Vec::new(),
         };
@@ -128,6 +130,7 @@ impl Oracle {
         if let Some(message) = new.state.lacks(&old.stable) {
             broken!("stable", "{message:?} was stable in {from}, and {to} starts without it");
         }
+        self.check_keeps_committed(old, new)?;
         if let (Delivery::Safe, Some(message)) =
             (old.view.configuration.delivery, new.state.lacks(&old.delivered))
         {
