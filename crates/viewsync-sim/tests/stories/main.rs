@@ -4,6 +4,7 @@
 //! `STORY_TRACE=1 cargo test -p viewsync-sim --test stories NAME -- --nocapture` narrates one.
 
 mod broadcast;
+mod committed;
 mod eviction;
 mod flush;
 mod forming_anew;
