@@ -1,4 +1,4 @@
-/* One view change in full: Paxos on the members and the cut, with the barrier and safe delivery.
+/* One view change in full: Paxos on the members and the cut, with the barrier, committed sends and safe delivery.
  *
  * A message, once sent, stays in a variable that anybody may read at any later time or never. That covers loss,
  * delay, repetition and reordering. A crash is a member that takes no more steps. Streams are cut independently,
@@ -13,7 +13,10 @@
 #ifndef CHUNKS
 #define CHUNKS 1
 #endif
-#ifndef SAFE        /* safe delivery */
+#ifndef COMMIT      /* the sender reports chunks as committed */
+#define COMMIT 0
+#endif
+#ifndef SAFE        /* safe delivery, which waits until a majority holds a chunk */
 #define SAFE 0
 #endif
 #ifndef BARRIER     /* one member runs a barrier */
@@ -24,9 +27,10 @@
 mtype = {
     wedge_stops_sealing, wedge_stops_delivery, wedge_stops_acks, wedge_stops_barriers,
     keep_only_reporters, adopt_accepted, fetch_before_accept, honour_promise, install_after_decision,
-    stable_needs_delivery, safe_waits_for_acks, barrier_needs_fresh_answers
+    stable_needs_delivery, safe_waits_for_acks, commit_needs_majority, barrier_needs_fresh_answers
 };
 bit one_story, same_messages, own_sends_kept, cut_survives, stable_means_saved, uniform, barrier_is_current;
+bit committed_is_delivered;
 
 #define SENDER 0
 #define READER 1
@@ -44,7 +48,7 @@ typedef Ballot {
 Ballot ballot[BALLOTS + 1];
 #define DECIDED(b) MAJORITY(ballot[b].votes, EVERYONE)
 
-byte stable;
+byte committed, stable;
 bool barrier_begun, decided_before_barrier;
 byte confirmed;
 
@@ -59,6 +63,7 @@ inline check_decisions() {
             CHECK(one_story, ballot[b].kept == ballot[best].kept && ballot[b].cut == ballot[best].cut);
             CHECK(own_sends_kept, !IN(SENDER, ballot[b].kept) || held[SENDER] == ballot[b].cut);
             CHECK(stable_means_saved, stable <= ballot[b].cut);
+            CHECK(committed_is_delivered, committed <= ballot[b].cut);
             set = 0;
             for (i : 0 .. SERVERS - 1) {
                 CHECK(same_messages, !IN(i, ballot[b].kept) || delivered[i] <= ballot[b].cut);
@@ -104,11 +109,16 @@ end:
     :: d_step { /* take in a chunk, or fetch one when wedged */
         held[me] < held[SENDER] -> held[me]++ }
     :: d_step { /* acknowledge holding */
-        SAFE && acked[me] < held[me] && (!wedged || !RULE(wedge_stops_acks)) -> acked[me] = held[me] }
+        (SAFE || COMMIT) && acked[me] < held[me] && (!wedged || !RULE(wedge_stops_acks)) -> acked[me] = held[me] }
     :: d_step { /* deliver */
         delivered[me] < held[me] && (!wedged || !RULE(wedge_stops_delivery)) ->
         beyond(acked, delivered[me]);
-        delivered[me] = delivered[me] + (!SAFE || set == EVERYONE || !RULE(safe_waits_for_acks));
+        delivered[me] = delivered[me] + (!SAFE || MAJORITY(set, EVERYONE) || !RULE(safe_waits_for_acks));
+        tidy() }
+    :: d_step { /* report a chunk committed; acknowledgements stay true, so even a wedged sender may */
+        COMMIT && me == SENDER && committed < held[me] ->
+        beyond(acked, committed);
+        committed = committed + (MAJORITY(set, EVERYONE) || !RULE(commit_needs_majority) && set);
         tidy() }
     :: d_step { /* report a chunk stable */
         me == SENDER && stable < held[me] ->
