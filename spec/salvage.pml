@@ -16,7 +16,7 @@
 #ifndef SAFE        /* safe delivery, which waits until a chunk is committed */
 #define SAFE 0
 #endif
-#ifndef BEHIND      /* 1: applications begin in the view before N, with a committed chunk of that still to take */
+#ifndef BEHIND      /* 1: the founder's application begins in the view before N, with a committed chunk of that still to take */
 #define BEHIND 0
 #endif
 #define fetched    1    /* the founder fetches all that any witness holds */
@@ -193,7 +193,7 @@ init {
     atomic {
         select(founder : 0 .. SENDERS);     /* members that send nothing are all alike */
         founder = founder % SERVERS;
-        drained = (BEHIND -> 0 : EVERYONE); entered = drained;
+        drained = EVERYONE & ~(BEHIND << founder); entered = drained;
         started = true
     }
 end:
