@@ -19,7 +19,16 @@ Fetching is also a rule that the protocol already has: the second round is a flu
 
 - **A witness must say what it holds when it confirms**, not in the first round. Until it confirms it goes on acknowledging, and can complete a majority for a chunk that it did not report.
 - **The founder may deliver those chunks only after the second round, and only if the witnesses prove that the view was the last.** Otherwise it may deliver a chunk that a successor's cut leaves out, which breaks safe delivery.
-- That proof does the work of the barrier at the view's gate, so a founder whose application waits there is handed the view first.
+- That proof does the work of the barrier at the view's gate, so a founder whose application waits there can be given the chunks too.
 - Members keep a chunk until it is stable, not until it is committed, and go on keeping it when they give the view up.
+
+## How the application gets them
+
+The model first handed the founder's application the last view, and then delivered the chunks in it. But the founder has given that view up in the second round, and its application has
+been told `Excluded`, perhaps several attempts ago. A delivery after that would break a promise that checkers hold us to, and holding `Excluded` back would leave sends unanswered while an attempt hangs.
+So the chunks come as `Replay`, which every application already applies outside any view. Neither the cache, the lab nor the examples had to change. The price is a new order of events: `Excluded`, `Replay`, `View`.
+
+The fetch does not use the flush's `Repair`, which searches for holders and spreads a long cut over its senders. The founder has just been told who holds what, so it asks one witness at a time.
+A witness that dies costs the attempt, a second later. `judge` and the plan did not change, so "nothing lost" is said in exactly the cases in which it was before.
 
 Four members with two senders did not finish in eight minutes. Two senders were searched with three members.

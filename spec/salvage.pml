@@ -5,7 +5,8 @@
  * mask. A longer stream only rules some sets out. An acknowledgement is given as early as it may be and is never
  * forgotten, so a chunk counts as committed from the first moment at which anybody could say so.
  *
- * The chunks of N that the founder's application is given after the second round are the tail.
+ * The chunks of N that the founder's application is given after the second round are the tail. They come as replays,
+ * so the application need not have been handed N.
  */
 #ifndef SERVERS
 #define SERVERS 4
@@ -33,9 +34,9 @@
 mtype = {
     tail_is_delivered, tail_covers_witnesses, held_in_second_round, confirming_stops_acks, commit_needs_majority,
     half_are_witnesses, witness_keeps_chunks, keep_until_stable, tail_needs_proof, tail_after_second_round,
-    origin_needs_drained, view_before_tail, only_unsealed_refused
+    origin_needs_drained, only_unsealed_refused
 };
-bit committed_survives, tail_can_be_fetched, uniform, refused_is_final, delivered_in_its_view, witnesses_suffice = !EAGER;
+bit committed_survives, tail_can_be_fetched, uniform, refused_is_final, witnesses_suffice = !EAGER;
 
 #define CHUNKS (BIT(SENDERS) - 1)
 
@@ -103,7 +104,6 @@ inline found() {
         founded = true;
         if /* The proof that N has no successor does the work of the barrier at N's gate. */
         :: (proved || !RULE(tail_needs_proof)) && IN(me, drained) && RULE(tail_is_delivered) ->
-            entered = entered | (RULE(view_before_tail) -> BIT(me) : 0);
             taken[me] = taken[me] | held[me]
         :: else
         fi;
@@ -183,8 +183,7 @@ inline check_invariants() {
     CHECK(committed_survives, !claimed || IN(founder, drained) && SUBSET(committed, taken[founder]));
     for (i : 0 .. SERVERS - 1) {
         CHECK(uniform, !SAFE || (!decided || SUBSET(taken[i], cut)) && (!claimed || SUBSET(taken[i], taken[founder])));
-        CHECK(refused_is_final, !(refused & (taken[i] | committed)));
-        CHECK(delivered_in_its_view, !taken[i] || IN(i, entered))
+        CHECK(refused_is_final, !(refused & (taken[i] | committed)))
     }
     tidy()
 }

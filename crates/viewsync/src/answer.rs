@@ -149,4 +149,21 @@ mod tests {
         assert_eq!(settled.await, "stable");
         assert_eq!(answer.latest(), Some("stable"));
     }
+
+    #[tokio::test]
+    async fn a_milestone_wakes_only_those_who_wait_for_it_and_outlasts_any_answer() {
+        let answer = Answer::new();
+        let waiting = tokio::spawn(answer.clone().milestone(true));
+        tokio::spawn(answer.clone().settled());
+        answer.suggest("in doubt");
+        assert_eq!(answer.clone().milestone(false).await, Err("in doubt"));
+        tokio::task::yield_now().await;
+        assert_eq!(answer.waiters().each_ref().map(Vec::len), [1, 1]);
+
+        answer.pass_milestone();
+        assert_eq!(answer.waiters().each_ref().map(Vec::len), [1, 0]);
+        assert_eq!(waiting.await.unwrap(), Ok(()));
+        answer.settle("still in doubt");
+        assert_eq!(answer.milestone(false).await, Ok(()));
+    }
 }
