@@ -8,9 +8,9 @@ All rest on one fact. A majority and a half of the same view share a member, so 
 
 | The founder's application is given | It says "nothing lost" if | Safe, 4 members | Says "may have lost" although half are witnesses |
 |---|---|---|---|
-| What the founder holds | that covers what every witness holds | yes, 5,597,401 states | From two members up, even in a planned shrink to one server |
-| The same | that covers what a majority can have held | yes, 5,597,401 states | From three members up; never with two |
-| **All that any witness holds, which the founder fetches** | it had reached the last view, as before | yes, 5,773,305 states | Never |
+| What the founder holds | that covers what every witness holds | yes, 5,889,681 states | From two members up, even in a planned shrink to one server |
+| The same | that covers what a majority can have held | yes, 5,889,681 states | From three members up; never with two |
+| **All that any witness holds, which the founder fetches** | it had reached the last view, as before | yes, 6,046,381 states | Never |
 
 We chose to fetch. The cheaper rules lose "nothing lost" whenever another witness is a chunk ahead of the founder, which is likely under load, and a cache halts on that.
 Fetching is also a rule that the protocol already has: the second round is a flush whose reporters are the witnesses.
