@@ -65,6 +65,7 @@ impl Oracle {
                     member: me.clone(),
                     view: id,
                     acknowledged: state.clone(),
+                    committed: State::default(),
                     last_send: None,
                 });
                 stay
@@ -109,6 +110,7 @@ impl Oracle {
             view: view.clone(),
             state: state.clone(),
             delivered: State::default(),
+            committed: State::default(),
             stable: State::default(),
             must_not_survive: Vec::new(),
         };
@@ -143,6 +145,7 @@ impl Oracle {
         if let Some(message) = new.state.lacks(&old.stable) {
             broken!("stable", "{message:?} was stable in {from}, and {to} starts without it");
         }
+        self.check_keeps_committed(old, new)?;
         if let (Delivery::Safe, Some(message)) =
             (old.view.configuration.delivery, new.state.lacks(&old.delivered))
         {
