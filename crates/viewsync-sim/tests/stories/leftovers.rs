@@ -214,3 +214,27 @@ fn a_sleeper_and_two_wiped_servers_make_a_second_primary_only_if_no_file_names_t
         assert_eq!(stage.epochs_founded_in_ignorance().count(), usize::from(!is_named));
     }
 }
+
+#[test]
+fn the_states_of_two_identities_wait_for_an_operator() {
+    let (mut stage, [a, b], [x, y]) = Stage::with_spares();
+    let sale = stage.send_until_stable(a);
+    stage.crash(b);
+    stage.pause(a, false);
+    [x, y].into_iter().for_each(|server| stage.set_roster(server, 0, &[x, y]));
+    assert!(stage.force(0, &[]));
+    stage.wait_despite_the_operator(SECOND);
+
+    // The two meet only when neither has a primary, so there is no proof of a split.
+    stage.crash(y);
+    stage.resume(a);
+    stage.edit(&[a, x, y]);
+    stage.wait(SECOND);
+    [b, y].into_iter().for_each(|server| stage.start(server, Disk::Kept));
+    stage.wait(10 * SECOND);
+    assert_eq!(
+        stage.obstacle(),
+        (Cause::TwoHistories, vec![(a, Why::Diverged), (x, Why::Diverged)])
+    );
+    assert!(stage.epochs() == 2 && stage.has(a, sale) && !stage.force(0, &[]));
+}
