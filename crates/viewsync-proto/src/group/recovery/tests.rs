@@ -1,0 +1,332 @@
+//! The rules for a new epoch, one case at a time. Each letter is a server.
+
+use std::sync::Arc;
+
+use super::{Answers, Cause, Order, Plan};
+use crate::configuration::{Identity, Note, SavedNote};
+use crate::name::Name;
+use crate::view::tests::{configuration, view_of};
+use crate::view::{Epoch, Member, Origin, View, ViewId};
+use crate::wire::{Place, Split, Standing, StateMark, Witness};
+
+fn name(server: &str) -> Name {
+    server.parse().unwrap()
+}
+
+fn id(round: u64, number: u64) -> ViewId {
+    ViewId { epoch: Epoch { round, nonce: 0 }, number }
+}
+
+fn force(gone: &str) -> Option<Order> {
+    Some(Order::Force { gone: configuration(gone).roster.iter().cloned().collect() })
+}
+
+fn init(absent: &str) -> Option<Order> {
+    Some(Order::Init { absent: configuration(absent).roster.iter().cloned().collect() })
+}
+
+/// A server that has joined, and has nothing but a file with this roster.
+fn blank(server: &str, file: &str) -> Standing {
+    Standing {
+        server: name(server),
+        process: 1,
+        has_joined: true,
+        place: Place::default(),
+        state: None,
+        note: SavedNote::Blank,
+        wanted: (!file.is_empty()).then(|| configuration(file)),
+        is_moving: false,
+        starts_by_itself: false,
+        split: None,
+        turned_away: Vec::new(),
+        highest_round: 0,
+        window_bytes: 0,
+    }
+}
+
+/// A server that has restarted with its disk.
+fn rebooted(server: &str, roster: &str) -> Standing {
+    blank(server, roster).noting(id(1, 1), roster)
+}
+
+/// A member of view 1#5, which has accepted no successor to it.
+fn witness(server: &str, members: &str, roster: &str) -> Standing {
+    let view = View { id: id(1, 5), ..view_of(members, roster) };
+    let member = Member { server: name(server), process: 1, stay: 1 };
+    let witness = Some(Witness { member: member.clone(), complete: true, backed: None });
+    let place = Place { view: Some(Arc::new(view)), me: Some(member), witness, ..Place::default() };
+    Standing { place, ..rebooted(server, roster).holding(id(1, 5)) }
+}
+
+impl Standing {
+    fn noting(self, as_of: ViewId, roster: &str) -> Standing {
+        let note = Note { identity: Identity(1), as_of, configuration: configuration(roster) };
+        Standing { note: SavedNote::Legible(note), ..self }
+    }
+
+    fn of_another_identity(self) -> Standing {
+        let note = Note { identity: Identity(2), ..self.note.legible().unwrap().clone() };
+        Standing { note: SavedNote::Legible(note), ..self }
+    }
+
+    fn holding(self, view: ViewId) -> Standing {
+        Standing { state: Some(StateMark { view, as_member: true }), ..self }
+    }
+
+    fn unjoined(self) -> Standing {
+        Standing { has_joined: false, ..self }
+    }
+
+    fn wanting(self, file: &str) -> Standing {
+        Standing { wanted: Some(configuration(file)), ..self }
+    }
+
+    fn with(mut self, change: impl FnOnce(&mut Standing)) -> Standing {
+        change(&mut self);
+        self
+    }
+}
+
+#[track_caller]
+fn plan(answers: &[Standing], order: Option<Order>) -> Plan {
+    Answers::gather(answers).judge(order.as_ref()).unwrap()
+}
+
+/// The cause, and then each server that is waited for and why.
+#[track_caller]
+fn obstacle(answers: &[Standing], order: Option<Order>) -> (Cause, String) {
+    let obstacle = Answers::gather(answers).judge(order.as_ref()).unwrap_err();
+    let waits = obstacle.waiting_for.iter().map(|it| format!("{} {:?}", it.server, it.why));
+    (obstacle.cause, waits.collect::<Vec<_>>().join(", "))
+}
+
+fn absent(waits: &str) -> (Cause, String) {
+    (Cause::Absent, waits.into())
+}
+
+#[test]
+fn a_view_with_a_live_majority_is_left_alone_and_its_lost_members_are_named() {
+    let member = |server| witness(server, "abcde", "abcde");
+    let answers = [member("a"), member("b"), member("c"), rebooted("d", "abcde")];
+    assert_eq!(obstacle(&answers, force("e")), (Cause::Running, "d Crashed, e Silent".into()));
+}
+
+#[test]
+fn only_the_newest_view_of_an_epoch_counts_as_running_unless_it_is_hearsay() {
+    let newer = Arc::new(View { id: id(1, 6), ..view_of("ade", "abcde") });
+    for (server, hearsay) in [("d", false), ("d", true), ("a", false)] {
+        let place = Place { view: Some(newer.clone()), hearsay, ..Place::default() };
+        let member = |server| witness(server, "abc", "abcde");
+        let answers = [member("b"), member("c"), Standing { place, ..rebooted(server, "abcde") }];
+        assert_eq!(obstacle(&answers, None).0 == Cause::Running, hearsay);
+    }
+}
+
+#[test]
+fn whoever_any_answer_names_is_waited_for_and_so_is_told_why() {
+    let (a, b) = (rebooted("a", "ab").noting(id(2, 1), "ab"), rebooted("b", "ab"));
+    assert_eq!(plan(&[a.clone(), b.clone()], None).origin, Origin::MayHaveLost);
+    let by_file = [a.clone(), b.clone().wanting("bx")];
+    assert_eq!(obstacle(&by_file, None), absent("x Silent, b FileDiffers"));
+    assert_eq!(plan(&by_file, force("x")).configuration, configuration("ab"));
+    let by_note = [a.clone(), b.clone().noting(id(1, 1), "abx")];
+    assert_eq!(obstacle(&by_note, None), absent("x Silent, b OldNote"));
+    let at_one_remove = [a.clone(), b.wanting("bx"), blank("x", "y").unjoined()];
+    assert_eq!(obstacle(&at_one_remove, None), absent("y Silent, x FileDiffers"));
+    assert_eq!(obstacle(&[a], None), absent("b Silent"));
+}
+
+#[test]
+fn a_server_with_no_trace_of_the_group_has_no_say_unless_it_is_named() {
+    let answers = [rebooted("a", "a"), blank("x", "y").unjoined()];
+    assert_eq!(plan(&answers, None).participants.len(), 1);
+}
+
+#[test]
+fn an_application_that_is_expected_is_waited_for_unless_the_group_is_forced() {
+    let answers = [rebooted("a", "abc"), rebooted("b", "abc"), rebooted("c", "abc").unjoined()];
+    assert_eq!(obstacle(&answers, None), absent("c NotJoined"));
+    assert_eq!(plan(&answers, force("")).participants.len(), 3);
+
+    let [a, b, c] = answers;
+    let unexpected = blank("c", "").unjoined();
+    assert_eq!(plan(&[a.clone(), b.clone(), unexpected], None).founder, name("a"));
+    let retired = [a.noting(id(2, 1), "ab"), b, c];
+    assert_eq!(plan(&retired, None).founder, name("a"));
+}
+
+#[test]
+fn the_founder_has_the_best_state_and_else_a_note() {
+    let [a, b, c] = ["a", "b", "c"].map(|server| rebooted(server, "abc"));
+    assert_eq!(plan(&[blank("a", "abc"), b.clone(), c.clone()], None).founder, name("b"));
+    let plan = plan(&[a, b.holding(id(1, 2)), c.holding(id(1, 3))], None);
+    assert_eq!((plan.founder, plan.state_as_of), (name("c"), Some(id(1, 3))));
+    assert_eq!(plan.identity, Some(Identity(1)));
+}
+
+#[test]
+fn half_of_the_last_view_needs_only_that_view_and_loses_nothing() {
+    let (a, b) = (witness("a", "ab", "abc"), rebooted("b", "abc"));
+    assert_eq!(plan(&[a.clone(), b.clone()], None).origin, Origin::NothingLost);
+
+    let behind = a.clone().holding(id(1, 4));
+    let behind = behind.with(|it| it.place.witness.as_mut().unwrap().complete = false);
+    assert_eq!(plan(&[behind, b.clone()], None).origin, Origin::MayHaveLost);
+
+    let other = Member { server: name("b"), process: 1, stay: 1 };
+    let split = Split { epochs: [id(1, 1).epoch, id(9, 1).epoch], servers: ["a", "b"].map(name) };
+    for unproved in [
+        [a.clone().holding(id(1, 3)), b.clone()],
+        [a.clone().with(|it| it.place.witness = None), b.clone()],
+        [a.clone().with(|it| it.place.witness.as_mut().unwrap().backed = Some(other)), b.clone()],
+        [a.clone(), b.clone().noting(id(1, 6), "abc")],
+        [a.clone(), b.clone().noting(id(2, 1), "abc").of_another_identity()],
+        [a.clone(), b.clone().with(|it| it.note = SavedNote::Illegible)],
+        [a.clone(), b.clone().with(|it| it.split = Some(split))],
+    ] {
+        assert_eq!(obstacle(&unproved, None), absent("c Silent"), "{unproved:?}");
+    }
+    assert_eq!(obstacle(&[a.clone(), b.unjoined()], None), absent("c Silent, b NotJoined"));
+    assert_eq!(obstacle(&[a], None), absent("b Silent, c Silent"));
+}
+
+#[test]
+fn less_than_half_of_a_view_proves_nothing() {
+    let member = |server| witness(server, "abcde", "abcdef");
+    let [c, d, e] = ["c", "d", "e"].map(|server| rebooted(server, "abcdef"));
+    assert_eq!(obstacle(&[member("a"), member("b"), c, d, e], None), absent("f Silent"));
+}
+
+#[test]
+fn the_later_identity_counts_unless_the_earlier_has_a_state_on_its_own_roster() {
+    let later = rebooted("b", "ab").noting(id(2, 1), "ab").of_another_identity();
+    let identity = |earlier| plan(&[earlier, later.clone()], None).identity.unwrap();
+    assert_eq!(identity(rebooted("a", "ab")), Identity(2));
+    assert_eq!(identity(rebooted("a", "ab").holding(id(1, 1))), Identity(1));
+}
+
+#[test]
+fn no_order_chooses_between_two_histories() {
+    let holder = rebooted("a", "a").holding(id(1, 1));
+    let rival = rebooted("b", "b").noting(id(2, 1), "b").holding(id(2, 1));
+    let choice = (Cause::TwoHistories, "a Diverged, b Diverged".into());
+    let foreign = rival.clone().of_another_identity();
+    assert_eq!(obstacle(&[holder.clone(), foreign.clone()], force("")), choice);
+
+    // One that was retired from the earlier identity is no side.
+    let retired = holder.clone().noting(id(1, 2), "b");
+    assert_eq!(plan(&[retired, foreign], None).identity, Some(Identity(2)));
+
+    let split = Split { epochs: [id(1, 1).epoch, id(2, 1).epoch], servers: ["a", "b"].map(name) };
+    let holder = holder.with(|it| it.split = Some(split));
+    assert_eq!(obstacle(&[holder.clone(), rival.clone()], force("")), choice);
+    assert_eq!(plan(&[holder.with(|it| it.state = None), rival], None).founder, name("b"));
+}
+
+#[test]
+fn a_better_state_off_the_roster_takes_a_force() {
+    let a = rebooted("a", "a").noting(id(2, 1), "a");
+    let x = rebooted("x", "ax").holding(id(1, 3));
+    let answers = [a.clone().holding(id(1, 2)), x.clone()];
+    assert_eq!(obstacle(&answers, None), (Cause::StateOffRoster, "x HoldsState".into()));
+    assert_eq!(plan(&answers, force("")).founder, name("a"));
+    assert_eq!(plan(&[a.holding(id(1, 3)), x], None).founder, name("a"));
+}
+
+#[test]
+fn a_few_notes_take_a_force_unless_a_view_is_left_or_the_group_starts_by_itself() {
+    let with_blanks = |a| [a, blank("b", "abc"), blank("c", "abc")];
+    let few = with_blanks(rebooted("a", "abc"));
+    assert_eq!(obstacle(&few, None), (Cause::FewNotes, String::new()));
+    plan(&few, force(""));
+    plan(&with_blanks(witness("a", "abc", "abc")), None);
+    plan(&with_blanks(rebooted("a", "abc").with(|it| it.starts_by_itself = true)), None);
+}
+
+#[test]
+fn a_roster_of_two_shrinks_to_one_only_if_both_files_ask_for_the_founder() {
+    let roster = |roster: &str, files: &[&str]| {
+        let servers = roster.split_inclusive(|_| true).zip(files);
+        let answers: Vec<_> =
+            servers.map(|(it, file)| rebooted(it, roster).wanting(file)).collect();
+        plan(&answers, None).configuration
+    };
+    assert_eq!(roster("ab", &["a", "a"]), configuration("a"));
+    assert_eq!(roster("ab", &["a", "ab"]), configuration("ab"));
+    assert_eq!(roster("ab", &["b", "b"]), configuration("ab"));
+    assert_eq!(roster("abc", &["a", "a", "a"]), configuration("abc"));
+}
+
+#[test]
+fn only_a_force_moves_a_group_whose_roster_has_nobody_to_found_it() {
+    let retired = rebooted("r", "abc").wanting("xy").unjoined();
+    let (a, b) = (blank("a", "xy").unjoined(), blank("b", "b").unjoined());
+    let mut answers = [retired, a, b, blank("x", "xy"), blank("y", "xy")];
+    assert_eq!(obstacle(&answers, None), absent("a FileDiffers, b NotJoined, c Silent"));
+    assert_eq!(obstacle(&answers, force("")).0, Cause::Absent);
+    let moved = plan(&answers, force("c"));
+    assert_eq!((moved.configuration, moved.identity), (configuration("xy"), Some(Identity(1))));
+
+    answers[4] = blank("y", "y");
+    assert_eq!(obstacle(&answers, force("c")), absent("y FileDiffers"));
+}
+
+#[test]
+fn a_group_that_nobody_remembers_starts_as_the_order_says() {
+    let answers = ["a", "b", "c"].map(|server| blank(server, "abc"));
+    assert_eq!(obstacle(&answers, None), (Cause::NotStarted, String::new()));
+    let first = plan(&answers, init(""));
+    assert_eq!((first.origin, first.identity), (Origin::FirstStart, None));
+    assert_eq!(plan(&answers, force("")).origin, Origin::MayHaveLost);
+
+    assert_eq!(obstacle(&answers[..2], init("")), absent("c Silent"));
+    plan(&answers[..2], init("c"));
+    assert_eq!(obstacle(&answers[..1], init("bc")), absent("b Silent, c Silent"));
+    plan(&answers[..1], force("bc"));
+}
+
+#[test]
+fn init_counts_only_the_servers_that_have_joined() {
+    let answers = [blank("a", "abc"), blank("b", "abc").unjoined(), blank("c", "").unjoined()];
+    assert_eq!(obstacle(&answers, init("")), absent("b NotJoined, c FileDiffers"));
+    assert_eq!(obstacle(&answers, init("bc")), absent("b NotJoined, c FileDiffers"));
+    plan(&answers, force(""));
+    let [a, _, c] = answers;
+    plan(&[a, blank("b", "abc"), c], init("c"));
+}
+
+#[test]
+fn a_start_from_nothing_names_the_files_that_differ_from_most() {
+    let answers = [blank("a", "ab"), blank("b", "abc"), blank("c", "abc")];
+    assert_eq!(obstacle(&answers, init("")), absent("a FileDiffers"));
+    assert_eq!(obstacle(&answers, force("")), absent("a FileDiffers"));
+}
+
+#[test]
+fn an_illegible_note_says_that_the_group_has_run() {
+    let garbled = blank("b", "ab").with(|it| it.note = SavedNote::Illegible);
+    let answers = [blank("a", "ab"), garbled.clone()];
+    assert_eq!(obstacle(&answers, None).0, Cause::FewNotes);
+    assert_eq!(obstacle(&answers, init("")), (Cause::HasRun, "b Remembers".into()));
+    let eager = blank("a", "ab").with(|it| it.starts_by_itself = true);
+    assert_eq!(plan(&[eager, garbled], None).origin, Origin::MayHaveLost);
+}
+
+#[test]
+fn a_caller_that_was_turned_away_holds_up_only_an_order_or_a_start_from_nothing() {
+    let called = |it: Standing| [it.with(|it| it.turned_away = vec![name("x")])];
+    plan(&called(rebooted("a", "a")), None);
+    assert_eq!(obstacle(&called(rebooted("a", "a")), force("")), absent("x TurnedAway"));
+    plan(&called(rebooted("a", "a")), force("x"));
+    let eager = blank("a", "a").with(|it| it.starts_by_itself = true);
+    assert_eq!(obstacle(&called(eager), None), absent("x TurnedAway"));
+    assert_eq!(obstacle(&called(rebooted("a", "ax")), force("")), absent("x Silent"));
+}
+
+#[test]
+fn one_file_with_other_settings_for_the_application_puts_them_in_doubt() {
+    let (a, b) = (rebooted("a", "ab"), rebooted("b", "ab"));
+    assert!(!plan(&[a.clone(), b.clone()], None).app_settings_in_doubt);
+    let b = b.with(|it| Arc::make_mut(it.wanted.as_mut().unwrap()).app = "halt".into());
+    assert!(plan(&[a, b], None).app_settings_in_doubt);
+}
