@@ -46,6 +46,12 @@ pub struct GroupStatus {
 }
 
 impl GroupStatus {
+    /// Whether this server hears from everyone that it asks, and still cannot go on without an order.
+    pub fn asks_for_an_order(&self) -> bool {
+        matches!(self.needs, Some(Need::Init | Need::Force))
+            && self.waiting_for.iter().all(|wait| wait.why != Why::Silent)
+    }
+
     /// The agreed roster or, failing that, the wanted one.
     pub fn roster(&self) -> &[Name] {
         self.configuration.as_ref().or(self.wanted.as_ref()).map_or(&[], |it| &it.roster)

@@ -179,21 +179,23 @@ impl Operator {
         let statuses = self.statuses(world);
         self.lend_files(world, &statuses);
         if self.ordered_at.is_none_or(|at| world.now() - at >= SECOND / 2)
-            && self.is_asked_for_an_order(world, &statuses)
+            && self.is_asked_for_an_order(world)
             && self.silent(world).iter().all(|it| self.given_up.contains(it))
         {
             self.order(world);
         }
     }
 
-    fn is_asked_for_an_order(&self, world: &mut World, statuses: &[(usize, GroupStatus)]) -> bool {
+    fn is_asked_for_an_order(&self, world: &mut World) -> bool {
         let survey = world.survey(self.group);
         let answers = Answers::gather(&survey);
-        let Err(obstacle) = answers.judge(None) else {
-            // The operator hears from retired servers, which the others may have no reason to ask.
-            return statuses
-                .iter()
-                .any(|(_, it)| matches!(it.needs, Some(Need::Init | Need::Force)));
+        let obstacle = match answers.judge(None) {
+            Err(obstacle) => obstacle,
+            // The operator hears from retired servers, which the founder may have no reason to ask.
+            Ok(plan) => {
+                let status = world.status(world.server_named(&plan.founder), self.group);
+                return status.is_some_and(|it| it.asks_for_an_order());
+            }
         };
         match obstacle.cause {
             Cause::Running | Cause::TwoHistories | Cause::HasRun => false,

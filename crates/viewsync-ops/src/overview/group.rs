@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use viewsync::{
-    AppState, Cause, Configuration, Fleet, GroupStatus, Name, Need, Origin, Phase, View,
+    AppState, Cause, Configuration, Fleet, GroupStatus, Name, Need, Obstacle, Origin, Phase, View,
     ViewChange, Wait, Why,
 };
 
@@ -169,7 +169,13 @@ impl GroupOverview {
         // A primary goes on without absent servers: only its own members can hold it up.
         let mut waiting_for = blame(witnesses);
         waiting_for.retain(|wait| primary.is_empty() || members.contains(&wait.server));
-        let obstacle = survey.judge(group, fleet, None).err();
+        let obstacle = match survey.judge(group, fleet, None) {
+            Err(obstacle) => Some(obstacle),
+            // Retired servers answer here, and the founder may have no reason to ask them.
+            Ok(plan) => (answers.iter())
+                .any(|(server, status)| **server == plan.founder && status.asks_for_an_order())
+                .then(|| Obstacle { cause: Cause::FewNotes, waiting_for: Vec::new() }),
+        };
         let obstacle = obstacle.filter(|it| primary.is_empty() && it.cause != Cause::Running);
         let is_split = live.len() > 1
             || obstacle.as_ref().is_some_and(|it| it.cause == Cause::TwoHistories)

@@ -42,6 +42,16 @@ pub(super) enum Move {
     Behead,
     Leave,
     SlowApp,
+    /// The target's application takes a message, and is slow to acknowledge it. It becomes the holder.
+    Choke,
+    /// The target is suspended, and all that is said to it is held up. It becomes the holder.
+    Deafen,
+    /// The suspended target hears what its heir has just said, and no more. Its own words are held up.
+    Blink,
+    /// The target wakes, and its links to dead servers open, so that it finds out about them first.
+    Wake,
+    /// Every link opens.
+    Reunite,
 }
 
 /// The world, as one hunt treats it.
@@ -127,6 +137,20 @@ impl<'a> Field<'a> {
                     self.world.join(target, self.group);
                 }
             }
+            Move::Choke => self.choke(target)?,
+            Move::Deafen => {
+                self.holder = target;
+                self.world.servers().for_each(|from| self.world.set_path(from, target, Path::Cut));
+                self.world.pause(target, true);
+            }
+            Move::Blink => self.blink(target)?,
+            Move::Wake => {
+                let dead: Vec<_> =
+                    self.world.servers().filter(|it| !self.world.is_alive(*it)).collect();
+                self.world.set_paths(&[target], &dead, Path::Open);
+                self.world.resume(target);
+            }
+            Move::Reunite => self.divide(&[]),
             Move::SlowApp => {
                 self.world.set_pace(target, self.group, self.dice.spread(10 * MS, 2 * SECOND));
             }
@@ -169,6 +193,26 @@ impl<'a> Field<'a> {
         self.world.run_for(2 * self.world.layout().longest_hop())?;
         self.kill(target);
         deaf.iter().for_each(|other| self.world.set_path(target, *other, Path::Open));
+        Ok(())
+    }
+
+    fn choke(&mut self, target: usize) -> Checked {
+        self.holder = target;
+        self.world.set_pace(target, self.group, self.dice.between(50 * MS, 200 * MS));
+        let sender = self.members().first().copied().unwrap_or(target);
+        self.world.send(sender, self.group, 0, false)?;
+        self.world.run_for(self.world.pace(target, self.group))
+    }
+
+    fn blink(&mut self, target: usize) -> Checked {
+        let is_heir = |it: &usize| *it != target && self.world.is_running(*it);
+        let Some(heir) = self.members().into_iter().find(is_heir) else { return Ok(()) };
+        self.world.servers().for_each(|to| self.world.set_path(target, to, Path::Cut));
+        self.world.set_path(heir, target, Path::Open);
+        self.world.resume(target);
+        self.world.run_for(2 * self.world.layout().longest_hop())?;
+        self.world.set_path(heir, target, Path::Cut);
+        self.world.pause(target, true);
         Ok(())
     }
 

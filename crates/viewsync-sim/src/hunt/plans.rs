@@ -90,7 +90,7 @@ struct Theme {
     steps: &'static [Step],
 }
 
-const THEMES: [Theme; 11] = [
+const THEMES: [Theme; 13] = [
     // Rival coordinators, each of which is cut off with its votes on the wire and then comes back.
     Theme {
         weight: 2,
@@ -101,6 +101,19 @@ const THEMES: [Theme; 11] = [
             (At(&[PROPOSED, DECIDED]), &[Exile, Pass], Actor),
             (At(&[DECIDED]), &[Exile], Actor),
             (Later, &[Pass], Actor),
+        ],
+    },
+    // A coordinator that gets the answers to its first ballot only when it has begun another.
+    Theme {
+        weight: 3,
+        least_members: 4,
+        steps: &[
+            (Now, &[Kill, Leave], Follower),
+            (At(&[BALLOT]), &[Deafen], Actor),
+            (At(&[BALLOT]), &[Blink], Holder),
+            (At(&[DECIDED]), &[Kill], Actor),
+            (Now, &[Wake], Holder),
+            (At(&[BALLOT]), &[Reunite], Actor),
         ],
     },
     // A proposal that reaches only a minority.
@@ -122,6 +135,19 @@ const THEMES: [Theme; 11] = [
             (After(&[INSTALLED]), &[Pass], Actor),
             (Soon, &[Exile, Invert], Leader),
             (Soon, &[Pass], Actor),
+        ],
+    },
+    // Likewise, but its application was busy with the last message of the view before.
+    Theme {
+        weight: 3,
+        least_members: 4,
+        steps: &[
+            (Now, &[Choke], Follower),
+            (Now, &[Kill, Leave], Follower),
+            (After(&[INSTALLED]), &[Pass], Actor),
+            (Soon, &[Suspend], Holder),
+            (Later, &[Wake], Holder),
+            (Later, &[Pass], Actor),
         ],
     },
     // A cut that few hold, and their end.

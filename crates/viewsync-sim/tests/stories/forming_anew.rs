@@ -219,3 +219,38 @@ fn a_server_that_is_leaving_with_the_best_state_is_named_until_it_has_gone() {
     stage.join(c, 0);
     stage.until(|stage| stage.epochs() == 2);
 }
+
+#[test]
+fn a_founder_is_alone_for_a_moment_and_its_own_wrong_file_changes_no_roster() {
+    let (mut stage, everyone @ [a, b, c]) = Stage::of();
+    stage.set_roster(a, 0, &[a]);
+    [b, c].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+    stage.wait(3 * SECOND);
+    assert_eq!(stage.epochs(), 2);
+    stage.until_view_of(&everyone);
+}
+
+#[test]
+fn nothing_lost_rests_on_the_answers_to_the_first_round_and_not_on_the_survey() {
+    let (mut stage, everyone @ [a, b, c, d]) = Stage::of();
+    let (founder, other) = (a.min(b), a.max(b));
+    // The founder falls asleep with an answer in which the other is a witness, like itself.
+    stage.set_paths(&[a, b], &[c, d], Path::Cut);
+    stage.wait(2 * SECOND);
+    stage.pause(founder, true);
+    stage.isolate(founder);
+    stage.set_paths(&[other], &[c, d], Path::Open);
+    stage.until_view_of(&[other, c, d]);
+    stage.send_until_stable(other);
+
+    // The three that went on lose their applications. Their processes are the same as before.
+    [other, c, d].into_iter().for_each(|server| stage.abandon(server, 0));
+    [other, c, d].into_iter().for_each(|server| stage.join(server, 0));
+    stage.set_paths(&[founder], &[c, d], Path::Open);
+    stage.wait(3 * SECOND);
+    stage.resume(founder);
+    stage.until_it(founder, "began to canvass for a new epoch");
+    stage.heal();
+    stage.until_view_of(&everyone);
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}

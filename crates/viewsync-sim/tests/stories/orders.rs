@@ -190,3 +190,24 @@ fn one_order_starts_a_group_once_whichever_majorities_form() {
     stage.until_view_of(&[a, b, c, d, e]);
     assert_eq!(stage.epochs(), 1);
 }
+
+#[test]
+fn a_founder_asks_for_a_force_although_retired_servers_that_it_does_not_ask_know_better() {
+    let (mut stage, [a, b, retired], []) = Stage::with_spares();
+    stage.edit(&[a, b]);
+    stage.until(|stage| stage.app(retired, 0).is_none());
+    stage.edit(&[a]);
+    stage.until_view_of(&[a]);
+    // The third runs with a wrong file, and so takes a note of the roster of one, which its founder then forgets.
+    stage.set_roster(retired, 0, &[a, retired]);
+    stage.wait(SECOND);
+    stage.edit(&[a]);
+    stage.wait(5 * SECOND);
+    stage.restart(b, Disk::Empty);
+    stage.restart(a, Disk::Old);
+    stage.wait(5 * SECOND);
+
+    assert!(stage.judge(0, None).is_ok() && stage.status(a, 0).unwrap().asks_for_an_order());
+    assert!(stage.force(0, &[]));
+    stage.until_view_of(&[a]);
+}

@@ -195,6 +195,12 @@ fn less_than_half_of_a_view_proves_nothing() {
     let member = |server| witness(server, "abcde", "abcdef");
     let [c, d, e] = ["c", "d", "e"].map(|server| rebooted(server, "abcdef"));
     assert_eq!(obstacle(&[member("a"), member("b"), c, d, e], None), absent("f Silent"));
+
+    let [b, c] = ["b", "c"].map(|server| rebooted(server, "abcd"));
+    assert_eq!(obstacle(&[witness("a", "abc", "abcd"), b, c], None), absent("d Silent"));
+    let [a, b] = ["a", "b"].map(|server| witness(server, "abcd", "abcde"));
+    let [c, d] = ["c", "d"].map(|server| rebooted(server, "abcde"));
+    assert_eq!(plan(&[a, b, c, d], None).origin, Origin::NothingLost);
 }
 
 #[test]
@@ -220,7 +226,11 @@ fn no_order_chooses_between_two_histories() {
     let split = Split { epochs: [id(1, 1).epoch, id(2, 1).epoch], servers: ["a", "b"].map(name) };
     let holder = holder.with(|it| it.split = Some(split));
     assert_eq!(obstacle(&[holder.clone(), rival.clone()], force("")), choice);
-    assert_eq!(plan(&[holder.with(|it| it.state = None), rival], None).founder, name("b"));
+    assert_eq!(
+        plan(&[holder.clone().with(|it| it.state = None), rival.clone()], None).founder,
+        name("b")
+    );
+    assert_eq!(plan(&[holder.holding(id(3, 1)), rival.holding(id(4, 1))], None).founder, name("b"));
 }
 
 #[test]
