@@ -30,12 +30,16 @@ pub(super) enum Move {
     BreakLink,
     /// The target's last message reaches only one member, and then it dies.
     Fray,
+    /// The target is cut off, and misses a message that reaches all the others.
+    Overlook,
     Kill,
     Restart,
     /// The largest minority of the newest view restarts.
     Cull,
     /// Just too many restart for the newest view to go on.
     Outage,
+    /// Half of the newest view restarts, the target not among them, and the network heals.
+    Halve,
     /// The target and all whom it can reach restart, and the network heals.
     Wipe,
     /// Only a bare majority of the newest view lives on, and it is those who know least.
@@ -108,12 +112,23 @@ impl<'a> Field<'a> {
                 self.rewire(|open, ends| open && !ends.iter().all(|end| link.contains(end)));
             }
             Move::Fray => self.fray(target)?,
+            Move::Overlook => {
+                self.divide(&[target]);
+                let sender = self.members_but(target).first().copied().unwrap_or(target);
+                self.world.send(sender, self.group, 0, false)?;
+                self.world.run_for(4 * self.world.layout().longest_hop())?;
+            }
             Move::Kill => self.kill(target),
             Move::Restart => self.restart(&[target]),
             Move::Cull | Move::Outage => {
                 let count = (size + usize::from(chosen == Move::Outage)).saturating_sub(majority);
                 let party = self.party(target, count);
                 self.restart(&party);
+            }
+            Move::Halve => {
+                let others = self.members_but(target);
+                self.restart(&others[..others.len().min(size / 2)]);
+                self.divide(&[]);
             }
             Move::Wipe => {
                 let side = self.world.servers().filter(|other| self.is_open([target, *other]));

@@ -52,6 +52,7 @@ const ADMITTED: Mark = "a learner was admitted";
 const FOLLOWED: Mark = "a learner followed its donor into another view";
 const SECOND_ROUND: Mark = "began the second round of forming anew";
 const GAVE_UP: Mark = "gave up the old chain for a new epoch";
+const FETCHES: Mark = "fetching chunks from a witness";
 
 /// Each of these starts a view change, or makes the group form anew.
 const OPENINGS: &[Move] = &[Fray, Fray, Leave, Exile, Split, Kill, Restart, Outage, BreakLink];
@@ -65,7 +66,7 @@ const CUES: [(u64, &[Mark]); 9] = [
     (4, &[INSTALLED, DROPPED]),
     (6, &[FEEDS, READY]),
     (4, &[ADMITTED, FOLLOWED]),
-    (5, &[CANVASS, SECOND_ROUND, GAVE_UP]),
+    (5, &[CANVASS, SECOND_ROUND, GAVE_UP, FETCHES]),
     (2, RARE_BRANCHES),
 ];
 
@@ -90,7 +91,7 @@ struct Theme {
     steps: &'static [Step],
 }
 
-const THEMES: [Theme; 11] = [
+const THEMES: [Theme; 12] = [
     // Rival coordinators, each of which is cut off with its votes on the wire and then comes back.
     Theme {
         weight: 2,
@@ -201,6 +202,16 @@ const THEMES: [Theme; 11] = [
             (At(&[SECOND_ROUND]), &[Pass], Actor),
             (At(&[INSTALLED]), &[Secede], Actor),
             (Soon, &[Wipe], Leader),
+        ],
+    },
+    // A committed message that the next founder may have missed, and that a wedged witness keeps to itself.
+    Theme {
+        weight: 2,
+        least_members: 4,
+        steps: &[
+            (Now, &[Overlook], Holder),
+            (At(&[WEDGED]), &[Halve], Holder),
+            (At(&[GAVE_UP, FETCHES]), &[Pass, Pass, Restart, Exile], Follower),
         ],
     },
     // A founder that is cut off between its rounds, while the others forget or found.

@@ -12,7 +12,6 @@ fn send_until_committed(stage: &mut Stage, sender: usize, bytes: usize) -> Messa
 }
 
 #[test]
-#[ignore = "commits are not yet counted at a majority"]
 fn half_of_a_view_commits_nothing() {
     let (mut stage, [a, _, c, d]) = Stage::of();
     stage.pause(c, false);
@@ -26,7 +25,6 @@ fn half_of_a_view_commits_nothing() {
 }
 
 #[test]
-#[ignore = "commits are not yet counted at a majority"]
 fn a_committed_send_is_delivered_though_its_sender_is_left_in_doubt() {
     for delivery in [Delivery::OnReceipt, Delivery::Safe] {
         let (mut stage, [a, b, c]) = Stage::with(delivery);
@@ -85,7 +83,6 @@ fn leave_a_founder_behind(stage: &mut Stage) -> (usize, usize, Vec<MessageId>) {
 }
 
 #[test]
-#[ignore = "commits are not yet counted at a majority"]
 fn a_founder_fetches_the_committed_sends_that_it_never_held() {
     let (mut stage, [_, _, _, _]) = Stage::of();
     let (founder, _, sales) = leave_a_founder_behind(&mut stage);
@@ -102,7 +99,6 @@ fn a_founder_fetches_the_committed_sends_that_it_never_held() {
 }
 
 #[test]
-#[ignore = "commits are not yet counted at a majority"]
 fn a_founder_whose_witness_dies_before_the_fetch_admits_the_loss() {
     let (mut stage, [_, _, _, _]) = Stage::of();
     let (founder, witness, sales) = leave_a_founder_behind(&mut stage);

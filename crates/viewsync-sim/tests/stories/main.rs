@@ -16,3 +16,4 @@ mod minority;
 mod orders;
 mod rosters;
 mod stage;
+mod stragglers;

@@ -58,7 +58,7 @@ impl Stage {
         stage
     }
 
-    fn from<const N: usize>(layout: Layout) -> (Stage, [usize; N]) {
+    pub fn from<const N: usize>(layout: Layout) -> (Stage, [usize; N]) {
         let mut stage = Stage::boot(layout);
         if !stage.layout().starts_by_itself {
             stage.init(0, &[]);
