@@ -10,6 +10,9 @@ use crate::network::Wiring;
 
 const EVICT_AFTER: Micros = Configuration::EVICT_AFTER.as_micros() as Micros;
 
+/// A smaller view is a single row, without relays.
+pub(crate) const LARGE_VIEW: usize = 10;
+
 /// How many runs in a thousand have a first group with this many members.
 const SIZES: [(u64, (u64, u64)); 8] = [
     (10, (1, 1)),
@@ -39,6 +42,8 @@ pub struct Layout {
     pub wiring: Wiring,
     /// The longest that a process takes to get round to its input.
     pub turn_delay: Micros,
+    /// Whether drivers leave their connections unread for as long as the protocol allows.
+    pub naps: bool,
     /// Bytes added to every snapshot.
     pub snapshot_ballast: usize,
     /// How many records a learner may spill to disk, if it has one.
@@ -56,6 +61,7 @@ impl Layout {
             has_wrong_clocks: false,
             wiring: Wiring { latency: MS, jitter: 0, buffer_bytes: 256 << 10, backs_off: false },
             turn_delay: 0,
+            naps: false,
             snapshot_ballast: 0,
             spill_records: None,
         }
@@ -111,6 +117,7 @@ impl Layout {
                 backs_off: dice.one_in(2),
             },
             turn_delay: dice.pick(&[0, 50, 500]),
+            naps: size >= LARGE_VIEW && dice.one_in(2),
             snapshot_ballast: dice.weighted(&[(12, 0), (7, 3_000), (1, 70_000)]),
             spill_records: dice.pick(&[None, Some(4), Some(10_000)]),
         }

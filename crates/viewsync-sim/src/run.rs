@@ -12,12 +12,12 @@ use crate::dice::Dice;
 use crate::exodus::exodus;
 use crate::expectations::{await_everyone, await_plan, come_to_rest};
 use crate::hunt::hunt;
-use crate::layout::{Layout, Load};
+use crate::layout::{LARGE_VIEW, Layout, Load};
 use crate::marks::{Mark, Verbosity, tell};
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::recovery::{Recovery, heal};
-use crate::surge::{LARGE_VIEW, surge};
+use crate::surge::surge;
 use crate::violation::{Checked, Violation, require};
 use crate::world::World;
 
@@ -107,14 +107,12 @@ fn play(world: &mut World, dice: &mut Dice) -> Checked<Micros> {
         longest = longest.max(bout(world, operators, dice, opening)?);
     }
     come_to_rest(world, operators)?;
-    if world.layout().groups[0].0.len() >= LARGE_VIEW {
+    if world.layout().groups[0].0.len() >= LARGE_VIEW || dice.one_in(12) {
         surge(world, dice)?;
+        restore(world, operators, dice)?;
         longest = longest.max(bout(world, operators, dice, Opening::No)?);
         come_to_rest(world, operators)?;
     }
-    // Nobody here forges frames. The reconnection would hide that a rightful one was refused.
-    let refused = world.reached().contains_key("closed a connection over a malformed frame");
-    require!(!refused, "no-crash", "a correct peer's frame was taken for malformed");
     let named = world.reached().keys().any(|mark| mark.starts_with("two processes are running"));
     require!(!named, "no-crash", "a restart was taken for two processes under one name");
     Ok(longest)

@@ -1,74 +1,154 @@
-//! Traffic that turns a large view's tree into a grid. Ordinary loads seldom do.
+//! Heavy, uneven traffic with hiccups, so that sources move and shares are requested, filled and given
+//! back. Ordinary loads and faults seldom do that.
 
 use viewsync_proto::Outcome;
 
-use crate::agenda::{MS, NEVER, SECOND};
+use crate::agenda::{MS, Micros, NEVER, SECOND};
 use crate::dice::Dice;
-use crate::expectations::{GLANCE, PATIENCE, await_that, unfinished};
-use crate::layout::Load;
+use crate::expectations::{PATIENCE, await_that, unfinished};
 use crate::marks::tell;
 use crate::network::Path;
+use crate::state::MessageId;
 use crate::violation::{Checked, require};
 use crate::world::World;
 
-/// A smaller view has neither a tree nor a grid.
-pub(crate) const LARGE_VIEW: usize = 10;
-/// Twice what it takes to finish one round of a grid, to start another, and to finish that.
+/// The time from one of a busy member's sends to the next.
+const STEP: Micros = 4 * MS;
+/// An acknowledgement takes two hops, or a few more around a hiccup, and each may wait for a pass.
 const PROMPT_HOPS: u64 = 16;
+/// However short the hops are, a large view's passes are about this far apart.
+const SHORTEST_TICK: Micros = MS;
 
-/// Leaves the first group as a grid if it can, which then lasts two seconds under any load.
+/// Works on the first group, which must be at rest. It may leave a member dead.
 pub(crate) fn surge(world: &mut World, dice: &mut Dice) -> Checked {
-    let grids = |world: &World| world.reached().get("changed to a grid").copied();
-    let (before, end) = (grids(world), world.now() + 2 * SECOND);
-    let everyone: Vec<_> = world.servers().collect();
-    let bytes = (world.layout().servers[0].group_budget_bytes / 50).min(200_000);
-    tell!("== a surge of messages of up to {bytes} bytes");
-    world.set_paths(&everyone, &everyone, Path::Slow(MS));
-    world.set_load(Some(Load { gap: 4 * MS, burst: 4, bytes }));
-    while grids(world) == before && world.now() < end {
-        world.run_for(GLANCE)?;
-    }
-    world.set_paths(&everyone, &everyone, Path::Open);
-
-    // An acknowledgement that leaves a member out shows only if that member is the last.
-    world.set_load(Some(Load { gap: 4 * MS, burst: 1, bytes: 16 }));
-    for laggard in dice.shuffled(everyone).into_iter().take(4) {
-        let pace = world.pace(laggard, 0);
-        world.set_pace(laggard, 0, 50 * MS);
-        world.run_for(60 * MS)?;
-        world.set_pace(laggard, 0, pace);
-    }
-    if grids(world) != before { demand_promptness(world, dice) } else { Ok(()) }
+    let Some(members) = world.latest_view(0).map(|view| world.servers_of(view)) else {
+        return Ok(());
+    };
+    // An equal share is an eighth of the budget over the members. This fills one in about 40 ms.
+    let bytes = (world.layout().servers[0].group_budget_bytes / members.len() / 80).min(8_000);
+    tell!("== a surge of messages of {bytes} bytes");
+    let mut surge = Surge { world, dice, members, bytes };
+    let (first, second) = (surge.anyone(), surge.anyone());
+    surge.hiccups(first, 250 * MS)?;
+    let last = surge.hiccups(second, 400 * MS)?;
+    surge.demand_stability(second, last)?;
+    surge.demand_promptness()?;
+    if surge.dice.one_in(2) { surge.fill_windows(second) } else { Ok(()) }
 }
 
-/// A send is stable as soon as the last application has delivered it and word of that has gone
-/// round. If a wake-up is lost, a timer still comes to the rescue, so only a deadline shows it.
-fn demand_promptness(world: &mut World, dice: &mut Dice) -> Checked {
-    world.set_load(None);
-    let members = world.layout().groups[0].0.clone();
-    let deadline = PROMPT_HOPS * world.layout().longest_hop();
-    let trees = |world: &World| world.reached().get("changed to a tree").copied();
-    let trees_before = trees(world);
-    for laggard in dice.shuffled(members.clone()).into_iter().take(3) {
-        await_that(world, "no-lost-sends", PATIENCE, |world| unfinished(world))?;
-        if trees(world) != trees_before {
-            break;
-        }
-        let marks = world.reached().clone();
-        world.set_pace(laggard, 0, NEVER);
-        let sent = world.send(dice.pick(&members), 0, 0, false)?;
-        world.run_for(dice.between(40 * MS, 70 * MS))?;
-        world.set_pace(laggard, 0, 0);
-        world.run_for(deadline)?;
-        // A new layout or a new view takes its own time.
-        if let (Some(Ok(message)), true) = (sent, *world.reached() == marks) {
-            let stable = world.outcome(0, message) == Some(Outcome::Stable);
-            require!(
-                stable,
-                "prompt",
-                "{message:?} is not stable {deadline} µs after its last delivery"
-            );
-        }
+struct Surge<'a> {
+    world: &'a mut World,
+    dice: &'a mut Dice,
+    members: Vec<usize>,
+    bytes: usize,
+}
+
+impl Surge<'_> {
+    fn anyone(&mut self) -> usize {
+        self.dice.pick(&self.members)
     }
-    Ok(())
+
+    /// One member sends heavily, and the others lightly. Returns its last message.
+    fn traffic(&mut self, busy: usize, span: Micros) -> Checked<Option<MessageId>> {
+        let mut last = None;
+        for _ in 0..span.div_ceil(STEP) {
+            let other = self.anyone();
+            self.world.send(other, 0, 0, false)?;
+            last = self.world.send(busy, 0, self.bytes, false)?.and_then(Result::ok).or(last);
+            self.world.run_for(STEP)?;
+        }
+        Ok(last)
+    }
+
+    /// Traffic, while one thing after another stalls for a moment. An acknowledgement that leaves a
+    /// member out shows only if that member is the last.
+    fn hiccups(&mut self, busy: usize, span: Micros) -> Checked<Option<MessageId>> {
+        let (end, mut last) = (self.world.now() + span, None);
+        while self.world.now() < end {
+            let (one, other) = (self.anyone(), self.anyone());
+            let pace = self.world.pace(one, 0);
+            match self.dice.below(6) {
+                0 => self.world.pause(one, false),
+                1 => self.world.set_pace(one, 0, NEVER),
+                2 => self.world.sever(busy, one),
+                3 => self.world.sever(one, other),
+                _ => {
+                    // Many paths at once, so that those who go around one meet another.
+                    for _ in 0..self.members.len().pow(2) / 4 {
+                        let (other, to) = (self.anyone(), self.anyone());
+                        let from = self.dice.pick(&[busy, other, other]);
+                        self.world.set_path(from, to, Path::Cut);
+                    }
+                }
+            }
+            let span = self.dice.between(STEP, 60 * MS);
+            last = self.traffic(busy, span)?.or(last);
+            self.world.resume(one);
+            self.world.set_pace(one, 0, pace);
+            self.world.set_paths(&self.members, &self.members, Path::Open);
+        }
+        Ok(last)
+    }
+
+    /// Wherever the hiccups have left the sources, a sender's last message becomes stable without
+    /// another, and while the others go on. Meanwhile passes come as close together as they can.
+    fn demand_stability(&mut self, sender: usize, last: Option<MessageId>) -> Checked {
+        let (naps, began) = (self.world.layout().naps, self.world.now());
+        let is_open = |world: &World| last.is_some_and(|it| world.outcome(0, it).is_none());
+        while is_open(self.world) || self.world.now() < began + 100 * MS {
+            require!(
+                self.world.now() < began + 20 * SECOND,
+                "no-lost-sends",
+                "{last:?} has no outcome, although nothing is wrong"
+            );
+            self.world.set_naps(false);
+            for member in self.dice.shuffled(self.members.clone()).into_iter().take(3) {
+                if member != sender {
+                    self.world.send(member, 0, 0, false)?;
+                }
+            }
+            self.world.run_for(STEP.max(self.world.layout().longest_hop()))?;
+        }
+        self.world.set_naps(naps);
+        Ok(())
+    }
+
+    /// A send is stable as soon as the last application has delivered it and word of that has gone
+    /// round. If a wake-up is lost, an alarm still comes to the rescue, so only a deadline shows it.
+    fn demand_promptness(&mut self) -> Checked {
+        let deadline = PROMPT_HOPS * self.world.layout().longest_hop() + 3 * SHORTEST_TICK;
+        for laggard in self.dice.shuffled(self.members.clone()).into_iter().take(3) {
+            await_that(self.world, "no-lost-sends", PATIENCE, |world| unfinished(world))?;
+            let (sender, world) = (self.anyone(), &mut *self.world);
+            let flushes = |world: &World| world.reached().get("wedged").copied();
+            let flushes_before = flushes(world);
+            world.set_pace(laggard, 0, NEVER);
+            let sent = world.send(sender, 0, 0, false)?;
+            world.run_for(self.dice.between(40 * MS, 70 * MS))?;
+            world.set_pace(laggard, 0, 0);
+            world.run_for(deadline)?;
+            // A new view takes its own time.
+            if let (Some(Ok(message)), true) = (sent, flushes(world) == flushes_before) {
+                require!(
+                    world.outcome(0, message) == Some(Outcome::Stable),
+                    "prompt",
+                    "{message:?} is not stable {deadline} µs after its last delivery"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// The view ends while a stuck application holds all of a share that was requested.
+    fn fill_windows(&mut self, busy: usize) -> Checked {
+        self.traffic(busy, 200 * MS)?;
+        let (stuck, victim) = (self.anyone(), self.anyone());
+        self.world.set_pace(stuck, 0, NEVER);
+        self.bytes *= self.members.len().min(8);
+        self.traffic(busy, 60 * MS)?;
+        self.world.crash(victim);
+        self.traffic(busy, 60 * MS)?;
+        self.world.set_pace(stuck, 0, 0);
+        Ok(())
+    }
 }

@@ -19,7 +19,15 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_branches() {
 
 #[test]
 fn large_groups_keep_every_promise() {
-    assert!(campaign(40, Some(16)).reached.contains_key("changed to a grid"));
+    let sixteen = campaign(40, Some(16));
+    for branch in [
+        "turned to another source of a stream",
+        "went back to the usual source of a stream",
+        "raised an alarm, since none of its chunks had become stable",
+        "asked for another share of the window",
+    ] {
+        assert!(sixteen.reached.contains_key(branch), "never reached {branch:?}:\n{sixteen}");
+    }
     campaign(6, Some(40));
 }
 

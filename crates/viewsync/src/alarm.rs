@@ -38,7 +38,8 @@ mod linux {
                 .expect("a timer can be set");
         }
 
-        /// Call in each poll of the task that is to be woken.
+        /// Call in each poll of the task that is to be woken, before it reads the clock or sets the
+        /// alarm. A ring that has come already is forgotten.
         pub fn watch(&mut self, cx: &mut Context<'_>) {
             // Each expiry is an edge of its own, so the timer need not be read.
             while let Poll::Ready(Ok(mut rung)) = self.0.poll_read_ready(cx) {

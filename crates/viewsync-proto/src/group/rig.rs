@@ -10,13 +10,15 @@ use crate::action::{Action, ConnectionId, GroupId};
 use crate::chunk::{Chunk, OpenChunk};
 use crate::link::Links;
 use crate::name::Name;
-use crate::ranks::Rank;
+use crate::ranks::{Rank, Ranks};
 use crate::settings::{Config, Settings};
 use crate::time::Time;
 use crate::timing::Timing;
 use crate::view::View;
 use crate::view::tests::view_of;
-use crate::wire::{self, Deframer, Frame, Head, Hello, InView, Message, Pieces, Proposal};
+use crate::wire::{
+    self, Data, Deframer, Frame, Head, Hello, InView, Message, Pieces, Proposal, Stamps,
+};
 
 /// Every rig has these servers, and its view is the first few of them.
 const ROSTER: &str = "abcdefghijkl";
@@ -154,6 +156,12 @@ pub(crate) fn view(size: usize) -> View {
 
 pub(crate) fn name(rank: Rank) -> Name {
     ROSTER[rank..=rank].parse().unwrap()
+}
+
+/// A frame of the steady state that says nothing.
+pub(crate) fn data() -> Data {
+    let (stamps, (news, acks)) = (Stamps { now: 0, echo: None }, Default::default());
+    Data { is_greeting: false, wanted: Ranks::NONE, stamps, news, acks }
 }
 
 /// A chunk with one message of this size.

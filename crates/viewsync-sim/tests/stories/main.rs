@@ -15,5 +15,7 @@ mod memory;
 mod minority;
 mod orders;
 mod rosters;
+mod shares;
+mod sources;
 mod stage;
 mod stragglers;

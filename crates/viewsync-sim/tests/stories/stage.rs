@@ -104,6 +104,30 @@ impl Stage {
         self.history(0).map(|view| self.servers_of(view)).collect()
     }
 
+    /// How often any server's protocol has logged this.
+    pub fn count(&self, mark: Mark) -> u64 {
+        self.reached().get(mark).copied().unwrap_or(0)
+    }
+
+    pub fn is_stable(&self, message: MessageId) -> bool {
+        self.outcome(message) == Some(Outcome::Stable)
+    }
+
+    /// Has each of these servers send a small message every millisecond.
+    pub fn chatter(&mut self, servers: &[usize], span: Micros) {
+        for _ in 0..span / MS {
+            servers.iter().for_each(|&server| _ = self.send(server));
+            self.wait(MS);
+        }
+    }
+
+    /// How long a send takes to become stable.
+    #[track_caller]
+    pub fn time_to_stable(&mut self, server: usize) -> Micros {
+        let (sent_at, _) = (self.now(), self.send_until_stable(server));
+        self.now() - sent_at
+    }
+
     pub fn has(&self, server: usize, message: MessageId) -> bool {
         self.app(server, 0).unwrap().state().contains(message)
     }
