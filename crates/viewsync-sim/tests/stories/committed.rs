@@ -22,6 +22,8 @@ fn half_of_a_view_commits_nothing() {
     stage.resume(c);
     stage.wait(50 * MS);
     assert!(stage.is_committed(0, message) && stage.outcome(message).is_none());
+    let counters = stage.status(a, 0).unwrap().counters;
+    assert_eq!((counters.committed, counters.stable), (1, 0));
 }
 
 #[test]
@@ -34,6 +36,12 @@ fn a_committed_send_is_delivered_though_its_sender_is_left_in_doubt() {
         stage.until_view_of(&[b, c]);
         stage.until(|stage| stage.outcome(message) == Some(Outcome::InDoubt));
         assert!(stage.has(b, message) && stage.has(c, message));
+
+        // Its next stay knows nothing of that send.
+        stage.heal();
+        stage.until_view_of(&[a, b, c]);
+        stage.send_until_stable(a);
+        assert_eq!(stage.outcome(message), Some(Outcome::InDoubt));
     }
 }
 
@@ -85,9 +93,10 @@ fn leave_a_founder_behind(stage: &mut Stage) -> (usize, usize, Vec<MessageId>) {
 #[test]
 fn a_founder_fetches_the_committed_sends_that_it_never_held() {
     let (mut stage, [_, _, _, _]) = Stage::of();
-    let (founder, _, sales) = leave_a_founder_behind(&mut stage);
+    let (founder, witness, sales) = leave_a_founder_behind(&mut stage);
     stage.until_it(founder, "fetching chunks from a witness");
     assert!(!stage.has(founder, sales[0]));
+    assert!(stage.status(witness, 0).unwrap().memory_bytes > 800_000);
     // It takes several frames, and each is asked for as soon as the last has come.
     let old = stage.view().id.epoch;
     stage.wait(50 * MS);
