@@ -52,6 +52,7 @@ const ADMITTED: Mark = "a learner was admitted";
 const FOLLOWED: Mark = "a learner followed its donor into another view";
 const SECOND_ROUND: Mark = "began the second round of forming anew";
 const GAVE_UP: Mark = "gave up the old chain for a new epoch";
+const FETCHES: Mark = "fetching chunks from a witness";
 
 /// Each of these starts a view change, or makes the group form anew.
 const OPENINGS: &[Move] = &[Fray, Fray, Leave, Exile, Split, Kill, Restart, Outage, BreakLink];
@@ -65,7 +66,7 @@ const CUES: [(u64, &[Mark]); 9] = [
     (4, &[INSTALLED, DROPPED]),
     (6, &[FEEDS, READY]),
     (4, &[ADMITTED, FOLLOWED]),
-    (5, &[CANVASS, SECOND_ROUND, GAVE_UP]),
+    (5, &[CANVASS, SECOND_ROUND, GAVE_UP, FETCHES]),
     (2, RARE_BRANCHES),
 ];
 
@@ -90,7 +91,7 @@ struct Theme {
     steps: &'static [Step],
 }
 
-const THEMES: [Theme; 11] = [
+const THEMES: [Theme; 14] = [
     // Rival coordinators, each of which is cut off with its votes on the wire and then comes back.
     Theme {
         weight: 2,
@@ -101,6 +102,19 @@ const THEMES: [Theme; 11] = [
             (At(&[PROPOSED, DECIDED]), &[Exile, Pass], Actor),
             (At(&[DECIDED]), &[Exile], Actor),
             (Later, &[Pass], Actor),
+        ],
+    },
+    // A coordinator that gets the answers to its first ballot only when it has begun another.
+    Theme {
+        weight: 3,
+        least_members: 4,
+        steps: &[
+            (Now, &[Kill, Leave], Follower),
+            (At(&[BALLOT]), &[Deafen], Actor),
+            (At(&[BALLOT]), &[Blink], Holder),
+            (At(&[DECIDED]), &[Kill], Actor),
+            (Now, &[Wake], Holder),
+            (At(&[BALLOT]), &[Reunite], Actor),
         ],
     },
     // A proposal that reaches only a minority.
@@ -122,6 +136,19 @@ const THEMES: [Theme; 11] = [
             (After(&[INSTALLED]), &[Pass], Actor),
             (Soon, &[Exile, Invert], Leader),
             (Soon, &[Pass], Actor),
+        ],
+    },
+    // Likewise, but its application was busy with the last message of the view before.
+    Theme {
+        weight: 3,
+        least_members: 4,
+        steps: &[
+            (Now, &[Choke], Follower),
+            (Now, &[Kill, Leave], Follower),
+            (After(&[INSTALLED]), &[Pass], Actor),
+            (Soon, &[Suspend], Holder),
+            (Later, &[Wake], Holder),
+            (Later, &[Pass], Actor),
         ],
     },
     // A cut that few hold, and their end.
@@ -201,6 +228,16 @@ const THEMES: [Theme; 11] = [
             (At(&[SECOND_ROUND]), &[Pass], Actor),
             (At(&[INSTALLED]), &[Secede], Actor),
             (Soon, &[Wipe], Leader),
+        ],
+    },
+    // A committed message that the next founder may have missed, and that a wedged witness keeps to itself.
+    Theme {
+        weight: 2,
+        least_members: 4,
+        steps: &[
+            (Now, &[Overlook], Holder),
+            (At(&[WEDGED]), &[Halve], Holder),
+            (At(&[GAVE_UP, FETCHES]), &[Pass, Pass, Restart, Exile], Follower),
         ],
     },
     // A founder that is cut off between its rounds, while the others forget or found.
