@@ -48,23 +48,26 @@ pub(crate) const KEEPALIVE: Duration = Duration::from_secs(8);
 /// connection about once a second, for as long as both run.
 pub(crate) const NAMESAKES_REPORTED_FOR: Duration = Duration::from_secs(10);
 
-/// With relays, passes are at least this far apart for each neighbour: several times what a write costs.
-pub(crate) const TICK_FOR_EACH_NEIGHBOUR: Duration = Duration::from_micros(70);
+/// With relays, a pass is followed by at least this long for each frame: several times what it cost.
+pub(crate) const TICK_FOR_EACH_FRAME: Duration = Duration::from_micros(70);
 pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(10);
 /// Without relays, nobody waits longer than this for an answer before sending more. So on a long, lossy
 /// or stuck path batches overlap, at a rate that even a small machine can take.
 pub(crate) const LONGEST_BATCH: Duration = Duration::from_millis(8);
 /// A stream that brings nothing is given at least this long before another source is asked for it.
 pub(crate) const SHORTEST_STARVATION: Duration = Duration::from_millis(2);
-/// A sender's chunks are given at least this long to become stable before it raises an alarm.
-pub(crate) const SHORTEST_STALL: Duration = Duration::from_millis(25);
+/// A sender's stream is given between these to make stable progress, before it counts as stalled.
+pub(crate) const SHORTEST_STALL: Duration = Duration::from_millis(8);
+pub(crate) const LONGEST_STALL: Duration = Duration::from_millis(250);
+/// How long a stream keeps to the rows after a stall, and after heavy traffic.
+pub(crate) const ROWS_AFTER_STALL: Duration = Duration::from_millis(100);
+pub(crate) const HEAVY_TRAFFIC_LASTS: Duration = Duration::from_secs(1);
+/// How often the traffic is weighed for that.
+pub(crate) const TRAFFIC_REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a member may leave a chunk unacknowledged before it is watched for silence.
+pub(crate) const ACKNOWLEDGEMENT_OVERDUE: Duration = Duration::from_millis(25);
 /// How often a sender considers its share of the window.
 pub(crate) const SHARE_REVIEW_INTERVAL: Duration = Duration::from_millis(200);
-
-/// How long a sender waits for stability before each alarm. It leaves time for four hops and a repair.
-pub(crate) fn stall_after(starvation: Duration) -> Duration {
-    (4 * starvation).clamp(SHORTEST_STALL, 10 * SHORTEST_STALL)
-}
 
 /// The timeouts of one group. The lesser of two is the less patient.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -80,6 +80,16 @@ impl Neighbour {
         self.usual | self.asked
     }
 
+    /// The sender has chosen a route in which this member is, or is not, its usual source.
+    pub fn set_usual(&mut self, sender: Rank, is_usual: bool) {
+        if is_usual && !self.served().contains(sender) {
+            self.unsent.insert(sender);
+        }
+        let only = Ranks::only(sender);
+        self.usual = if is_usual { self.usual | only } else { self.usual - only };
+        self.unsent = self.unsent & self.served();
+    }
+
     pub fn held(&self, sender: Rank) -> u64 {
         self.held[sender]
     }

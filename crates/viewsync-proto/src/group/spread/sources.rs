@@ -13,6 +13,7 @@ use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
+use crate::wire::Via;
 
 struct Source {
     usual: Rank,
@@ -34,7 +35,7 @@ pub(super) struct Sources {
 impl Sources {
     pub fn new(grid: Grid, size: usize, me: Rank) -> Sources {
         let source = |sender| {
-            let usual = grid.usual_source(me, sender);
+            let usual = grid.usual_source(me, sender, Via::default());
             Source { usual, present: usual, most_held: 0, starved_since: None }
         };
         Sources {
@@ -59,6 +60,15 @@ impl Sources {
             .iter()
             .filter(|&it| self.sources[it].usual != neighbour)
             .collect()
+    }
+
+    /// The sender has chosen another route.
+    pub fn set_usual(&mut self, sender: Rank, usual: Rank) {
+        let source = &mut self.sources[sender];
+        if std::mem::replace(&mut source.usual, usual) != usual {
+            (source.present, source.starved_since) = (usual, None);
+            self.moved.insert(sender);
+        }
     }
 
     pub fn handle_held(&mut self, sender: Rank, held: u64) {
