@@ -46,9 +46,9 @@ pub struct GroupStatus {
 }
 
 impl GroupStatus {
-    /// Whether this server hears from everyone that it asks, and still cannot go on without an order.
+    /// Whether this server hears from everyone that it asks, and still cannot found an epoch without an order.
     pub fn asks_for_an_order(&self) -> bool {
-        matches!(self.needs, Some(Need::Init | Need::Force))
+        matches!(self.needs, Some(Need::Init | Need::Force | Need::Admission))
             && self.waiting_for.iter().all(|wait| wait.why != Why::Silent)
     }
 
