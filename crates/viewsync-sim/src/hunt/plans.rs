@@ -90,7 +90,7 @@ struct Theme {
     steps: &'static [Step],
 }
 
-const THEMES: [Theme; 13] = [
+const THEMES: [Theme; 14] = [
     // Rival coordinators, each of which is cut off with its votes on the wire and then comes back.
     Theme {
         weight: 2,
@@ -214,6 +214,20 @@ const THEMES: [Theme; 13] = [
             (After(&[DECIDED]), &[Pass], Actor),
             (Soon, &[Outage], Leader),
             (At(&[SECOND_ROUND, GAVE_UP]), &[Pass, Exile, Restart], Actor),
+        ],
+    },
+    // Likewise several views apart, while the best state is with a member that has been cut off.
+    Theme {
+        weight: 3,
+        least_members: 3,
+        steps: &[
+            (Now, &[SlowApp], Leader),
+            (Soon, &[Restart], Follower),
+            (After(&[ADMITTED]), &[Pass], Actor),
+            (Soon, &[Shed], Actor),
+            (After(&[DECIDED]), &[Pass], Actor),
+            (Soon, &[Restart], Holder),
+            (Later, &[Pass], Actor),
         ],
     },
     // A majority that dies in the middle of a join, and a founder that does not last.
