@@ -1,6 +1,6 @@
 //! The other end of the operator port: asking many servers at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,14 +95,44 @@ impl Client {
         let mut groups = survey.groups();
         groups.extend(self.fleet.groups().iter().map(|spec| &spec.name));
         groups.retain(|group| survey.primaries(group).is_empty());
-        let inquiry = Inquiry { groups: groups.into_iter().cloned().collect() };
-        if inquiry.groups.is_empty() {
+        if groups.is_empty() {
             return survey;
         }
-        let others = survey.answers.keys().filter(|it| me.is_none_or(|me| me.name() != *it));
+        let first =
+            Inquiry { groups: groups.into_iter().cloned().collect(), only_with_trace: true };
+        let mut inquiries: BTreeMap<_, _> =
+            survey.answers.keys().map(|server| (server.clone(), first.clone())).collect();
+        let mut asked = BTreeSet::new();
+        while !inquiries.is_empty() {
+            self.inquire(&mut survey, std::mem::take(&mut inquiries), me).await;
+            // A server with no trace of a group still has a say, if an answer names it.
+            for group in &first.groups {
+                let participants = survey.participants(group);
+                for server in participants.named() {
+                    if participants.of(server).is_none()
+                        && survey.answers.contains_key(server)
+                        && asked.insert((server.clone(), group))
+                    {
+                        inquiries.entry(server.clone()).or_default().groups.push(group.clone());
+                    }
+                }
+            }
+        }
+        survey
+    }
+
+    async fn inquire(
+        &self,
+        survey: &mut Survey,
+        mut inquiries: BTreeMap<Name, Inquiry>,
+        me: Option<&Server>,
+    ) {
+        let own =
+            me.and_then(|me| Some((me.name().clone(), inquiries.remove(me.name())?.put_to(me))));
+        let requests = inquiries.into_iter().map(|(at, it)| (at.clone(), at, to_body(&it)));
         let mut replies: BTreeMap<Name, Result<BTreeMap<Name, Standing>, _>> =
-            self.ask_each(others, Method::POST, "/standings", to_body(&inquiry)).await;
-        replies.extend(me.map(|me| (me.name().clone(), inquiry.put_to(me).map_err(unreachable))));
+            self.ask_all(AT_ONCE, Method::POST, "/standings", requests).await;
+        replies.extend(own.map(|(me, reply)| (me, reply.map_err(unreachable))));
         for (server, reply) in replies {
             let standings = reply.unwrap_or_else(|error| {
                 survey.answers.remove(&server);
@@ -113,7 +143,6 @@ impl Client {
                 survey.standings.entry(group).or_default().push(standing);
             }
         }
-        survey
     }
 
     async fn statuses(&self, own: Option<ServerStatus>) -> Survey {

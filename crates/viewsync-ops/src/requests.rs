@@ -16,15 +16,25 @@ pub(crate) struct Founding {
 }
 
 /// The groups in which a server is asked where it stands.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Inquiry {
     pub groups: Vec<Name>,
+    /// Whether to leave out those that it has no trace of, which in a large fleet is nearly all.
+    #[serde(default)]
+    pub only_with_trace: bool,
 }
 
 impl Inquiry {
     pub fn put_to(&self, server: &Server) -> Result<BTreeMap<Name, Standing>, viewsync::Error> {
-        self.groups.iter().map(|group| Ok((group.clone(), server.standing(group)?))).collect()
+        let mut standings = BTreeMap::new();
+        for group in &self.groups {
+            let standing = server.standing(group)?;
+            if standing.has_trace() || !self.only_with_trace {
+                standings.insert(group.clone(), standing);
+            }
+        }
+        Ok(standings)
     }
 }
 
