@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use viewsync_proto::{
-    Action, Closed, Config, Configuration, FirstStart, ConnectionId, Delivery, Event, GroupConfig, GroupId, MAX_MESSAGE_BYTES,
-    Name, Node, Settings, Time, View,
+    Action, Closed, Config, Configuration, ConnectionId, Delivery, Event, FirstStart, GroupConfig,
+    GroupId, MAX_MESSAGE_BYTES, Name, Node, Settings, Time, View,
 };
 
 const BUDGET_BYTES: usize = 64 << 10;
