@@ -185,6 +185,7 @@ fn a_note_of_a_later_epoch_rules_out_nothing_lost() {
     stage.until_view_of(&[b]);
     stage.send_until_stable(b);
 
+    stage.lose_last_words(b);
     stage.restart(b, Disk::Kept);
     stage.heal();
     stage.wait(10 * SECOND);
@@ -246,6 +247,8 @@ fn nothing_lost_rests_on_the_answers_to_the_first_round_and_not_on_the_survey() 
     // The three that went on lose their applications. Their processes are the same as before.
     [other, c, d].into_iter().for_each(|server| stage.abandon(server, 0));
     [other, c, d].into_iter().for_each(|server| stage.join(server, 0));
+    // The founder is never told that it was dropped.
+    [other, c, d].into_iter().for_each(|server| stage.sever(founder, server));
     stage.set_paths(&[founder], &[c, d], Path::Open);
     stage.wait(3 * SECOND);
     stage.resume(founder);
