@@ -217,6 +217,20 @@ const THEMES: [Theme; 14] = [
             (At(&[SECOND_ROUND, GAVE_UP]), &[Pass, Exile, Restart], Actor),
         ],
     },
+    // Likewise several views apart, while the best state is with a member that has been cut off.
+    Theme {
+        weight: 3,
+        least_members: 3,
+        steps: &[
+            (Now, &[SlowApp], Leader),
+            (Soon, &[Restart], Follower),
+            (After(&[ADMITTED]), &[Pass], Actor),
+            (Soon, &[Shed], Actor),
+            (After(&[DECIDED]), &[Pass], Actor),
+            (Soon, &[Restart], Holder),
+            (Later, &[Pass], Actor),
+        ],
+    },
     // A majority that dies in the middle of a join, and a founder that does not last.
     Theme {
         weight: 4,

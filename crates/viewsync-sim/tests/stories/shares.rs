@@ -32,6 +32,7 @@ fn run_past(stage: &mut Stage, paused: usize, senders: &[usize]) -> f64 {
     stage.pause(paused, false);
     let committed = offer(stage, senders, SECOND);
     stage.resume(paused);
+    stage.wait(100 * MS);
     senders.iter().for_each(|&sender| _ = stage.send_until_stable(sender));
     committed as f64 / WINDOW_BYTES as f64
 }

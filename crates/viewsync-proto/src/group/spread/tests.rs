@@ -45,11 +45,11 @@ impl Scene {
     /// Does what a membership does, and returns the frames that were written.
     fn poll(&mut self) -> Vec<Sent> {
         let mut cx = self.rig.cx();
-        self.spread.gather(&mut self.streams);
+        self.spread.gather(cx.now, &mut self.streams);
         let is_pass = self.spread.begins_pass(&mut cx, &self.streams, self.offer);
         if is_pass && std::mem::take(&mut self.offer.has_sends) {
             self.streams.push(self.me, chunk(8));
-            self.spread.gather(&mut self.streams);
+            self.spread.gather(cx.now, &mut self.streams);
         }
         self.spread.transmit(&mut cx, &self.streams, is_pass);
         self.rig.take_sent()
