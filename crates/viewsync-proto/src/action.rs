@@ -36,6 +36,8 @@ pub enum Action {
         connection: ConnectionId,
         /// Whom to connect to.
         server: Name,
+        /// If there is one, connect to the relay instead, and write its pass before anything else.
+        via: Option<Relay>,
     },
     /// Drop a connection, or the attempt to make it.
     Close(ConnectionId),
@@ -82,10 +84,45 @@ pub enum Action {
     },
 }
 
+/// A server that has offered to carry a connection to another.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Relay {
+    /// Which one.
+    pub server: Name,
+    /// What it asked to be shown.
+    pub pass: Pass,
+}
+
+/// Entitles a caller to one relayed connection, to one server. It proves no identity.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Pass(pub(crate) u64);
+
+impl Pass {
+    /// Its size on the wire.
+    pub const BYTES: usize = 12;
+    /// How it begins. A hello never does: it begins with its length, which is far smaller.
+    pub const PREFIX: [u8; 4] = *b"VIA ";
+
+    /// What the caller writes.
+    pub fn to_bytes(self) -> [u8; Pass::BYTES] {
+        let mut bytes = [0; Pass::BYTES];
+        let (prefix, number) = bytes.split_at_mut(Pass::PREFIX.len());
+        prefix.copy_from_slice(&Pass::PREFIX);
+        number.copy_from_slice(&self.0.to_le_bytes());
+        bytes
+    }
+
+    /// What the relay has read, if that is a pass.
+    pub fn from_bytes(bytes: [u8; Pass::BYTES]) -> Option<Pass> {
+        Some(Pass(u64::from_le_bytes(bytes.strip_prefix(&Pass::PREFIX)?.try_into().ok()?)))
+    }
+}
+
 /// How a connection ended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Closed {
-    /// The host answered a dial by saying that nothing listens there. This is taken as a crash.
+    /// The host answered a dial by saying that nothing listens there. On a direct path, this is
+    /// taken as a crash.
     Refused,
     /// Anything else.
     Broken,

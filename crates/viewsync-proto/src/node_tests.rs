@@ -42,7 +42,8 @@ fn running() -> (Node, ViewId, Time) {
 fn hear(from: &str, body: InView) -> (Phase, Vec<u8>) {
     let (mut node, view, now) = running();
     let mut bytes = Vec::new();
-    Hello { cluster: name("c"), server: name(from), process: 7, generation: 9 }.encode(&mut bytes);
+    Hello { cluster: name("c"), server: name(from), process: 7, generation: 9, via: None }
+        .encode(&mut bytes);
     let head = Head::Group(wire::digest(["g"]), &Message::InView(view, body));
     Frame::new(&head).finish(|part| bytes.extend(part));
 

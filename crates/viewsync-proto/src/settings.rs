@@ -1,6 +1,7 @@
 //! What can be configured, and the limits that follow from it.
 
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

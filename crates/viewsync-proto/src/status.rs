@@ -167,12 +167,10 @@ pub enum Change {
     Left,
     /// Its process ended.
     Crashed,
-    /// It stopped answering.
+    /// A majority got no answer from it in time.
     Silent,
     /// Its application fell behind a majority that kept up.
     Lagging,
-    /// It could not talk to some of the other members.
-    BrokenLink,
 }
 
 /// The connection to one other server.
@@ -182,6 +180,9 @@ pub struct PeerStatus {
     pub server: Name,
     /// Whether there is a connection on which it answers.
     pub connected: bool,
+    /// The server that relays that connection, if the direct path is dead or slow.
+    #[serde(default)]
+    pub via: Option<Name>,
     /// What went wrong last, if it is not connected.
     pub problem: Option<String>,
     /// Whether two processes have run under its name at once in the last ten seconds. No promise

@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 /// The default for [`Configuration::evict_after`](crate::Configuration::evict_after).
-pub(crate) const EVICT_AFTER: Duration = Duration::from_millis(500);
+pub(crate) const EVICT_AFTER: Duration = Duration::from_millis(200);
 /// The least and the most that it may be set to.
 pub(crate) const SHORTEST_EVICT_AFTER: Duration = Duration::from_millis(1);
 pub(crate) const LONGEST_EVICT_AFTER: Duration = Duration::from_secs(3600);
@@ -49,12 +49,19 @@ pub(crate) const KEEPALIVE: Duration = Duration::from_secs(8);
 /// connection about once a second, for as long as both run.
 pub(crate) const NAMESAKES_REPORTED_FOR: Duration = Duration::from_secs(10);
 
+/// For how long after it is first heard of a process counts as starting.
+pub(crate) const STARTING_FOR: Duration = Duration::from_secs(4);
+/// For how long a stall that a member came back from makes a server more patient.
+pub(crate) const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(600);
+/// Pongs are about this late on a machine that is busy but not congested.
+pub(crate) const USUAL_LATENESS: Duration = Duration::from_millis(1);
+
 /// The timeouts of one group. The lesser of two is the less patient.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Timing {
-    /// How long a member may be silent or behind, on a link that is not congested (500 ms).
+    /// How long a member may take to answer, where nothing has earned it more (200 ms).
     pub evict_after: Duration,
-    /// How often an unanswered request is repeated, and a quiet neighbour pinged (100 ms).
+    /// How often an unanswered request is repeated (100 ms).
     pub beat: Duration,
 }
 
@@ -65,11 +72,45 @@ impl Default for Timing {
 }
 
 impl Timing {
-    /// The beat has a ceiling, so that patience with slow members does not also put off every join,
-    /// and the naming of a culprit.
+    /// A question is asked twice before its time is up. Beyond that, the beat does not quicken with
+    /// less patience. It has a ceiling, so that much patience does not also put off every join.
     pub fn new(evict_after: Duration) -> Timing {
-        let beat = (evict_after / 5).clamp(Duration::from_millis(1), Duration::from_secs(1));
-        Timing { evict_after, beat }
+        let beat = (evict_after / 5).clamp(Duration::from_millis(100), Duration::from_secs(1));
+        Timing { evict_after, beat: beat.min(evict_after / 2).max(Duration::from_millis(1)) }
+    }
+
+    /// How long to wait for what takes some work, and not only an answer (500 ms).
+    pub fn long_wait(self) -> Duration {
+        self.evict_after.max(5 * self.beat)
+    }
+}
+
+/// Patience.
+impl Timing {
+    /// How long a process that has just started may take to answer (1 s).
+    pub fn starting_patience(self) -> Duration {
+        self.evict_after.max(10 * self.beat)
+    }
+
+    /// The most that congestion or stalls can earn (1.5 s).
+    pub fn most_patience(self) -> Duration {
+        3 * self.long_wait()
+    }
+
+    /// The most that one late pong adds to the measure of congestion (25 ms).
+    pub fn longest_counted_lateness(self) -> Duration {
+        self.beat / 4
+    }
+
+    /// When an answer that may take `patience` is overdue (50 ms). The asker then raises the alarm,
+    /// and looks for a relay. Both add to the load, so more patience puts them off.
+    pub fn overdue_after(patience: Duration) -> Duration {
+        patience / 4
+    }
+
+    /// How late a server must be for its own timer to conclude that it was stalled (50 ms).
+    pub fn stalled_after(self) -> Duration {
+        self.beat / 2
     }
 }
 
@@ -81,111 +122,50 @@ impl Timing {
         5 * self.beat
     }
 
-    /// How often a round trip is measured, at least, on a link that is never quiet (1 s).
-    pub fn sounding_interval(self) -> Duration {
-        10 * self.beat
-    }
-
-    /// The most that one late pong adds to the measure of congestion (25 ms).
-    pub fn longest_counted_delay(self) -> Duration {
-        self.beat / 4
-    }
-
-    /// How long silence is borne on the most congested link (1.5 s).
-    pub fn most_patience(self) -> Duration {
-        3 * self.evict_after
-    }
-
-    /// Peers are told at once when congestion has moved their patience by this much (250 ms).
-    pub fn notable_change_of_patience(self) -> Duration {
-        self.evict_after / 2
-    }
-
-    /// How long a peer that is borne for `patience` may owe a pong before it is dialled afresh.
+    /// How long most peers may be silent before a server dials them afresh (100 ms).
     pub fn rescue_dial_after(patience: Duration, round_trip: Duration) -> Duration {
-        patience * 3 / 10 + 2 * round_trip
+        (patience / 2).min(REDIAL_UNANSWERED / 2) + 2 * round_trip
     }
 
-    /// How long each of those dials may take to connect.
-    pub fn rescue_dial_timeout(self, round_trip: Duration) -> Duration {
-        self.beat / 2 + 2 * round_trip
+    /// How long a dial may take to connect if it is to replace a connection with this round trip
+    /// (25 ms more). That is sooner than a ping is overdue, so a slow path does not come and go.
+    pub fn prompt_dial(self, round_trip: Duration) -> Duration {
+        self.beat / 4 + round_trip
+    }
+
+    /// How long its handshake may then take (200 ms more than two round trips).
+    pub fn prompt_handshake(self, round_trip: Duration) -> Duration {
+        2 * (self.beat + round_trip)
+    }
+
+    /// How long an offer to relay waits, in case the peer's own pong is just behind it (10 ms).
+    pub fn offer_settles_after(self) -> Duration {
+        self.beat / 10
+    }
+
+    /// When a seek that came to nothing is repeated, for a pong that is so long `owed` (50 to 500 ms).
+    pub fn seek_again_after(self, owed: Duration) -> Duration {
+        (owed / 4).max(self.beat / 2).min(SLOWEST_REDIAL)
     }
 }
 
 /// Failure detection.
 impl Timing {
-    /// How long a ping may go unanswered before it raises an alert (75 ms). An alert is itself a
-    /// load, so a link that has earned more `patience` is slower to raise one.
-    pub fn alert_after(self, patience: Duration) -> Duration {
-        self.beat.mul_f64(0.75 * patience.div_duration_f64(self.evict_after))
+    /// How often a member asks the next in rank, even if nothing is sent (300 ms). A send finds a
+    /// silent member by itself, so this need not be quick.
+    pub fn ring_interval(self) -> Duration {
+        3 * self.beat
     }
 
-    /// How long a barrier, a wave or a view change may be outstanding before it counts as held up
-    /// (100 ms). Each should take only a round trip or two.
+    /// How long a barrier or a view change may be outstanding before it counts as held up (100 ms).
+    /// Each should take only a round trip or two.
     pub fn held_up_after(self) -> Duration {
         self.beat
     }
 
-    /// About how long a member has been silent by the time that this has raised an alert (200 ms):
-    /// a beat before it is pinged, and another for the answer.
-    pub fn time_to_notice(self) -> Duration {
-        2 * self.beat
-    }
-
-    /// How long an alert gives everyone to speak, before the quiet are named as late (50 ms).
-    pub fn time_to_answer_alert(self) -> Duration {
-        self.beat / 2
-    }
-
-    /// How often a member on alert forms its opinion afresh (25 ms).
-    pub fn alert_review_interval(self) -> Duration {
-        self.beat / 4
-    }
-
-    /// How long an opinion counts, and how long an alert outlasts the last alarm (300 ms).
+    /// How long an opinion counts (300 ms).
     pub fn opinion_lasts(self) -> Duration {
         3 * self.beat
-    }
-
-    /// How often a member that sees no trouble makes sure that its view still exists (2 s).
-    pub fn roll_call_interval(self) -> Duration {
-        20 * self.beat
-    }
-
-    /// How long a broken link is borne if it holds something up (200 ms).
-    pub fn broken_link_borne(self) -> Duration {
-        2 * self.beat
-    }
-
-    /// How long a broken link is borne if data goes around it (1.5 s).
-    pub fn bypassed_link_borne(self) -> Duration {
-        15 * self.beat
-    }
-
-    /// The longest round trip to a majority with which a member still keeps up (300 ms).
-    pub fn remote_round_trip(self) -> Duration {
-        3 * self.beat
-    }
-
-    /// The longest round trip to a majority with which a member may blame a slow link (50 ms).
-    pub fn near_round_trip(self) -> Duration {
-        self.beat / 2
-    }
-
-    /// How long a link must be remote to count as broken (1.2 s). Queues on a busy machine last for
-    /// a second.
-    pub fn slow_link_borne(self) -> Duration {
-        12 * self.beat
-    }
-
-    /// How often a view's traffic is counted (1 s).
-    pub fn traffic_count_interval(self) -> Duration {
-        10 * self.beat
-    }
-
-    /// How long a view counts as busy after a heavy count (5 s).
-    pub fn busy_lasts(self) -> Duration {
-        50 * self.beat
     }
 
     /// An application with more lag than this is close to falling behind (25 ms).
@@ -203,10 +183,9 @@ impl Timing {
         self.beat
     }
 
-    /// How long a member may stay behind (400 ms). The lag that put it there counts towards
-    /// `evict_after`.
+    /// How long a member may stay behind (400 ms), on top of the lag that put it there.
     pub fn behind_borne(self) -> Duration {
-        self.evict_after.saturating_sub(self.behind_lag())
+        self.long_wait() - self.behind_lag()
     }
 }
 
@@ -226,7 +205,7 @@ impl Timing {
     /// How long each phase of a ballot may take (500 ms). Members that are slow to promise get this
     /// long once in each flush.
     pub fn phase_timeout(self) -> Duration {
-        self.evict_after
+        self.long_wait()
     }
 
     /// How long the accept phase may take if a holder of the cut has crashed (25 ms).
@@ -246,9 +225,10 @@ impl Timing {
         (1 << setbacks.min(3)) * self.beat
     }
 
-    /// How long a coordinator rests once it finds that the bad links are its own (300 ms).
-    pub fn stand_down(self) -> Duration {
-        3 * self.beat
+    /// How lately all who are to stay must have been heard, for a coordinator that has `waited` to
+    /// begin (10 to 200 ms). It grows, or a slow network would never have them all heard at once.
+    pub fn just_answered(self, waited: Duration) -> Duration {
+        (self.beat / 10 + waited / 2).min(2 * self.beat)
     }
 
     /// The most that is added at random to the rest after a ballot is abandoned (25 ms).
@@ -389,14 +369,13 @@ mod tests {
     /// From a member's going silent, on the most congested link, until every member has a verdict.
     fn detection(timing: Timing) -> Duration {
         let patience = timing.most_patience();
-        let alert = 2 * timing.beat + timing.alert_after(patience);
-        let accusation = patience - timing.time_to_notice() + timing.alert_review_interval();
-        alert + accusation + timing.beat
+        timing.ring_interval() + Timing::overdue_after(patience) + patience + timing.beat
     }
 
     /// From a verdict to a decision, in a ballot that has to wait for a straggler.
     fn flush(timing: Timing) -> Duration {
-        timing.turn_to_coordinate(MAX_MEMBERS) + 2 * timing.phase_timeout()
+        // The wait for everyone to answer overlaps with the wait for its turn.
+        timing.turn_to_coordinate(MAX_MEMBERS).max(timing.long_wait()) + 2 * timing.phase_timeout()
     }
 
     /// These sums count the waiting, and take round trips to be short. The simulator holds whole
@@ -405,9 +384,10 @@ mod tests {
     fn a_silent_member_is_dropped_within_the_five_seconds() {
         let timing = Timing::default();
         let longest_rest = 2 * timing.ballot_back_off(u32::MAX);
-        // A coordinator's rest ends by the clock, so it overlaps with detection.
-        let total = detection(timing).max(longest_rest) + flush(timing);
-        assert_eq!([detection(timing), flush(timing)].map(|it| it.as_millis()), [1850, 1800]);
+        // A coordinator's rest ends by the clock, so it overlaps with detection. A member that is
+        // cut off from most, but not all, gets a long wait more.
+        let total = (detection(timing) + timing.long_wait()).max(longest_rest) + flush(timing);
+        assert_eq!([detection(timing), flush(timing)].map(|it| it.as_millis()), [2275, 1800]);
         assert!(total <= PROMISED, "{total:?}");
     }
 
@@ -416,8 +396,8 @@ mod tests {
         let timing = Timing::default();
         // The cut swallows a dial just before it heals, and the next waits out its back-off.
         let reconnection = CONNECT_TIMEOUT + SLOWEST_REDIAL;
-        // Probes are answered, and the majority that has come back waits for the rest.
-        let regrouping = timing.beat + timing.evict_after;
+        // Questions are answered, and the majority that has come back waits for the rest.
+        let regrouping = timing.beat + timing.long_wait();
         let total = reconnection + regrouping + flush(timing);
         assert_eq!([reconnection, regrouping].map(|it| it.as_millis()), [2500, 600]);
         assert!(total <= PROMISED, "{total:?}");
@@ -425,12 +405,11 @@ mod tests {
 
     #[test]
     fn timeouts_outlast_what_they_wait_for_even_with_less_patience() {
-        let impatient = Timing { evict_after: Duration::from_millis(250), ..Timing::default() };
-        let configured = [50, 500, 5000, 60_000].map(|ms| Timing::new(Duration::from_millis(ms)));
-        for timing in configured.into_iter().chain([impatient]) {
+        for timing in [50, 200, 500, 5000, 60_000].map(|ms| Timing::new(Duration::from_millis(ms)))
+        {
             assert!(timing.opinion_lasts() > 2 * timing.beat, "one may be lost");
             assert!(timing.phase_timeout() > 2 * timing.beat, "a vote is asked for again");
-            assert!(timing.evict_after > timing.time_to_notice(), "the accused is asked first");
+            assert!(timing.evict_after >= 2 * timing.beat, "the accused is asked twice");
             assert!(timing.behind_borne() > timing.beat, "the others hear of it first");
             assert!(timing.standing_lasts() > 2 * timing.inquiry_interval(), "one may be lost");
             assert!(timing.caller_remembered_for() > timing.claim_interval());

@@ -78,7 +78,7 @@ impl Mesh {
         }
         for action in &actions {
             match *action {
-                Action::Dial { connection, ref server } => {
+                Action::Dial { connection, ref server, .. } => {
                     let to = self.names.iter().position(|name| name == server).unwrap();
                     let far = (to, self.nodes[to].0.handle_accepted(self.now, None));
                     self.pipes.insert((at, connection), (far, VecDeque::new()));

@@ -1,4 +1,4 @@
-//! Troubles that are no reason to evict anyone, or hardly anyone.
+//! Troubles that are no reason to evict anyone, or anyone but their victim.
 
 use viewsync_proto::Outcome;
 
@@ -15,11 +15,11 @@ use crate::world::World;
 pub(crate) enum Calm {
     /// Every application is too slow for the load.
     Overload,
-    /// Pauses of less than half the time after which a silent member is evicted.
+    /// Pauses of up to 150 ms.
     ShortPauses,
     Resets,
-    /// Two healthy members cannot talk, in one direction or both.
-    BrokenLink,
+    /// The path between two healthy members is dead or slow, in one direction or both.
+    BadPath,
     /// One server is deaf, mute or both for a while. Nobody else may pay for it.
     CutOff,
     /// Every application of one group stops, with its windows full. The others must not notice.
@@ -31,7 +31,7 @@ impl Calm {
         Calm::Overload,
         Calm::ShortPauses,
         Calm::Resets,
-        Calm::BrokenLink,
+        Calm::BadPath,
         Calm::CutOff,
         Calm::StuckGroup,
     ];
@@ -40,7 +40,6 @@ impl Calm {
         let before: Vec<usize> = world.groups().map(|group| world.history(group).count()).collect();
         let (everyone, end) = (world.servers().len(), world.now() + 2 * SECOND);
         let heavy = Load { gap: 10 * MS, burst: 4, bytes: 1_000 };
-        let mut link = None;
         match self {
             Calm::Overload => {
                 let pace = dice.spread(15 * MS, 100 * MS);
@@ -65,12 +64,12 @@ impl Calm {
                     world.run_for(dice.between(100 * MS, 300 * MS))?;
                 }
             }
-            Calm::BrokenLink => {
+            Calm::BadPath => {
                 let (one, other) = (dice.below(everyone), dice.below(everyone));
-                world.set_path(one, other, Path::Cut);
-                world.set_path(other, one, dice.pick(&[Path::Cut, Path::Open]));
+                let bad = dice.pick(&[Path::Cut, Path::Cut, Path::Rejecting, Path::Slow(300 * MS)]);
+                world.set_path(one, other, bad);
+                world.set_path(other, one, dice.pick(&[bad, Path::Open]));
                 world.run_for(dice.between(2 * SECOND, 8 * SECOND))?;
-                link = Some([one, other]);
             }
             Calm::CutOff => {
                 let (victim, all) = (dice.below(everyone), world.servers().collect::<Vec<_>>());
@@ -97,17 +96,8 @@ impl Calm {
         }
 
         for group in world.groups() {
-            let views: Vec<_> = world.history(group).skip(before[group] - 1).collect();
-            let (old, new) = (world.servers_of(views[0]), world.servers_of(views[views.len() - 1]));
-            let lost: Vec<_> = old.into_iter().filter(|server| !new.contains(server)).collect();
-            let excused = views.len() == 2
-                && matches!((&lost[..], link), ([server], Some(ends)) if ends.contains(server));
-            let changes = views.len() - 1;
-            require!(
-                changes == 0 || excused,
-                "calm",
-                "{self:?} cost g{group} {changes} view changes"
-            );
+            let changes = world.history(group).count() - before[group];
+            require!(changes == 0, "calm", "{self:?} cost g{group} {changes} view changes");
         }
         Ok(())
     }

@@ -7,7 +7,8 @@ use super::join::Donor;
 use crate::name::Name;
 use crate::ranks::Rank;
 use crate::time::Time;
-use crate::wire::{Malformed, Pieces};
+use crate::view::ViewId;
+use crate::wire::{InView, Malformed, Opinion, Pieces, Tone};
 
 pub(super) struct Installer {
     /// In the new view.
@@ -15,17 +16,18 @@ pub(super) struct Installer {
     as_joiner: bool,
     repair: Repair,
     flush_began: Time,
+    began: Time,
     /// When a fetch last had a fresh chance of succeeding.
     hopeful_at: Time,
 }
 
 impl Installer {
     pub fn for_survivor(now: Time, me: Rank, repair: Repair, flush_began: Time) -> Installer {
-        Installer { me, as_joiner: false, repair, flush_began, hopeful_at: now }
+        Installer { me, as_joiner: false, repair, flush_began, began: now, hopeful_at: now }
     }
 
     pub fn for_joiner(now: Time, me: Rank, repair: Repair) -> Installer {
-        Installer { me, as_joiner: true, repair, flush_began: now, hopeful_at: now }
+        Installer { me, as_joiner: true, repair, flush_began: now, began: now, hopeful_at: now }
     }
 
     pub fn rank(&self) -> Rank {
@@ -39,6 +41,14 @@ impl Installer {
     /// A connection has opened, or this server has been stalled.
     pub fn renew_hope(&mut self, now: Time) {
         self.hopeful_at = now;
+    }
+
+    /// Answers a question about the view that it is fetching the cut for. A large cut may take
+    /// longer than a member may be silent, but one that never arrives must not keep it in the view.
+    pub fn answer(&self, cx: &mut Context, view: ViewId, from: &Name, asked_at: u64) {
+        if cx.now - self.began < cx.timing().long_wait() {
+            cx.send_in(view, from, InView::Opinion(Opinion::default(), Tone::Answering(asked_at)));
+        }
     }
 
     pub fn is_hopeful(&self, cx: &Context) -> bool {

@@ -55,7 +55,7 @@ impl Rig {
         links.set_peers(now, view.configuration.roster.iter().cloned().collect());
         let connect = |rank| {
             let (id, mut hello) = (links.handle_accepted(now, None), Vec::new());
-            Hello { cluster: name(A), server: name(rank), process: 1, generation: 1 }
+            Hello { cluster: name(A), server: name(rank), process: 1, generation: 1, via: None }
                 .encode(&mut hello);
             links.handle_bytes(now, id, &hello, |_, _, _, _, _| Ok(()));
             links.poll_transmit(id, &mut VecDeque::new());

@@ -37,6 +37,8 @@ pub(super) struct Connection {
     /// The peer's process: from its hello or, before that, the last one known when we dialled.
     pub process: Option<u64>,
     pub dialled: bool,
+    /// The server that relays it.
+    pub via: Option<Name>,
     pub generation: u64,
     /// When our hello was sent, until the peer has shown that it has read it.
     pub greeted_at: Option<Time>,

@@ -6,19 +6,19 @@
 
 use std::time::Duration;
 
-use tracing::{debug, error, warn};
+use tracing::{debug, error, info, warn};
 
 use super::connection::{Connection, Stage};
 use super::peer::Peer;
 use super::{Links, Notice, Source};
-use crate::action::{Action, Closed, ConnectionId};
+use crate::action::{Action, Closed, ConnectionId, Relay};
 use crate::name::Name;
 use crate::time::Time;
 use crate::timing::{CONNECT_TIMEOUT, HELLO_TIMEOUTS, LINGER, LONGEST_HANDSHAKE, TURNED_AWAY_FOR};
 use crate::wire::{Hello, MOST_TURNED_AWAY};
 
 impl Links {
-    pub(super) fn dial(&mut self, now: Time, server: &Name, timeout: Duration) {
+    pub(super) fn dial(&mut self, now: Time, server: &Name, timeout: Duration, via: Option<Relay>) {
         let id = self.add_connection(now + timeout, Stage::Dialling, Some(server.clone()));
         let (Some(peer), Some(connection)) =
             (self.peers.get_mut(server), self.connections.get_mut(&id))
@@ -26,9 +26,10 @@ impl Links {
             return;
         };
         peer.generation = peer.generation.saturating_add(1);
-        peer.dial = Some(id);
+        *if via.is_some() { &mut peer.detour } else { &mut peer.dial } = Some(id);
+        connection.via = via.as_ref().map(|relay| relay.server.clone());
         (connection.generation, connection.process) = (peer.generation, peer.process);
-        self.actions.push_back(Action::Dial { connection: id, server: server.clone() });
+        self.actions.push_back(Action::Dial { connection: id, server: server.clone(), via });
     }
 
     /// A lost peer is back, so a cut may have healed. Dials that it swallowed begin again now, and
@@ -36,7 +37,8 @@ impl Links {
     pub(super) fn hurry_dials(&mut self, now: Time) {
         let long_ago = now + CONNECT_TIMEOUT - self.timing.beat;
         for connection in self.connections.values_mut() {
-            if connection.stage == Stage::Dialling && connection.deadline <= long_ago {
+            let is_direct_dial = connection.stage == Stage::Dialling && connection.via.is_none();
+            if is_direct_dial && connection.deadline <= long_ago {
                 connection.deadline = now;
                 let peer = connection.peer.as_ref().and_then(|server| self.peers.get_mut(server));
                 peer.into_iter().for_each(Peer::forgive);
@@ -58,6 +60,7 @@ impl Links {
             peer,
             process: None,
             dialled: stage == Stage::Dialling,
+            via: None,
             generation: 0,
             greeted_at: None,
             deadline,
@@ -74,16 +77,22 @@ impl Links {
             && let Some(peer) = connection.peer.as_ref().and_then(|server| self.peers.get(server))
         {
             connection.stage = Stage::AwaitingHello;
-            connection.deadline =
-                now + *HELLO_TIMEOUTS.get(peer.late_hellos).unwrap_or(&LONGEST_HANDSHAKE);
+            // While a relay serves, the direct path must show that it is quick.
+            if peer.via.is_some() && connection.via.is_none() {
+                connection.deadline = now + self.timing.prompt_handshake(peer.round_trip);
+            } else if connection.via.is_none() {
+                connection.deadline =
+                    now + *HELLO_TIMEOUTS.get(peer.late_hellos).unwrap_or(&LONGEST_HANDSHAKE);
+            }
             let generation = connection.generation;
             self.say_hello(now, id, generation);
         }
     }
 
     fn say_hello(&mut self, now: Time, id: ConnectionId, generation: u64) {
-        self.connections.entry(id).and_modify(|connection| connection.greeted_at = Some(now));
-        let hello = Hello { generation, ..self.me.clone() };
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.greeted_at = Some(now);
+        let hello = Hello { generation, via: connection.via.clone(), ..self.me.clone() };
         self.write(id, |output| output.push_hello(&hello));
     }
 
@@ -150,42 +159,67 @@ impl Links {
     }
 
     fn open(&mut self, now: Time, id: ConnectionId, hello: Hello) {
-        self.peers.entry(hello.server.clone()).or_insert_with(Peer::guest);
+        self.peers.entry(hello.server.clone()).or_insert_with(|| Peer::new(now, true));
         let (Some(peer), Some(connection)) =
             (self.peers.get_mut(&hello.server), self.connections.get_mut(&id))
         else {
             return;
         };
         if !connection.dialled {
-            connection.generation = hello.generation;
+            (connection.generation, connection.via) = (hello.generation, hello.via);
         }
         connection.peer = Some(hello.server.clone());
         connection.process = Some(hello.process);
         connection.stage = Stage::Open;
         peer.generation = peer.generation.max(hello.generation);
         peer.dial.take_if(|dial| *dial == id);
+        peer.detour.take_if(|dial| *dial == id);
         peer.namesakes.note_hello(now, hello.process);
 
         // Between equal generations, the dial of the server whose name sorts first wins.
         let i_sort_first = self.me.server < hello.server;
         let precedence = |c: &Connection| (c.generation, c.dialled == i_sort_first);
-        let offered = precedence(connection);
+        let (offered, via) = (precedence(connection), connection.via.clone());
         let rival = peer.current.and_then(|current| self.connections.get(&current));
         if rival.is_some_and(|c| c.process == Some(hello.process) && precedence(c) > offered) {
             debug!("kept the better of two connections");
             return self.close(now, id);
         }
-        let replaced = peer.current.replace(id);
-        peer.meet(hello.process);
-        (peer.stopwatch, peer.congestion, peer.told) = Default::default();
-        peer.opened_at = now;
-        peer.problem = None;
-        peer.late_hellos = 0;
-        if let Some(replaced) = replaced {
-            self.close(now, replaced);
+        match (&via, &peer.via) {
+            (Some(via), _) => {
+                warn!(server = %hello.server, %via, "went around a dead or slow path")
+            }
+            (None, Some(_)) => info!(server = %hello.server, "returned to the direct path"),
+            (None, None) => {}
         }
+        // Dials that began before this one would only lose to it.
+        let is_outdated = |dial: &ConnectionId| precedence(&self.connections[dial]) < offered;
+        let dials =
+            [peer.dial.take_if(|it| is_outdated(it)), peer.detour.take_if(|it| is_outdated(it))];
+        let replaced = peer.current.replace(id);
+        peer.meet(now, hello.process);
+        (peer.round_trip, peer.fastest, peer.congestion, peer.told) = Default::default();
+        (peer.via, peer.search, peer.opened_at) = (via, Default::default(), now);
+        (peer.problem, peer.late_hellos) = (None, 0);
+        dials.into_iter().chain([replaced]).flatten().for_each(|id| self.close(now, id));
         self.hear(now, &hello.server);
+        self.begin_on_new_path(now, &hello.server);
         self.notices.push_back(Notice::Connected(hello.server));
+    }
+
+    fn begin_on_new_path(&mut self, now: Time, server: &Name) {
+        let Some(peer) = self.peers.get_mut(server) else { return };
+        peer.owed_since = None;
+        if peer.via.is_some() {
+            peer.give_time(now, &mut self.rng);
+        } else {
+            // It has heard none of our seeks.
+            let soon = now + self.timing.seek_again_after(Duration::ZERO);
+            self.peers.values_mut().for_each(|peer| peer.search.repeat_by(soon));
+            self.deadline = self.deadline.min(soon);
+        }
+        self.overdue_at.retain(|(_, it)| it != server);
+        self.ping(now, server);
     }
 
     /// The first bytes after a peer's hello have come.
@@ -209,6 +243,7 @@ impl Links {
     }
 
     pub fn handle_closed(&mut self, now: Time, id: ConnectionId, how: Closed) {
+        self.relaying.splices.remove(&id);
         let Some(Connection { peer: Some(server), process, stage, deadline, .. }) =
             self.connections.remove(&id)
         else {
@@ -220,7 +255,17 @@ impl Links {
             return;
         } else if peer.current == Some(id) {
             peer.lose(now, &mut self.rng);
+        } else if peer.detour.take_if(|dial| *dial == id).is_some() {
+            // Whatever went wrong may have been the relay's doing, so it says nothing of the peer.
+            peer.search.repeat_by(now + self.timing.seek_again_after(peer.owed_for(now)));
+            self.deadline = now;
+            return;
         } else if peer.dial.take_if(|dial| *dial == id).is_none() {
+            return;
+        } else if peer.via.is_some() {
+            // The peer answers through a relay, so a refusal is a firewall's.
+            peer.give_time(now, &mut self.rng);
+            self.deadline = self.deadline.min(peer.redial_at);
             return;
         } else if how == Closed::Refused || stage == Stage::Lingering {
             peer.give_time(now, &mut self.rng);

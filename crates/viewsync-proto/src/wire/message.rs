@@ -55,9 +55,6 @@ pub(crate) enum InView {
     Repair,
     /// To a parent in a tree: "everyone has got this far, as I heard in an earlier layout."
     Agreed(Vec<Progress>),
-    /// "Are you in this view now?" It holds the microseconds on its author's clock, to be echoed.
-    Probe(u64),
-    Echo(u64),
     /// What the author's file asks for, if that is not the view's own configuration.
     Wish(Option<Arc<Configuration>>),
 }
@@ -75,7 +72,7 @@ impl InView {
         matches!(
             self,
             InView::Resume { answer: false, .. }
-                | InView::Opinion(_, Tone::Asking | Tone::Alarmed)
+                | InView::Opinion(_, Tone::Asking(_) | Tone::Alarmed(_))
                 | InView::Prepare(_)
                 | InView::Accept(..)
                 | InView::Behind
@@ -139,19 +136,15 @@ pub(crate) struct Wave {
 pub(crate) struct Opinion {
     pub crashed: Ranks,
     pub silent: Ranks,
-    /// Those who answer, but over a link that is far slower than the author's others.
-    pub far: Ranks,
-    /// Those who have been quiet at any time during this alert. It accuses nobody, but breaks ties.
-    pub shaky: Ranks,
-    /// Whether any of those is quiet still.
-    pub uneasy: bool,
+    /// Those whom the author reaches only through a relay.
+    pub relayed: Ranks,
     pub pace: Pace,
     pub wedged: bool,
     /// It wants to leave, or has a learner to bring in.
     pub wants_change: bool,
 }
 
-/// How the author itself is doing: its application, and its round trip to a majority.
+/// How the author's application is doing.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Pace {
     #[default]
@@ -163,15 +156,17 @@ pub(crate) enum Pace {
     Lagging,
 }
 
-/// What an opinion asks of its recipient.
+/// What an opinion asks of its recipient. The number is the time on the clock of whoever asked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Tone {
     /// Nothing.
     Telling,
-    /// To answer with its own, unless it is on alert and sends those anyway.
-    Asking,
-    /// To go on alert.
-    Alarmed,
+    /// To answer with its own.
+    Asking(u64),
+    /// To answer, and to ask everyone else.
+    Alarmed(u64),
+    /// Nothing: it answers a question.
+    Answering(u64),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ mod driver;
 mod files;
 mod majority;
 mod orders;
+mod splices;
 mod state;
 
 pub use state::World;

@@ -159,7 +159,10 @@ impl State {
         }
         let slot = self.groups.get_mut(&id).expect("dispatching removes no group");
         match event {
-            Some(view) if is_view && slot.note_writes > 0 => slot.held_view = Some(view),
+            Some(view) if is_view && slot.note_writes > 0 => {
+                slot.held_view = Some(view);
+                self.node.hold_events(id, Time::NEVER);
+            }
             Some(event) => {
                 slot.in_view = is_view || slot.in_view && !matches!(event, Event::Excluded);
                 return Poll::Ready(event);
@@ -173,9 +176,12 @@ impl State {
     }
 
     /// A [`Chore::Remember`](super::Chore::Remember) is done, or has been waited for long enough.
-    pub fn note_written(&mut self, id: GroupId) {
+    pub fn note_written(&mut self, now: Time, id: GroupId) {
         if let Some(slot) = self.groups.get_mut(&id) {
             slot.note_writes -= 1;
+            if slot.note_writes == 0 && slot.held_view.is_some() {
+                self.node.hold_events(id, now);
+            }
             slot.wake();
         }
     }

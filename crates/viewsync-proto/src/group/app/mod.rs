@@ -125,7 +125,7 @@ impl App {
     }
 
     pub fn end_stay(&mut self, cx: &mut Context) {
-        self.inbox.cut_short(cx.now, cx.timing());
+        self.inbox.cut_short(cx.now);
         self.outbox.end_stay(cx);
         self.barriers.refuse(cx, Refusal::NotMember);
         cx.offer_room();

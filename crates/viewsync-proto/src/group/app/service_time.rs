@@ -37,7 +37,7 @@ impl ServiceTime {
         (self.messages > 0).then(|| self.busy.div_f64(self.messages as f64))
     }
 
-    /// A member's stay has ended while its application was behind.
+    /// A member has been evicted because its application was behind.
     pub fn handle_eviction(&mut self, now: Time, timing: Timing) {
         self.too_slow =
             self.per_message().map(|each| (each, now + timing.slowness_forgiven_after()));

@@ -1,8 +1,8 @@
 //! Failure detection. It decides only how soon things happen, never what is safe.
 
+mod contact;
 mod detector;
 mod pace;
-mod probe;
 mod verdict;
 
 pub(crate) use detector::{Detector, Introspection};

@@ -10,8 +10,8 @@ pub(crate) struct Verdict {
     pub crashed: Ranks,
     pub silent: Ranks,
     pub lagging: Ranks,
-    /// The fewest whose going leaves the rest able to talk to each other.
-    pub badly_linked: Ranks,
+    /// Those whom too few can reach directly for relays to make up for it.
+    pub cut_off: Ranks,
 }
 
 impl Verdict {
@@ -22,7 +22,7 @@ impl Verdict {
         let count = |holds: &dyn Fn(&Opinion) -> bool| {
             opinions.iter().flatten().filter(|o| holds(o)).count()
         };
-        let accused = opinions.iter().flatten().fold(Ranks::NONE, |all, o| all | badly_heard(o));
+        let accused = opinions.iter().flatten().fold(Ranks::NONE, |all, o| all | accused_by(o));
 
         let mut verdict = Verdict::default();
         for rank in (accused & everyone).iter() {
@@ -40,14 +40,13 @@ impl Verdict {
             verdict.lagging = (everyone - verdict.out()).iter().filter(lags).collect();
         }
         if !(accused - verdict.out()).is_empty() {
-            let rest = everyone - verdict.out();
-            verdict.badly_linked = rest - best_connected(opinions, rest, majority);
+            verdict.cut_off = cut_off(opinions, everyone - verdict.out(), majority);
         }
         verdict
     }
 
     pub fn out(&self) -> Ranks {
-        self.crashed | self.silent | self.lagging | self.badly_linked
+        self.crashed | self.silent | self.lagging | self.cut_off
     }
 
     pub fn reason(&self, rank: Rank) -> Option<Change> {
@@ -55,83 +54,62 @@ impl Verdict {
             (self.crashed, Change::Crashed),
             (self.silent, Change::Silent),
             (self.lagging, Change::Lagging),
-            (self.badly_linked, Change::BrokenLink),
+            (self.cut_off, Change::Silent),
         ];
         reasons.into_iter().find(|(ranks, _)| ranks.contains(rank)).map(|(_, change)| change)
     }
 }
 
-fn badly_heard(opinion: &Opinion) -> Ranks {
-    opinion.crashed | opinion.silent | opinion.far
+fn accused_by(opinion: &Opinion) -> Ranks {
+    opinion.crashed | opinion.silent
 }
 
-/// A large set of members with no broken link among them, or all of `among` if no majority is found.
+/// Those of `among` that are out of touch with another, and have no direct path to a majority.
 ///
-/// The largest is hard to find in general. This drops the member with the most broken links until
-/// none is left, which is exact for the usual one bad host or rack. If that leaves too few, it tries
-/// again from each member's own neighbourhood.
-fn best_connected(opinions: &[Option<Opinion>], among: Ranks, majority: usize) -> Ranks {
-    let mut broken = vec![Ranks::NONE; opinions.len()];
-    for rank in among.iter() {
-        for other in opinions[rank].map_or(Ranks::NONE, |o| badly_heard(&o) & among).iter() {
-            broken[rank].insert(other);
-            broken[other].insert(rank);
-        }
-    }
-    // When a server's cut heals, its connections recover one by one, and the last looks like any
-    // broken link. So of equals, the one that has had more trouble goes, and then the youngest.
-    let trouble = |rank: Rank| {
-        let named_by = opinions.iter().flatten().filter(|o| o.shaky.contains(rank)).count();
-        named_by + opinions[rank].map_or(0, |o| o.shaky.len())
+/// Two members that each have direct paths to a majority have a peer in common, which can relay.
+/// So if two stay out of touch, at least one of them is found here.
+fn cut_off(opinions: &[Option<Opinion>], among: Ranks, majority: usize) -> Ranks {
+    let either_says = |rank: Rank, named: fn(&Opinion) -> Ranks| {
+        let names =
+            |one: Rank, other: Rank| opinions[one].is_some_and(|it| named(&it).contains(other));
+        (0..opinions.len()).filter(|&it| names(rank, it) || names(it, rank)).collect::<Ranks>()
     };
-    let trouble: Vec<usize> = (0..opinions.len()).map(trouble).collect();
-    let prune = |mut set: Ranks| {
-        while let Some((1.., _, worst)) =
-            set.iter().map(|rank| ((broken[rank] & set).len(), trouble[rank], rank)).max()
-        {
-            set.remove(worst);
-        }
-        set
+    let is_cut_off = |&rank: &Rank| {
+        let indirect = either_says(rank, |it| accused_by(it) | it.relayed);
+        opinions.len() - indirect.len() < majority
+            && !(either_says(rank, accused_by) & among).is_empty()
     };
-    let neighbourhoods = among.iter().map(|rank| among - broken[rank]);
-    let mut attempts = std::iter::once(among).chain(neighbourhoods).map(prune);
-    attempts.find(|set| set.len() >= majority).unwrap_or(among)
+    among.iter().filter(is_cut_off).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn with_broken_links(size: usize, links: &[(Rank, Rank)]) -> Vec<Option<Opinion>> {
+    /// The first of each pair says this of the second.
+    fn verdict(size: usize, silent: &[(Rank, Rank)], relayed: &[(Rank, Rank)]) -> Verdict {
         let mut opinions = vec![Opinion::default(); size];
-        for &(a, b) in links {
-            opinions[a].silent.insert(b);
-            opinions[b].silent.insert(a);
-        }
-        opinions.into_iter().map(Some).collect()
+        silent.iter().for_each(|&(one, other)| opinions[one].silent.insert(other));
+        relayed.iter().for_each(|&(one, other)| opinions[one].relayed.insert(other));
+        Verdict::reach(&opinions.into_iter().map(Some).collect::<Vec<_>>())
     }
 
     #[test]
-    fn a_member_with_two_bad_links_goes_rather_than_both_its_peers() {
-        let verdict = Verdict::reach(&with_broken_links(7, &[(0, 3), (0, 5)]));
-        assert_eq!(verdict.out(), Ranks::only(0));
+    fn only_a_majority_finds_a_member_silent() {
+        assert!(verdict(5, &[(1, 0), (2, 0), (0, 1), (0, 2)], &[]).out().is_empty());
+        assert_eq!(verdict(5, &[(1, 0), (2, 0), (3, 0)], &[]).out(), Ranks::only(0));
     }
 
     #[test]
-    fn one_bad_link_costs_its_younger_end() {
-        assert_eq!(Verdict::reach(&with_broken_links(3, &[(0, 1)])).out(), Ranks::only(1));
+    fn a_member_with_one_good_path_stays_for_as_long_as_relays_reach_everyone() {
+        assert!(verdict(5, &[], &[(0, 1), (0, 2), (0, 3)]).out().is_empty());
+        assert_eq!(verdict(5, &[(3, 0)], &[(0, 1), (2, 0)]).out(), Ranks::only(0));
     }
 
     #[test]
-    fn the_last_bad_link_of_a_healing_cut_costs_the_member_that_was_cut_off() {
-        let mut opinions = with_broken_links(3, &[(0, 1)]);
-        opinions[2] = Some(Opinion { shaky: Ranks::only(0), ..Opinion::default() });
-        assert_eq!(Verdict::reach(&opinions).out(), Ranks::only(0));
-    }
-
-    #[test]
-    fn nobody_goes_if_no_connected_majority_would_be_left() {
-        assert!(Verdict::reach(&with_broken_links(4, &[(0, 1), (2, 3)])).out().is_empty());
+    fn relays_do_not_make_a_member_pay_for_the_silence_of_another() {
+        let found = verdict(5, &[(0, 4), (1, 4), (2, 4)], &[(0, 1), (0, 2)]);
+        assert_eq!(found.out(), Ranks::only(4));
     }
 
     #[test]

@@ -1,5 +1,3 @@
-use std::time::Duration;
-
 use super::{ballot, promise};
 use crate::group::failure::{Detector, Introspection};
 use crate::group::flush::{Coordinator, Step};
@@ -55,21 +53,16 @@ impl Scene {
         for (from, opinion) in self.opinions.iter().enumerate() {
             if let Some(opinion) = opinion.filter(|_| from != self.me) {
                 self.detector.hear(cx.now, from);
-                self.detector.handle_opinion(cx, from, opinion, Tone::Telling);
+                self.detector.handle_opinion(
+                    cx,
+                    from,
+                    opinion,
+                    Tone::Answering(cx.now.as_micros()),
+                );
             }
         }
-        let inside = Introspection {
-            neighbours: Ranks::NONE,
-            can_bypass: false,
-            chunks: 0,
-            unsettled: false,
-            lag: Duration::ZERO,
-            minority: false,
-            wedged: false,
-            wants_change: false,
-        };
-        self.detector.review(cx, &inside);
-        self.coordinator.poll(cx, &view, self.me, &self.detector, self.promised)
+        self.detector.review(cx, &Introspection::default());
+        self.coordinator.poll(cx, &view, self.me, &mut self.detector, self.promised)
     }
 
     /// Runs for up to three seconds, until a step that `pick` takes. Returns the milliseconds too.
@@ -88,7 +81,7 @@ impl Scene {
             _ => None,
         })?;
         self.last_begun = Some(ballot);
-        self.coordinator.observe_prepare(&mut self.rig.cx(), ballot);
+        self.coordinator.observe(&mut self.rig.cx(), ballot);
         Some(millis)
     }
 
@@ -161,8 +154,8 @@ fn nobody_wedges_a_view_for_a_verdict_that_would_leave_no_majority() {
 }
 
 #[test]
-fn a_leave_waits_for_everyones_opinion_which_the_first_in_line_asks_for() {
-    let is_question = |body: &InView| matches!(body, InView::Opinion(_, Tone::Asking));
+fn a_leave_waits_for_everyones_answer_which_the_first_in_line_asks_for() {
+    let is_question = |body: &InView| matches!(body, InView::Opinion(_, Tone::Asking(_)));
     for (me, asked, begins) in [(A, vec![D], 0), (B, vec![], 100)] {
         let mut scene = Scene::calm(me);
         scene.says(C).wants_change = true;
@@ -175,13 +168,17 @@ fn a_leave_waits_for_everyones_opinion_which_the_first_in_line_asks_for() {
 }
 
 #[test]
-fn a_leave_waits_while_anyone_is_uneasy_but_a_crash_does_not() {
-    let mut scene = Scene::calm(A);
-    scene.says(C).wants_change = true;
-    scene.says(D).uneasy = true;
-    assert_eq!(scene.until_ballot(), None);
-    scene.crash(E);
-    assert_eq!(scene.until_ballot(), Some(0));
+fn a_member_that_has_just_paused_puts_off_a_leave_for_good_and_an_eviction_for_a_while() {
+    let leave: fn(&mut Scene) = |scene| scene.says(C).wants_change = true;
+    let wedge: fn(&mut Scene) = |scene| scene.says(C).wedged = true;
+    for (cause, begins) in [(leave, None), (|scene| scene.crash(E), Some(500)), (wedge, Some(0))] {
+        let mut scene = Scene::calm(A);
+        scene.poll();
+        scene.opinions[D] = None;
+        scene.rig.wait(11);
+        cause(&mut scene);
+        assert_eq!(scene.until_ballot(), begins);
+    }
 }
 
 #[test]
@@ -189,18 +186,6 @@ fn a_member_that_has_promised_gives_its_coordinator_time_unless_that_has_crashed
     for (coordinator, begins) in [(A, 700), (B, 100), (E, 100)] {
         let mut scene = Scene::after_a_crash(B);
         scene.promised = Some((ballot(1, coordinator), scene.rig.now));
-        assert_eq!(scene.until_ballot(), Some(begins));
-    }
-}
-
-#[test]
-fn a_coordinator_that_has_had_its_time_and_begun_again_is_not_waited_for() {
-    for (after, round, begins) in [(500, 2, 0), (499, 2, 700), (500, 1, 700)] {
-        let mut scene = Scene::after_a_crash(B);
-        scene.coordinator.observe_prepare(&mut scene.rig.cx(), ballot(1, A));
-        scene.rig.wait(after);
-        scene.coordinator.observe_prepare(&mut scene.rig.cx(), ballot(round, A));
-        scene.promised = Some((ballot(round, A), scene.rig.now));
         assert_eq!(scene.until_ballot(), Some(begins));
     }
 }
@@ -276,22 +261,18 @@ fn nobody_waits_for_the_promise_of_a_member_that_is_to_be_dropped() {
     assert_eq!(scene.until_proposal().unwrap().0, 0);
 }
 
-/// A member behind a slow link is heard just too late in every view.
+/// A member that is far away is heard just too late in every view.
 #[test]
 fn a_member_that_was_accused_when_the_ballot_began_is_dropped_even_if_it_promises() {
-    let by_all = |scene: &mut Scene| scene.everyone_says(|opinion| opinion.silent.insert(E));
-    let by_one = |scene: &mut Scene| scene.says(B).silent.insert(E);
-    for accuse in [by_all, by_one] {
-        for is_pardoned in [false, true] {
-            let mut scene = Scene::calm(A);
-            accuse(&mut scene);
-            scene.until_ballot();
-            if is_pardoned {
-                scene.everyone_says(|opinion| opinion.silent = Ranks::NONE);
-            }
-            scene.promise(&[A, B, C, D, E]);
-            assert_eq!(members(&scene.until_proposal().unwrap().1), "abcd");
+    for is_pardoned in [false, true] {
+        let mut scene = Scene::calm(A);
+        scene.everyone_says(|opinion| opinion.silent.insert(E));
+        scene.until_ballot();
+        if is_pardoned {
+            scene.everyone_says(|opinion| opinion.silent = Ranks::NONE);
         }
+        scene.promise(&[A, B, C, D, E]);
+        assert_eq!(members(&scene.until_proposal().unwrap().1), "abcd");
     }
 }
 
@@ -302,20 +283,6 @@ fn a_member_that_crashes_after_its_promise_is_dropped_on_the_coordinators_word_a
     scene.promise(&[A, B, C, D]);
     scene.detector.handle_gone(D);
     assert_eq!(members(&scene.until_proposal().unwrap().1), "abc");
-}
-
-#[test]
-fn a_coordinator_stands_down_if_the_absent_are_absent_through_its_own_bad_links() {
-    let mut scene = Scene::calm(A);
-    scene.says(B).wedged = true;
-    scene.until_ballot();
-    scene.promise(&[A, B, C]);
-    scene.rig.wait(500);
-    [D, E].into_iter().for_each(|rank| scene.says(rank).silent.insert(A));
-    assert!(scene.poll().is_none());
-
-    scene.everyone_says(|opinion| opinion.silent = Ranks::NONE);
-    assert!((300..=325).contains(&scene.until_ballot().unwrap()));
 }
 
 #[test]

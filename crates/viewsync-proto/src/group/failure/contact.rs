@@ -1,0 +1,72 @@
+//! The questions that this member has put to one other, and the answers.
+//!
+//! Silence is counted from a question, and only a timely answer ends it. So one test covers a member
+//! that is down, paused, mute, deaf or too far away. A question carries the time on its author's
+//! clock, since a frame's arrival says nothing of its age: when a cut heals, a frozen peer's kernel
+//! delivers all that was held up.
+
+use std::time::Duration;
+
+use crate::time::Time;
+use crate::wire::Opinion;
+
+#[derive(Clone, Default)]
+pub(super) struct Contact {
+    /// When anything of this view last came from it.
+    pub heard_at: Option<Time>,
+    /// Its latest opinion, and when that came.
+    pub opinion: Option<(Time, Opinion)>,
+    /// Its latest question that has not been answered.
+    pub question: Option<u64>,
+    asked_at: Option<Time>,
+    /// When the first question was asked that it has not answered in time.
+    owed_since: Option<Time>,
+    /// When the newest question was asked that it has answered. It was running after that.
+    answered: Option<Time>,
+}
+
+impl Contact {
+    pub fn owed_since(&self) -> Option<Time> {
+        self.owed_since
+    }
+
+    /// When it may be asked again, if questions are to be `gap` apart.
+    pub fn next_question_at(&self, gap: Duration) -> Time {
+        self.asked_at.map_or(Time::default(), |at| at + gap)
+    }
+
+    pub fn ask(&mut self, now: Time) {
+        self.asked_at = Some(now);
+        self.owed_since.get_or_insert(now);
+    }
+
+    /// The last question may have been lost, so the next need not wait.
+    pub fn ask_again(&mut self) {
+        self.asked_at = None;
+    }
+
+    /// Returns the length of the silence that this answer ends, if it is in time to end one.
+    pub fn handle_answer(
+        &mut self,
+        now: Time,
+        asked: Time,
+        patience: Duration,
+    ) -> Option<Duration> {
+        if asked > now || now - asked >= patience {
+            return None;
+        }
+        self.answered = self.answered.max(Some(asked));
+        self.owed_since.take().map(|since| now - since)
+    }
+
+    /// Whether it is certain to have been running less than `span` ago.
+    pub fn ran_within(&self, now: Time, span: Duration) -> bool {
+        self.answered.is_some_and(|asked| now - asked < span)
+    }
+
+    /// This server has been stalled, so the silence that it has seen proves nothing.
+    pub fn restart_clock(&mut self, now: Time) {
+        self.owed_since = self.owed_since.map(|_| now);
+        (self.opinion, self.asked_at) = (None, None);
+    }
+}
