@@ -1,9 +1,10 @@
 //! Frames that no correct server sends, which only a test inside the crate can make.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::wire::{self, Frame, Head, Hello, InView, Message, Want};
+use crate::wire::{self, Frame, Head, Hello, InView, Message, Proposal, Want};
 use crate::*;
 
 fn name(text: &str) -> Name {
@@ -66,4 +67,22 @@ fn a_server_with_no_part_in_a_group_cannot_fetch_its_messages() {
         reply.windows(8).any(|bytes| bytes == b"a secret")
     };
     assert!(is_served("b") && !is_served("stranger"));
+}
+
+#[test]
+fn a_decision_whose_cut_omits_a_stable_chunk_is_not_acted_on() {
+    let (mut node, _, now) = running();
+    let view = node.status(now).remove(0).view.unwrap();
+    let phase_after_cut_at = |last| {
+        let decision = Proposal {
+            next: Arc::new(View { id: view.id.next(), ..View::clone(&view) }),
+            cut: vec![last],
+            base: vec![last],
+            holders: vec![0],
+            changes: Vec::new(),
+            shape: Default::default(),
+        };
+        hear("b", InView::Decided(Box::new(decision))).0
+    };
+    assert_eq!([0, 2].map(phase_after_cut_at), [Phase::Primary, Phase::Flushing]);
 }

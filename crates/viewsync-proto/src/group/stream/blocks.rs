@@ -60,6 +60,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn small_chunks_fill_a_block_and_a_larger_one_gets_memory_of_its_own() {
+        let mut blocks = Blocks::new(4 * BLOCK_BYTES);
+        assert!(blocks.keep(&[0; BLOCK_BYTES / 4 + 1]).is_unique());
+        let quarters = [(); 4].map(|()| blocks.keep(&[0; BLOCK_BYTES / 4]));
+        assert!(quarters.windows(2).all(|pair| pair[0].as_ptr_range().end == pair[1].as_ptr()));
+    }
+
+    #[test]
     fn a_block_is_reused_only_when_its_chunks_are_gone() {
         let mut blocks = Blocks::new(4 * BLOCK_BYTES);
         let kept: Vec<_> = (0..=255).map(|byte| blocks.keep(&[byte; 4000])).collect();

@@ -69,7 +69,8 @@ impl Scene {
             wants_change: false,
         };
         self.detector.review(cx, &inside);
-        self.coordinator.poll(cx, &view, self.me, &self.detector, self.promised)
+        // A context of its own, so that the rig's timer is the coordinator's alone.
+        self.coordinator.poll(&mut self.rig.cx(), &view, self.me, &self.detector, self.promised)
     }
 
     /// Runs for up to three seconds, until a step that `pick` takes. Returns the milliseconds too.
@@ -133,6 +134,18 @@ fn a_ballot_needs_a_reason_and_a_wedged_member_is_one() {
 fn members_take_their_turns_a_beat_apart() {
     let turns = [A, B, C, D].map(|me| Scene::after_a_crash(me).until_ballot());
     assert_eq!(turns, [0, 100, 200, 300].map(Some));
+}
+
+#[test]
+fn a_coordinator_asks_to_be_woken_for_its_turn_and_for_the_end_of_a_phase() {
+    let mut scene = Scene::after_a_crash(C);
+    scene.poll();
+    assert_eq!(scene.rig.timer(), Some(200));
+
+    let mut scene = Scene::proposing();
+    scene.crash(D);
+    scene.poll();
+    assert_eq!(scene.rig.timer(), Some(25));
 }
 
 #[test]
