@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::runtime::Runtime;
 use viewsync_ops::{Census, Client};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, eventually};
 
 const G: &str = "groups.g.roster = ['s0', 's1', 's2']";
 const H_BESIDE_G: &str = "groups.h.roster = ['s0', 's1', 's2']";
@@ -39,7 +39,7 @@ fn edits_that_would_move_keys() -> [(String, &'static str); 5] {
 
 #[track_caller]
 fn assert_vetoed(fleet: &Fleet, group: &str, why: &str) {
-    let veto = fleet.start_veto(group, &[]);
+    let veto = fleet.start_veto(&[group]);
     assert!(veto.as_ref().is_some_and(|veto| veto.contains(why)), "{veto:?}");
 }
 
@@ -128,8 +128,21 @@ fn a_second_group_for_the_same_keys_may_not_start_whether_or_not_the_first_answe
         fleet.restart(0);
         fleet.client(0);
         assert_vetoed(&fleet, "h", "group g may hold some of the keys of h");
-        assert_eq!(fleet.start_veto("h", &["s1", "s2"]), None);
+        // Unless the operator starts both, and so says that g has never run.
+        assert_eq!(fleet.start_veto(&["h", "g"]), None);
     }
+}
+
+#[test]
+fn a_group_that_was_never_started_is_forgotten_when_the_file_drops_it() {
+    let mut fleet = sold(6, G);
+    start_the_rest(&mut fleet, &format!("{G}\n{H_APART}"));
+    fleet.until(3..6, "group_h:state=loading");
+    fleet.reload(3..6, &format!("auto_init = false\n{G}"));
+    for server in 3..6 {
+        eventually("h to be left", || !fleet.client(server).say("INFO").contains("group_h"));
+    }
+    assert_still_sold(&fleet, 0..6);
 }
 
 #[test]
@@ -162,7 +175,7 @@ fn a_new_group_starts_and_serves_while_an_unrelated_one_is_down() {
     (0..3).for_each(|server| fleet.kill(server));
     let both = format!("{seats}\n{H_APART}\ngroups.h.app.prefix = 'cart:'");
     start_the_rest(&mut fleet, &both);
-    assert_eq!(fleet.start_veto("h", &[]), None);
+    assert_eq!(fleet.start_veto(&["h"]), None);
     fleet.configure(&format!("auto_init = true\n{both}"));
     (3..6).for_each(|server| fleet.restart(server));
     fleet.client(3).transcript("SET cart:1 ann NX => OK");

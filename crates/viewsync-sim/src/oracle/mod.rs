@@ -3,6 +3,7 @@
 //! The properties bear the names that `docs/testing.md` gives them. Those that one application can
 //! check alone are in `app.rs` and `refusals.rs`.
 
+mod committed;
 mod epochs;
 mod record;
 mod sends;

@@ -48,7 +48,6 @@ impl Oracle {
 
     /// A member's application was handed a message, which says that it belongs to `claimed`.
     pub fn delivered(&mut self, stay: StayId, message: MessageId, claimed: ViewId) -> Checked {
-        self.stays[stay.0].taken.insert(message);
         let Stay { member: me, view: id, .. } = &self.stays[stay.0];
         let (id, send) = (*id, &mut self.sends[message.0]);
         require!(claimed == id, "one-view", "{me}, in {id}, is handed {message:?} of {claimed}");
@@ -71,7 +70,7 @@ impl Oracle {
             require!(kept, "uniform", "{me} delivers {message:?} in {id}; the survivors did not");
         }
         self.view_mut(id).delivered.insert(message);
-        Ok(())
+        self.check_kept_after_its_view(message)
     }
 
     pub fn acknowledged(&mut self, stay: StayId, message: MessageId) {
@@ -91,6 +90,9 @@ impl Oracle {
             !send.settled && (last || (send.outcome, outcome) == (None, Outcome::InDoubt));
         require!(allowed, "one-outcome", "{message:?} is {outcome:?} after {:?}", send.outcome);
         (send.outcome, send.settled) = (Some(outcome), last);
+        let is_committed = self.is_committed(message);
+        let fits = outcome == Outcome::InDoubt || is_committed == (outcome == Outcome::Stable);
+        require!(fits, "committed", "{message:?} is {outcome:?}; was committed: {is_committed}");
         match outcome {
             Outcome::Stable => self.check_stable(message, current)?,
             Outcome::Refused(_) => {
@@ -125,8 +127,6 @@ impl Oracle {
                     "stable",
                     "{message:?} is stable, and {member} has not delivered it"
                 );
-            }
-            if !stay.is_some_and(|stay| stay.taken.contains(message)) {
                 lacking.push((member.clone(), message));
             }
         }
@@ -140,7 +140,7 @@ impl Oracle {
         record.stable.insert(message);
         lacking.retain(|(new, _)| record.must_not_survive.iter().all(|(known, _)| known != new));
         record.must_not_survive.extend(lacking);
-        self.check_stable_across_epochs(message, id)
+        self.check_kept_across_epochs(message, id, "stable")
     }
 
     /// Whether some application has already moved past this view, so that no barrier may confirm it.

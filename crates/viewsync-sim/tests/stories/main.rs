@@ -4,12 +4,15 @@
 //! `STORY_TRACE=1 cargo test -p viewsync-sim --test stories NAME -- --nocapture` narrates one.
 
 mod broadcast;
+mod committed;
 mod eviction;
 mod flush;
 mod forming_anew;
 mod grid;
 mod joining;
+mod leftovers;
 mod memory;
 mod minority;
+mod orders;
 mod rosters;
 mod stage;
