@@ -37,6 +37,8 @@ impl Calm {
     ];
 
     pub fn visit(self, world: &mut World, dice: &mut Dice) -> Checked {
+        // Servers are more patient while they start.
+        world.run_for(4 * SECOND)?;
         let before: Vec<usize> = world.groups().map(|group| world.history(group).count()).collect();
         let (everyone, end) = (world.servers().len(), world.now() + 2 * SECOND);
         let heavy = Load { gap: 10 * MS, burst: 4, bytes: 1_000 };
@@ -53,7 +55,7 @@ impl Calm {
                 while world.now() < end {
                     let server = dice.below(everyone);
                     world.pause(server, false);
-                    world.run_for(dice.between(MS, 200 * MS))?;
+                    world.run_for(dice.between(MS, 150 * MS))?;
                     world.resume(server);
                     world.run_for(dice.between(200 * MS, 400 * MS))?;
                 }

@@ -64,7 +64,8 @@ impl Stage {
             stage.init(0, &[]);
         }
         stage.until_view_of(&(0..N).collect::<Vec<_>>());
-        stage.wait(SECOND);
+        // Servers are more patient while they start.
+        stage.wait(5 * SECOND);
         let ranked = stage.servers_of(&stage.view());
         (stage, ranked.try_into().unwrap())
     }
