@@ -27,7 +27,7 @@ pub struct Overview {
     pub servers: usize,
     /// Those that gave no answer, and why.
     pub unreachable: BTreeMap<Name, String>,
-    /// For each server, the peers that it cannot talk to, and why.
+    /// For each server, the peers that it cannot talk to directly, and why.
     pub peer_problems: BTreeMap<Name, BTreeMap<Name, String>>,
     /// For each server that is less protected than `[tls]` suggests, what it allows.
     pub warnings: BTreeMap<Name, String>,
@@ -64,8 +64,10 @@ impl Overview {
         let (mut peer_problems, mut warnings) =
             (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeMap::new());
         for (server, status) in &survey.answers {
-            for peer in status.peers.iter().filter(|peer| !peer.connected) {
-                let Some(problem) = peer.problem.clone() else { continue };
+            for peer in &status.peers {
+                let relayed =
+                    peer.via.as_ref().map(|via| format!("dead or slow, relayed by {via}"));
+                let Some(problem) = relayed.or(peer.problem.clone()) else { continue };
                 peer_problems
                     .entry(server.clone())
                     .or_default()

@@ -133,6 +133,10 @@ impl Network {
         self.paths[from * self.hosts.len() + to]
     }
 
+    pub fn dials(&self) -> usize {
+        self.ends.len() / 2
+    }
+
     pub fn server_at(&self, socket: Socket) -> usize {
         self.ends[socket.0].server
     }

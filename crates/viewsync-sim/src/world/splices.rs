@@ -36,6 +36,19 @@ impl Splices {
 }
 
 impl World {
+    /// The server that relays between these two, as the first one's status names it.
+    pub fn relay_between(&self, server: usize, peer: usize) -> Option<usize> {
+        let process = self.servers[server].process.as_ref()?;
+        let peers = process.node.peers(process.clock(self.now()));
+        let via = peers.into_iter().find(|it| it.server == self.servers[peer].name)?.via?;
+        Some(self.server_named(&via))
+    }
+
+    /// How many connections have been attempted so far.
+    pub fn dials(&self) -> usize {
+        self.network.dials()
+    }
+
     /// Deals with what arrives for a splice. Anything else is handed back.
     pub(super) fn relay(&mut self, socket: Socket, arrival: Arrival) -> Option<Arrival> {
         let server = self.network.server_at(socket);

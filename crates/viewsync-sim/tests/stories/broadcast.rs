@@ -95,23 +95,6 @@ fn the_largest_message_gets_through_a_reset_and_a_larger_one_is_refused() {
 }
 
 #[test]
-fn a_tree_goes_around_a_broken_link_and_drops_an_end_only_if_it_lasts() {
-    for (broken_for, views) in [(SECOND, 1), (3 * SECOND, 3)] {
-        let (mut stage, [root, child, .., leaf]) = Stage::of::<16>();
-        // Silence puts everyone on alert, or nobody would notice a link that is no longer used.
-        stage.isolate(leaf);
-        stage.wait(350 * MS);
-        stage.heal();
-        stage.mute(root, &[child]);
-        stage.send_until_stable(leaf);
-        stage.wait(broken_for);
-        stage.heal();
-        stage.wait(3 * SECOND);
-        assert_eq!(stage.views().len(), views);
-    }
-}
-
-#[test]
 fn a_last_message_reaches_the_new_siblings_of_its_sender_though_the_root_had_it_already() {
     let (mut stage, ranks) = Stage::of::<20>();
     // In the second layout the sender and the sibling share a parent. In the first, that parent

@@ -1,6 +1,7 @@
 //! Who keeps its place, and who loses it.
 
-use viewsync_sim::{Load, MS, Micros, Path, SECOND};
+use viewsync_proto::Outcome;
+use viewsync_sim::{Disk, Load, MS, Micros, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -12,6 +13,130 @@ fn congest(stage: &mut Stage, server: usize) {
         stage.wait(100 * MS);
     }
     stage.heal();
+}
+
+const BUSY: Load = Load { gap: MS, burst: 1, bytes: 16 };
+
+fn pause_for(stage: &mut Stage, server: usize, span: Micros) {
+    stage.pause(server, false);
+    stage.wait(span);
+    stage.resume(server);
+}
+
+/// From now until a send of this server's is stable.
+fn stall(stage: &mut Stage, sender: usize) -> Micros {
+    let began = stage.now();
+    stage.send_until_stable(sender);
+    stage.now() - began
+}
+
+fn assert_silence_is_judged_soon<const N: usize>() {
+    let faults: [fn(&mut Stage, usize); 4] = [
+        |stage, victim| stage.vanish(victim),
+        |stage, victim| stage.pause(victim, false),
+        |stage, victim| stage.servers().for_each(|other| stage.mute(other, &[victim])),
+        |stage, victim| stage.servers().for_each(|other| stage.mute(victim, &[other])),
+    ];
+    for (number, fault) in faults.into_iter().enumerate() {
+        for (rank, load, limit) in [(0, None, 300), (N - 1, None, 300), (0, Some(BUSY), 270)] {
+            let (mut stage, ranks) = Stage::of::<N>();
+            stage.set_load(load);
+            stage.wait((7 + 31 * number as Micros) * MS);
+            fault(&mut stage, ranks[rank]);
+            let stall = stall(&mut stage, ranks[1]);
+            assert!(stall <= limit * MS, "fault {number} at {rank} of {N}, {load:?}: {stall} µs");
+            assert_eq!(stage.views().iter().map(Vec::len).collect::<Vec<_>>(), [N, N - 1]);
+        }
+    }
+}
+
+#[test]
+fn a_member_that_is_gone_frozen_deaf_or_mute_stalls_a_send_for_300_ms_at_most() {
+    assert_silence_is_judged_soon::<3>();
+    assert_silence_is_judged_soon::<12>();
+}
+
+#[test]
+fn pauses_of_150_ms_cost_no_view_and_no_handshake() {
+    for load in [None, Some(Load { gap: 5 * MS, ..BUSY })] {
+        let (mut stage, ranks) = Stage::of::<12>();
+        let dials = stage.dials();
+        stage.set_load(load);
+        for (server, length) in ranks.into_iter().cycle().zip((40..=150).rev().step_by(5)) {
+            pause_for(&mut stage, server, length * MS);
+            stage.wait(213 * MS);
+        }
+        assert_eq!((stage.views().len(), stage.dials()), (1, dials));
+    }
+}
+
+#[test]
+fn stalls_that_members_came_back_from_earn_patience_for_ten_minutes() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.set_load(Some(Load { gap: 5 * MS, ..BUSY }));
+    for pause in [190, 330, 550] {
+        pause_for(&mut stage, c, pause * MS);
+        stage.wait(SECOND);
+    }
+    assert_eq!(stage.views().len(), 1);
+
+    stage.set_load(None);
+    stage.wait(600 * SECOND);
+    stage.pause(c, false);
+    assert!(stall(&mut stage, a) <= 300 * MS);
+    assert_eq!(stage.views()[1], [a, b]);
+}
+
+#[test]
+fn a_server_that_has_just_started_may_stall_for_longer_and_that_teaches_nothing() {
+    let (mut stage, everyone @ [a, _, c]) = Stage::of();
+    stage.restart(c, Disk::Kept);
+    stage.wait(SECOND);
+    stage.until_view_of(&everyone);
+    stage.send(a);
+    pause_for(&mut stage, c, 800 * MS);
+    stage.wait(3 * SECOND);
+    assert_eq!(stage.views().len(), 3);
+    stage.pause(c, false);
+    assert!(stall(&mut stage, a) <= 300 * MS);
+}
+
+#[test]
+fn a_flush_does_not_begin_while_a_member_is_paused() {
+    for is_crash in [true, false] {
+        let (mut stage, [a, b, c, paused, going]) = Stage::of();
+        let wedges = stage.reached().get("wedged").copied();
+        stage.pause(paused, false);
+        stage.wait(15 * MS);
+        if is_crash {
+            stage.crash(going)
+        } else {
+            stage.leave(going, 0)
+        }
+        stage.wait(100 * MS);
+        let message = stage.send(b);
+        stage.wait(20 * MS);
+        assert!(stage.has(c, message) && stage.reached().get("wedged").copied() == wedges);
+        stage.resume(paused);
+        stage.wait(20 * MS);
+        assert_eq!(stage.views()[1..], [[a, b, c, paused]]);
+        assert_eq!(stage.outcome(message), Some(Outcome::Stable));
+    }
+}
+
+#[test]
+fn a_member_that_was_only_paused_is_not_kept_out_as_if_it_had_lagged() {
+    let (mut stage, everyone @ [a, b, c]) = Stage::of();
+    stage.set_pace(c, 0, 2 * MS);
+    stage.set_load(Some(Load { gap: 20 * MS, ..BUSY }));
+    stage.wait(SECOND);
+    // Its application has work in hand when it is paused, and when it learns that it is out.
+    (0..5).for_each(|_| _ = [stage.send(a), stage.send(b)]);
+    stage.wait(3 * MS / 2);
+    pause_for(&mut stage, c, SECOND);
+    stage.wait(SECOND);
+    assert_eq!(stage.views().len(), 3);
+    stage.until_view_of(&everyone);
 }
 
 #[test]
@@ -42,8 +167,16 @@ fn patience_ends_with_the_congestion() {
 }
 
 #[test]
-fn a_member_behind_a_slow_link_goes_but_not_if_every_link_is_slow() {
+fn a_member_that_is_far_from_everyone_goes() {
     let (mut stage, ranks @ [root, ..]) = Stage::of::<11>();
+    stage.set_load(Some(Load { gap: 20 * MS, burst: 1, bytes: 16 }));
+    stage.set_paths(&[root], &ranks, Path::Slow(200 * MS));
+    stage.until_view_of(&ranks[1..]);
+}
+
+#[test]
+fn nobody_goes_if_every_link_is_slow() {
+    let (mut stage, ranks) = Stage::of::<11>();
     stage.set_load(Some(Load { gap: 20 * MS, burst: 1, bytes: 16 }));
     stage.set_paths(&ranks, &ranks, Path::Slow(100 * MS));
     stage.wait(3 * SECOND);
@@ -52,9 +185,6 @@ fn a_member_behind_a_slow_link_goes_but_not_if_every_link_is_slow() {
     stage.heal();
     stage.wait(2 * SECOND);
     assert_eq!(stage.views().len(), 1);
-
-    stage.set_paths(&[root], &ranks, Path::Slow(200 * MS));
-    stage.until_view_of(&ranks[1..]);
 }
 
 #[test]
@@ -94,57 +224,6 @@ fn an_even_split_that_heals_link_by_link_costs_nobody_its_place() {
         stage.wait(3 * SECOND);
     }
     assert_eq!(stage.views().len(), 1);
-}
-
-#[test]
-fn a_member_with_slow_links_to_a_few_goes_but_one_long_hiccup_costs_nothing() {
-    for (slow_for, size) in [(SECOND, 5), (4 * SECOND, 4)] {
-        let (mut stage, [a, b, c, d, _]) = Stage::of::<5>();
-        let slowed_at = stage.now();
-        stage.set_paths(&[a], &[b, c], Path::Slow(200 * MS));
-        while stage.now() - slowed_at < slow_for {
-            stage.send(b);
-            stage.wait(50 * MS);
-        }
-        stage.heal();
-        stage.wait(2 * SECOND);
-        let smallest = stage.views().into_iter().min_by_key(Vec::len).unwrap();
-        assert_eq!(smallest.len(), size);
-        assert!([b, c, d].iter().all(|server| smallest.contains(server)));
-    }
-}
-
-#[test]
-fn an_accusation_is_taken_back_from_the_member_that_would_have_acted_on_it() {
-    let (mut stage, [a, b, c, _, _]) = Stage::of::<5>();
-
-    // The oldest member answers an alert late, so the third accuses it to the next in line.
-    stage.set_paths(&[a], &[b, c], Path::Slow(210 * MS));
-    let began = stage.now();
-    while !stage.reached().contains_key("lost touch with members") {
-        assert!(stage.now() - began < SECOND, "nobody was accused");
-        stage.send(b);
-        stage.wait(5 * MS);
-    }
-
-    // The answer comes a beat later. The accuser's next broadcast would be just too late to say so.
-    stage.wait(5 * MS);
-    stage.set_path(c, b, Path::Slow(10 * MS));
-    stage.wait(400 * MS);
-    stage.heal();
-    stage.wait(2 * SECOND);
-    assert_eq!(stage.views().len(), 1);
-}
-
-#[test]
-fn a_slow_link_is_found_before_any_layout_needs_it() {
-    let (mut stage, [.., sender, a, b]) = Stage::of::<14>();
-    stage.set_paths(&[a], &[b], Path::Slow(200 * MS));
-    for _ in 0..900 {
-        stage.send(sender);
-        stage.wait(5 * MS);
-    }
-    assert!(stage.views().iter().any(|view| view.len() == 13));
 }
 
 /// Stalls these servers again and again for five seconds, while another sends 100 messages a second.

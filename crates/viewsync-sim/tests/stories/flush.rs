@@ -208,12 +208,12 @@ fn of_two_accepted_values_the_one_with_the_higher_ballot_is_taken_up() {
     stage.set_paths(&[b], &[c], Path::Open);
 
     // The second gets another decided, and is the only one to know.
-    stage.until_it(b, "decided");
-    stage.isolate(b);
+    let second = stage.until_anyone("decided");
+    stage.isolate(second);
 
     // The next ballot hears of both values, and must choose the one that leaves the first out.
     stage.resume(a);
-    stage.set_paths(&[a], &[c], Path::Open);
+    stage.set_paths(&[a], &[if second == b { c } else { b }], Path::Open);
     stage.until_it(a, "was dropped from the view");
 }
 

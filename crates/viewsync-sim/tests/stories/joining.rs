@@ -49,6 +49,7 @@ fn a_learner_admitted_as_its_donor_leaves_has_nothing_outside_the_cut() {
     stage.mute(sender, &survivors);
     let message = stage.send(sender);
     stage.until(|stage| stage.has(joiner, message));
+    stage.isolate(sender);
     stage.leave(donor, 0);
 
     let before = stage.view().id.number;
@@ -127,10 +128,12 @@ fn the_cut_covers_what_a_leaving_donor_has_fed_to_a_learner_that_it_had_already_
     let mut survivors: Vec<_> = [a, b, c, d, e].into_iter().filter(|s| *s != donor).collect();
     let sender = survivors.pop().unwrap();
 
-    // The join is held up, since the coordinator cannot hear the sender. Only the donor can.
-    stage.mute(sender, &survivors);
+    // The join is held up, since the coordinator cannot hear the sender. Then only the donor can.
     stage.until_it(joiner, "a learner is ready to be admitted");
-    stage.until_it(donor, "went on alert");
+    stage.wait(70 * MS);
+    stage.mute(sender, &[a, b, c, d, e, joiner]);
+    stage.wait(160 * MS);
+    stage.unmute(sender, &[donor]);
     let message = stage.send(sender);
     stage.until(|stage| stage.has(joiner, message));
 

@@ -35,7 +35,7 @@ fn with_a_forgotten_epoch(clock_error: i64) -> (Stage, [usize; 4], MessageId) {
     let sale = stage.send_until_stable(x);
     stage.wait(SECOND);
 
-    stage.set_paths(&[a], &[x], Path::Cut);
+    stage.isolate(x);
     stage.restart(a, Disk::Kept);
     stage.start(retired, Disk::Kept);
     stage.wait(SECOND);

@@ -14,5 +14,6 @@ mod leftovers;
 mod memory;
 mod minority;
 mod orders;
+mod paths;
 mod rosters;
 mod stage;

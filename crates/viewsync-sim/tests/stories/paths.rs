@@ -1,0 +1,121 @@
+//! A path that is dead or slow is gone around, and costs nobody a place.
+
+use viewsync_proto::Why;
+use viewsync_sim::{Disk, Load, MS, Path, SECOND};
+
+use crate::stage::Stage;
+
+const STEADY: Load = Load { gap: 5 * MS, burst: 1, bytes: 16 };
+
+#[test]
+fn a_bad_path_is_gone_around_and_is_used_again_once_it_is_mended() {
+    for bad in [Path::Cut, Path::Rejecting, Path::Slow(200 * MS)] {
+        for back in [bad, Path::Open] {
+            let (mut stage, [a, b, c]) = Stage::backing_off();
+            stage.set_path(a, b, bad);
+            stage.set_path(b, a, back);
+            let began = stage.now();
+            stage.send_until_stable(a);
+            assert!(stage.now() - began < 150 * MS, "{bad:?} and {back:?}");
+            stage.wait(10 * SECOND);
+            assert_eq!([stage.relay_between(a, b), stage.relay_between(b, a)], [Some(c); 2]);
+            assert!(stage.reached()["began to relay a connection"] <= 2, "it came and went");
+
+            stage.heal();
+            stage.wait(3 * SECOND / 2);
+            assert_eq!([stage.relay_between(a, b), stage.relay_between(b, a)], [None; 2]);
+            stage.send_until_stable(b);
+            assert_eq!(stage.views().len(), 1);
+        }
+    }
+}
+
+#[test]
+fn slow_paths_hold_up_no_send_once_they_have_been_found() {
+    let (mut stage, ranks @ [a, b, c, ..]) = Stage::of::<14>();
+    stage.set_load(Some(STEADY));
+    stage.set_paths(&[a], &[b, c], Path::Slow(200 * MS));
+    stage.wait(2 * SECOND);
+    for sender in ranks {
+        let began = stage.now();
+        stage.send_until_stable(sender);
+        assert!(stage.now() - began < 50 * MS);
+    }
+    assert_eq!(stage.views().len(), 1);
+}
+
+#[test]
+fn a_flush_and_a_join_go_around_the_coordinators_dead_paths() {
+    let (mut stage, everyone @ [coordinator, b, .., other, last]) = Stage::of::<12>();
+    stage.set_paths(&[coordinator], &[other, last], Path::Cut);
+    stage.set_paths(&[b], &[last], Path::Cut);
+    stage.crash(last);
+    stage.until_view_of(&everyone[..11]);
+    stage.start(last, Disk::Empty);
+    stage.until_view_of(&everyone);
+    assert_eq!(stage.views().len(), 3);
+}
+
+#[test]
+fn a_group_is_formed_anew_around_a_dead_path() {
+    let (mut stage, everyone @ [a, b, _]) = Stage::of();
+    everyone.into_iter().for_each(|server| stage.crash(server));
+    stage.set_paths(&[a], &[b], Path::Cut);
+    let before = stage.view().id;
+    everyone.into_iter().for_each(|server| stage.start(server, Disk::Kept));
+    stage.until(|stage| stage.view().id != before);
+    stage.until_view_of(&everyone);
+}
+
+#[test]
+fn the_loss_of_a_relay_costs_only_the_relay() {
+    let faults: [fn(&mut Stage, usize); 3] = [
+        |stage, it| stage.crash(it),
+        |stage, it| stage.vanish(it),
+        |stage, it| stage.pause(it, false),
+    ];
+    for fault in faults {
+        let (mut stage, everyone @ [a, b, ..]) = Stage::of::<5>();
+        stage.set_load(Some(STEADY));
+        stage.set_paths(&[a], &[b], Path::Cut);
+        stage.wait(SECOND);
+        let relay = stage.relay_between(a, b).unwrap();
+        fault(&mut stage, relay);
+        stage.wait(2 * SECOND);
+        let rest: Vec<_> = everyone.into_iter().filter(|&server| server != relay).collect();
+        assert_eq!(stage.views()[1..], [rest]);
+        assert!(stage.relay_between(a, b).is_some_and(|other| other != relay));
+    }
+}
+
+#[test]
+fn a_refusal_by_a_relay_does_not_show_that_the_far_end_has_crashed() {
+    let (mut stage, [a, b, relay]) = Stage::of();
+    stage.set_paths(&[a], &[b], Path::Cut);
+    stage.send(a);
+    stage.send(b);
+    stage.until_anyone("was offered a relay");
+    stage.crash(relay);
+    stage.wait(SECOND);
+    for server in [a, b] {
+        let waits = stage.status(server, 0).unwrap().waiting_for;
+        let crashed = stage.named(&waits).into_iter().filter(|(_, why)| *why == Why::Crashed);
+        assert_eq!(crashed.map(|(server, _)| server).collect::<Vec<_>>(), [relay]);
+    }
+}
+
+#[test]
+fn one_good_path_is_enough_but_a_member_that_needs_two_relays_goes() {
+    let (mut stage, everyone @ [a, b, c, near, far]) = Stage::of();
+    stage.set_load(Some(STEADY));
+    stage.set_paths(&[far], &[a, b, c], Path::Cut);
+    stage.wait(3 * SECOND);
+    stage.send_until_stable(far);
+    assert_eq!(stage.views(), [everyone]);
+
+    stage.set_paths(&[near], &[b, c], Path::Cut);
+    stage.until_view_of(&[a, b, c, near]);
+    stage.wait(5 * SECOND);
+    stage.send_until_stable(near);
+    assert_eq!(stage.views().len(), 2);
+}
