@@ -81,7 +81,6 @@ fn a_decision_whose_cut_omits_a_stable_chunk_is_not_acted_on() {
             base: vec![last],
             holders: vec![0],
             changes: Vec::new(),
-            shape: Default::default(),
         };
         hear("b", InView::Decided(Box::new(decision))).0
     };
