@@ -192,8 +192,12 @@ impl Links {
             (None, Some(_)) => info!(server = %hello.server, "returned to the direct path"),
             (None, None) => {}
         }
-        // Dials that began before this one would only lose to it.
-        let is_outdated = |dial: &ConnectionId| precedence(&self.connections[dial]) < offered;
+        // A dial that began before this one would lose to it. One that has yet to connect may be on
+        // the slow path that this one goes around.
+        let is_outdated = |dial: &ConnectionId| {
+            let dial = &self.connections[dial];
+            precedence(dial) < offered || dial.stage == Stage::Dialling && via.is_some()
+        };
         let dials =
             [peer.dial.take_if(|it| is_outdated(it)), peer.detour.take_if(|it| is_outdated(it))];
         let replaced = peer.current.replace(id);

@@ -49,7 +49,8 @@ fn a_learner_admitted_as_its_donor_leaves_has_nothing_outside_the_cut() {
     stage.mute(sender, &survivors);
     let message = stage.send(sender);
     stage.until(|stage| stage.has(joiner, message));
-    stage.isolate(sender);
+    stage.mute(sender, &[donor]);
+    stage.set_path(sender, joiner, Path::Slow(150 * MS));
     stage.leave(donor, 0);
 
     let before = stage.view().id.number;
