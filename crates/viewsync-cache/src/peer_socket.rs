@@ -21,9 +21,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
 #[error("a peer refuses forwarded requests: {0}")]
 pub struct Refused(String);
 
-/// How long a peer may be silent: no longer than a group would bear.
+/// How long a peer may be silent. A group asks a majority before it gives up on a member, and is more
+/// patient under load. This has no such checks, so it waits at least half a second.
 pub fn silence(fleet: &Fleet) -> Duration {
-    Duration::from_millis(fleet.settings().evict_after_ms)
+    Duration::from_millis(fleet.settings().evict_after_ms.max(500))
 }
 
 /// Connects, sends one command, and returns the connection with the reply.

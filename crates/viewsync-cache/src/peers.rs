@@ -23,7 +23,7 @@ use crate::state::encode;
 use crate::wire::{Answer, Question};
 
 const PROBE_AT_BEAT: u32 = 2;
-/// How long a probe may go unanswered: `evict_after_ms`.
+/// How long a probe may go unanswered: [`peer_socket::silence`](crate::peer_socket::silence).
 const SILENT_BEATS: u32 = 5;
 /// On a slow network, large questions and answers take longer than that. This is the pace allowed.
 const BYTES_PER_BEAT: usize = 16 << 10;

@@ -180,9 +180,9 @@ impl Timing {
         self.beat
     }
 
-    /// How often a member is asked that holds up a chunk, but answers (40 ms).
+    /// How often a member is asked that holds up a chunk, but answers (25 ms).
     pub fn ask_awaited_every(self) -> Duration {
-        self.beat * 2 / 5
+        self.beat / 4
     }
 
     /// How long an opinion counts (300 ms).

@@ -27,7 +27,9 @@ impl Holdup {
         let place = layout.groups[group].roster.iter().position(|&seated| seated == server)?;
         let length = if layout.machines == 1 { LENGTH } else { LENGTH_ACROSS_MACHINES };
         // It is no fault, so it must stay well short of what gets a member evicted.
-        let harmless = layout.scenario.settings.evict_after_ms as Micros * MILLISECOND * 2 / 5;
+        // A lagging application is borne for two and a half times `evict_after_ms` at the default.
+        let evict_after = layout.scenario.settings.evict_after_ms as Micros * MILLISECOND;
+        let harmless = (evict_after * 2 / 5).max(evict_after.min(LENGTH_ACROSS_MACHINES));
         Some(Holdup { turn: *TURNS.get(place)?, length: length.min(harmless) })
     }
 

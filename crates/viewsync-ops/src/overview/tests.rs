@@ -64,6 +64,19 @@ fn merge(said: &[(&str, GroupStatus)]) -> GroupOverview {
 }
 
 #[test]
+fn a_relayed_path_is_named_though_its_peer_is_connected() {
+    let mut survey = survey(&[("abc", status(Phase::Primary, 2, "abc", &[]))]);
+    let peers = json!([
+        { "server": "b", "connected": true, "via": "c", "problem": null },
+        { "server": "c", "connected": true, "problem": null },
+    ]);
+    survey.answers.get_mut("a").unwrap().peers = serde_json::from_value(peers).unwrap();
+    let fleet = Fleet::builder("c").server("a", "a:1").group("g", ["a"]).build().unwrap();
+    let problems = serde_json::to_value(Overview::merge(&fleet, &survey).peer_problems).unwrap();
+    assert_eq!(problems, json!({ "a": { "b": "dead or slow, relayed by c" } }));
+}
+
+#[test]
 fn two_epochs_are_two_primaries_only_if_each_has_a_majority() {
     let mut forced = status(Phase::Primary, 2, "ab", &[]);
     forced.view.as_mut().unwrap().id.epoch.round = 2;

@@ -199,14 +199,21 @@ fn a_survivor_waits_only_for_the_dead_though_they_were_far_away() {
 
 #[test]
 fn a_short_cut_costs_nothing_though_the_old_connections_are_slow_to_notice_its_end() {
-    let (mut stage, [.., last]) = Stage::backing_off::<3>();
-    for _ in 0..200 {
-        stage.isolate(last);
-        stage.wait(350 * MS);
-        stage.heal();
-        stage.wait(3 * SECOND);
+    for (evict_after, cut, sends) in [(500, 350, false), (200, 140, true)] {
+        // A new group each time, since one that has seen a cut is more patient with the next.
+        for phase in 0..200 {
+            let (mut stage, [a, b, last]) = Stage::backing_off_with(evict_after * MS);
+            stage.wait(phase * 7 * MS);
+            stage.isolate(last);
+            if sends {
+                [a, b, last].map(|sender| stage.send(sender));
+            }
+            stage.wait(cut * MS);
+            stage.heal();
+            stage.wait(3 * SECOND);
+            assert_eq!(stage.views().len(), 1, "a cut of {cut} ms, the {phase}th");
+        }
     }
-    assert_eq!(stage.views().len(), 1);
 }
 
 #[test]

@@ -44,13 +44,13 @@ fn a_learner_admitted_as_its_donor_leaves_has_nothing_outside_the_cut() {
     let mut survivors: Vec<_> = [a, b, c, d, e].into_iter().filter(|s| *s != donor).collect();
     let sender = survivors.pop().unwrap();
     stage.until_it(joiner, "a learner is ready to be admitted");
+    stage.wait(150 * MS);
 
     // Only the donor gets the message, and so the joiner. Neither the donor nor the sender is kept.
     stage.mute(sender, &survivors);
     let message = stage.send(sender);
     stage.until(|stage| stage.has(joiner, message));
-    stage.mute(sender, &[donor]);
-    stage.set_path(sender, joiner, Path::Slow(150 * MS));
+    stage.isolate(sender);
     stage.leave(donor, 0);
 
     let before = stage.view().id.number;

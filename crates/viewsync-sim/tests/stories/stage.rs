@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 
-use viewsync_proto::{Cause, Delivery, Outcome, SendError, View, Wait, Why};
+use viewsync_proto::{Cause, Configuration, Delivery, Outcome, SendError, View, Wait, Why};
 use viewsync_sim::{Disk, Layout, MS, Mark, MessageId, Micros, Path, SECOND, Verbosity, World};
 
 /// Promise 5, which is also all the patience that a story has.
@@ -23,8 +23,12 @@ impl Stage {
 
     /// Its connections are slow to notice that a cut has healed, as TCP's are.
     pub fn backing_off<const N: usize>() -> (Stage, [usize; N]) {
+        Stage::backing_off_with(Configuration::EVICT_AFTER.as_micros() as Micros)
+    }
+
+    pub fn backing_off_with<const N: usize>(evict_after: Micros) -> (Stage, [usize; N]) {
         let mut layout = Layout::plain(N, Delivery::OnReceipt);
-        layout.wiring.backs_off = true;
+        (layout.wiring.backs_off, layout.timeouts) = (true, vec![evict_after]);
         Stage::from(layout)
     }
 

@@ -22,7 +22,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { evict_after_ms: 500, group_budget_mib: 64 }
+        Settings { evict_after_ms: 200, group_budget_mib: 64 }
     }
 }
 

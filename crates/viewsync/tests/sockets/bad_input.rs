@@ -18,7 +18,7 @@ pub fn frame(body: &[u8]) -> Vec<u8> {
 /// The first frame of a connection, from a server that speaks only `version`.
 pub fn hello(version: u8, server: &str) -> Vec<u8> {
     let (process, generation) = (7u64, 1u64);
-    let fields = postcard::to_stdvec(&("test", server, process, generation)).unwrap();
+    let fields = postcard::to_stdvec(&("test", server, process, generation, None::<&str>)).unwrap();
     frame(&[b"VSYN", &[version, 0, version, 0][..], &fields].concat())
 }
 

@@ -96,6 +96,28 @@ fn a_member_takes_sends_while_the_note_of_a_new_configuration_is_being_written()
     });
 }
 
+#[test]
+fn a_member_is_not_evicted_for_lagging_while_a_view_waits_for_its_disk() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+        let mut cluster = Cluster::of(&["a", "b", "c"]).with_settings(500, 64);
+        let (a, _b) = (cluster.start("a").await, cluster.start("b").await);
+        let server = Server::builder(cluster.fleet_of("c"), "c").data_dir(cluster.path("c"));
+        let server = server.start().await.unwrap();
+        let c = Replica::join(&server, GROUP);
+        let first = c.view_of(&["a", "b", "c"]).await.id;
+        let (_until_the_end, hang) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || hang.recv());
+
+        cluster.change(|fleet| fleet.evict_after_ms(GROUP, 501));
+        ["a", "b"].into_iter().for_each(|name| cluster.reload(name).unwrap());
+        server.reload(cluster.fleet_of("c")).unwrap();
+        c.until(move |story| story.view.as_ref().is_none_or(|view| view.id != first)).await;
+        a.send_stable(0..1, 8).await;
+        assert_eq!(a.story().view.unwrap().id.number, first.number + 1);
+    });
+}
+
 /// Has `c` rejoin with four times its budget piled up behind the snapshot. Returns how many
 /// messages it was replayed: after a restart of the join, more of them are in the snapshot.
 async fn join_behind_a_pile(mut cluster: Cluster) -> usize {

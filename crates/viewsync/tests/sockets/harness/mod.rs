@@ -208,6 +208,17 @@ impl Cluster {
         touching.for_each(|(_, proxy)| proxy.set_cut(true));
     }
 
+    /// Holds up everything between two servers, until [`Cluster::heal`].
+    pub fn cut_path(&self, one: &'static str, other: &'static str) {
+        [(one, other), (other, one)].iter().for_each(|path| self.proxies[path].set_cut(true));
+    }
+
+    /// The server that relays between two, as the first one's status names it.
+    pub fn relay_between(&self, name: &str, peer: &str) -> Option<String> {
+        let status = self.server(name).status().peers.into_iter().find(|p| &*p.server == peer);
+        Some(status?.via?.to_string())
+    }
+
     pub fn heal(&self) {
         self.proxies.values().for_each(|proxy| proxy.set_cut(false));
     }
