@@ -30,18 +30,32 @@ pub(super) enum Move {
     BreakLink,
     /// The target's last message reaches only one member, and then it dies.
     Fray,
+    /// The target is cut off, and misses a message that reaches all the others.
+    Overlook,
     Kill,
     Restart,
     /// The largest minority of the newest view restarts.
     Cull,
     /// Just too many restart for the newest view to go on.
     Outage,
+    /// Half of the newest view restarts, the target not among them, and the network heals.
+    Halve,
     /// The target and all whom it can reach restart, and the network heals.
     Wipe,
     /// Only a bare majority of the newest view lives on, and it is those who know least.
     Behead,
     Leave,
     SlowApp,
+    /// The target's application takes a message, and is slow to acknowledge it. It becomes the holder.
+    Choke,
+    /// The target is suspended, and all that is said to it is held up. It becomes the holder.
+    Deafen,
+    /// The suspended target hears what its heir has just said, and no more. Its own words are held up.
+    Blink,
+    /// The target wakes, and its links to dead servers open, so that it finds out about them first.
+    Wake,
+    /// Every link opens.
+    Reunite,
 }
 
 /// The world, as one hunt treats it.
@@ -108,12 +122,23 @@ impl<'a> Field<'a> {
                 self.rewire(|open, ends| open && !ends.iter().all(|end| link.contains(end)));
             }
             Move::Fray => self.fray(target)?,
+            Move::Overlook => {
+                self.divide(&[target]);
+                let sender = self.members_but(target).first().copied().unwrap_or(target);
+                self.world.send(sender, self.group, 0, false)?;
+                self.world.run_for(4 * self.world.layout().longest_hop())?;
+            }
             Move::Kill => self.kill(target),
             Move::Restart => self.restart(&[target]),
             Move::Cull | Move::Outage => {
                 let count = (size + usize::from(chosen == Move::Outage)).saturating_sub(majority);
                 let party = self.party(target, count);
                 self.restart(&party);
+            }
+            Move::Halve => {
+                let others = self.members_but(target);
+                self.restart(&others[..others.len().min(size / 2)]);
+                self.divide(&[]);
             }
             Move::Wipe => {
                 let side = self.world.servers().filter(|other| self.is_open([target, *other]));
@@ -127,6 +152,20 @@ impl<'a> Field<'a> {
                     self.world.join(target, self.group);
                 }
             }
+            Move::Choke => self.choke(target)?,
+            Move::Deafen => {
+                self.holder = target;
+                self.world.servers().for_each(|from| self.world.set_path(from, target, Path::Cut));
+                self.world.pause(target, true);
+            }
+            Move::Blink => self.blink(target)?,
+            Move::Wake => {
+                let dead: Vec<_> =
+                    self.world.servers().filter(|it| !self.world.is_alive(*it)).collect();
+                self.world.set_paths(&[target], &dead, Path::Open);
+                self.world.resume(target);
+            }
+            Move::Reunite => self.divide(&[]),
             Move::SlowApp => {
                 self.world.set_pace(target, self.group, self.dice.spread(10 * MS, 2 * SECOND));
             }
@@ -169,6 +208,26 @@ impl<'a> Field<'a> {
         self.world.run_for(2 * self.world.layout().longest_hop())?;
         self.kill(target);
         deaf.iter().for_each(|other| self.world.set_path(target, *other, Path::Open));
+        Ok(())
+    }
+
+    fn choke(&mut self, target: usize) -> Checked {
+        self.holder = target;
+        self.world.set_pace(target, self.group, self.dice.between(50 * MS, 200 * MS));
+        let sender = self.members().first().copied().unwrap_or(target);
+        self.world.send(sender, self.group, 0, false)?;
+        self.world.run_for(self.world.pace(target, self.group))
+    }
+
+    fn blink(&mut self, target: usize) -> Checked {
+        let is_heir = |it: &usize| *it != target && self.world.is_running(*it);
+        let Some(heir) = self.members().into_iter().find(is_heir) else { return Ok(()) };
+        self.world.servers().for_each(|to| self.world.set_path(target, to, Path::Cut));
+        self.world.set_path(heir, target, Path::Open);
+        self.world.resume(target);
+        self.world.run_for(2 * self.world.layout().longest_hop())?;
+        self.world.set_path(heir, target, Path::Cut);
+        self.world.pause(target, true);
         Ok(())
     }
 

@@ -17,3 +17,4 @@ mod orders;
 mod paths;
 mod rosters;
 mod stage;
+mod stragglers;
