@@ -72,7 +72,7 @@ fn a_relayed_path_is_named_though_its_peer_is_connected() {
     ]);
     survey.answers.get_mut("a").unwrap().peers = serde_json::from_value(peers).unwrap();
     let fleet = Fleet::builder("c").server("a", "a:1").group("g", ["a"]).build().unwrap();
-    let problems = serde_json::to_value(Overview::merge(&fleet, &survey).peer_problems).unwrap();
+    let problems = serde_json::to_value(Overview::of(&fleet, &survey).peer_problems).unwrap();
     assert_eq!(problems, json!({ "a": { "b": "dead or slow, relayed by c" } }));
 }
 

@@ -11,6 +11,7 @@ use viewsync_proto::{Name, Pass, Relay};
 
 use super::link::Link;
 use super::lobby::Place;
+use super::nap::Socket;
 use super::{Network, socket};
 
 /// For each direction of a splice. A slow reader holds up the writer, and costs no more than this.
@@ -21,11 +22,12 @@ impl Network {
         &self,
         server: &Name,
         via: Option<&Relay>,
-    ) -> io::Result<TcpStream> {
-        let Some(relay) = via else { return self.connect(server).await };
-        let mut stream = self.connect(&relay.server).await?;
-        stream.write_all(&relay.pass.to_bytes()).await?;
-        Ok(stream)
+    ) -> io::Result<Socket> {
+        let mut stream = self.connect(via.map_or(server, |relay| &relay.server)).await?;
+        if let Some(relay) = via {
+            stream.write_all(&relay.pass.to_bytes()).await?;
+        }
+        Ok(Socket::new(stream, self.naps.clone()))
     }
 
     /// Serves a caller that begins with a pass, until either end closes.
