@@ -120,9 +120,9 @@ impl Timing {
     }
 
     /// When an answer that may take `patience` is overdue (50 ms). The asker then raises the alarm,
-    /// and looks for a relay. Both add to the load, so more patience puts them off.
-    pub fn overdue_after(patience: Duration) -> Duration {
-        patience / 4
+    /// and looks for a relay. Both add to the load, so patience that was earned puts them off.
+    pub fn overdue_after(self, patience: Duration) -> Duration {
+        self.beat.mul_f64(patience.div_duration_f64(self.evict_after) / 2.0)
     }
 
     /// How late a server must be for its own timer to conclude that it was stalled (50 ms).
@@ -391,7 +391,7 @@ mod tests {
     /// From a member's going silent, on the most congested link, until every member has a verdict.
     fn detection(timing: Timing) -> Duration {
         let patience = timing.most_patience();
-        timing.ring_interval() + Timing::overdue_after(patience) + patience + timing.beat
+        timing.ring_interval() + timing.overdue_after(patience) + patience + timing.beat
     }
 
     /// From a verdict to a decision, in a ballot that has to wait for a straggler.
