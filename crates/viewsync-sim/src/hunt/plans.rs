@@ -91,7 +91,7 @@ struct Theme {
     steps: &'static [Step],
 }
 
-const THEMES: [Theme; 14] = [
+const THEMES: &[Theme] = &[
     // Rival coordinators, each of which is cut off with its votes on the wire and then comes back.
     Theme {
         weight: 2,
