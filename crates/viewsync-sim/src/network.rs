@@ -56,7 +56,7 @@ pub(crate) enum Host {
 }
 
 /// One end of a connection.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Socket(usize);
 
 impl Socket {
@@ -131,6 +131,10 @@ impl Network {
 
     pub fn path(&self, from: usize, to: usize) -> Path {
         self.paths[from * self.hosts.len() + to]
+    }
+
+    pub fn dials(&self) -> usize {
+        self.ends.len() / 2
     }
 
     pub fn server_at(&self, socket: Socket) -> usize {

@@ -7,6 +7,7 @@ mod founding;
 mod majority;
 mod orders;
 mod reasons;
+mod splices;
 mod state;
 
 pub use state::World;

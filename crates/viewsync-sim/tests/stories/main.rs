@@ -14,6 +14,7 @@ mod leftovers;
 mod memory;
 mod minority;
 mod orders;
+mod paths;
 mod rosters;
 mod shares;
 mod sources;
