@@ -24,6 +24,9 @@ fn large_groups_keep_every_promise() {
         "turned to another source of a stream",
         "went back to the usual source of a stream",
         "raised an alarm, since none of its chunks had become stable",
+        "turned to the rows, since none of its chunks had become stable",
+        "turned to the rows, since the traffic is heavy",
+        "went back to the hubs",
         "asked for another share of the window",
     ] {
         assert!(sixteen.reached.contains_key(branch), "never reached {branch:?}:\n{sixteen}");

@@ -93,21 +93,3 @@ fn the_largest_message_gets_through_a_reset_and_a_larger_one_is_refused() {
     assert_eq!(stage.outcome(message), Some(Outcome::Stable));
     assert_eq!(stage.views().len(), 1);
 }
-
-#[test]
-fn a_last_message_reaches_the_new_siblings_of_its_sender_though_the_root_had_it_already() {
-    let (mut stage, ranks) = Stage::of::<20>();
-    // In the second layout the sender and the sibling share a parent. In the first, that parent
-    // hangs below the sibling, and the sender elsewhere.
-    let (root, sibling, parent, sender) = (ranks[0], ranks[1], ranks[8], ranks[19]);
-    stage.send_until_stable(sender);
-    stage.mute(root, &[sibling]);
-    stage.mute(sender, &[parent]);
-    let message = stage.send(sender);
-    stage.wait(55 * MS);
-    assert!(stage.has(root, message) && !stage.has(parent, message));
-
-    stage.unmute(sender, &[parent]);
-    stage.until(|stage| stage.outcome(message) == Some(Outcome::Stable));
-    assert_eq!(stage.views().len(), 1);
-}

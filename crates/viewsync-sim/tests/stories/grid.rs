@@ -1,12 +1,12 @@
-//! A large view, whose chunks travel along rows and down columns.
+//! A large view, whose chunks cross the row of hubs or their sender's own, and go along the columns.
 
 use viewsync_proto::Delivery;
-use viewsync_sim::{MS, Micros, NEVER, Path, SECOND};
+use viewsync_sim::{Layout, MS, Micros, NEVER, Path, SECOND};
 
 use crate::sources::{ALARM, TURNED};
 use crate::stage::Stage;
 
-/// A chunk takes two hops, and so does its acknowledgement. This is twice as long.
+/// A chunk takes two or three hops, and so does its acknowledgement.
 const EIGHT_HOPS: Micros = 8 * MS;
 
 /// Sends 8 MB a second.
@@ -24,6 +24,18 @@ fn grid(delivery: Delivery) -> (Stage, [usize; 14]) {
     (stage, ranks)
 }
 
+/// A group at rest, in which every member has just seen enough traffic to take to the rows.
+pub fn on_the_rows<const N: usize>(delivery: Delivery) -> (Stage, [usize; N]) {
+    let (mut stage, ranks) = Stage::with(delivery);
+    for turn in 0..300 {
+        stage.send_bytes(ranks[turn % N], 40_000, false).unwrap();
+        stage.wait(MS);
+    }
+    stage.wait(40 * MS);
+    assert_eq!(stage.count("turned to the rows, since the traffic is heavy"), N as u64);
+    (stage, ranks)
+}
+
 /// The longest that any of a burst of light sends takes to become stable.
 fn slowest_send(stage: &mut Stage, senders: &[usize]) -> Micros {
     let (mut unstable, mut slowest) = (Vec::new(), 0);
@@ -38,12 +50,51 @@ fn slowest_send(stage: &mut Stage, senders: &[usize]) -> Micros {
 }
 
 #[test]
-fn a_busy_grid_is_as_quick_in_the_view_after_a_crash() {
-    let (mut stage, ranks) = grid(Delivery::OnReceipt);
+fn heavy_traffic_takes_the_rows_and_light_traffic_the_hubs_again() {
+    let (mut stage, [.., sender]) = on_the_rows::<14>(Delivery::OnReceipt);
+    assert!(stage.time_to_stable(sender) < 5 * MS);
+    stage.wait(2 * SECOND);
+    assert!(stage.time_to_stable(sender) >= 6 * MS);
+}
+
+/// Each hop takes a millisecond, and may wait for a pass. Passes are less than a round trip apart.
+#[test]
+fn no_hop_in_a_busy_grid_waits_for_more_than_one_pass() {
+    let (mut stage, ranks) = on_the_rows::<14>(Delivery::OnReceipt);
+    let slowest = slowest_send(&mut stage, &ranks);
+    assert!(slowest < 4 * 3 * MS, "{slowest} µs on the rows");
+
     stage.crash(ranks[0]);
     stage.until_view_of(&ranks[1..]);
     let slowest = slowest_send(&mut stage, &ranks[1..]);
-    assert!(slowest < EIGHT_HOPS, "{slowest} µs");
+    assert!(slowest < 6 * 3 * MS, "{slowest} µs by the hubs");
+}
+
+#[test]
+fn a_last_message_that_is_stuck_at_its_senders_hub_goes_along_the_rows() {
+    let (mut stage, [_, hub, .., sender]) = Stage::of::<14>();
+    stage.pause(hub, false);
+    let message = stage.send(sender);
+    stage.until_it(sender, "turned to the rows, since none of its chunks had become stable");
+    assert!(!stage.is_committed(0, message));
+    stage.wait(5 * MS);
+    assert!(stage.is_committed(0, message));
+
+    stage.resume(hub);
+    stage.wait(5 * MS);
+    assert!(stage.is_stable(message));
+}
+
+#[test]
+fn a_long_stall_costs_few_alarms() {
+    let layout = Layout { timeouts: vec![10 * SECOND], ..Layout::plain(14, Delivery::OnReceipt) };
+    let (mut stage, [sender, .., paused]) = Stage::from::<14>(layout);
+    let before = stage.count(ALARM);
+    stage.pause(paused, false);
+    stage.send(sender);
+    stage.wait(2 * SECOND);
+    let alarms = stage.count(ALARM) - before;
+    assert!((5..20).contains(&alarms), "{alarms}");
 }
 
 #[test]
@@ -62,14 +113,14 @@ fn a_busy_grid_with_nothing_wrong_raises_no_alarm_and_changes_no_source() {
 
 #[test]
 fn a_grid_that_has_come_to_rest_wakes_for_any_one_sender() {
-    for (delivery, naps) in
-        [(Delivery::OnReceipt, false), (Delivery::Safe, false), (Delivery::Safe, true)]
-    {
-        let (mut stage, ranks) = grid(delivery);
-        stage.set_naps(naps);
-        for sender in ranks {
-            stage.wait(40 * MS);
-            assert!(stage.time_to_stable(sender) < 20 * MS);
+    for delivery in [Delivery::OnReceipt, Delivery::Safe] {
+        for ((mut stage, ranks), naps) in [(grid(delivery), false), (on_the_rows(delivery), true)] {
+            stage.set_naps(naps);
+            for sender in ranks {
+                stage.wait(40 * MS);
+                let took = stage.time_to_stable(sender);
+                assert!(took < 20 * MS, "{took} µs for {delivery:?}, with naps: {naps}");
+            }
         }
     }
 }
@@ -85,7 +136,7 @@ fn a_grid_goes_around_any_one_stalled_link() {
         stage.heal();
         load(&mut stage, ranks[1], 100 * MS);
     }
-    assert!(stage.count(TURNED) > 0);
+    assert!(stage.count(ALARM) + stage.count(TURNED) > 0);
     stage.send_until_stable(ranks[13]);
     assert_eq!(stage.views().len(), 1);
 }

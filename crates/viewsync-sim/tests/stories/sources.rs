@@ -2,8 +2,10 @@
 //!
 //! In a view of sixteen, the member of rank 5 takes the chunks of rank 0 from rank 1, its relay.
 
+use viewsync_proto::Delivery;
 use viewsync_sim::{MS, Mark, Path};
 
+use crate::grid::on_the_rows;
 use crate::stage::Stage;
 
 pub const TURNED: Mark = "turned to another source of a stream";
@@ -11,7 +13,8 @@ pub const ALARM: Mark = "raised an alarm, since none of its chunks had become st
 
 #[test]
 fn a_member_whose_relay_stalls_takes_the_stream_from_another_neighbour() {
-    let (mut stage, ranks @ [sender, relay, _, _, _, member, ..]) = Stage::of::<16>();
+    let (mut stage, ranks @ [sender, relay, _, _, _, member, ..]) =
+        on_the_rows::<16>(Delivery::OnReceipt);
     stage.chatter(&ranks, 20 * MS);
     stage.set_paths(&[relay], &[member], Path::Cut);
     let first = stage.send(sender);
@@ -27,7 +30,7 @@ fn a_member_whose_relay_stalls_takes_the_stream_from_another_neighbour() {
 
 #[test]
 fn a_member_goes_back_to_its_relay_once_that_is_first_again() {
-    let (mut stage, [sender, relay, _, _, _, member, ..]) = Stage::of::<16>();
+    let (mut stage, [sender, relay, _, _, _, member, ..]) = on_the_rows::<16>(Delivery::OnReceipt);
     stage.mute(relay, &[member]);
     stage.send_until_stable(sender);
     stage.heal();
@@ -43,7 +46,8 @@ fn a_member_goes_back_to_its_relay_once_that_is_first_again() {
 /// Otherwise a member that is catching up would ask one neighbour after another for the same chunks.
 #[test]
 fn a_member_that_is_always_behind_its_neighbours_keeps_a_source_that_keeps_giving() {
-    let (mut stage, ranks @ [_, relay, _, _, _, member, ..]) = Stage::of::<16>();
+    let (mut stage, ranks @ [_, relay, _, _, _, member, ..]) =
+        on_the_rows::<16>(Delivery::OnReceipt);
     stage.chatter(&ranks, 20 * MS);
     let turns = stage.count(TURNED);
     for delay in 1..=12 {
@@ -69,7 +73,7 @@ fn a_member_tries_each_neighbour_that_is_ahead_until_one_gives() {
 
 #[test]
 fn an_acknowledgement_that_is_lost_on_its_way_to_the_relay_is_repeated_to_other_neighbours() {
-    let (mut stage, [sender, relay, _, _, _, member, ..]) = Stage::of::<16>();
+    let (mut stage, [sender, relay, _, _, _, member, ..]) = on_the_rows::<16>(Delivery::OnReceipt);
     let turns = stage.count(TURNED);
     stage.mute(member, &[relay]);
     assert!(stage.time_to_stable(sender) < 70 * MS);

@@ -294,13 +294,13 @@ mod tests {
     #[test]
     fn it_asks_for_its_part_of_recent_traffic_and_for_nothing_once_it_is_quiet() {
         let mut scene = Scene::new();
-        let first = scene.review(&[200 * KIB, 0, 200 * KIB]).unwrap();
+        let first = scene.review(&[400 * KIB, 0, 400 * KIB]).unwrap();
         assert_eq!((first.number, first.bytes, first.stable), (1, POOL / 2, 2));
         scene.grant(first);
-        assert!(scene.review(&[200 * KIB, 100 * KIB]).is_none(), "a small change is not worth it");
+        assert!(scene.review(&[400 * KIB, 200 * KIB]).is_none(), "a small change is not worth it");
 
-        // Its own 350 KiB and all 600 fade by a quarter, and the others add 750.
-        let second = scene.review(&[0, 250 * KIB, 250 * KIB, 250 * KIB]).unwrap();
+        // Its own 700 KiB and all 1,200 fade by a quarter, and the others add 1,500.
+        let second = scene.review(&[0, 500 * KIB, 500 * KIB, 500 * KIB]).unwrap();
         assert_eq!((second.number, second.bytes), (2, POOL * 7 / 32));
         scene.grant(second);
         assert_eq!((0..20).find_map(|_| scene.review(&[])).unwrap().bytes, 0);
@@ -311,13 +311,13 @@ mod tests {
     fn it_uses_the_least_that_was_granted_and_only_once_all_have_answered() {
         let mut scene = Scene::new();
         scene.request(B, 1, 100 * KIB, 0);
-        let request = scene.review(&[200 * KIB]).unwrap();
+        let request = scene.review(&[400 * KIB]).unwrap();
         assert_eq!((request.bytes, &scene.asked), (POOL, &vec![B, C, D]));
         scene.shares.handle_grant(B, request.number, POOL);
         scene.shares.handle_grant(C, request.number + 1, POOL);
         assert!(scene.poll_after(1).is_none());
 
-        let again = scene.review(&[200 * KIB, 200 * KIB]).unwrap();
+        let again = scene.review(&[400 * KIB, 400 * KIB]).unwrap();
         assert_eq!((again.number, &scene.asked, scene.extra()), (request.number, &vec![C, D], 0));
         scene.grant(request);
         assert_eq!(scene.extra(), 300 * KIB, "its own account has no more");
@@ -326,7 +326,7 @@ mod tests {
     #[test]
     fn it_keeps_what_it_is_using_however_quiet_it_has_become() {
         let mut scene = Scene::new();
-        let request = scene.review(&[200 * KIB]).unwrap();
+        let request = scene.review(&[400 * KIB]).unwrap();
         scene.grant(request);
         scene.hold(A, BASE + 60 * KIB);
         assert_eq!((0..20).find_map(|_| scene.review(&[])).unwrap().bytes, 60 * KIB);
@@ -335,7 +335,7 @@ mod tests {
     #[test]
     fn it_asks_for_nothing_until_the_view_is_stable() {
         let mut scene = Scene::unsettled();
-        scene.hold(A, 200 * KIB);
+        scene.hold(A, 400 * KIB);
         assert!(scene.review(&[]).is_none());
         scene.streams.agree(A, Agreed { committed: 1, stable: Streams::VIEW_CHUNK });
         assert!(scene.review(&[]).is_some());
