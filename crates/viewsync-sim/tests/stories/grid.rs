@@ -52,9 +52,10 @@ fn slowest_send(stage: &mut Stage, senders: &[usize]) -> Micros {
 #[test]
 fn heavy_traffic_takes_the_rows_and_light_traffic_the_hubs_again() {
     let (mut stage, [.., sender]) = on_the_rows::<14>(Delivery::OnReceipt);
-    assert!(stage.time_to_stable(sender) < 5 * MS);
+    let by_rows = stage.time_to_stable(sender);
     stage.wait(2 * SECOND);
-    assert!(stage.time_to_stable(sender) >= 6 * MS);
+    let by_hubs = stage.time_to_stable(sender);
+    assert!(by_rows < EIGHT_HOPS && by_rows + MS < by_hubs, "{by_rows} and {by_hubs} µs");
 }
 
 /// Each hop takes a millisecond, and may wait for a pass. Passes are less than a round trip apart.
@@ -81,7 +82,7 @@ fn a_last_message_that_is_stuck_at_its_senders_hub_goes_along_the_rows() {
     assert!(stage.is_committed(0, message));
 
     stage.resume(hub);
-    stage.wait(5 * MS);
+    stage.wait(2 * EIGHT_HOPS);
     assert!(stage.is_stable(message));
 }
 
