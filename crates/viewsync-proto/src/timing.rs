@@ -55,10 +55,10 @@ pub(crate) const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 /// Pongs are about this late on a machine that is busy but not congested.
 pub(crate) const USUAL_LATENESS: Duration = Duration::from_millis(1);
 
-/// With relays, a pass is followed by at least this long for each frame: several times what it cost.
-pub(crate) const TICK_FOR_EACH_FRAME: Duration = Duration::from_micros(70);
+/// A relay's pass is followed by at least this long for each frame: a few times what it cost.
+pub(crate) const TICK_FOR_EACH_FRAME: Duration = Duration::from_micros(35);
 pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(10);
-/// Without relays, nobody waits longer than this for an answer before sending more. So on a long, lossy
+/// A member that relays nothing waits no longer than this for an answer before sending more. So on a long, lossy
 /// or stuck path batches overlap, at a rate that even a small machine can take.
 pub(crate) const LONGEST_BATCH: Duration = Duration::from_millis(8);
 /// A stream that brings nothing is given at least this long before another source is asked for it.

@@ -17,7 +17,7 @@ const WORTH_A_WRITE_BYTES: usize = 64 << 10;
 pub(super) struct Neighbour {
     pub rank: Rank,
     /// The streams for which this member is its usual source, and the others that it has asked for.
-    usual: Ranks,
+    pub usual: Ranks,
     asked: Ranks,
     /// The streams that this member takes from it, and those of them that it must be asked for.
     pub taken: Ranks,
