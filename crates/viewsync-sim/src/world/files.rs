@@ -11,7 +11,8 @@ pub(super) struct Records {
     pub file: Option<Configuration>,
     /// Every note that it has written and not lost, oldest first.
     disk: Vec<SavedNote>,
-    has_written: bool,
+    /// Likewise, with those that it has lost.
+    written: Vec<Note>,
 }
 
 impl Records {
@@ -20,8 +21,8 @@ impl Records {
     }
 
     pub fn write(&mut self, note: Note) {
-        self.disk.push(SavedNote::Legible(note));
-        self.has_written = true;
+        self.disk.push(SavedNote::Legible(note.clone()));
+        self.written.push(note);
     }
 
     pub fn note(&self) -> &SavedNote {
@@ -111,7 +112,7 @@ impl World {
     /// Whether any server has ever had a note of the group.
     pub(crate) fn has_run(&self, group: usize) -> bool {
         let mut records = self.servers.iter().map(|server| &server.seats[group].records);
-        records.any(|it| it.has_written)
+        records.any(|it| !it.written.is_empty())
     }
 
     /// The note of each server that has one.
@@ -133,8 +134,8 @@ impl World {
     /// The roster of that view, or of a later one that ended before anybody looked, and left a note.
     pub(crate) fn agreed_roster(&self, group: usize) -> Vec<usize> {
         let Some(seen) = self.newest_decided(group).map(Note::of) else { return Vec::new() };
-        let later = self
-            .notes(group)
+        let later = (self.servers.iter())
+            .flat_map(|server| &server.seats[group].records.written)
             .filter(|it| it.as_of.epoch == seen.as_of.epoch && it.supersedes(&seen));
         self.servers_on(&later.max_by_key(|note| note.as_of).unwrap_or(&seen).configuration)
     }
