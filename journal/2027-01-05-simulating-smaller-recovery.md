@@ -34,6 +34,7 @@ None of them broke a promise of safety. The first and third were found by the ne
 
 - The check of promise 5 sent its probes from any healed server. With 26 servers and a roster of one, all of them could miss (seed 380978). It now picks among the servers that have joined. The deadline is the same.
 - The oracle counted the state of a slow application whose server had already left the group (seed 50379).
+- The oracle missed a view whose only holder left at once and then overwrote its note. It took an earlier roster for the last, and objected when a `force` gave up a state that was off the real one (seed 582422, the only failure in 950,000). It now goes by every note that was ever written.
 - The operator must take the names for `--gone` from a trial `force`, as the command does, and not from the plain verdict (seed 58207).
 
 The oracle has one new allowance, which the models asked for. A wrong clock together with lost notes can number an epoch below an earlier one. So after a wrong clock, an epoch that says *may have lost* may start from the highest-numbered state.
