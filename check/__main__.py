@@ -13,12 +13,12 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from . import plans, report
+from .judge import audit, grids
 from .judge import folder as judges
-from .judge import grids
 from .judge.verdict import Verdict
 
 PRIVATE = ["unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child"]
-SECONDS = {"short": 0, "full": 30 * 60}
+SECONDS = {"short": 0, "crowded": 0, "full": 30 * 60}
 FULL_FAULTS = 500
 AUDIT = Path("../shared/audit/audit")
 
@@ -26,7 +26,8 @@ AUDIT = Path("../shared/audit/audit")
 def _arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="check/run", description=__doc__)
     add = parser.add_argument
-    add("form", choices=plans.FORMS, help="short: each kind of bout once. full: more fleets, for 30 minutes")
+    forms = "short: each kind of bout once. crowded: most of them, in eight fleets at once. full: 30 minutes"
+    add("form", choices=plans.FORMS, help=forms)
     add("--seconds", type=int, help="go on for this long instead")
     add(
         "--seed",
@@ -52,10 +53,8 @@ def _drive(fleets: list[plans.Plan], out: Path, arguments: argparse.Namespace) -
     commit = subprocess.getoutput(shlex.join(git))
     print(f"seed {arguments.seed}, recording in {out}", flush=True)
     began, failed = time.monotonic(), []
-    # The short form has to fit on two cores, so its operated fleets wait for the others to finish.
-    later = [plan for plan in fleets if plan.operated and arguments.form == "short"]
-    for batch in ([plan for plan in fleets if plan not in later], later):
-        drivers = []
+    for number in sorted({plan.batch for plan in fleets}):
+        batch, drivers = [plan for plan in fleets if plan.batch == number], []
         for plan in batch:
             details = (arguments.form, plan.name, out / plan.name, programs, arguments.seed, seconds)
             command = [*PRIVATE, sys.executable, "-m", "check.drive", *map(str, details), *arguments.bouts]
@@ -81,8 +80,8 @@ def _judge(fleets: list[plans.Plan], out: Path) -> dict[str, dict[str, Verdict]]
             for group in plan.groups:
                 where = f"{plan.name}/{group.name}"
                 jobs.append((where, pool.submit(judges.judge_group, plan, group, folder)))
-                if AUDIT.exists() and group.name != plans.MISFORCED:
-                    jobs.append((where, pool.submit(judges.audit_group, AUDIT.resolve(), group, folder)))
+                if AUDIT.exists():
+                    jobs.append((where, pool.submit(audit.audit_group, AUDIT.resolve(), group, folder)))
     verdicts = defaultdict(dict)
     for where, job in jobs:
         for name, verdict in job.result().items():

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, replace
 
-MISFORCED = "misforced"  # the group that is given two primaries, after which few promises hold
+MISFORCED = "misforced"  # the group that is given two primaries
 
 
 @dataclass(frozen=True)
@@ -12,6 +12,7 @@ class Group:
     safe: bool = False
     evict_after_ms: int | None = None
     prefix: str | None = None  # of a cache group's keys, if not its name
+    carry_on: bool = False  # whether a cache group serves on after a loss
 
 
 @dataclass(frozen=True)
@@ -25,6 +26,7 @@ class Plan:
     bouts: tuple[str, ...] = ()  # if any are named, only these are played
     without: tuple[str, ...] = ()  # bouts that are not played
     spares: tuple[str, ...] = ()  # servers that start on no roster
+    batch: int = 1  # the fleets of one batch run side by side
 
     @property
     def operated(self) -> bool:
@@ -72,19 +74,32 @@ _FEW_EDITED = (_group("moving-changing", 1, 3), _group(MISFORCED, 3, 3))
 _EDITS = ("add_server", "remove_server", "replace_one", "replace_all", "shrink_to_one", "undo_edit")
 _EDITS += ("change_delivery", "change_timeout", "replace_dead", "absent_newcomer", "edit_and_fault")
 _EDITS += ("edit_and_disaster", "stale_file", "broken_file")
-_SHORT = (
+_RECOVERIES = ("routine_init", "illegible_note", "force_with_newcomers", "power_loss_after_reload")
+_RECOVERIES += ("file_names_the_dead", "note_names_the_dead", "retired_state", "lasting_wait")
+_CACHE_RECOVERIES = (*_RECOVERIES, "old_on_loss", "force_cache_group")
+_UNOPERATED = (
     Plan("small", False, _SMALL, 20, without=_DELAYS),
     Plan("large", False, (_group("eleven", 1, 11),), 3, without=_DELAYS),
     replace(_FULL[3], rate=40, without=_DELAYS),
     Plan("grid", False, (_group("eleven-safe", 1, 11),), 4, padding=30_000, bouts=_ON_A_GRID),
     Plan("delays", False, (_group("three", 1, 3),), 20, bouts=_DELAYS),
     Plan("cache-delays", True, (_group("three", 1, 3),), 40, bouts=_DELAYS),
-    Plan("edits", False, _FEW_EDITED, 10, spares=("s06",), bouts=_EDITS),
-    Plan("cache-edits", True, _FEW_EDITED, 20, spares=("s06",), bouts=(*_EDITS, "add_cache_group")),
-    Plan("operated", False, _FEW_EDITED, 10, spares=("s06",), without=_EDITS),
-    Plan("cache-operated", True, _FEW_EDITED, 20, spares=("s06",), without=(*_EDITS, "add_cache_group")),
 )
-FORMS = {"short": _SHORT, "full": _FULL}
+_SIDECARS = Plan("operated", False, _FEW_EDITED, 10, spares=("s06",), without=_RECOVERIES)
+_CACHES = Plan("cache-operated", True, _FEW_EDITED, 20, spares=("s06",), without=_CACHE_RECOVERIES)
+# The short form has to fit on two cores, so its operated fleets wait for the others to finish.
+_SHORT = (
+    *_UNOPERATED,
+    replace(_SIDECARS, batch=2, name="edits", bouts=_EDITS),
+    replace(_CACHES, batch=2, name="cache-edits", bouts=(*_EDITS, "add_cache_group")),
+    replace(_SIDECARS, batch=2, without=(*_EDITS, *_RECOVERIES)),
+    replace(_CACHES, batch=2, without=(*_EDITS, "add_cache_group", *_CACHE_RECOVERIES)),
+    replace(_SIDECARS, batch=2, name="recovery", bouts=_RECOVERIES, without=()),
+    replace(_CACHES, batch=2, name="cache-recovery", bouts=_CACHE_RECOVERIES, without=()),
+)
+# The short form as it was when seed 1215173969 failed. Keep its fleets and decks, or that seed means nothing.
+_CROWDED = (*_UNOPERATED, _SIDECARS, _CACHES)
+FORMS = {"short": _SHORT, "crowded": _CROWDED, "full": _FULL}
 
 
 def find(form: str, name: str) -> Plan:

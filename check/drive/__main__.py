@@ -15,20 +15,20 @@ from .bouts import Bouts
 from .faults import Injector
 from .fleet import DRAIN_S, Fleet
 from .network import Network
-from .operations import Operations
 from .operator import Operator
+from .recoveries import Recoveries
 
 SPARE_AFTER = 0.15  # of the run; until then any server may be killed, and all at once
 
 
 def _start(fleet: Fleet, operator: Operator) -> None:
-    """In an operated fleet one server is late, since `init` needs only a majority of each roster."""
+    """In an operated fleet one server is late, so `init` has to be told that it is absent."""
     late = fleet.plan.servers[:1] if fleet.plan.operated else []
     early = [server for server in fleet.plan.servers if server not in late]
     for server in early:
         fleet.start_server(server)
         fleet.start_client(server)
-    operator.start(early)
+    operator.start(early, late)
     for server in late:
         fleet.start_server(server)
         fleet.start_client(server)
@@ -67,7 +67,7 @@ def main(form: str, name: str, folder: str, programs: str, seed: str, seconds: s
         probes.ask(fleet, record)
         fleet.disks.keep_copies()
         injector = Injector(fleet, network, record)
-        kind = Operations if plan.operated else Bouts
+        kind = Recoveries if plan.operated else Bouts
         _play(fleet, kind(fleet, injector, operator, record, random.Random(seed + name)), float(seconds))
     time.sleep(1)
     waiting = fleet.drain()

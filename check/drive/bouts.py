@@ -29,7 +29,7 @@ class Bouts:
         self, fleet: Fleet, injector: Injector, operator: Operator, record: Record, rng: random.Random
     ):
         self.fleet, self.injector, self.record, self.rng = fleet, injector, record, rng
-        self.operator, operator.forgotten = operator, self._forgotten
+        self.operator, operator.forgotten, operator.movers = operator, self._forgotten, self._movers
         self.spared: set[str] = set()  # never killed, so that they live long enough to show a creep
         self.long_share = 0.0
         self.group: Group = fleet.plan.groups[0]
@@ -88,6 +88,10 @@ class Bouts:
 
         groups = self.fleet.groups.values()
         return [g for g in groups if forgotten(set(self._before[g.name].roster), set(g.roster))]
+
+    def _movers(self, group: Group) -> set[str]:
+        """The servers that this bout took off the roster or put on it. A loss may leave either off the roster."""
+        return set(self._before[group.name].roster) ^ set(group.roster)
 
     def _await_shape(self, wanted: str) -> None:
         """Only for a while: the judges count the faults that did land on a grid."""

@@ -5,8 +5,6 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from ..plans import MISFORCED
-
 ROOM = 1 << 30
 
 
@@ -22,24 +20,28 @@ class Disks:
     def data_dir(self, server: str) -> Path:
         return self._folder / "disks" / server / "data"
 
+    def note(self, server: str, group: str) -> Path:
+        return self.data_dir(server) / f"{group}.note"
+
     def _mount(self, server: str, options: str) -> None:
         command = ["mount", "--options-mode=ignore", "-t", "tmpfs", "-o", options, "disk"]
         subprocess.run([*command, self.data_dir(server).parent], check=True)
 
-    def keep_copies(self) -> None:
-        """These are the old disks that a server may be restarted on."""
-        shutil.rmtree(self._folder / "old", ignore_errors=True)
+    def keep_copies(self, age: str = "old") -> None:
+        """These are the "old" or "recent" disks that a server may be restarted on."""
+        shutil.rmtree(self._folder / age, ignore_errors=True)
         for server in self._servers:
             with suppress(shutil.Error):  # a file was renamed meanwhile; the rest is copied
-                shutil.copytree(self.data_dir(server), self._folder / "old" / server)
+                shutil.copytree(self.data_dir(server), self._folder / age / server)
 
     def prepare(self, server: str, disk: str) -> None:
-        if disk == "discarded":
-            (self.data_dir(server) / f"{MISFORCED}.note").unlink(missing_ok=True)
+        """It is "kept", "empty", "old", "recent", or "without GROUP"."""
+        if disk.startswith("without "):
+            self.note(server, disk.removeprefix("without ")).unlink(missing_ok=True)
         elif disk != "kept":
             shutil.rmtree(self.data_dir(server))
-        if disk == "old":
-            shutil.copytree(self._folder / "old" / server, self.data_dir(server))
+        if disk in ("old", "recent"):
+            shutil.copytree(self._folder / disk / server, self.data_dir(server))
         self.data_dir(server).mkdir(exist_ok=True)
 
     def fill(self) -> None:

@@ -11,7 +11,7 @@ TINY = "tiny"  # a cache group that is only there to be filled
 
 
 def first_groups(plan: Plan) -> list[Group]:
-    return [*plan.groups, *[Group(TINY, tuple(plan.servers[:3]))] * plan.cache]
+    return [*plan.groups, *[Group(TINY, tuple(plan.servers[:3]), carry_on=True)] * plan.cache]
 
 
 def text(plan: Plan, groups: Iterable[Group]) -> str:
@@ -35,6 +35,6 @@ def text(plan: Plan, groups: Iterable[Group]) -> str:
             lines.append(f"evict_after_ms = {group.evict_after_ms}")
         if plan.cache:
             lines.append(f'app.prefix = "{group.prefix or group.name + ":"}"')
-        if group.name == TINY:
-            lines += ["app.max_memory_mib = 1", 'app.on_loss = "carry_on"']
+        lines += ["app.max_memory_mib = 1"] * (group.name == TINY)
+        lines += ['app.on_loss = "carry_on"'] * group.carry_on
     return "\n".join(lines) + "\n"

@@ -1,7 +1,7 @@
 """Bouts in which an operator acts, rightly or wrongly. They need a fleet with spare servers."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 
@@ -11,12 +11,11 @@ from ..plans import MISFORCED, Group
 from ..record import now
 from . import files
 from .bouts import PAST_THE_DEADLINE_S, Bouts
-from .operator import NO_PRIMARY, OK, REFUSED, UNFINISHED, WAITING_S
+from .operator import BRIEFLY, NO_PRIMARY, OK, REFUSED, UNFINISHED, WAITING_S
 
 SMALLEST, LARGEST = 3, 5  # a roster between bouts
 LONG_TIMEOUT_MS = 10_000
 RETRY_S = 3  # for a note to be written once its disk has room
-BRIEFLY = ("--wait", "2")
 
 
 class Operations(Bouts):
@@ -32,7 +31,7 @@ class Operations(Bouts):
 
     def play(self, bout) -> None:
         super().play(bout)
-        if bout.__name__ in vars(Operations):
+        if bout.__name__ not in vars(Bouts):
             self._finish()
 
     def _finish(self) -> None:
@@ -154,14 +153,14 @@ class Operations(Bouts):
             self.undo(fault)
             self._linger()
 
-    def _await_view(self, roster: tuple[str, ...]) -> None:
+    def _await_view(self, roster: Sequence[str], probe: str = "replaces") -> None:
         deadline = time.monotonic() + 30
         while time.monotonic() < deadline:
             if moved := all(self.fleet.view_size(server, self.group) == len(roster) for server in roster):
                 break
             time.sleep(0.1)
         detail = "" if moved else self.fleet.command("status", self.group.name).stdout
-        self.record.write("probe", name="replaces", ok=moved, detail=detail)
+        self.record.write("probe", name=probe, ok=moved, detail=detail)
 
     def absent_newcomer(self) -> None:
         """The edit names a server that is down or cut off, so it cannot be finished."""
@@ -244,6 +243,9 @@ class Operations(Bouts):
             self.hold()
 
     def add_cache_group(self) -> None:
+        self._usurp("init", "usurper", *BRIEFLY)
+
+    def _usurp(self, *order: str) -> None:
         """A new group would take over keys that an old one holds."""
         prefix = f"{self.group.name}:" + self.rng.choice(("", "seat:"))
         outsiders = [server for server in self._outsiders() if server not in self.spared][:SMALLEST]
@@ -253,11 +255,11 @@ class Operations(Bouts):
             self.operator.hand_out(groups, [None, *self.fleet.plan.servers])
             self.operator.run("check", expect=REFUSED, why="keys would move")
             self.operator.run("reload", expect=REFUSED, why="keys would move")
-            self.operator.run("init", "usurper", *BRIEFLY, expect=REFUSED, why="keys would move")
+            self.operator.run(*order, expect=REFUSED, why="keys would move")
         # A restart reads the file that a reload refused.
         self.undo(self.inject("kill", outsiders), "kept")
         self.operator.await_applications(outsiders)
-        self.operator.run("init", "usurper", *BRIEFLY, expect=REFUSED, why="keys would move")
+        self.operator.run(*order, expect=REFUSED, why="keys would move")
         self.hold()
 
     def repeat_init(self) -> None:
@@ -289,25 +291,36 @@ class Operations(Bouts):
         while self.fleet.view_size(alone, self.group) and time.monotonic() < deadline:
             time.sleep(0.1)
         order = ("force", MISFORCED, "--yes", "--gone", ",".join(gone))
+        forced = now()
         self.operator.run(*order, expect=OK, why="it cannot know better", at=alone)
         if self.fleet.plan.cache and self.rng.random() < 0.5:  # so that both sides really sell
             time.sleep(0.5)
             with suppress(redis.RedisError):
                 self.operator.resume(self.group, alone)
         time.sleep(1)
+        healing = now()
         self.undo(cut)
-        healed = now()
+        times = {"began": began, "forced": forced, "healing": healing, "healed": now()}
         time.sleep(PAST_THE_DEADLINE_S)
         self.operator.run("status", MISFORCED, expect=NO_PRIMARY, why="two primaries have met")
-        self.record.write("rivals", group=MISFORCED, began=began, healed=healed)
-        self.undo(self.inject("kill", self.rng.choice(([alone], gone))), "discarded")
+        self.record.write("rivals", group=MISFORCED, alone=alone, gone=gone, **times)
+        self.undo(self.inject("kill", self.rng.choice(([alone], gone))), f"without {MISFORCED}")
 
     def full_disks(self) -> None:
         """No server can write down a move. Once there is room they must, for they then all crash."""
         self._make_mortal()
         mortal = sorted(set(self.fleet.plan.servers) - self.spared)
         self.fleet.disks.fill()
-        self._move(replace(self.group, roster=tuple(self.rng.sample(mortal, SMALLEST))))
+        wanted = replace(self.group, roster=tuple(self.rng.sample(mortal, SMALLEST)))
+        moves = set(wanted.roster) != set(self.group.roster)
+        with self._serving(edit_alone=True):
+            self.operator.edit(wanted)
+            self.operator.run("check", expect=OK, why="the file is valid")
+            expect = UNFINISHED if moves else None
+            self.operator.run("reload", "--wait", "5", expect=expect, why="no note can be written")
+            self.operator.settle()
+            time.sleep(0.3)
+        self.group = wanted
         self.fleet.disks.free()
         time.sleep(RETRY_S)
         self.undo(self._kill_roster(), "kept")

@@ -16,7 +16,9 @@ from .fleet import Fleet
 SETTLE_S = 60
 WAITING_S = 1.5  # how long servers that should wait for an order are given to start without one
 OK, REFUSED, UNFINISHED = (0,), (1,), (3,)
-NO_PRIMARY = UNFINISHED
+NO_PRIMARY, FAILED = UNFINISHED, REFUSED + UNFINISHED
+LASTING_S = 5  # a group that has no primary at both ends of so long a time is waiting for something
+BRIEFLY = ("--wait", "2")
 
 
 class Operator:
@@ -26,6 +28,7 @@ class Operator:
         self._stuck = False
         # The groups that the bout in hand may have left with too few servers that remember them.
         self.forgotten: Callable[[], list[Group]] = list
+        self.movers: Callable[[Group], set[str]] = lambda group: set()
         self.starts_afresh = False  # every disk was emptied, and the operator chooses `init` over `force`
 
     def run(self, *arguments: str, expect: tuple[int, ...] | None, why: str, at: str | None = None) -> bool:
@@ -35,6 +38,12 @@ class Operator:
         result = {"status": done.returncode, "said": done.stdout + done.stderr}
         self._record.write("command", arguments=arguments, began=began, expect=expect, why=why, **result)
         return done.returncode == 0
+
+    def ask_why(self, group: Group, *names: str) -> None:
+        """The group has been waiting, and will go on. `status` must say why, and name those servers."""
+        done = self._fleet.command("status", group.name)
+        result = {"status": done.returncode, "said": done.stdout + done.stderr}
+        self._record.write("waiting", group=group.name, names=names, **result)
 
     def reload_meanwhile(self) -> None:
         how = {"expect": None, "why": "faults may delay it"}
@@ -66,12 +75,19 @@ class Operator:
         for server in servers:
             self._fleet.write_file(server, files.text(self._fleet.plan, groups))
 
-    def start(self, running: list[str]) -> None:
-        """Those servers have just been started for the first time."""
+    def start(self, running: list[str], late: list[str]) -> None:
+        """The running servers have just been started for the first time."""
         self.await_applications(running)
         time.sleep(WAITING_S)
         self.run("status", expect=NO_PRIMARY, why="no group has been started")
-        self.run("init", expect=OK, why="a majority of each roster waits for it")
+        if not late:
+            self.run("init", expect=OK, why="the fleet knows of no group")
+            return
+        short = [group.name for group in self._fleet.groups.values() if set(late) & set(group.roster)]
+        whole = [name for name in self._fleet.groups if name not in short]
+        self.run("init", *short, *BRIEFLY, expect=FAILED, why="a server is absent, and has not been named")
+        self.run("init", *short, "--absent", ",".join(late), expect=OK, why="the absent are named")
+        self.run("init", *whole, expect=OK, why="the whole roster waits for it")
 
     def await_applications(self, running: list[str]) -> None:
         def waiting(server: str) -> bool:
@@ -88,7 +104,7 @@ class Operator:
     def settle(self) -> bool:
         """Waits, with no fault in force, until every server is in all its groups, and in no others."""
         fleet, began, whole = self._fleet, time.monotonic(), False
-        looked = began
+        looked, asked, waiting = began, began, set()
         while not whole and not self._stuck and time.monotonic() < began + SETTLE_S:
             time.sleep(0.1)
             unready = [server for server in fleet.plan.servers if fleet.get(server, "/readyz") is None]
@@ -96,6 +112,8 @@ class Operator:
                 if time.monotonic() > looked + WAITING_S:
                     self._restore_forgotten()
                     looked = time.monotonic()
+                if time.monotonic() > asked + LASTING_S:
+                    waiting, asked = self._note_lasting_waits(waiting), time.monotonic()
                 continue
             try:
                 whole = (not fleet.plan.cache or self._resume_halted()) and not unready
@@ -110,6 +128,19 @@ class Operator:
             fleet.disks.keep_copies()  # the old ones name groups that `init` took never to have run
         self._stuck, self.starts_afresh = not whole, False
         return whole
+
+    def _note_lasting_waits(self, before: set[str]) -> set[str]:
+        """Returns the groups that have no primary, and records the reason for those that had none before."""
+        waiting = set()
+        for name in self._fleet.groups:
+            done = self._fleet.command("status", name)
+            if re.search(rf"^{name} +no_primary ", done.stdout, re.MULTILINE):
+                waiting.add(name)
+                if name in before:
+                    self._record.write(
+                        "waiting", group=name, names=[], status=done.returncode, said=done.stdout
+                    )
+        return waiting
 
     def _astray(self) -> list[str]:
         """The servers on a roster whose view of that group has another size than the roster."""
@@ -126,9 +157,16 @@ class Operator:
         return reasons is not None and all(": halted: " in line for line in reasons.splitlines())
 
     def _restore_forgotten(self) -> None:
-        """With the command that `status` prints. Any other group has to form anew by itself."""
-        for group in self.forgotten():
+        """With the command that `status` prints, if too few remember a group, or its state is off its roster.
+
+        Any other group has to form anew by itself.
+        """
+        forgotten = self.forgotten()
+        for group in (g for g in self._fleet.groups.values() if g in forgotten or self.movers(g)):
             advice = self._fleet.command("status", group.name).stdout
+            holders = re.findall(r"^(\S+) .*\bhas state\b", advice, re.MULTILINE)
+            if group not in forgotten and self.movers(group).isdisjoint(holders):
+                continue
             if self.starts_afresh and f"viewsync init {group.name}" in advice:
                 self.run("init", group.name, expect=OK, why="every disk is empty")
             elif re.search(rf"viewsync force {group.name}(`|$)", advice, re.MULTILINE):

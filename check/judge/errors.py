@@ -1,7 +1,10 @@
 """When the cache must answer with an error, and when it must not."""
 
+from collections import defaultdict
+
 from ..record import NEVER, SECOND
-from .requests import Requests
+from .requests import Request, Requests
+from .timeline import Timeline
 from .verdict import Verdict
 from .views import DEADLINE
 
@@ -57,21 +60,29 @@ def connections_last(requests: Requests, verdict: Verdict):
         verdict.expect(ended, "%s, from a server that nobody had ended", request)
 
 
+def _spares(timeline: Timeline, halted: Request, request: Request) -> bool:
+    """A mistakenly forced server halts by itself, and the other side cannot know until they have met.
+
+    Once the cut has healed, a server that is in neither side may forward to either.
+    """
+    for rivals in timeline.rivals(halted.group):
+        alone, met = rivals["alone"], rivals["healed"] + DEADLINE
+        forwarded = halted.server not in rivals["gone"] and halted.end > rivals["healing"]
+        if rivals["forced"] < halted.end < met and (halted.server == alone or forwarded):
+            return request.server != alone and request.began < met
+    return False
+
+
 def halted_until_resumed(requests: Requests, verdict: Verdict):
     """Once anyone has been told `HALTED`, nobody is answered until an operator has spoken."""
     for group in requests.plan.groups:
-        mine = [request for request in requests.all if request.group == group.name]
         resumes = requests.resumes(group.name)
-        since = {}  # for each next RESUME, the first HALTED before it
-        # A second primary halts by itself, and the first cannot know. `rival_caches_stop` judges those.
-        apart = [line for line in requests.timeline.lines["rivals"] if line["group"] == group.name]
-        mine = [
-            r for r in mine if not any(line["began"] < r.end < line["healed"] + DEADLINE for line in apart)
-        ]
-        for request in (request for request in mine if request.error == "HALTED"):
+        halts = defaultdict(list)  # for each next RESUME, the requests that were told HALTED before it
+        for request in (r for r in requests.all if r.error == "HALTED" and r.group == group.name):
             until = next((line["began"] for line in resumes if line["t"] > request.began), NEVER)
-            since[until] = min(since.get(until, NEVER), request.end)
-        for until, start in since.items():
+            halts[until].append(request)
+        for until, told in halts.items():
+            start = min(request.end for request in told)
             verdict.figures["restarts while halted"] += sum(
                 start < undo["began"] < until and server in group.roster
                 for undo in requests.timeline.lines["undo"]
@@ -79,7 +90,13 @@ def halted_until_resumed(requests: Requests, verdict: Verdict):
             )
             for request in requests.begun(start, until):
                 if request.group == group.name and request.end < until:
-                    verdict.expect(request.error, "halted since t=%s, and answered: %s", start, request)
+                    binding = (
+                        halted
+                        for halted in told
+                        if halted.end <= request.began and not _spares(requests.timeline, halted, request)
+                    )
+                    halted = None if request.error else next(binding, None)
+                    verdict.expect(not halted, "%s, and then answered: %s", halted, request)
 
 
 JUDGES = [known_errors, minority_errs, view_changes_only_delay, connections_last, halted_until_resumed]

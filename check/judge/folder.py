@@ -1,22 +1,19 @@
 """Reads a fleet's folder, and puts each part of it before its judges."""
 
 import json
-import subprocess
 from datetime import datetime
 from pathlib import Path
 
-from ..plans import MISFORCED, Group, Plan
+from ..plans import Group, Plan
 from ..record import read
 from ..shapes import Shapes
-from . import errors, grids, keys, messages, operations, servers, views
+from . import advice, errors, grids, keys, messages, operations, servers, views
 from .history import History
 from .requests import Requests
 from .timeline import Timeline
 from .verdict import Verdict, rule
 
 TROUBLE = ("was dropped from the view", "cannot reach a majority")
-# These take one epoch to end before the next begins, which a mistaken `force` makes untrue.
-NEED_ONE_PRIMARY = (views.new_epochs, views.barriers)
 
 
 def _timeline(folder: Path) -> Timeline:
@@ -25,14 +22,17 @@ def _timeline(folder: Path) -> Timeline:
 
 def judge_servers(plan: Plan, folder: Path) -> dict[str, Verdict]:
     gauges = list(read(folder / "gauges.jsonl"))
-    return rule(servers.JUDGES, servers.Servers(plan, _timeline(folder), gauges))
+    return rule(servers.JUDGES + advice.JUDGES, servers.Servers(plan, _timeline(folder), gauges))
+
+
+def read_history(group: Group, folder: Path) -> History:
+    files = {path.stem: read(path) for path in (folder / "history" / group.name).glob("s*.jsonl")}
+    return History(group, _timeline(folder), files)
 
 
 def judge_group(plan: Plan, group: Group, folder: Path) -> dict[str, Verdict]:
-    files = {path.stem: read(path) for path in (folder / "history" / group.name).glob("s*.jsonl")}
-    history = History(group, _timeline(folder), files)
-    judges = views.JUDGES + messages.JUDGES + operations.GROUP_JUDGES
-    verdicts = rule([j for j in judges if group.name != MISFORCED or j not in NEED_ONE_PRIMARY], history)
+    history = read_history(group, folder)
+    verdicts = rule(views.JUDGES + messages.JUDGES + operations.GROUP_JUDGES, history)
     if plan.padding:
         changes = [(history.timeline.at(wall), shape) for wall, shape in Shapes(folder).changes(group.name)]
         verdicts["on-a-grid"] = grids.count(history, changes)
@@ -52,15 +52,3 @@ def judge_cache(plan: Plan, folder: Path) -> dict[str, Verdict]:
     return rule(
         keys.JUDGES + errors.JUDGES + operations.CACHE_JUDGES, Requests(plan, timeline, lines, warnings)
     )
-
-
-def audit_group(program: Path, group: Group, folder: Path) -> dict[str, Verdict]:
-    """A second opinion, from an auditor that reads the same histories."""
-    command = [program, "--json", *["--uniform"] * group.safe, folder / "history" / group.name]
-    done = subprocess.run(command, capture_output=True, text=True)
-    if done.returncode not in (0, 1) or not done.stdout:
-        return {"audit": Verdict(1, 1, [done.stderr])}
-    return {
-        f"audit: {name}": Verdict(found["checked"], found["violations"], found["evidence"])
-        for name, found in json.loads(done.stdout)["promises"].items()
-    }

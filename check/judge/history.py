@@ -47,6 +47,10 @@ class Process:
     resets: list[int] = field(default_factory=list)
     stays: list[Stay] = field(default_factory=list)
 
+    @property
+    def server(self) -> str:
+        return self.name.partition(".")[0]
+
 
 @dataclass(eq=False)
 class Member:
@@ -108,6 +112,21 @@ class History:
             stay.survived = running and not member.in_minority(NEVER)
 
     @cached_property
+    def misforced(self) -> dict[str, dict]:
+        """The one epoch that each mistaken `force` began, with the driver's line about that bout."""
+        found = {}
+        for rivals in self.timeline.rivals(self.group.name):
+            begun = (
+                epoch
+                for epoch, (founder, *_) in self.epochs.items()
+                if rivals["forced"] < founder.t < rivals["healed"]
+                and founder.member.process.server == rivals["alone"]
+            )
+            if epoch := next(begun, None):
+                found[epoch] = rivals
+        return found
+
+    @cached_property
     def delivered_in(self) -> dict[str, dict[int, tuple[str, int]]]:
         """For each sender and seq, a view in which somebody delivered it."""
         found = defaultdict(dict)
@@ -141,7 +160,7 @@ class History:
             elif ev == "send":
                 stay.member.sends.append(Send(t, line["sum"], line["tied"], []))
             elif ev == "barrier":
-                self.barriers.append(line)
+                self.barriers.append(line | {"server": process.server})
             elif ev == "view":
                 stay = self._install(process, stay, line)
             elif ev == "minority" and stay:

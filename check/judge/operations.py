@@ -99,26 +99,26 @@ def leaves_only_when_told(history: History, verdict: Verdict):
 
 
 def members_wait_for_an_order(history: History, verdict: Verdict):
-    """Servers that remember nothing install no view before `init` or `force`."""
-    for since, order in history.timeline.blank_spells(history.group):
+    """Servers that remember nothing, or lack an answer that they need, install no view before an operator acts."""
+    for since, order in history.timeline.waits(history.group):
         early = [stay for stay in history.stays if since < stay.t < order]
-        verdict.expect(not early, "%s, though nobody had remembered the group since t=%s", early[:1], since)
+        verdict.expect(not early, "%s, though it had had to wait since t=%s", early[:1], since)
 
 
 def cache_waits_for_an_order(requests: Requests, verdict: Verdict):
     """Nor do they answer. Unless it is the fleet's first start, they then wait for `RESUME` too."""
     for group in requests.plan.groups:
         resumes = [line["began"] for line in requests.resumes(group.name)]
-        for since, order in requests.timeline.blank_spells(group):
+        for since, order in requests.timeline.waits(group):
             until = min((t for t in resumes if t > order), default=NEVER) if since else order
             early = [r for r in requests.begun(since, until) if r.group == group.name and r.end < until]
             answered = [request for request in early if not request.error]
-            verdict.expect(not answered, "%s, though its disks were empty at t=%s", answered[:1], since)
+            verdict.expect(not answered, "%s, though it had had to wait since t=%s", answered[:1], since)
 
 
 def rival_members_stop(history: History, verdict: Verdict):
     """From 5 s after two primaries can talk, nothing is stable in either. The next epoch admits a loss."""
-    for rivals in (line for line in history.timeline.lines["rivals"] if line["group"] == history.group.name):
+    for rivals in history.timeline.rivals(history.group.name):
         late = [s for _, s in _sends(history, rivals["healed"] + DEADLINE, rivals["t"]) if s.when("stable")]
         verdict.expect(not late, "%s, after %s", late[:1], rivals)
         forced, after = (

@@ -68,7 +68,7 @@ class Requests:
     def _two_sellers(self, group: str, t: int) -> bool:
         """Whether the last RESUME went to a second primary, which a mistaken `force` had made and halted."""
         last = max((line["began"] for line in self.resumes(group) if line["t"] <= t), default=0)
-        return any(r["group"] == group and r["began"] < last < r["t"] for r in self.timeline.lines["rivals"])
+        return any(rivals["began"] < last < rivals["t"] for rivals in self.timeline.rivals(group))
 
     def by_key(self, kind: str) -> Iterator[tuple[str, list[Request], list[Request]]]:
         """Each key of a kind, its answered requests, and the writes that may have happened at any later time.

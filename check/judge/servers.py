@@ -13,6 +13,7 @@ MIB = 1 << 20
 LARGEST_MESSAGE = 256 << 10
 MOST_RSS = 128 * MIB  # five groups' budgets, the 64 MiB that clients share, and the program
 LONG_LIFE = 300 * SECOND
+LONG_RELOAD = 30 * SECOND
 # The most by which a long life's last quarter may exceed its second. The first is for warming up.
 CREEP = {"rss": 4 * MIB, "descriptors": 4, "disk": 4096}
 
@@ -85,9 +86,15 @@ def exit_codes(servers: Servers, verdict: Verdict):
 
 
 def reloads_take_effect(servers: Servers, verdict: Verdict):
-    """Once `reload` has succeeded, the views match the rosters, and the timeout is the file's."""
+    """Once `reload` has succeeded, the views match the rosters, and the timeout is the file's.
+
+    With no fault in force it does not take long, even if it undoes a move that is half made.
+    """
     for line in servers.timeline.lines["reloaded"]:
         verdict.expect(not line["astray"], "%s", line)
+    for line in servers.timeline.lines["command"]:
+        if line["arguments"][0] == "reload" and line["expect"] == [0]:
+            verdict.expect(line["t"] - line["began"] < LONG_RELOAD, "it took too long: %s", line)
     for line in servers.timeline.lines["timeout"]:
         verdict.expect(line["dropped"] != line["long"], "%s", line)
         verdict.figures["timeouts"] += 1

@@ -4,7 +4,7 @@ import unittest
 
 from ..plans import Group, Plan
 from ..record import SECOND
-from . import errors, grids, keys, messages, servers, views
+from . import advice, errors, grids, keys, messages, servers, views
 from .history import History
 from .requests import Requests
 from .timeline import Timeline
@@ -12,6 +12,7 @@ from .verdict import rule
 
 GROUP = Group("g", ("a", "b", "c"), safe=True)
 SOON = {"began": 10_010_000, "t": 10_020_000}  # well within a hold that was taken at 10 s
+ROLL_CALL = "s02  unreachable\nno status from s02: connection refused\n"
 PLAN = Plan("doctored", False, (GROUP,), 1)
 
 
@@ -126,11 +127,17 @@ def servers_record() -> dict[str, list[dict]]:
     faults += [command(2, "reload"), command(3, "init", status=1, expect=[1], said="b remembers it")]
     faults += [command(4, "force", expect=None), line(5, "reloaded", astray=[])]
     faults += [line(6, "timeout", long=True, dropped=False), line(7, "timeout", long=False, dropped=True)]
+    faults += [
+        line(8, "waiting", group="g", names=["s02"], status=3, said=ROLL_CALL + "g: It waits for s02.")
+    ]
+    faults += [line(9, "waiting", group="g", names=[], status=3, said="viewsync force g\nviewsync init g")]
     return {"gauges": gauges, "faults": faults}
 
 
 def judge_servers(record):
-    return rule(servers.JUDGES, servers.Servers(PLAN, Timeline(record["faults"]), record["gauges"]))
+    return rule(
+        servers.JUDGES + advice.JUDGES, servers.Servers(PLAN, Timeline(record["faults"]), record["gauges"])
+    )
 
 
 def change(file: str, seconds: float, **fields):
@@ -263,6 +270,13 @@ SERVER_CASES = [
     ("exit-codes", change("faults", 3, said="")),
     ("exit-codes", change("faults", 4, status=101, said="panicked")),
     ("reloads-take-effect", change("faults", 5, astray=["b in g: 2"])),
+    ("reloads-take-effect", change("faults", 2, t=62 * SECOND)),
+    ("waits-are-named", change("faults", 8, said=ROLL_CALL)),
+    ("waits-are-named", change("faults", 8, said=ROLL_CALL + "g: It waits for s03.")),
+    ("waits-are-named", change("faults", 8, status=0)),
+    ("waits-are-named", change("faults", 9, said=ROLL_CALL)),
+    ("force-comes-first", change("faults", 9, said="viewsync init g\nviewsync force g")),
+    ("force-comes-first", add("faults", command(10, "status", said="viewsync force h\nviewsync init g"))),
     ("reloads-take-effect", change("faults", 6, dropped=True)),
     ("reloads-take-effect", change("faults", 7, dropped=False)),
 ]

@@ -73,6 +73,9 @@ GROUP_CASES = [
     ("members-wait-for-an-order", drop("faults", 0.5)),
     ("members-wait-for-an-order", change("a.1", 56, t=54 * SECOND)),
     ("members-wait-for-an-order", change("faults", 55, arguments=["force", "another"])),
+    ("members-wait-for-an-order", change("faults", 55, arguments=["init"], expect=[1])),
+    ("members-wait-for-an-order", change("faults", 55, arguments=["init", "h", "--absent", "g"])),
+    ("members-wait-for-an-order", add("faults", line(43, "held", group="g", began=41 * SECOND))),
     ("rival-members-stop", change("a.1", 35.1, ev="stable")),
     ("rival-members-stop", change("a.1", 42, origin="nothing-lost")),
     ("rival-members-stop", change("a.1", 42, t=38 * SECOND)),
@@ -90,6 +93,8 @@ CACHE_CASES = [
     ("cache-waits-for-an-order", change("requests", 0.4, error=None)),
     ("cache-waits-for-an-order", change("requests", 52, error=None)),
     ("cache-waits-for-an-order", change("requests", 57, error=None)),
+    ("cache-waits-for-an-order", change("faults", 55, arguments=["init"], expect=[1], status=0)),
+    ("cache-waits-for-an-order", add("faults", line(6, "held", group="g", began=6 * SECOND))),
     ("rival-caches-stop", change("requests", 35, error=None)),
     ("rival-caches-stop", change("requests", 43, error=None)),
 ]

@@ -4,6 +4,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
+from itertools import takewhile
 
 from ..plans import Group
 from ..record import NEVER, SECOND
@@ -46,15 +47,25 @@ class Timeline:
         return self.wanted(group, reloaded).safe and all(later)
 
     def orders(self, group: Group, verbs: tuple[str, ...]) -> list[int]:
-        """When each such command for that group, or for all, was given."""
-        return [
-            line["began"]
-            for line in self.lines["command"]
-            if line["arguments"][0] in verbs and line["arguments"][1:2] in ([], [group.name])
-        ]
+        """When each such command for that group, or for all, was given, unless it had to be refused."""
+        given = []
+        for line in self.lines["command"]:
+            verb, *names = takewhile(lambda word: not word.startswith("-"), line["arguments"])
+            if verb in verbs and group.name in (names or [group.name]) and 0 in (line["expect"] or [0]):
+                given.append(line["began"])
+        return given
 
-    def blank_spells(self, group: Group) -> Iterator[tuple[float, float]]:
-        """From the start, and from each restart of the whole roster on empty disks, until the next order."""
+    def rivals(self, group: str) -> list[dict]:
+        """Each time that one server, `alone`, was cut off and told that the others were `gone`."""
+        return [line for line in self.lines["rivals"] if line["group"] == group]
+
+    def waits(self, group: Group) -> Iterator[tuple[float, float]]:
+        """The spells in which the group must wait for an operator.
+
+        They run from the start, and from each restart of the whole roster on empty disks, until the next
+        order. A bout that holds up a recovery in some other way writes down the spell itself.
+        """
+        yield from ((line["began"], line["t"]) for line in self.lines["held"] if line["group"] == group.name)
         wipes = [
             undo["began"]
             for undo in self.lines["undo"]

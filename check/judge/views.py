@@ -100,15 +100,28 @@ def slow_links(history: History, verdict: Verdict):
         verdict.figures["an end was dropped" if dropped else "both ends stayed"] += 1
 
 
-def barriers(history: History, verdict: Verdict):
+def _ends_of_views(history: History, server: str) -> dict[tuple[str, int], float]:
+    """When a later view or epoch was first installed.
+
+    A mistakenly forced epoch ends the one before it only when the two must have met, for the servers that
+    were named as gone. It ends then itself.
+    """
     ended, newer_epoch = {}, NEVER
-    for epoch in reversed(history.epochs.values()):
-        soonest = newer_epoch
+    for name, epoch in reversed(history.epochs.items()):
+        rivals = history.misforced.get(name)
+        soonest = met = min(newer_epoch, rivals["healed"] + DEADLINE if rivals else NEVER)
         for view in sorted({stay.view for stay in epoch}, reverse=True):
             ended[view], soonest = soonest, min(soonest, history.views[view][0].t)
-        newer_epoch = soonest
+        newer_epoch = met if rivals and server in rivals["gone"] else soonest
+    return ended
+
+
+def barriers(history: History, verdict: Verdict):
+    ended = {}  # for each server, since not all of them can know of a mistaken `force`
     for barrier in history.barriers:
-        end = ended[barrier["epoch"], barrier["view"]]
+        if (server := barrier["server"]) not in ended:
+            ended[server] = _ends_of_views(history, server)
+        end = ended[server][barrier["epoch"], barrier["view"]]
         verdict.expect(not barrier["passed"] or barrier["began"] <= end, "ended at t=%s: %s", end, barrier)
         verdict.figures["passed"] += barrier["passed"]
         verdict.figures["begun after their view had ended"] += barrier["began"] > end
@@ -143,17 +156,38 @@ def _counts(stay: Stay) -> Counter:
 
 def new_epochs(history: History, verdict: Verdict):
     """Only when the old one is dead, and from the most advanced state that is left."""
+    rival = []  # the epoch that outlived a mistaken `force`, which the next must follow too
     for old, (founder, *_) in pairwise(history.epochs.values()):
-        last, t = history.views[last_view(old)], founder.t
-        members = [history.members[name] for name in last[0].members if name in history.members]
-        alive = [member for member in members if min(member.excluded, member.process.last) > t]
-        verdict.expect(2 * len(alive) <= len(last[0].members), "%s, though %s lived", founder, alive)
-        verdict.expect(last[0].t < t, "%s after %s", last[0], founder)
-        for process in (process for process in history.processes if process.first < t < process.last):
-            stay = next((stay for stay in reversed(process.stays) if stay.t < t), None)
-            if stay and stay.view[0] == old[0].view[0] and not any(stay.t < r < t for r in process.resets):
-                verdict.expect(_counts(founder) >= _counts(stay), "%s has less than %s", founder, stay)
+        rivals = history.misforced.get(founder.view[0])
+        for epoch in (*rival, old):
+            _follows(history, epoch, founder, rivals["gone"] if rivals else [], verdict)
+        rival = [old] if rivals else []
         verdict.figures["new epochs"] += 1
+
+
+def _follows(history: History, old: list[Stay], founder: Stay, gone: list[str], verdict: Verdict):
+    """Servers that a mistaken `force` named as `gone` are taken for dead."""
+    t, view = founder.t, last_view([stay for stay in old if stay.member.process.server not in gone] or old)
+    last = history.views[view][0]
+    members = [history.members[name] for name in last.members if name in history.members]
+    alive = [m for m in members if min(m.excluded, m.process.last) > t and m.process.server not in gone]
+    verdict.expect(2 * len(alive) <= len(last.members), "%s, though %s lived", founder, alive)
+    verdict.expect(last.t < t, "%s after %s", last, founder)
+    for process in (p for p in history.processes if p.first < t < p.last and p.server not in gone):
+        stay = next((stay for stay in reversed(process.stays) if stay.t < t), None)
+        if stay and stay.view[0] == view[0] and not any(stay.t < r < t for r in process.resets):
+            if _given_up(history, stay, last, founder):
+                verdict.figures["states of retired servers given up by force"] += 1
+            else:
+                verdict.expect(_counts(founder) >= _counts(stay), "%s has less than %s", founder, stay)
+
+
+def _given_up(history: History, stay: Stay, last: Stay, founder: Stay) -> bool:
+    """Whether an operator forced the group after the old epoch's last view, with that server off the roster."""
+    timeline, group = history.timeline, history.group
+    forced = any(last.t < t < founder.t for t in timeline.orders(group, ("force",)))
+    retired = stay.member.process.server not in timeline.staying(group, stay.t, founder.t)
+    return forced and retired and founder.origin == "may-have-lost"
 
 
 def _stable_by_the_end(history: History, epoch: list[Stay]) -> Counter:

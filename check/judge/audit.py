@@ -1,0 +1,49 @@
+"""A second opinion, from an auditor that reads the same histories."""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from ..plans import MISFORCED, Group
+from ..record import read
+from .folder import read_history
+from .history import History
+from .verdict import Verdict
+
+# These take one epoch to end before the next begins, which a mistaken `force` makes untrue of its epoch.
+OF_EPOCHS = "epoch-justified,one-epoch,epoch-keeps-stable"
+
+
+def _audit(program: Path, group: Group, history: Path, *options: str) -> dict[str, Verdict]:
+    command = [program, "--json", *["--uniform"] * group.safe, *options, history]
+    done = subprocess.run(command, capture_output=True, text=True)
+    if done.returncode not in (0, 1) or not done.stdout:
+        return {"audit": Verdict(1, 1, [done.stderr])}
+    return {
+        f"audit: {name}": Verdict(found["checked"], found["violations"], found["evidence"])
+        for name, found in json.loads(done.stdout)["promises"].items()
+    }
+
+
+def forced_members(history: History) -> set[str]:
+    return {history.epochs[epoch][0].member.name for epoch in history.misforced}
+
+
+def copy_without(members: set[str], history: Path, copy: Path) -> None:
+    shutil.copy(history / "faults.jsonl", copy)
+    for path in history.glob("s*.jsonl"):
+        lines = (json.dumps(line) + "\n" for line in read(path) if line.get("me") not in members)
+        (copy / path.name).write_text("".join(lines))
+
+
+def audit_group(program: Path, group: Group, folder: Path) -> dict[str, Verdict]:
+    """The promises about epochs are audited without the members that a mistaken `force` made."""
+    path = folder / "history" / group.name
+    if group.name != MISFORCED:
+        return _audit(program, group, path)
+    with TemporaryDirectory() as copy:
+        copy_without(forced_members(read_history(group, folder)), path, Path(copy))
+        of_epochs = _audit(program, group, Path(copy), "--only", OF_EPOCHS)
+    return _audit(program, group, path, "--skip", OF_EPOCHS) | of_epochs
