@@ -94,7 +94,8 @@ class Operator:
             if self._fleet.plan.cache:
                 return self._fleet.get(server, "/healthz") is not None
             with suppress(redis.RedisError):
-                return all(group["phase"] != "out" for group in self._fleet.sidecar_groups(server))
+                groups = self._fleet.sidecar_groups(server)
+                return all(group["phase"] != "out" for group in groups if group["name"] in self._fleet.groups)
             return False
 
         deadline = time.monotonic() + SETTLE_S

@@ -43,6 +43,9 @@ class Recoveries(Operations):
         self.undo(frozen)
         return faults
 
+    def _crash(self) -> Fault:
+        return self._kill_at_once(self.pick(len(self.group.roster), "kill"))[0]
+
     def _misinform(self, servers: Sequence[str], roster: Sequence[str]) -> None:
         groups = self.fleet.groups | {self.group.name: replace(self.group, roster=tuple(roster))}
         self.operator.hand_out(groups.values(), list(servers))
@@ -58,16 +61,12 @@ class Recoveries(Operations):
         yield
         self.record.write("held", group=self.group.name, began=began)
 
-    def _erase(self, leftover: str | None = None) -> None:
-        """The roster loses its disks, and retired servers their notes. One disk may keep a file of that name."""
+    def _erase(self, crash: Fault, disk: str) -> None:
+        """The crashed roster restarts on such disks, and retired servers without their notes."""
         name, disks = self.group.name, self.fleet.disks
         retired = [server for server in self._mortal_outsiders() if disks.note(server, name).exists()]
-        roster, others = self._kill_roster(), self.inject("kill", retired)
-        if leftover:
-            time.sleep(0.1)
-            (disks.data_dir(roster.servers[0]) / leftover).write_text("1\n")
-        self.undo(roster, f"without {name}" if leftover else "empty")
-        self._emptied.update(roster.servers)
+        others = self.inject("kill", retired)
+        self.undo(crash, disk)
         self.undo(others, f"without {name}")
         self.operator.await_applications(self.fleet.plan.servers)
 
@@ -82,7 +81,7 @@ class Recoveries(Operations):
             self.operator.run("reload", expect=OK, why="a new group only waits for its `init`")
             unready = [server for server in new.roster if self.fleet.get(server, "/readyz") is None]
             self.record.write("probe", name="ready-beside-a-new-group", ok=not unready, detail=f"{unready}")
-        self._erase()
+        self._erase(self._crash(), "empty")
         self.operator.run("reload", *BRIEFLY, expect=None, why="it is the routine")
         self.operator.run("init", *BRIEFLY, expect=REFUSED, why="the fleet knows of a group")
         if self.fleet.plan.cache:  # no sidecar's client joins the new group
@@ -111,15 +110,17 @@ class Recoveries(Operations):
     def illegible_note(self) -> None:
         """All that is left of the group is a file that an older build wrote."""
         self._make_trio()
-        leftover = f"{self.group.name}.epoch"
+        crash = self._crash()
+        leftover = self.fleet.disks.data_dir(crash.servers[0]) / f"{self.group.name}.epoch"
+        leftover.write_text("1\n")
         with self._held():
-            self._erase(leftover)
+            self._erase(crash, f"without {self.group.name}")
             self.operator.run("init", self.group.name, *BRIEFLY, expect=REFUSED, why="a file of it is left")
             time.sleep(1)
             self.operator.ask_why(self.group)
         self._force(expect=OK, why="every server answers")
-        for server in self.group.roster:
-            (self.fleet.disks.data_dir(server) / leftover).unlink(missing_ok=True)
+        self._await_view(self.group.roster, "forms-anew")
+        leftover.unlink(missing_ok=True)
 
     def force_with_newcomers(self) -> None:
         """One server is dead and one has restarted. Two blank ones have a file with the dead one's next roster."""
@@ -175,7 +176,7 @@ class Recoveries(Operations):
         stale, *_ = self._make_trio()
         dead = self._mortal_outsiders()[0]
         self.inject("kill", [dead])
-        crash = self._kill_roster()
+        crash = self._crash()
         self._misinform([stale], (*self.group.roster, dead))
         with self._held():
             self.undo(crash, "kept")
@@ -210,7 +211,7 @@ class Recoveries(Operations):
         self.fleet.hang_up(self.fleet.plan.servers)
         self._await_view(self.group.roster)
         time.sleep(1.5)  # for the notes, since `reload` cannot succeed while a server has the old file
-        crash = self._kill_roster()
+        crash = self._crash()
         self._misinform([stale], old)  # so that it is sure to be asked
         with self._held():
             self.undo(cut)
@@ -237,7 +238,7 @@ class Recoveries(Operations):
         self._move(replace(self.group, carry_on=True))
         self.fleet.disks.keep_copies("recent")
         self._move(replace(self.group, carry_on=False))
-        crash = self._kill_roster()
+        crash = self._crash()
         self.record.write("held", group=self.group.name, began=now())  # it may form anew at once, and halt
         self.undo(crash, "recent")
 
