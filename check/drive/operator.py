@@ -165,12 +165,14 @@ class Operator:
         forgotten = self.forgotten()
         for group in (g for g in self._fleet.groups.values() if g in forgotten or self.movers(g)):
             advice = self._fleet.command("status", group.name).stdout
-            holders = re.findall(r"^(\S+) .*\bhas state\b", advice, re.MULTILINE)
+            holders = re.findall(r"(\w+) \(holds_state\)", advice)
             if group not in forgotten and self.movers(group).isdisjoint(holders):
                 continue
-            if self.starts_afresh and f"viewsync init {group.name}" in advice:
+            if not re.search(rf"viewsync force {group.name}(`|$)", advice, re.MULTILINE):
+                continue
+            if self.starts_afresh:
                 self.run("init", group.name, expect=OK, why="every disk is empty")
-            elif re.search(rf"viewsync force {group.name}(`|$)", advice, re.MULTILINE):
+            else:
                 self.run("force", group.name, "--yes", expect=None, why="too few may remember it")
 
     def resume(self, group: Group, server: str) -> None:

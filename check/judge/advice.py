@@ -22,8 +22,9 @@ def force_comes_first(servers: Servers, verdict: Verdict):
     """No server can know that a group is new, so `init` is offered only after `force`."""
     asked = [line for line in servers.timeline.lines["command"] if line["arguments"][0] == "status"]
     for line in asked + servers.timeline.lines["waiting"]:
-        for offer in re.finditer(r"viewsync init( [\w-]+)?", line["said"]):
-            verdict.expect(f"viewsync force{offer[1] or ''}" in line["said"][: offer.start()], "%s", line)
+        offers = re.finditer(r"viewsync init( [\w-]+)?", line["said"])
+        early = [o for o in offers if f"viewsync force{o[1] or ''}" not in line["said"][: o.start()]]
+        verdict.expect(not early, "%s", line)
 
 
 JUDGES = [waits_are_named, force_comes_first]

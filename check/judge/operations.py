@@ -1,5 +1,6 @@
 """What an operator's edits and commands may do to a group, as its clients see it."""
 
+import re
 from bisect import bisect_left
 from itertools import pairwise
 
@@ -116,6 +117,17 @@ def cache_waits_for_an_order(requests: Requests, verdict: Verdict):
             verdict.expect(not answered, "%s, though it had had to wait since t=%s", answered[:1], since)
 
 
+def orders_follow_their_plan(history: History, verdict: Verdict):
+    """A `force` that succeeds has printed a plan. The next epoch begins with that founder, and only participants."""
+    for line in history.timeline.lines["command"]:
+        if line["arguments"][:2] == ["force", history.group.name] and line["status"] == 0:
+            plan = dict(re.findall(r"^ +(Founder|Participants): +(.*)$", line["said"], re.MULTILINE))
+            first = next((first for first, *_ in history.epochs.values() if first.t > line["began"]), None)
+            servers = set(map(server_of, first.members if first else ()))
+            participants = set(re.findall(r"(\w+) \(", plan.get("Participants", "")))
+            verdict.expect(plan.get("Founder") in servers and servers <= participants, "%s: %s", first, line)
+
+
 def rival_members_stop(history: History, verdict: Verdict):
     """From 5 s after two primaries can talk, nothing is stable in either. The next epoch admits a loss."""
     for rivals in history.timeline.rivals(history.group.name):
@@ -157,6 +169,7 @@ GROUP_JUDGES = [
     edits_keep_the_state,
     leaves_only_when_told,
     members_wait_for_an_order,
+    orders_follow_their_plan,
     rival_members_stop,
     old_frames_are_no_majority,
 ]

@@ -9,6 +9,10 @@ from .timeline import Timeline
 from .verdict import rule
 
 
+def plan(founder: str, participants: str) -> str:
+    return f"The plan for g:\n  Founder:      {founder}\n  Participants: {participants}\n"
+
+
 def driver() -> list[dict]:
     """An edit takes `c` off. Then `b` is frozen, `force` is misused, and every disk is emptied."""
     wipe = {"id": 2, "began": 50 * SECOND, "disks": dict.fromkeys("abc", "empty")}
@@ -21,7 +25,7 @@ def driver() -> list[dict]:
         line(40, "rivals", group="g", began=20 * SECOND, healed=25 * SECOND),
         line(45, "resume", group="g", began=45 * SECOND),
         line(50.1, "undo", **wipe),
-        command(55, "force", "g"),
+        command(55, "force", "g", said=plan("a", "a (91c4), b (3f0b)")),
         line(58, "resume", group="g", began=58 * SECOND),
         line(60, "end"),
     ]
@@ -35,7 +39,7 @@ def group_record() -> dict[str, list[dict]]:
     a = [view(1, "a/1", 1, "abc", 0), *send(3, 1, "stable"), view(4, "a/1", 2, "ab", 1)]
     a += [*send(7, 2, "stable"), line(13, "minority"), line(19, "primary"), *send(35, 3, "refused")]
     a += [line(36, "excluded"), view(42, "a/2", 1, "", 2, "three", "may-have-lost")]
-    a += [line(49, "excluded"), view(56, "a/3", 1, "", 0, "four", "may-have-lost")]
+    a += [line(49, "excluded"), view(56, "a/3", 1, "a", 0, "four", "may-have-lost")]
     b = [view(22, "b/2", 1, "", 2, "two", "may-have-lost")]
     c = [view(1, "c/1", 1, "abc", 0), line(4, "excluded"), line(4.1, "left")]
     return {"a.1": a, "b.1": b, "c.1": c, "faults": driver()}
@@ -76,6 +80,10 @@ GROUP_CASES = [
     ("members-wait-for-an-order", change("faults", 55, arguments=["init"], expect=[1])),
     ("members-wait-for-an-order", change("faults", 55, arguments=["init", "h", "--absent", "g"])),
     ("members-wait-for-an-order", add("faults", line(43, "held", group="g", began=41 * SECOND))),
+    ("orders-follow-their-plan", change("faults", 55, said="")),
+    ("orders-follow-their-plan", change("faults", 55, said=plan("b", "a (91c4), b (3f0b)"))),
+    ("orders-follow-their-plan", change("a.1", 56, members=["a/3", "c/2"])),
+    ("orders-follow-their-plan", drop("a.1", 56)),
     ("rival-members-stop", change("a.1", 35.1, ev="stable")),
     ("rival-members-stop", change("a.1", 42, origin="nothing-lost")),
     ("rival-members-stop", change("a.1", 42, t=38 * SECOND)),
