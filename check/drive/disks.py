@@ -5,7 +5,7 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-ROOM = 1 << 30
+ROOM, FILES = 1 << 30, 256
 
 
 class Disks:
@@ -14,7 +14,7 @@ class Disks:
         for server in servers:
             self.data_dir(server).mkdir(parents=True)
             if fillable:
-                self._mount(server, f"size={ROOM}")
+                self._mount(server, f"size={ROOM},nr_inodes={FILES}")
                 self.data_dir(server).mkdir()
 
     def data_dir(self, server: str) -> Path:
@@ -45,14 +45,19 @@ class Disks:
         self.data_dir(server).mkdir(exist_ok=True)
 
     def fill(self) -> None:
+        """Of inodes too, since a server that empties its outdated note frees a block for the next."""
         for server in self._servers:
             disk = self.data_dir(server).parent
             self._mount(server, f"remount,size={shutil.disk_usage(disk).used + (4 << 20)}")
-            with (disk / "ballast").open("wb", buffering=0) as ballast, suppress(OSError):
+            (disk / "ballast").mkdir()
+            with (disk / "ballast/blocks").open("wb", buffering=0) as ballast, suppress(OSError):
                 while True:
                     ballast.write(bytes(1 << 16))
+            with suppress(OSError):
+                for number in range(FILES):
+                    (disk / "ballast" / str(number)).touch()
 
     def free(self) -> None:
         for server in self._servers:
-            (self.data_dir(server).parent / "ballast").unlink()
+            shutil.rmtree(self.data_dir(server).parent / "ballast")
             self._mount(server, f"remount,size={ROOM}")
