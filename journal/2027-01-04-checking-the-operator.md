@@ -62,5 +62,5 @@ At 9d0eeae, with seed 104668362, no judge of safety was broken in 7,328 faults, 
 | `cache-keeps-going` | While s01 was harmed, the cache at s05 held 357 requests, some for over 9 s, until it was killed. |
 | `slow-links` | In two groups, a link with a delay of 0.8 s still held sends up after 5 s, and neither end was dropped. The machine was heavily loaded. |
 
-An independent review also found these parts of the check wider than they need be, and they are not narrowed yet. A mistakenly forced group is exempt from `new-epochs`, `barriers` and the audit for the whole run, and from
+An independent review also found these parts of the check wider than they need be, and they were [narrowed later](2027-01-05-checking-recovery.md). A mistakenly forced group was exempt from `new-epochs`, `barriers` and the audit for the whole run, and from
 `halted-until-resumed` on both sides. And the short form was split into two batches without replaying seed 1215173969, which had failed in one.

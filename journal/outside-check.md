@@ -49,6 +49,15 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | 9d0eeae | 104668362 | full, 30 minutes, while the simulator had 14 of the 32 cores | 7,328 | **failed**: three hangs, and no wrong answer. [They are open](2027-01-04-checking-the-operator.md#the-first-full-run) |
 | e623346 | 1417214603 | the same, 3 minutes | 91 | held |
 | e623346 | 1790785631 | the same, 4 minutes | 93 | **failed**: finding 11 |
+| 20cf238 | 1215173969 | the check of 49045dc: eight fleets at once on two cores | | held |
+| before 6dca192 | 2079974239 | short, with [the bouts for recovery](2027-01-05-checking-recovery.md), on a build that was half changed | 196 | **failed**: an old note overruled `halt`, and seats were sold twice |
+| 6dca192 | 4207713813 | `old_on_loss`, twice | | held |
+| 6dca192 | 1215173969 | crowded, on two cores | 151 | **failed**: `exit-codes`, since [a full disk did not stay full](2027-01-05-checking-recovery.md#seed-1215173969) |
+| 6dca192 | 1471005513 | the two operated fleets, 4 minutes | 150 | **failed**: the same |
+| bf91c6b | 1215173969 | crowded, on two cores, with disks that stay full | 157 | held |
+| bf91c6b | 3351902860 | `small` and the two operated fleets, 5 minutes | 269 | held |
+| bf91c6b | 4235726959 | twelve bouts of recovery on the two operated fleets, 5 minutes | 164 | held |
+| dcec508 | 795962255 | short, on two cores, 3 minutes | 201 | **failed**: `refusals`, [once](2027-01-05-checking-recovery.md#what-it-found) |
 
 ## "Nothing lost", with 17 messages missing
 
