@@ -59,5 +59,7 @@ That spread fits the guess that it was short of CPU, but does not prove it.
 ## What it found
 
 - **Open.** At dcec508, with seed 795962255, a member that was being retired was answered `NOGROUP` to a send, and then read one more view that listed it. That breaks `refusals`, and the audit agrees.
-  It is [finding 6](2027-01-04-checking-the-operator.md#what-it-found) by another road. Nobody delivered the message.
+  It is [finding 6](2027-01-04-checking-the-operator.md#what-it-found) by another road. Nobody delivered the message. 87 more plays of that bout did not bring it back.
+- In those, `reloads-take-effect` failed once. A member was evicted for lagging 135 ms after a truthful `reload`, with no fault in force, on two cores that other work shared.
+  Starvation is the likely cause, and a needless eviction breaks no promise. The run stands as failed, and the judge is unchanged.
 - `old_on_loss` sold seats twice on a build that had the new commands and not yet the whole of the new cache. It has held since 6dca192.

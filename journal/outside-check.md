@@ -58,6 +58,7 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | bf91c6b | 3351902860 | `small` and the two operated fleets, 5 minutes | 269 | held |
 | bf91c6b | 4235726959 | twelve bouts of recovery on the two operated fleets, 5 minutes | 164 | held |
 | dcec508 | 795962255 | short, on two cores, 3 minutes | 201 | **failed**: `refusals`, [once](2027-01-05-checking-recovery.md#what-it-found) |
+| dcec508 | 958457000 | `undo_edit` and `replace_all` on three fleets and two cores, 3 minutes | | **failed**: `reloads-take-effect`, once. `refusals` held |
 
 ## "Nothing lost", with 17 messages missing
 
