@@ -13,7 +13,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from . import plans, report
-from .judge import audit, grids
+from .judge import audit, paths, rows
 from .judge import folder as judges
 from .judge.verdict import Verdict
 
@@ -100,8 +100,9 @@ def _shortfalls(verdicts: dict[str, dict[str, Verdict]], run: dict, whole: bool)
             f"{n} had no case" for n, t in totals.items() if not t.checked and not n.startswith("audit")
         ]
         found += [f"no process of {w} lived long" for w, v in verdicts["no-creep"].items() if not v.checked]
-        for where, verdict in verdicts["on-a-grid"].items():
-            found += [f"{where} met too few on a grid: {kind}" for kind in grids.lacking(verdict)]
+        for where, verdict in verdicts["over-rows"].items():
+            found += [f"{where} met too few over rows: {kind}" for kind in rows.lacking(verdict)]
+        found += [f"{name} left out too many" for name, t in totals.items() if paths.too_many_left_out(t)]
         if totals["probes"].figures["faults"] < FULL_FAULTS or run["seconds"] < SECONDS["full"]:
             found.append("it had too few faults, or ended early")
     return found

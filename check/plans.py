@@ -22,7 +22,7 @@ class Plan:
     groups: tuple[Group, ...]
     rate: float  # sends a second by each member, or requests a second to each cache server
     budget_mib: int = 8  # small, so that a flood reaches it
-    padding: int = 0  # bytes added to the average message, on narrow links, so that views become grids
+    padding: int = 0  # bytes added to the average message, on narrow links, so that senders turn to the rows
     bouts: tuple[str, ...] = ()  # if any are named, only these are played
     without: tuple[str, ...] = ()  # bouts that are not played
     spares: tuple[str, ...] = ()  # servers that start on no roster
@@ -51,6 +51,11 @@ _MORE = (_group("five-safe", 3, 5), _group("three", 5, 3), _group("two", 6, 2))
 _TWELVE = (_group("twelve", 1, 12), _group("twelve-safe", 1, 12))
 _CACHE = (_group("five", 1, 5), _group("three", 4, 3), _group("three-safe", 1, 3))
 _EDITED = (_group("moving-changing", 1, 3), _group(MISFORCED, 4, 3), _group("moving-safe", 2, 5))
+_SIZES = (_group("three", 1, 3), _group("five-safe", 3, 5), _group("eleven-safe", 1, 11))
+# These wait for a straggler, so whatever is done meanwhile is done without it.
+_PATIENT = tuple(replace(group, evict_after_ms=10_000) for group in _SIZES)
+_STRAGGLERS = ("straggle", "straggle", "straggle", "dead_path")
+_HARMLESS = ("first_hiccup", "dead_path", "join_past_dead_path", "slow_link", "lose_half")
 
 _FULL = (
     Plan("small", False, _SMALL + _MORE, 80),
@@ -59,16 +64,20 @@ _FULL = (
     Plan("cache-small", True, _CACHE, 200),
     Plan("cache-large", True, (_group("eleven", 1, 11), _group("eleven-safe", 2, 11)), 80),
     Plan("tight", False, _SMALL, 20, budget_mib=1),
-    # Each of these groups carries about twice what a grid needs, and has a short last row.
-    Plan("grid", False, (_group("eleven", 1, 11), _group("eleven-safe", 1, 11)), 20, padding=7000),
+    # Each of these groups carries heavy traffic, and has a short last row.
+    Plan("heavy", False, (_group("eleven", 1, 11), _group("eleven-safe", 1, 11)), 20, padding=7000),
     Plan(
-        "grid-larger", False, (_group("fourteen", 1, 14), _group("fourteen-safe", 1, 14)), 10, padding=11_000
+        "heavy-larger", False, (_group("fourteen", 1, 14), _group("fourteen-safe", 1, 14)), 10, padding=11_000
     ),
     Plan("operated", False, _EDITED, 30, spares=("s07", "s08")),
     Plan("cache-operated", True, _EDITED, 120, spares=("s07", "s08")),
+    Plan("patient", False, _PATIENT, 8, bouts=_STRAGGLERS),
+    # The other fleets see so many stalls that their servers are seldom at their least patient.
+    Plan("quiet", False, (_group("five", 1, 5), _group("three-safe", 1, 3)), 40, bouts=_HARMLESS),
 )
-_ON_A_GRID = ("kill", "pause", "partial", "crash_in_flush", "slow_link")
+_OVER_ROWS = ("kill", "pause", "partial", "crash_in_flush", "slow_link")
 _DELAYS = ("slow_link", "overload")  # these take long, so the short form gives them fleets of their own
+_LATER = ("dead_path", "join_past_dead_path", "hiccup", "lose_half")  # and these a batch of their own
 _FEW_EDITED = (_group("moving-changing", 1, 3), _group(MISFORCED, 3, 3))
 # So do the operator's bouts, of which these are about half.
 _EDITS = ("add_server", "remove_server", "replace_one", "replace_all", "shrink_to_one", "undo_edit")
@@ -78,10 +87,10 @@ _RECOVERIES = ("routine_init", "illegible_note", "force_with_newcomers", "power_
 _RECOVERIES += ("file_names_the_dead", "note_names_the_dead", "retired_state", "lasting_wait")
 _CACHE_RECOVERIES = (*_RECOVERIES, "old_on_loss", "force_cache_group")
 _UNOPERATED = (
-    Plan("small", False, _SMALL, 20, without=_DELAYS),
-    Plan("large", False, (_group("eleven", 1, 11),), 3, without=_DELAYS),
+    Plan("small", False, _SMALL, 20, without=_DELAYS + _LATER),
+    Plan("large", False, (_group("eleven", 1, 11),), 3, without=_DELAYS + _LATER),
     replace(_FULL[3], rate=40, without=_DELAYS),
-    Plan("grid", False, (_group("eleven-safe", 1, 11),), 4, padding=30_000, bouts=_ON_A_GRID),
+    Plan("grid", False, (_group("eleven-safe", 1, 11),), 4, padding=30_000, bouts=_OVER_ROWS),
     Plan("delays", False, (_group("three", 1, 3),), 20, bouts=_DELAYS),
     Plan("cache-delays", True, (_group("three", 1, 3),), 40, bouts=_DELAYS),
 )
@@ -96,6 +105,9 @@ _SHORT = (
     replace(_CACHES, batch=2, without=(*_EDITS, "add_cache_group", *_CACHE_RECOVERIES)),
     replace(_SIDECARS, batch=2, name="recovery", bouts=_RECOVERIES, without=()),
     replace(_CACHES, batch=2, name="cache-recovery", bouts=_CACHE_RECOVERIES, without=()),
+    Plan("patient", False, _PATIENT, 3, bouts=_STRAGGLERS, batch=3),
+    Plan("quiet", False, _SMALL, 20, bouts=_HARMLESS, batch=3),
+    Plan("quiet-large", False, (_group("eleven", 1, 11),), 5, bouts=_HARMLESS, batch=3),
 )
 # The short form as it was when seed 1215173969 failed. Keep its fleets and decks, or that seed means nothing.
 _CROWDED = (*_UNOPERATED, _SIDECARS, _CACHES)

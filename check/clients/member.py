@@ -19,8 +19,8 @@ from .connection import BROKEN, Pipeline, code, connect, orders, receive, send
 from .sending import Message, Sender, Submitter
 from .tally import Tally
 
-LARGEST = 262_144
-SIZES, SHARES = (8, 64, 600, 20_000, LARGEST), (100, 700, 195, 4.9, 0.1)
+SMALL, LARGEST = 600, 262_144
+SIZES, SHARES = (8, 64, SMALL, 20_000, LARGEST), (100, 700, 195, 4.9, 0.1)
 BALLAST_PARTS = 4
 TIED_SHARE = 0.3
 SENDING_TURN_S = 0.02
@@ -38,6 +38,7 @@ class Member:
         self.view_ids: list[str] = []  # this stay's last two
         self.next_send = 0.0
         self.flood, self.delay, self.sending, self.leaving = 0, 0.0, True, False
+        self.only_commits = False  # small ones, so that a stalled view's window does not fill
         self.ballast = BALLAST_PARTS
         self.path = None
         self.giving = set()
@@ -115,7 +116,11 @@ class Member:
                 checksum, seq = self.tally.apply(sender.decode(), payload), int.from_bytes(payload[:8])
                 self.write("deliver", seq=seq, sum=checksum, **{"from": sender.decode()})
             case "replay", [sender, payload]:
-                self.tally.apply(sender.decode(), payload)
+                checksum, seq = self.tally.apply(sender.decode(), payload), int.from_bytes(payload[:8])
+                self.write("replay", seq=seq, sum=checksum, **{"from": sender.decode()})
+            case "committed", [ticket]:
+                if not self.path.on_committed(ticket):
+                    self.write("odd", detail=f"`committed` for ticket {ticket}, which is not open")
             case "outcome", _:
                 self.path.on_outcome(*fields)
             case "view", [view_id, me, origin, members]:
@@ -180,26 +185,31 @@ class Member:
         # Events must be read too, or on a busy machine this is a slow member that no fault accounts for.
         until = time.monotonic() + SENDING_TURN_S
         while time.monotonic() < until:
-            due = self.flood or self.next_send <= time.monotonic()
-            if not (due and self.sending and self.me and self.path.has_room(self.in_minority)):
+            follows = self.path.needs_follower and not self.in_minority
+            follows &= not (self.only_commits and self.sending)
+            due = follows or self.sending and (self.flood or self.next_send <= time.monotonic())
+            if not (due and self.me and self.path.has_room(self.in_minority)):
                 return
             size = LARGEST if self.flood else self.random.choices(SIZES, SHARES)[0]
             if self.padding:
                 size = min(size + self.random.randrange(2 * self.padding), LARGEST)
-            self.next_send += 0 if self.flood else self.random.expovariate(self.rate)
+            size = min(size, SMALL) if self.only_commits else size
+            self.next_send += self.random.expovariate(self.rate) if self.sending and not self.flood else 0
             self.flood = max(self.flood - 1, 0)
             self.seq += 1
             payload = self.seq.to_bytes(8) + self.random.randbytes(size - 8)
-            tied = self.some_view() if self.random.random() < TIED_SHARE else None
-            self.write("send", seq=self.seq, sum=zlib.crc32(payload), tied=tied and split(tied)[1])
-            await self.path.send(Message(self.record, self.group, self.me, self.seq, payload, tied))
+            tied = self.some_view() if not follows and self.random.random() < TIED_SHARE else None
+            commit = not follows and (self.only_commits or self.random.random() < self.path.commit_share)
+            checksum = zlib.crc32(payload)
+            self.write("send", seq=self.seq, sum=checksum, tied=tied and split(tied)[1], commit=commit)
+            await self.path.send(Message(self.record, self.group, self.me, self.seq, payload, tied, commit))
 
     async def in_background(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.run_barriers())
             while self.path.side_by_side:
                 await self.send_what_is_due()
-                await asyncio.sleep(max(self.next_send - time.monotonic(), 0.005))
+                await asyncio.sleep(min(max(self.next_send - time.monotonic(), 0.005), 0.1))
 
     async def run_barriers(self) -> None:
         while not self.barriers.broken:
@@ -245,6 +255,8 @@ async def obey(members: list[Member]) -> None:
                     member.sending = False
                 case ["go"]:
                     member.sending, member.flood = True, 0
+                case ["commits", which]:
+                    member.only_commits = which == "only"
                 case ["end"] if member.joined:
                     member.record.write("end")
         if order == ["end"]:

@@ -19,9 +19,11 @@ class Message:
     seq: int
     payload: bytes
     tied: str | None
+    commit: bool  # whether its sender asks to hear that it is committed
 
     def arguments(self) -> list:
-        return [self.group, self.payload, *(["VIEW", self.tied] if self.tied else [])]
+        tie = ["VIEW", self.tied] if self.tied else []
+        return [self.group, self.payload, *tie, *["COMMITTED"] * self.commit]
 
     def answer(self, ev: str, detail: str = "") -> None:
         self.record.write(ev, group=self.group, me=self.me, seq=self.seq, detail=detail)
@@ -37,6 +39,8 @@ class Submitter:
     """Everything on the connection that joined. Outcomes come as events."""
 
     side_by_side = False
+    commit_share = 0.5
+    needs_follower = False
 
     def __init__(self, group: str, link):
         self._group, self._link = group, link
@@ -67,6 +71,12 @@ class Submitter:
         else:
             message.fail(reply)
 
+    def on_committed(self, ticket: int) -> bool:
+        """Says whether the ticket was open."""
+        if message := self._tickets.get(ticket):
+            message.answer("committed")
+        return bool(message)
+
     def on_outcome(self, ticket: int, result: bytes, detail: bytes) -> None:
         message = self._tickets[ticket] if detail == b"pending" else self._tickets.pop(ticket)
         ev = "doubt_final" if detail == b"final" else result.decode().replace("-", "_")
@@ -78,20 +88,33 @@ class Submitter:
 
 
 class Sender:
-    """Sends are pipelined on a second connection, and speak for whichever member has the seat."""
+    """Sends are pipelined on a second connection, and speak for whichever member has the seat.
+
+    `COMMITTED` is a send's only answer, but a history needs an outcome for each. A member's sends are
+    delivered in order, so it is stable once a later one is, and in doubt if the member is excluded first.
+    Those outcomes are marked as implied, and are judged like any others.
+    """
 
     side_by_side = True
+    commit_share = 0.15
 
     def __init__(self, group: str, link, pipeline: Pipeline):
         self._group, self._link, self._pipeline = group, link, pipeline
         self._position = 0
+        self._committed: list[Message] = []  # and not known to be stable
+        self._latest: Message | None = None
 
     def __len__(self) -> int:
-        return len(self._pipeline)
+        return len(self._pipeline) + len(self._committed)
+
+    @property
+    def needs_follower(self) -> bool:
+        """Whether it takes another send to learn that the earlier ones are stable."""
+        return self._latest.commit if len(self._pipeline) else bool(self._committed)
 
     def has_room(self, in_minority: bool) -> bool:
         # A refusal would wait behind the reply to a send that is in doubt, and look late.
-        return not self._pipeline.broken and len(self) < (1 if in_minority else MOST_IN_FLIGHT)
+        return not self._pipeline.broken and len(self._pipeline) < (1 if in_minority else MOST_IN_FLIGHT)
 
     async def events(self, count: int, _timeout_ms: int) -> list:
         await send(self._link, "ACK", self._group, self._position)
@@ -106,12 +129,25 @@ class Sender:
                 message.fail(reply)
             elif reply is Pipeline.LOST:
                 message.answer("lost")
+            elif reply != (b"COMMITTED" if message.commit else b"STABLE"):
+                message.answer("odd", repr(reply))
+            elif message.commit:
+                message.answer("committed")
+                self._committed.append(message)
             else:
-                message.answer("stable" if reply == b"STABLE" else "odd")
+                self._imply("stable")
+                message.answer("stable")
 
+        self._latest = message
         await self._pipeline.call(["SEND", *message.arguments(), "RESOLVE"], on_reply)
 
     async def end_stay(self) -> None:
         """Waits for every reply, or a late send could go out in the next member's name."""
-        while len(self):
+        while len(self._pipeline):
             await asyncio.sleep(0.005)
+        self._imply("in_doubt")
+
+    def _imply(self, outcome: str) -> None:
+        for message in self._committed:
+            message.answer(outcome, "implied")
+        self._committed.clear()

@@ -2,24 +2,30 @@
 
 import random
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 import redis
 
 from ..clients.member import BALLAST_PARTS
 from ..plans import MISFORCED, Group
-from ..record import Record
-from ..shapes import Shapes
+from ..record import Record, now
+from ..routes import Routes
 from . import gauges
 from .faults import Fault, Injector
 from .files import TINY
 from .fleet import Fleet
 from .network import FORWARDING
 from .operator import Operator
+from .starvation import Starvation
 
 DEADLY = ("kill", "vanish", "stop")
 PAST_THE_DEADLINE_S = 6
 OVERLOAD_S = 4
+STRAGGLE_S = 4  # short of the 5 s after which the audit expects a new view, however patient the group
+BRIEF_PAUSE_S = 0.15
+STARTING_S = 4.5  # servers are more patient with one that they have only just heard of
+JOIN_S = 30
 # Each is half as much again as the larger budget.
 FLOOD_MESSAGES, HEAVY_SNAPSHOT_PARTS = 48, 192
 
@@ -37,20 +43,21 @@ class Bouts:
         self._rolled_back: set[str] = set()
         self._troubled: set[str] = set()
         self._before = dict(fleet.groups)
-        self._shapes = Shapes(fleet.folder)
+        self._routes = Routes(fleet.folder)
 
     def bouts(self) -> list:
         bouts = [self.kill, self.stop, self.vanish, self.pause, self.isolate, self.one_way, self.partial]
         bouts += [self.split, self.crash_in_flush, self.lose_majority, self.force, self.storm]
         bouts += [self.slow_link, self.overload]
         if self.fleet.plan.padding:
-            bouts += [self.change_shape, self.kill, self.pause, self.partial, *[self.crash_in_flush] * 2]
+            bouts += [self.change_route, self.kill, self.pause, self.partial, *[self.crash_in_flush] * 2]
         if self.fleet.plan.cache:
             bouts += [self.restart_while_halted, self.break_forwarding]
         else:
             bouts += [self.slow_client, self.lose_client, self.flood, self.squeeze]
             bouts += [self.stuck_group] * (len(self.fleet.plan.groups) > 1)
             bouts += [self.slow_survivor] * len(self._trios())
+            bouts += [self.dead_path, self.join_past_dead_path, self.hiccup, self.lose_half]
         return bouts + ([] if self.spared else [self.blackout])
 
     def deck(self) -> list:
@@ -64,7 +71,7 @@ class Bouts:
         self._emptied, self._rolled_back, self._troubled = set(), set(), set()
         self._before = dict(self.fleet.groups)
         if self.fleet.plan.padding:
-            self._await_shape("grid")
+            self._await_route("rows")
         self.record.write("bout", name=bout.__name__, group=self.group.name)
         bout()
         self._undo_all()
@@ -93,11 +100,52 @@ class Bouts:
         """The servers that this bout took off the roster or put on it. A loss may leave either off the roster."""
         return set(self._before[group.name].roster) ^ set(group.roster)
 
-    def _await_shape(self, wanted: str) -> None:
-        """Only for a while: the judges count the faults that did land on a grid."""
+    def _await_route(self, wanted: str) -> None:
+        """Until most senders take it, but only for a while: the judges count the faults that did meet it."""
         deadline = time.monotonic() + 5
-        while self._shapes.latest(self.group.name) != wanted and time.monotonic() < deadline:
+        while self._routes.usual(self.group) != wanted and time.monotonic() < deadline:
             time.sleep(0.005)
+
+    def _await_size(self, server: str, size: int, seconds: float) -> None:
+        deadline = time.monotonic() + seconds
+        while self.fleet.view_size(server, self.group) != size and time.monotonic() < deadline:
+            time.sleep(0.05)
+
+    def _drain(self) -> None:
+        """Stops the load until every send is answered, so that nothing is left of an earlier bout's flood."""
+        waiting = self.fleet.drain()
+        self.record.write("probe", name="drains", ok=not waiting, detail=f"no answers at {waiting}")
+
+    def _tell_all(self, order: str) -> None:
+        for server in self.fleet.plan.servers:
+            self.fleet.tell(server, order)
+
+    @contextmanager
+    def _watched(self, kind: str, servers: list[str], **how) -> Iterator[dict]:
+        """A fault that must cost nobody their place, either while it lasts or as it ends."""
+        began, notes = now(), {"group": self.group.name}
+        with Starvation(self.fleet) as seen:
+            fault = self.inject(kind, servers, **how)
+            yield notes
+            self.undo(fault)
+            time.sleep(1)
+        notes |= {"server_waited": seen.server_waited, "client_saturated": seen.client_saturated}
+        self.record.write("watch", id=fault.id, began=began, **notes)
+
+    def _by_age(self) -> list[str]:
+        """The group's servers, as often in any order as oldest first. The oldest are its coordinator and hubs."""
+        servers = self.pick(len(self.group.roster))
+        if self.rng.random() < 0.5:
+            with suppress(redis.RedisError):
+                (line,) = (g for g in self.fleet.sidecar_groups(servers[0]) if g["name"] == self.group.name)
+                members = [member.partition("/")[0] for member in line["members"]]
+                servers.sort(key=lambda server: [*members, server].index(server))
+        return servers
+
+    def _far_from(self, near: str) -> list[str]:
+        """Some servers that it can do without, and still have direct paths to a majority."""
+        most = (len(self.group.roster) - 1) // 2
+        return [server for server in self._by_age() if server != near][: self.rng.randint(1, most)]
 
     def _trios(self) -> list[Group]:
         return [group for group in self.groups() if len(group.roster) == 3]
@@ -177,8 +225,70 @@ class Bouts:
             "direction": self.rng.choice(("both", "in", "out")),
             "delay": self.rng.choice((0.4, 0.45, 0.8)),
         }
-        self.inject("slow-link", [near], far=far, broken=True, **how)
-        time.sleep(PAST_THE_DEADLINE_S)
+        with self._watched("slow-link", [near], far=far, broken=True, **how):
+            time.sleep(PAST_THE_DEADLINE_S)
+
+    def dead_path(self) -> None:
+        """A partial cut that leaves everyone direct paths to a majority, and outlasts any default patience."""
+        self._drain()
+        self._tell_all("go")
+        (near,), direction = self.pick(1), self.rng.choice(("both", "in", "out"))
+        with self._watched("cut", [near], far=self._far_from(near), direction=direction) as notes:
+            time.sleep(PAST_THE_DEADLINE_S - 1)
+            notes["said"] = self.fleet.command("status", self.group.name).stdout
+            time.sleep(1)
+
+    def join_past_dead_path(self) -> None:
+        """A server restarts behind such a cut, which heals only once it is back in the view."""
+        (joiner,), direction = self.pick(1, "kill"), self.rng.choice(("both", "in", "out"))
+        far, name = self._far_from(joiner), self.group.name
+        dead = self.inject("kill", [joiner])
+        self.inject("cut", [joiner], far=far, direction=direction, joiner=name)
+        time.sleep(self.rng.random())
+        self.undo(dead)
+        self._await_size(joiner, len(self.group.roster), JOIN_S)
+        time.sleep(2)  # for its client to read that view
+
+    def hiccup(self) -> None:
+        self._drain()
+        self._tell_all("go")
+        time.sleep(0.3)
+        with self._watched("pause", self._by_age()[:1]):
+            time.sleep(BRIEF_PAUSE_S)
+
+    def first_hiccup(self) -> None:
+        """Servers grow patient with each stall that they see. So restart them, and let their start-up pass."""
+        self.undo(self.inject("kill", sorted(set(self.fleet.plan.servers) - self.spared)), "kept")
+        if self.operator.settle():
+            time.sleep(STARTING_S)
+            self.hiccup()
+
+    def straggle(self) -> None:
+        """In a patient fleet, one member stops, or only its client does. The others ask only for commits."""
+        self._tell_all("commits only")
+        self._drain()
+        self._tell_all("go")
+        time.sleep(0.3)
+        kind = self.rng.choice(("pause", "pause", "cut", "slow"))
+        self.inject(kind, self._by_age()[:1], delay=60, straggler=True)
+        time.sleep(STRAGGLE_S)
+        self._undo_all()
+        self._tell_all("commits some")
+
+    def lose_half(self) -> None:
+        """Half of an even view dies with commits that the rest have not read, and one may not even hold."""
+        if len(self.group.roster) % 2:
+            self.inject("kill", self.pick(1, "kill"))
+            self._await_size(self.pick(1)[0], len(self.group.roster) - 1, 2)
+            time.sleep(0.2)
+        doomed = self.pick(len(self.group.roster) // 2, "kill")
+        rest = [server for server in self.pick(len(self.group.roster)) if server not in doomed]
+        self.inject("slow", rest, delay=60, only=self.group.name)
+        time.sleep(0.3)
+        if len(rest) > 1 and self.rng.random() < 0.5:
+            self.inject("cut", rest[:1], direction="in")
+            time.sleep(0.15)
+        self.inject("kill", doomed)
 
     def overload(self) -> None:
         """A client sends far more than its distant server can pass on. Often another fails meanwhile."""
@@ -196,13 +306,13 @@ class Bouts:
             waiting = self.fleet.await_answers([near])
             self.record.write("probe", name="drains", ok=not waiting, detail=f"no answers at {waiting}")
 
-    def change_shape(self) -> None:
-        """A fault just as a grid becomes a tree, or a tree a grid."""
+    def change_route(self) -> None:
+        """A fault just as the senders go back to the hubs, or turn to the rows."""
         self._pad(0)
-        self._await_shape("tree")
+        self._await_route("hubs")
         if self.rng.random() < 0.5:
             self._pad(self.fleet.plan.padding)
-            self._await_shape("grid")
+            self._await_route("rows")
         self.rng.choice((self.kill, self.pause, self.partial))()
         self._pad(self.fleet.plan.padding)
 
@@ -247,11 +357,9 @@ class Bouts:
 
     def stuck_group(self) -> None:
         """All of one group's clients stop reading and fill it. In their other groups they carry on."""
-        waiting = self.fleet.drain()  # or an earlier flood could be what holds up the others
-        self.record.write("probe", name="drains", ok=not waiting, detail=f"no answers at {waiting}")
+        self._drain()  # or an earlier flood could be what holds up the others
         self.inject("slow", list(self.group.roster), delay=60, only=self.group.name, stuck=True)
-        for server in self.fleet.plan.servers:
-            self.fleet.tell(server, "go")
+        self._tell_all("go")
         time.sleep(0.3)
         self._flood_group()
         self._watch_memory(PAST_THE_DEADLINE_S)

@@ -15,6 +15,7 @@ import redis
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
+from .. import routes
 from ..clients.connection import options
 from ..plans import Group, Plan
 from ..record import Record, now
@@ -32,6 +33,7 @@ class Fleet:
         self.servers: dict[str, subprocess.Popen] = {}
         self.clients: dict[str, subprocess.Popen] = {}
         self._lives = Counter()
+        self._logging = {"RUST_LOG": routes.LOGGING} if plan.padding else {}
         (folder / "logs").mkdir(parents=True)
         self.disks = Disks(folder, plan.servers, fillable=plan.operated)
         self.groups = {group.name: group for group in files.first_groups(plan)}  # as the operator wants them
@@ -64,7 +66,8 @@ class Fleet:
         command = [*inside(server), program, "serve", "--fleet", f"{server}.toml", "--name", server]
         command += ["--data-dir", self.disks.data_dir(server), "--log-format", "json"]
         with (self.folder / "logs" / f"{server}.log").open("a") as log:
-            self.servers[server] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
+            how = {"cwd": self.folder, "stdout": log, "stderr": log}
+            self.servers[server] = subprocess.Popen(command, env=os.environ | self._logging, **how)
 
     def start_client(self, server: str) -> None:
         self.kill_client(server)

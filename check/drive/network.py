@@ -16,7 +16,7 @@ FORWARDING = {
     "silence-forwarding": f"{_FORWARDED} drop",
     "reset-forwarding": f"{_FORWARDED} numgen random mod 20 == 0 reject with tcp reset",
 }
-# Makes a tree's waves take the 3 ms that a grid needs, however idle the machine is.
+# Makes round trips long enough for the traffic to count as heavy, however idle the machine is.
 NARROW = "tbf rate 250mbit burst 10k limit 8m"
 
 

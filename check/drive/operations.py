@@ -342,7 +342,7 @@ class Operations(Bouts):
         self.operator.run("status", self.group.name, expect=NO_PRIMARY, why="nobody remembers it")
 
     def stall(self) -> None:
-        """A server runs for only a moment at a time, and is never silent for a whole timeout."""
+        """A server runs for only a moment at a time, and is silent for less than the timeout, or a little more."""
         victims = self.pick(1)
         with self._serving(victims):
             self.inject("stall", victims, delay=self.rng.choice((0.05, 0.2, 0.4)))
@@ -352,7 +352,7 @@ class Operations(Bouts):
         """A cut heals while the far side is frozen, so its kernels deliver what the cut held up."""
         (alone,) = self.pick(1)
         cut = self.inject("cut", [alone])
-        time.sleep(0.2)  # too short for anyone to be accused
+        time.sleep(0.08)  # too short for anyone to be accused
         self.inject(
             "pause", [server for server in self.group.roster if server != alone], frozen=self.group.name
         )

@@ -6,8 +6,8 @@ from pathlib import Path
 
 from ..plans import Group, Plan
 from ..record import read
-from ..shapes import Shapes
-from . import advice, errors, grids, keys, messages, operations, servers, views
+from ..routes import Routes
+from . import advice, commits, errors, keys, messages, operations, paths, rows, servers, views
 from .history import History
 from .requests import Requests
 from .timeline import Timeline
@@ -32,10 +32,14 @@ def read_history(group: Group, folder: Path) -> History:
 
 def judge_group(plan: Plan, group: Group, folder: Path) -> dict[str, Verdict]:
     history = read_history(group, folder)
-    verdicts = rule(views.JUDGES + messages.JUDGES + operations.GROUP_JUDGES, history)
+    verdicts = rule(views.JUDGES + messages.JUDGES + commits.JUDGES + paths.JUDGES, history)
+    verdicts |= rule(operations.GROUP_JUDGES, history)
     if plan.padding:
-        changes = [(history.timeline.at(wall), shape) for wall, shape in Shapes(folder).changes(group.name)]
-        verdicts["on-a-grid"] = grids.count(history, changes)
+        changes = {
+            server: [(history.timeline.at(wall), change) for wall, change in own]
+            for server, own in Routes(folder).changes(group.name).items()
+        }
+        verdicts["over-rows"] = rows.count(history, changes)
     return verdicts
 
 

@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 from array import array
-from collections import defaultdict
-from collections.abc import Iterable
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
@@ -25,6 +26,8 @@ class Send(NamedTuple):
     sum: int
     tied: int | None
     outcomes: list[tuple[str, int, str]]  # what, when and why
+    commit: bool  # whether its sender asked to hear that it is committed
+    commits: list[tuple[int, int]]  # when it heard so, and after how many outcomes
 
     def when(self, outcome: str) -> int | None:
         return next((t for ev, t, _ in self.outcomes if ev == outcome), None)
@@ -45,6 +48,7 @@ class Process:
     ended: bool = False
     left: int | None = None  # when it read that event
     resets: list[int] = field(default_factory=list)
+    replays: list[tuple[int, str, int, int]] = field(default_factory=list)  # when, whose, seq and sum
     stays: list[Stay] = field(default_factory=list)
 
     @property
@@ -63,6 +67,10 @@ class Member:
 
     def __repr__(self):
         return self.name
+
+    def sends_between(self, start: float, end: float) -> Iterator[tuple[int, Send]]:
+        first, last = (bisect_left(self.sends, t, key=lambda send: send.t) for t in (start, end))
+        return enumerate(self.sends[first:last], first + 1)
 
     def in_minority(self, t: float) -> bool:
         return any(start <= t <= end for start, end in self.minorities)
@@ -84,6 +92,10 @@ class Stay:
 
     def __repr__(self):
         return f"{self.member} in {self.view} from t={self.t}"
+
+    def counts(self) -> Counter:
+        """How many of each server's messages its state had as it began."""
+        return Counter({server: count for server, (count, _) in self.tally.items()})
 
     def seqs(self, sender: str):
         return self.streams[sender].seqs if sender in self.streams else array("q")
@@ -144,6 +156,12 @@ class History:
                 found[sender][number] = max(seq, found[sender].get(number, 0))
         return found
 
+    def sends(self) -> Iterator[tuple[Member, int, Send, tuple[str, int] | None]]:
+        """Each with its sender, its seq, and the view in which anybody delivered it."""
+        for member in self.members.values():
+            for seq, send in enumerate(member.sends, 1):
+                yield member, seq, send, self.delivered_in[member.name].get(seq)
+
     def _read(self, process: Process, lines: Iterable[dict]) -> None:
         self.processes.append(process)
         stay = None
@@ -158,7 +176,12 @@ class History:
             elif ev in OUTCOMES:
                 self.members[line["me"]].sends[line["seq"] - 1].outcomes.append((ev, t, line["detail"]))
             elif ev == "send":
-                stay.member.sends.append(Send(t, line["sum"], line["tied"], []))
+                stay.member.sends.append(Send(t, line["sum"], line["tied"], [], line["commit"], []))
+            elif ev == "committed":
+                send = self.members[line["me"]].sends[line["seq"] - 1]
+                send.commits.append((t, len(send.outcomes)))
+            elif ev == "replay" and not stay:
+                process.replays.append((t, line["from"], line["seq"], line["sum"]))
             elif ev == "barrier":
                 self.barriers.append(line | {"server": process.server})
             elif ev == "view":

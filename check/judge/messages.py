@@ -12,12 +12,6 @@ HELD_UP = 3 * SECOND  # half as long as a group is kept stuck
 ANSWERS = {("stable",), ("refused",), *(("in_doubt", then) for then in ("stable", "refused"))}
 
 
-def _sends(history: History):
-    for member in history.members.values():
-        for seq, send in enumerate(member.sends, 1):
-            yield member, seq, send, history.delivered_in[member.name].get(seq)
-
-
 def same_messages(history: History, verdict: Verdict):
     for stays in history.views.values():
         survivors = [stay for stay in stays if stay.survived]
@@ -61,7 +55,7 @@ def in_order_once(history: History, verdict: Verdict):
 
 
 def _may_be_refused(send: Send) -> bool:
-    return all(ev in ("refused", "lost") for ev, _, _ in send.outcomes[-1:])
+    return not send.commits and all(ev in ("refused", "lost") for ev, _, _ in send.outcomes[-1:])
 
 
 def stable_means_saved(history: History, verdict: Verdict):
@@ -75,7 +69,7 @@ def stable_means_saved(history: History, verdict: Verdict):
             ]
             for seq in {seq for stay in stays for seq in stay.seqs(sender)}:
                 acknowledged[sender, seq] = max((times.get(seq, NEVER) for times in each), default=0)
-    for member, seq, send, view in _sends(history):
+    for member, seq, send, view in history.sends():
         if (t := send.when("stable")) is not None:
             saved = acknowledged.get((member.name, seq), NEVER)
             verdict.expect(
@@ -97,7 +91,7 @@ def safe_delivery(history: History, verdict: Verdict):
 
 
 def every_send_answered(history: History, verdict: Verdict):
-    for member, seq, send, _ in _sends(history):
+    for member, seq, send, _ in history.sends():
         story = tuple(ev for ev, _, _ in send.outcomes)
         stayed = member.stays[-1].survived or send.outcomes and member.stays[-1].t > send.outcomes[-1][1]
         gave_up = story in (("in_doubt",), ("in_doubt", "doubt_final")) and not member.stays[-1].survived
@@ -112,7 +106,7 @@ def every_send_answered(history: History, verdict: Verdict):
 
 def refusals(history: History, verdict: Verdict):
     """A refused send is delivered nowhere, and neither a flush nor a full window is a reason for one."""
-    for member, seq, send, view in _sends(history):
+    for member, seq, send, view in history.sends():
         for _, t, reason in (outcome for outcome in send.outcomes if outcome[0] == "refused"):
             right = view is None and _had_cause(member, send, t, reason)
             right = right and not _belied(history.last_delivered[member.name], member, seq, t, reason)
@@ -147,7 +141,7 @@ def _belied(last_delivered: dict[int, int], member: Member, seq: int, t: int, re
 
 def doubts(history: History, verdict: Verdict):
     """A send is in doubt only if its sender lost the majority, or its place."""
-    for member, seq, send, _ in _sends(history):
+    for member, seq, send, _ in history.sends():
         if (t := send.when("in_doubt")) is not None:
             last = member.stays[-1]
             out = not last.survived and last.t < t + LAG and send.when("stable") is None
@@ -207,7 +201,7 @@ def minority_refuses(history: History, verdict: Verdict):
 
 
 def tied_sends(history: History, verdict: Verdict):
-    for member, seq, send, view in _sends(history):
+    for member, seq, send, view in history.sends():
         if send.tied is not None:
             right = view is None or view[1] == send.tied
             verdict.expect(right, "%s#%s, tied to %s, was delivered in %s", member, seq, send.tied, view)

@@ -4,7 +4,7 @@ import unittest
 
 from ..plans import Group, Plan
 from ..record import SECOND
-from . import advice, errors, grids, keys, messages, servers, views
+from . import advice, errors, keys, messages, rows, servers, views
 from .history import History
 from .requests import Requests
 from .timeline import Timeline
@@ -44,7 +44,7 @@ def group_record() -> dict[str, list[dict]]:
     """`a` sends. `c` is cut off, and dropped. `b` is killed, and `a` forms the group anew."""
 
     def send(seconds, seq, tied=None):
-        return line(seconds, "send", seq=seq, sum=seq, tied=tied)
+        return line(seconds, "send", seq=seq, sum=seq, tied=tied, commit=False)
 
     def told(seconds, ev, seq, me="a/1", detail=""):
         return line(seconds, ev, me=me, seq=seq, detail=detail)
@@ -297,16 +297,22 @@ class Doctored(Trial):
     def test_group(self):
         self.hold(group_record, judge_group, GROUP_CASES)
 
-    def test_only_faults_on_a_grid_are_counted(self):
-        def count(sizes, *changes):
-            lines = [view(n, "a/1", n, "abcdefghijk"[:size], 0) for n, size in enumerate(sizes, 1)]
-            history = History(GROUP, Timeline([fault(10, 1, "kill", "b"), line(20, "end")]), {"a.1": lines})
-            return grids.count(history, [(t * SECOND, shape) for t, shape in changes])
+    def test_only_faults_that_met_the_rows_are_counted(self):
+        def count(sizes, *changes, senders="abcdef"):
+            servers = "abcdefghijk"
+            files = {
+                f"{s}.1": [view(n, f"{s}/1", n, servers[:size], 0) for n, size in enumerate(sizes, 1)]
+                for s in senders
+            }
+            history = History(GROUP, Timeline([fault(10, 1, "kill", "b"), line(20, "end")]), files)
+            return rows.count(history, dict.fromkeys(senders, [(t * SECOND, what) for t, what in changes]))
 
-        self.assertEqual(count([11, 10, 11], (1.5, "grid")).checked, 1)
-        self.assertEqual(count([11, 9], (1.5, "grid")).checked, 0)
-        self.assertEqual(count([11], (1.5, "grid"), (5, "tree"), (11, "grid")).checked, 0)
-        self.assertIn("faults", grids.lacking(count([11])))
+        self.assertEqual(count([11, 10, 11], (1.5, "heavy")).checked, 1)
+        self.assertEqual(count([11], (1.5, "heavy"), senders="abcde").checked, 0)
+        self.assertEqual(count([11], (0.5, "heavy")).checked, 0)  # an earlier member's word
+        self.assertEqual(count([11, 9], (1.5, "heavy")).checked, 0)
+        self.assertEqual(count([11], (1.5, "heavy"), (5, "hubs"), (11, "heavy")).checked, 0)
+        self.assertIn("faults", rows.lacking(count([11])))
 
     def test_safe_delivery_follows_the_edits(self):
         def broken(*edits):

@@ -34,7 +34,7 @@ def driver() -> list[dict]:
 def group_record() -> dict[str, list[dict]]:
     def send(seconds, seq, ev):
         told = line(seconds + 0.1, ev, me="a/1", seq=seq, detail="")
-        return [line(seconds, "send", seq=seq, sum=seq, tied=None), told]
+        return [line(seconds, "send", seq=seq, sum=seq, tied=None, commit=False), told]
 
     a = [view(1, "a/1", 1, "abc", 0), *send(3, 1, "stable"), view(4, "a/1", 2, "ab", 1)]
     a += [*send(7, 2, "stable"), line(13, "minority"), line(19, "primary"), *send(35, 3, "refused")]

@@ -79,7 +79,7 @@ def recovery(history: History, verdict: Verdict):
 
 
 def slow_links(history: History, verdict: Verdict):
-    """In 5 s, one end of a slow link is dropped. A large view may go around the link instead."""
+    """In 5 s, a slow link holds nobody up. Whether it may cost an end its place is for `paths_evict_nobody`."""
     for fault in history.timeline.faults:
         if not fault.get("broken") or len(history.group.roster) < 3:  # of two, neither has a quick majority
             continue
@@ -95,7 +95,7 @@ def slow_links(history: History, verdict: Verdict):
             if due - SECOND < send.t <= due and send.tied is None
         ]
         quick = sum(wait < fault["delay"] * SECOND for wait in waits)
-        around = len(before.members) > 9 and quick > 0.9 * len(waits)  # clients have hiccups of their own
+        around = quick > 0.9 * len(waits)  # clients have hiccups of their own
         verdict.expect(dropped or around, "%s was still held up 5 s after %s", before, fault)
         verdict.figures["an end was dropped" if dropped else "both ends stayed"] += 1
 
@@ -150,10 +150,6 @@ def state_transfer(history: History, verdict: Verdict):
     verdict.figures["snapshots"] = len(history.snapshots)
 
 
-def _counts(stay: Stay) -> Counter:
-    return Counter({server: count for server, (count, _) in stay.tally.items()})
-
-
 def new_epochs(history: History, verdict: Verdict):
     """Only when the old one is dead, and from the most advanced state that is left."""
     rival = []  # the epoch that outlived a mistaken `force`, which the next must follow too
@@ -179,7 +175,7 @@ def _follows(history: History, old: list[Stay], founder: Stay, gone: list[str], 
             if _given_up(history, stay, last, founder):
                 verdict.figures["states of retired servers given up by force"] += 1
             else:
-                verdict.expect(_counts(founder) >= _counts(stay), "%s has less than %s", founder, stay)
+                verdict.expect(founder.counts() >= stay.counts(), "%s has less than %s", founder, stay)
 
 
 def _given_up(history: History, stay: Stay, last: Stay, founder: Stay) -> bool:
@@ -192,7 +188,7 @@ def _given_up(history: History, stay: Stay, last: Stay, founder: Stay) -> bool:
 
 def _stable_by_the_end(history: History, epoch: list[Stay]) -> Counter:
     view = last_view(epoch)
-    counts = _counts(history.views[view][0])
+    counts = history.views[view][0].counts()
     for name in history.views[view][0].members:
         sends = history.members[name].sends if name in history.members else []
         here = [seq for seq, where in history.delivered_in[name].items() if where == view]
@@ -210,7 +206,7 @@ def origins(history: History, verdict: Verdict):
             epoch_name, number = last_view(old)
             verdict.figures["founders a view behind"] += before[-1].view == (epoch_name, number - 1)
         if old and founder.origin == "nothing-lost":
-            lost = _stable_by_the_end(history, old) - _counts(founder)
+            lost = _stable_by_the_end(history, old) - founder.counts()
             verdict.expect(not lost, "%s says that nothing is lost, and lacks %s", founder, lost)
         elif old and founder.origin == "first-start":
             restarts = [
