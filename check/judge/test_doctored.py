@@ -305,7 +305,7 @@ class Doctored(Trial):
                 for s in senders
             }
             history = History(GROUP, Timeline([fault(10, 1, "kill", "b"), line(20, "end")]), files)
-            return rows.count(history, dict.fromkeys(senders, [(t * SECOND, what) for t, what in changes]))
+            return rows.count(history, {s: [(t * SECOND, what) for t, what in changes] for s in senders})
 
         self.assertEqual(count([11, 10, 11], (1.5, "heavy")).checked, 1)
         self.assertEqual(count([11], (1.5, "heavy"), senders="abcde").checked, 0)

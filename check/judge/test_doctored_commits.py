@@ -51,7 +51,7 @@ CASES = [
     ("committed-comes-first", change("a.1", 15.6, t=14 * SECOND, ev="doubt_final", detail="final")),
     ("committed-is-delivered", drop("b.1", 10.5)),
     ("committed-is-delivered", both(drop("a.1", 10.5), drop("b.1", 10.5))),
-    ("committed-is-delivered", change("b.1", 10.5, t=11_500_000)),
+    ("committed-is-delivered", change("b.1", 10.5, seq=2)),
     ("committed-is-not-lost", change("b.1", 23, tally={"a": [3, 0]})),
     ("replays", drop("b.1", 21)),
     ("replays", add("b.1", replay(20.5, 2))),
