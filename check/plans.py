@@ -64,11 +64,11 @@ _FULL = (
     Plan("cache-small", True, _CACHE, 200),
     Plan("cache-large", True, (_group("eleven", 1, 11), _group("eleven-safe", 2, 11)), 80),
     Plan("tight", False, _SMALL, 20, budget_mib=1),
-    # Each of these groups carries heavy traffic, and has a short last row.
-    Plan("heavy", False, (_group("eleven", 1, 11), _group("eleven-safe", 1, 11)), 20, padding=7000),
-    Plan(
-        "heavy-larger", False, (_group("fourteen", 1, 14), _group("fourteen-safe", 1, 14)), 10, padding=11_000
-    ),
+    # Each has one large group, with a short last row, since a logged turn to the rows does not name its group.
+    Plan("heavy", False, (_group("eleven", 1, 11), _group("two", 1, 2)), 8, padding=60_000),
+    Plan("heavy-safe", False, (_group("eleven-safe", 1, 11),), 8, padding=60_000),
+    Plan("heavy-larger", False, (_group("fourteen", 1, 14),), 6, padding=70_000),
+    Plan("heavy-larger-safe", False, (_group("fourteen-safe", 1, 14),), 6, padding=70_000),
     Plan("operated", False, _EDITED, 30, spares=("s07", "s08")),
     Plan("cache-operated", True, _EDITED, 120, spares=("s07", "s08")),
     Plan("patient", False, _PATIENT, 8, bouts=_STRAGGLERS),
@@ -98,7 +98,7 @@ _SIDECARS = Plan("operated", False, _FEW_EDITED, 10, spares=("s06",), without=_R
 _CACHES = Plan("cache-operated", True, _FEW_EDITED, 20, spares=("s06",), without=_CACHE_RECOVERIES)
 # The short form has to fit on two cores, so its operated fleets wait for the others to finish.
 _SHORT = (
-    *_UNOPERATED,
+    *(replace(plan, name="heavy", padding=70_000) if plan.padding else plan for plan in _UNOPERATED),
     replace(_SIDECARS, batch=2, name="edits", bouts=_EDITS),
     replace(_CACHES, batch=2, name="cache-edits", bouts=(*_EDITS, "add_cache_group")),
     replace(_SIDECARS, batch=2, without=(*_EDITS, *_RECOVERIES)),

@@ -34,7 +34,7 @@ def as_text(verdicts: Verdicts) -> str:
     for name, each in verdicts.items():
         whole = total(each)
         result = f"BROKEN {whole.broken:,}" if whole.broken else "held" if whole.checked else "no cases"
-        lines.append(f"{name:<28}{result:<12}{whole.checked:>12,}  {_figures(whole)}".rstrip())
+        lines.append(f"{name:<30}{result:<12}{whole.checked:>12,}  {_figures(whole)}".rstrip())
         lines += [f"    {evidence}" for evidence in whole.evidence]
     return "\n".join(lines)
 

@@ -12,16 +12,17 @@ MARKS = {
     b"turned to the rows, since the traffic is heavy": "heavy",
     b"turned to the rows, since none of its chunks had become stable": "stalled",
     b"went back to the hubs": "hubs",
+    b"installed a view": "new view",  # which begins over the hubs, without a word
 }
+OVER_ROWS = ("heavy", "stalled")
 
 
 class Routes:
     def __init__(self, folder: Path):
         self._folder, self._read = folder, Counter()
-        self._changes = defaultdict(lambda: defaultdict(list))
+        self._changes = defaultdict(list)
 
-    def changes(self, group: str) -> dict[str, list[tuple[float, str]]]:
-        """Each server's so far, with their times on the wall clock."""
+    def _catch_up(self) -> dict[str, list[tuple[float, str, str | None]]]:
         for log in self._folder.glob("logs/*.log"):
             with log.open("rb") as file:
                 file.seek(self._read[log])
@@ -30,9 +31,20 @@ class Routes:
                     if change := next((MARKS[mark] for mark in MARKS if mark in text), None):
                         line = json.loads(text)
                         wall = datetime.fromisoformat(line["timestamp"]).timestamp()
-                        self._changes[line.get("group")][log.stem].append((wall, change))
-        return self._changes[group]
+                        self._changes[log.stem].append((wall, change, line.get("group")))
+        return self._changes
+
+    def changes(self, group: str) -> dict[str, list[tuple[float, str]]]:
+        """Each server's so far, with their times on the wall clock. The fleet must have only one large group."""
+        return {
+            server: [(wall, change) for wall, change, named in own if named in (None, group)]
+            for server, own in self._catch_up().items()
+        }
 
     def usual(self, group: Group) -> str:
-        over_rows = sum(changes[-1][1] != "hubs" for changes in self.changes(group.name).values())
+        latest = (
+            next((change for _, change, named in reversed(own) if named in (None, group.name)), None)
+            for own in self._catch_up().values()
+        )
+        over_rows = sum(change in OVER_ROWS for change in latest)
         return "rows" if 2 * over_rows > len(group.roster) else "hubs"

@@ -34,7 +34,7 @@ def judge_group(plan: Plan, group: Group, folder: Path) -> dict[str, Verdict]:
     history = read_history(group, folder)
     verdicts = rule(views.JUDGES + messages.JUDGES + commits.JUDGES + paths.JUDGES, history)
     verdicts |= rule(operations.GROUP_JUDGES, history)
-    if plan.padding:
+    if plan.padding and len(group.roster) >= rows.SMALLEST:
         changes = {
             server: [(history.timeline.at(wall), change) for wall, change in own]
             for server, own in Routes(folder).changes(group.name).items()

@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 
+from ..routes import OVER_ROWS
 from .history import History
 from .verdict import Verdict
 from .views import lists_an_earlier_victim, newest
@@ -22,7 +23,7 @@ def _over_rows(history: History, changes: Changes, t: float) -> bool:
         own = changes.get(member.process.server, [])
         if index := bisect_right(own, t, key=lambda change: change[0]):
             when, change = own[index - 1]
-            turned += change != "hubs" and when > member.stays[0].t
+            turned += change in OVER_ROWS and when > member.stays[0].t
     return len(view.members) >= SMALLEST and 2 * turned > len(view.members)
 
 
@@ -47,7 +48,7 @@ def count(history: History, changes: Changes) -> Verdict:
     for (epoch, number), (stay, *_) in history.views.items():
         if (before := history.views.get((epoch, number - 1))) and _over_rows(history, changes, stay.t - 1):
             verdict.figures["join"] += len(set(stay.members) - set(before[0].members))
-    verdict.figures.update(TURNS[change] for own in changes.values() for _, change in own)
+    verdict.figures.update(TURNS[change] for own in changes.values() for _, change in own if change in TURNS)
     return verdict
 
 

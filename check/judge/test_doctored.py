@@ -312,6 +312,7 @@ class Doctored(Trial):
         self.assertEqual(count([11], (0.5, "heavy")).checked, 0)  # an earlier member's word
         self.assertEqual(count([11, 9], (1.5, "heavy")).checked, 0)
         self.assertEqual(count([11], (1.5, "heavy"), (5, "hubs"), (11, "heavy")).checked, 0)
+        self.assertEqual(count([11, 11], (1.5, "heavy"), (2, "new view")).checked, 0)
         self.assertIn("faults", rows.lacking(count([11])))
 
     def test_safe_delivery_follows_the_edits(self):
