@@ -80,6 +80,18 @@ fn a_pause_shows_in_the_latency_of_the_others() {
 }
 
 #[test]
+fn sends_that_were_due_at_a_paused_server_are_not_timed_to_delivery() {
+    // It is not evicted, so it makes those sends as it wakes, up to a second late. They are most of
+    // that second's, and a sixth of the run's.
+    let fault = r#"{ at_s = 1, do = "pause", group = 0, pick = "busiest", for_s = 1 }"#;
+    let arguments = "--set load.sender_skew=2 --set settings.evict_after_ms=4000";
+    let report = report_of(&scenario(3, 4, fault), "run", arguments);
+    assert!(count(&report, "/sends/at_faulted") > 200 && count(&report, "/views/installed") == 0);
+    assert!(report["stable_ms"]["p99"].as_f64().unwrap() > 600.0);
+    assert!(report["deliver_ms"]["p99"].as_f64().unwrap() < 600.0);
+}
+
+#[test]
 fn a_server_leaves_and_another_is_slow_with_safe_delivery() {
     let faults = r#"{ at_s = 0.5, do = "stop", for_s = 1 },
         { at_s = 3, do = "slow", group = 0, deliveries_per_s = 100, for_s = 1 },"#;

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use super::words::Words;
-use crate::clock::Micros;
+use crate::clock::{Micros, NEVER};
 use crate::histogram::{BUCKETS, Histogram, bucket_of, top_of};
 
 /// A number on the board. All start at 0.
@@ -22,7 +22,9 @@ pub enum Gauge {
     RecentWorst,
     SlowestDelivery,
     // Written by the lab.
-    /// Messages scheduled before this were held up here by a fault, and are not timed.
+    /// When the latest fault began to hold the server.
+    HeldFrom,
+    /// When that fault was undone. Messages scheduled earlier were held up here, and are not timed.
     HeldUntil,
     /// The application takes this long over each delivery, in nanoseconds.
     DeliveryNanos,
@@ -66,6 +68,18 @@ impl Board {
         if value > self.get(gauge) {
             self.set(gauge, value);
         }
+    }
+
+    /// Notes that a fault holds the server from this time on.
+    pub fn hold(&self, from: Micros) {
+        self.set(Gauge::HeldFrom, from);
+        self.set(Gauge::HeldUntil, NEVER);
+    }
+
+    /// Whether the latest fault held the server at this time.
+    pub fn was_held(&self, at: Micros) -> bool {
+        // The end is read first, so that a new fault's end is never paired with an old one's start.
+        at < self.get(Gauge::HeldUntil) && at >= self.get(Gauge::HeldFrom)
     }
 
     pub fn time_deliveries(&self, latency: Micros, count: i64) {

@@ -9,12 +9,21 @@ use crate::clock::Micros;
 const HEADER_BYTES: usize = 12;
 
 /// The low 32 bits of when a send was due: enough to time anything shorter than an hour.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// The lowest of them says instead whether a fault held the sender then.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Stamp(u32);
 
 impl Stamp {
+    pub fn new(due: Micros, sender_was_held: bool) -> Stamp {
+        Stamp(due as u32 & !1 | u32::from(sender_was_held))
+    }
+
     pub fn age(self, now: Micros) -> Micros {
-        Micros::from((now as u32).wrapping_sub(self.0))
+        Micros::from((now as u32).wrapping_sub(self.0 & !1))
+    }
+
+    pub fn sender_was_held(self) -> bool {
+        self.0 & 1 == 1
     }
 }
 
@@ -29,10 +38,10 @@ pub struct Opened {
 }
 
 /// Makes `payload` a fresh one of this size, and returns its checksum.
-pub fn make(payload: &mut Vec<u8>, bytes: usize, seq: u64, due: Micros, rng: &mut Rng) -> u32 {
+pub fn make(payload: &mut Vec<u8>, bytes: usize, seq: u64, due: Stamp, rng: &mut Rng) -> u32 {
     payload.resize(bytes.max(HEADER_BYTES), 0);
     payload[4..8].copy_from_slice(&(seq as u32).to_le_bytes());
-    payload[8..12].copy_from_slice(&(due as u32).to_le_bytes());
+    payload[8..12].copy_from_slice(&due.0.to_le_bytes());
     rng.fill(&mut payload[HEADER_BYTES..]);
     let sum = xxh3_64(&payload[4..]) as u32;
     payload[..4].copy_from_slice(&sum.to_le_bytes());
@@ -54,8 +63,8 @@ mod tests {
 
     #[test]
     fn any_flipped_bit_or_lost_byte_shows() {
-        let (mut payload, due) = (Vec::new(), (1 << 50) - 3);
-        let sum = make(&mut payload, 64, 7, due, &mut Rng::with_seed(1));
+        let (mut payload, due) = (Vec::new(), (1 << 50) - 4);
+        let sum = make(&mut payload, 64, 7, Stamp::new(due, true), &mut Rng::with_seed(1));
         let opened = open(&payload);
         assert_eq!(
             (opened.intact, opened.sum, opened.seq, opened.due.age(due + 9)),

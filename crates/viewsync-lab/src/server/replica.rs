@@ -216,7 +216,8 @@ impl Replica {
         let free_since = board.get(Gauge::HeldUntil).max(joined_at);
         for (due, count) in self.untimed.drain(..) {
             let latency = due.age(now);
-            if now - latency >= free_since && window.is_some_and(|w| w.contains(now - latency)) {
+            let was_held = due.sender_was_held() || now - latency < free_since;
+            if !was_held && window.is_some_and(|w| w.contains(now - latency)) {
                 board.time_deliveries(latency, count);
             }
             board.add(Gauge::Delivered, count);
@@ -251,7 +252,7 @@ mod tests {
 
     fn message(seq: u64) -> Vec<u8> {
         let mut bytes = Vec::new();
-        payload::make(&mut bytes, 40, seq, 0, &mut fastrand::Rng::with_seed(seq));
+        payload::make(&mut bytes, 40, seq, Stamp::default(), &mut fastrand::Rng::with_seed(seq));
         bytes
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use viewsync::{Group, Outcome, Receipt, SendError};
 
-use super::payload;
+use super::payload::{self, Stamp};
 use super::recorder::Recorder;
 use crate::clock::{MILLISECOND, Micros, NEVER, Window};
 use crate::plan::arrivals::{Arrivals, Traffic};
@@ -122,7 +122,8 @@ impl Sender {
         let (me, seq) = self.ledger.name_of(place);
         let mut rng = Rng::with_seed(self.traffic.seed ^ place.wrapping_mul(0xd1b5_4a32_d192_ed03));
         let bytes = self.draw_size(&mut rng);
-        let sum = payload::make(&mut self.payload, bytes, seq, due, &mut rng);
+        let stamp = Stamp::new(due, self.ledger.recorder.board.was_held(due));
+        let sum = payload::make(&mut self.payload, bytes, seq, stamp, &mut rng);
         let taken = match self.group.try_send(&self.payload) {
             Err(SendError::Full) => return self.wants_room = true,
             Err(SendError::Refused(_)) => None,

@@ -38,7 +38,7 @@ impl State {
         while !self.restoring && !self.is_whole() {
             let (mut part, index) = (Vec::new(), self.bulk.len());
             let bytes = PART_BYTES.min(self.bulk_bytes - index * PART_BYTES);
-            payload::make(&mut part, bytes, index as u64, 0, &mut rng);
+            payload::make(&mut part, bytes, index as u64, Default::default(), &mut rng);
             self.bulk.push(part.into());
         }
     }

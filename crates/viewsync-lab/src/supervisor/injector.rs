@@ -246,7 +246,7 @@ impl<'a> Injector<'a> {
         };
         self.site.diary.jot(&Jotting::Fault(fault.clone()))?;
         let processes = here.iter().filter_map(|server| servers.running.get(server));
-        processes.for_each(|process| process.board.set(Gauge::HeldUntil, NEVER));
+        processes.for_each(|process| process.board.hold(at));
         if cuts(spec.kind, self.site) {
             let far: Vec<usize> = (0..layout.servers()).filter(|&s| fault.is_far(s)).collect();
             network::cut(fault.id, &here, &far, fault.direction)?;
