@@ -16,5 +16,7 @@ mod minority;
 mod orders;
 mod paths;
 mod rosters;
+mod shares;
+mod sources;
 mod stage;
 mod stragglers;
