@@ -30,7 +30,8 @@ pub(super) enum Move {
     BreakLink,
     /// The target's last message reaches only one member, and then it dies.
     Fray,
-    /// The target is cut off, and misses a message that reaches all the others.
+    /// The target is cut off, and misses a message that reaches all the others, though perhaps not
+    /// their applications.
     Overlook,
     Kill,
     Restart,
@@ -124,7 +125,9 @@ impl<'a> Field<'a> {
             Move::Fray => self.fray(target)?,
             Move::Overlook => {
                 self.divide(&[target]);
-                let sender = self.members_but(target).first().copied().unwrap_or(target);
+                let (others, pace) = (self.members_but(target), self.dice.pick(&[0, SECOND]));
+                others.iter().for_each(|other| self.world.set_pace(*other, self.group, pace));
+                let sender = others.first().copied().unwrap_or(target);
                 self.world.send(sender, self.group, 0, false)?;
                 self.world.run_for(4 * self.world.layout().longest_hop())?;
             }
