@@ -3,4 +3,4 @@
 # needs: g++
 set -euo pipefail
 
-cargo test --quiet --manifest-path fuzz/Cargo.toml --target-dir target --test replay
+cargo test --quiet --manifest-path fuzz/Cargo.toml --target-dir target --lib --test replay

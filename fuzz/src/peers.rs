@@ -31,7 +31,7 @@ pub fn frames(data: &[u8]) {
 pub fn nonsense(data: &[u8]) {
     let mut input = Input(data);
     // The largest is big enough for messages to be relayed.
-    let size = [3, 3, 3, 2, 4, 5, 3, 7][input.below(8)];
+    let size = [3, 3, 3, 2, 4, 5, 3, 10][input.below(8)];
     let mut world = World::new(size, [Delivery::OnReceipt, Delivery::Safe][input.below(2)]);
     if input.below(8) > 0 {
         form(&mut world);
@@ -117,6 +117,8 @@ fn act(world: &mut World, input: &mut Input) {
             }
         }
         8 => _ = world.view.as_ref().map(|view| server.node.barrier(server.group, view.id)),
+        // Enough for its sender to ask for a larger share of the window.
+        9 => (0..8).for_each(|_| _ = server.node.send(server.group, &[0; 2000], None)),
         _ => _ = server.node.send(server.group, input.take(3), None),
     }
 }
@@ -140,5 +142,29 @@ fn inject(world: &mut World, real: &Packet, input: &mut Input) {
             _ => (0..input.below(4)).for_each(|_| forge::alter(&mut body, input)),
         }
         world.deliver(end, &body);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The forge knows kinds only by their positions in the wire's enums, which may move.
+    #[test]
+    fn the_forge_tells_the_kinds_of_a_busy_group_and_of_a_join_apart() {
+        let (mut world, mut meddler) = (World::new(3, Delivery::OnReceipt), Meddler::default());
+        form(&mut world);
+        for _ in 0..40 {
+            act(&mut world, &mut Input(&[0, 9]));
+            meddler.watch(&mut world, 30);
+        }
+        for _ in 0..2 {
+            world.crash_or_restart(2);
+            meddler.watch(&mut world, 200);
+        }
+        let (data, share_request, share_granted, learn, inquire) = (0, 1, 16, 18, 24);
+        for kind in [data, share_request, share_granted, learn, inquire] {
+            assert!(meddler.latest[kind].is_some(), "no frame of kind {kind}");
+        }
     }
 }

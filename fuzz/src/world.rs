@@ -146,7 +146,7 @@ impl World {
         self.servers[index].node.poll(self.now);
         while let Some(action) = self.servers[index].node.poll_action() {
             match action {
-                Action::Dial { connection, server } => self.dial((index, connection), &server),
+                Action::Dial { connection, server, .. } => self.dial((index, connection), &server),
                 Action::Close(connection) => self.disconnect(|end| end == (index, connection)),
                 Action::Transmit(connection) => self.transmit((index, connection)),
                 _ => {}

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use super::*;
 use crate::group::rig::{self, A, Arrival, B, C, D, Rig, Sent, chunk};
-use crate::wire::{Ack, Agreed, Progress};
+use crate::timing::LONGEST_STALL;
+use crate::wire::{Ack, Agreed, FRAME_TARGET_BYTES, Progress, Stamps};
 
 struct Scene {
     rig: Rig,
@@ -59,6 +60,55 @@ impl Scene {
         self.offer.has_sends = true;
         self.poll()
     }
+
+    fn poll_after(&mut self, millis: u64) -> Vec<Sent> {
+        self.rig.wait(millis);
+        self.poll()
+    }
+
+    /// The recipients of these frames show that they have read them.
+    fn answer(&mut self, sent: &[Sent]) {
+        for frame in sent {
+            let stamps = Stamps { now: 0, echo: Some((said(frame).stamps.now, 0)) };
+            self.hear(frame.to, Data { stamps, ..rig::data() }, &[]).unwrap();
+        }
+    }
+
+    /// All of this member's chunks become stable.
+    fn settle(&mut self) {
+        let held = self.streams.held(self.me);
+        while self.streams.next_to_queue(self.me, held).is_some() {}
+        self.streams.mark_delivered(self.me, held);
+        self.streams.agree(self.me, Agreed { committed: held, stable: held });
+        self.poll();
+    }
+}
+
+fn said(frame: &Sent) -> &Data {
+    let InView::Data(data) = &frame.body else { panic!("{:?}", frame.body) };
+    data
+}
+
+/// The recipient, the sender and the number of each.
+fn chunks_in(sent: &[Sent]) -> Vec<(Rank, Rank, u64)> {
+    sent.iter().flat_map(|it| it.chunks.iter().map(|chunk| (it.to, chunk.0, chunk.1))).collect()
+}
+
+/// The recipient, the sender and the member of each.
+fn acks_in(sent: &[Sent]) -> Vec<(Rank, Rank, Rank)> {
+    let acks = sent.iter().flat_map(|it| said(it).acks.iter().map(|ack| (it.to, ack)));
+    acks.map(|(to, ack)| (to, ack.sender.into(), ack.member.into())).collect()
+}
+
+fn news(sender: Rank, held: u64) -> Data {
+    Data { news: vec![News::new(sender, held, Agreed::default(), Route::default())], ..rig::data() }
+}
+
+fn routed(sender: Rank, number: u64, via: Via) -> Data {
+    Data {
+        news: vec![News::new(sender, 1, Agreed::default(), Route { number, via })],
+        ..rig::data()
+    }
 }
 
 fn acks(sender: Rank, members: &[Rank], held: u64) -> Data {
@@ -92,4 +142,284 @@ fn an_acknowledgement_of_a_chunk_that_was_never_sent_is_ignored() {
     scene.poll();
     assert_eq!([B, C].map(|it| scene.spread.held_by(it)), [2, 0]);
     assert_eq!(scene.streams.agreed(A).committed, 1);
+}
+
+#[test]
+fn a_frame_from_no_neighbour_or_about_no_member_is_malformed() {
+    let mut scene = Scene::of(12, A);
+    let asking = |sender| Data { wanted: Ranks::only(sender), ..rig::data() };
+    for (from, data, chunks) in [
+        (5, rig::data(), &[][..]),
+        (B, acks(12, &[C], 1), &[]),
+        (B, acks(C, &[12], 1), &[]),
+        (B, news(12, 2), &[]),
+        (B, asking(12), &[]),
+        (B, asking(B), &[]),
+        (B, rig::data(), &[(12, 2)]),
+        (B, rig::data(), &[(A, 2)]),
+    ] {
+        assert!(scene.hear(from, data.clone(), chunks).is_err(), "{data:?} with {chunks:?}");
+    }
+}
+
+#[test]
+fn chunks_are_taken_only_in_order_and_only_within_their_senders_share() {
+    let mut scene = Scene::of(4, A);
+    scene.hear(C, rig::data(), &[(B, 0), (B, 3), (B, 2), (B, 2), (B, 4)]).unwrap();
+    assert_eq!(scene.streams.held(B), 2);
+
+    let room = scene.shares.allowed(B) - scene.streams.unstable_bytes(B);
+    scene.streams.push(B, chunk(room - chunk(0).cost()));
+    assert!(scene.hear(B, rig::data(), &[(B, 4)]).is_err());
+}
+
+#[test]
+fn what_a_neighbour_says_of_this_members_own_stream_or_progress_is_ignored() {
+    let mut scene = Scene::of(3, A);
+    scene.send();
+    let claim = News::new(A, 2, Agreed { committed: 2, stable: 2 }, Route::default());
+    scene.hear(B, Data { news: vec![claim], ..acks(C, &[A], 9) }, &[]).unwrap();
+    assert!(scene.poll().is_empty());
+    assert_eq!(scene.streams.agreed(A).committed, 1);
+}
+
+#[test]
+fn those_who_leave_a_chunk_unacknowledged_for_long_are_awaited() {
+    let mut scene = Scene::of(4, A);
+    scene.send();
+    scene.hear(B, acks(A, &[B], 2), &[]).unwrap();
+    scene.hear(C, acks(A, &[C], 1), &[]).unwrap();
+    let awaited = |after| scene.spread.awaited(scene.rig.now + after);
+    assert_eq!(awaited(ACKNOWLEDGEMENT_OVERDUE / 2), Ranks::NONE);
+    assert_eq!(
+        awaited(ACKNOWLEDGEMENT_OVERDUE),
+        [A, C, D].into_iter().collect(),
+        "its own application too"
+    );
+}
+
+#[test]
+fn a_neighbour_is_greeted_on_a_new_connection_and_each_beat_until_it_is_heard() {
+    let mut scene = Scene::of(4, A);
+    scene.send();
+    scene.hear(B, acks(A, &[B, C, D], 2), &[]).unwrap();
+    scene.send();
+    scene.spread.handle_reconnect(C);
+    let greeted = |sent: Vec<Sent>| {
+        sent.iter().filter(|it| said(it).is_greeting).map(|it| it.to).collect::<Vec<_>>()
+    };
+    let sent = scene.poll();
+    assert_eq!(chunks_in(&sent), [(C, A, 2), (C, A, 3)], "all that it has not said that it holds");
+    assert_eq!(greeted(sent), [C]);
+    assert_eq!(greeted(scene.poll_after(1)), []);
+    assert_eq!(greeted(scene.poll_after(1_000)), [C]);
+    assert!(scene.spread.is_unsettled());
+    scene.hear(C, rig::data(), &[]).unwrap();
+    assert_eq!(greeted(scene.poll_after(1_000)), []);
+}
+
+#[test]
+fn a_greeting_is_answered_with_all_news_and_acknowledgements_and_the_chunks_that_it_lacks() {
+    let mut scene = Scene::of(3, A);
+    (0..2).for_each(|_| _ = (scene.send(), scene.poll_after(10)));
+    scene.hear(B, Data { is_greeting: true, ..news(A, 2) }, &[]).unwrap();
+    let sent = scene.poll();
+    assert_eq!(chunks_in(&sent), [(B, A, 3)]);
+    assert_eq!((said(&sent[0]).news.len(), acks_in(&sent)), (3, vec![(B, B, A)]));
+}
+
+#[test]
+fn in_a_single_row_more_chunks_go_to_whoever_has_answered_and_to_the_rest_a_little_later() {
+    let mut scene = Scene::of(3, A);
+    let first = scene.send();
+    scene.rig.wait(1);
+    assert!(scene.send().is_empty() && scene.spread.next_read(scene.rig.now).is_none());
+    scene.answer(&first[..1]);
+    assert_eq!(chunks_in(&scene.poll()), [(B, A, 3)]);
+    let rest = scene.rig.timer().unwrap() as u64;
+    assert!(scene.poll_after(rest - 1).is_empty());
+    assert_eq!(chunks_in(&scene.poll_after(1)), [(C, A, 3)]);
+}
+
+#[test]
+fn much_data_goes_without_a_pass_in_full_frames_that_starve_no_stream() {
+    let mut scene = Scene::of(4, A);
+    scene.hear(B, Data { wanted: Ranks::only(C), ..rig::data() }, &[]).unwrap();
+    scene.poll_after(10);
+    scene.offer.busy_since = Some(scene.rig.now);
+    scene.streams.push(A, chunk(40 << 10));
+    scene.streams.push(D, chunk(40 << 10));
+    assert!(scene.poll().is_empty());
+    scene.streams.push(A, chunk(40 << 10));
+    assert_eq!(scene.poll().len(), 3);
+
+    for sender in [A, A, A, C, C] {
+        scene.streams.push(sender, chunk(FRAME_TARGET_BYTES));
+    }
+    let sent: Vec<_> = (0..3).flat_map(|_| scene.poll()).filter(|it| it.to == B).collect();
+    let frames: Vec<_> = sent.into_iter().map(|it| it.chunks).collect();
+    assert_eq!(frames, [[(C, 2)], [(A, 4)], [(C, 3)], [(A, 5)], [(A, 6)]]);
+}
+
+#[test]
+fn a_neighbour_gets_another_senders_chunks_for_as_long_as_it_asks() {
+    let mut scene = Scene::of(4, A);
+    scene.hear(C, rig::data(), &[(C, 2), (C, 3)]).unwrap();
+    let sent = scene.poll();
+    assert_eq!((chunks_in(&sent), acks_in(&sent)), (vec![], vec![(C, C, A)]));
+
+    scene.hear(B, Data { wanted: Ranks::only(C), ..news(C, 2) }, &[]).unwrap();
+    assert_eq!(chunks_in(&scene.poll_after(10)), [(B, C, 3)]);
+    scene.hear(B, Data { wanted: Ranks::only(C), ..acks(C, &[B], 3) }, &[]).unwrap();
+    let sent = scene.poll_after(10);
+    assert_eq!((sent.len(), acks_in(&sent)), (1, vec![(C, C, B)]));
+
+    scene.hear(C, rig::data(), &[(C, 4)]).unwrap();
+    scene.spread.gather(scene.rig.now, &mut scene.streams);
+    scene.hear(B, rig::data(), &[]).unwrap();
+    assert_eq!(scene.poll_after(10).iter().map(|it| it.to).collect::<Vec<_>>(), [C]);
+}
+
+#[test]
+fn a_starved_member_asks_those_who_are_ahead_in_turn_until_the_usual_source_gives() {
+    let mut scene = Scene::of(5, A);
+    [B, D].into_iter().for_each(|from| scene.hear(from, news(C, 3), &[]).unwrap());
+    assert!(scene.poll().is_empty());
+    let patience = scene.rig.timer().unwrap() as u64;
+    assert!(scene.poll_after(patience - 1).is_empty());
+    let asked = |sent: Vec<Sent>| {
+        sent.iter().map(|it| (it.to, said(it).wanted.contains(C))).collect::<Vec<_>>()
+    };
+    let sent = scene.poll_after(1);
+    assert_eq!(acks_in(&sent), [(D, C, A)], "the old source may not have passed them on");
+    assert_eq!(asked(sent), [(D, true)]);
+    assert_eq!(asked(scene.poll_after(patience)), [(B, true), (D, false)]);
+
+    scene.rig.wait(patience);
+    scene.hear(B, rig::data(), &[(C, 2)]).unwrap();
+    assert_eq!(asked(scene.poll()), [(B, true)], "any progress counts");
+    scene.hear(C, rig::data(), &[(C, 3)]).unwrap();
+    assert_eq!(asked(scene.poll()), [(B, false), (C, false)]);
+    scene.hear(B, news(C, 3), &[]).unwrap();
+    assert!(scene.poll().is_empty() && scene.rig.timer().is_none());
+}
+
+#[test]
+fn an_alarm_is_passed_on_once_with_acknowledgements_only_if_the_source_may_not_be_reading() {
+    for (silence, repeated) in [(0, vec![]), (100, vec![(B, B, A), (C, B, A)])] {
+        let mut scene = Scene::of(3, A);
+        scene.hear(B, rig::data(), &[(B, 2)]).unwrap();
+        let sent = scene.poll();
+        scene.answer(&sent);
+        scene.rig.wait(silence);
+        scene.hear(C, routed(B, 1, Via::RowsWithAlarm), &[]).unwrap();
+        let sent = scene.poll();
+        assert_eq!((sent.len(), acks_in(&sent)), (2, repeated));
+        assert!(sent.iter().all(|it| said(it).news[0].route.number == 1));
+        scene.hear(B, routed(B, 1, Via::RowsWithAlarm), &[]).unwrap();
+        assert!(scene.poll().is_empty());
+    }
+}
+
+#[test]
+fn only_under_safe_delivery_is_a_commit_worth_a_frame_and_stability_never_is() {
+    for (delivery, frames) in [(Delivery::OnReceipt, 0), (Delivery::Safe, 2)] {
+        let mut scene = Scene::of(3, A);
+        Arc::make_mut(&mut Arc::make_mut(&mut scene.spread.view).configuration).delivery = delivery;
+        scene.send();
+        scene.hear(B, acks(A, &[B], 2), &[]).unwrap();
+        assert_eq!(scene.poll_after(10).len(), frames);
+
+        scene.streams.next_to_queue(A, 2);
+        scene.streams.mark_delivered(A, 2);
+        scene.hear(C, acks(A, &[C], 2), &[]).unwrap();
+        assert!(scene.poll().is_empty());
+        scene.hear(B, rig::data(), &[(B, 2)]).unwrap();
+        let told = said(&scene.poll()[0]).news[0];
+        assert_eq!((told.sender, told.agreed().stable), (0, 2));
+    }
+}
+
+/// In rows of four, rank 1 is the hub of ranks 5 and 9.
+#[test]
+fn a_relay_serves_and_acknowledges_along_the_route_that_the_sender_chose_last() {
+    let mut scene = Scene::of(12, 5);
+    scene.hear(B, news(4, 2), &[(4, 2)]).unwrap();
+    let sent = scene.poll();
+    assert_eq!((chunks_in(&sent), acks_in(&sent)), (vec![], vec![(B, 4, 5)]));
+
+    scene.hear(4, routed(4, 2, Via::Rows), &[]).unwrap();
+    scene.hear(B, routed(4, 1, Via::Hubs), &[]).unwrap();
+    let sent = scene.poll_after(10);
+    assert_eq!((chunks_in(&sent), acks_in(&sent)), (vec![(9, 4, 2)], vec![(4, 4, 5)]));
+
+    scene.hear(B, routed(4, 3, Via::Hubs), &[(4, 3)]).unwrap();
+    let sent = scene.poll_after(10);
+    assert_eq!((sent.len(), acks_in(&sent)), (1, vec![(B, 4, 5)]));
+}
+
+#[test]
+fn busy_passes_are_a_little_under_a_round_trip_apart_and_nothing_is_read_in_between() {
+    let mut scene = Scene::of(12, A);
+    for _ in 0..100 {
+        let sent = scene.send();
+        scene.rig.wait(4);
+        scene.answer(&sent);
+        scene.settle();
+    }
+    assert!(!scene.send().is_empty());
+    let (now, read_at) = (scene.rig.now, scene.spread.next_read(scene.rig.now).unwrap());
+    let tick = read_at - now;
+    assert!((2_000..4_000).contains(&tick.as_micros()), "{tick:?}");
+    assert_eq!(
+        [read_at, read_at + tick].map(|it| scene.spread.next_read(it).is_some()),
+        [true, false]
+    );
+    assert!(scene.send().is_empty());
+    assert!(!scene.poll_after(4).is_empty());
+
+    scene.settle();
+    scene.rig.wait(20);
+    assert!(!scene.send().is_empty() && !scene.send().is_empty(), "a lull is followed by no tick");
+}
+
+/// The routes that a member of a large view announces in this many milliseconds, and when.
+fn routes_within(scene: &mut Scene, millis: u64) -> Vec<(u64, Via)> {
+    let next = |at| {
+        let before = scene.spread.routes[scene.me].number;
+        scene.poll_after(1);
+        Some(scene.spread.routes[scene.me]).filter(|it| it.number > before).map(|it| (at, it.via))
+    };
+    (1..=millis).filter_map(next).collect()
+}
+
+#[test]
+fn a_stalled_sender_turns_to_the_rows_then_raises_ever_rarer_alarms_and_later_goes_back() {
+    let mut scene = Scene::of(12, A);
+    scene.send();
+    let patience = scene.rig.timer().unwrap() as u64;
+    let routes = routes_within(&mut scene, 2_000);
+    let alarms = [2, 4].map(|times| (times * patience, Via::RowsWithAlarm));
+    assert_eq!(routes[..3], [(patience, Via::Rows), alarms[0], alarms[1]]);
+    assert!(routes[1..].iter().all(|it| it.1 == Via::RowsWithAlarm));
+    assert!(routes.windows(2).all(|it| it[1].0 - it[0].0 <= LONGEST_STALL.as_millis() as u64));
+
+    scene.settle();
+    assert!(matches!(routes_within(&mut scene, 2_000)[..], [(_, Via::Hubs)]));
+}
+
+#[test]
+fn a_senders_patience_is_a_few_of_its_usual_waits() {
+    for wait in [5, 20] {
+        let mut scene = Scene::of(12, A);
+        for _ in 0..60 {
+            scene.send();
+            scene.rig.wait(wait);
+            scene.settle();
+            scene.rig.wait(20);
+        }
+        scene.send();
+        let stalls_after = routes_within(&mut scene, 200)[0].0;
+        assert!((wait * 3 / 2..5 * wait).contains(&stalls_after), "{stalls_after} ms");
+    }
 }
