@@ -5,9 +5,7 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from ..plans import MISFORCED
-
-ROOM = 1 << 30
+ROOM, FILES = 1 << 30, 256
 
 
 class Disks:
@@ -16,41 +14,50 @@ class Disks:
         for server in servers:
             self.data_dir(server).mkdir(parents=True)
             if fillable:
-                self._mount(server, f"size={ROOM}")
+                self._mount(server, f"size={ROOM},nr_inodes={FILES}")
                 self.data_dir(server).mkdir()
 
     def data_dir(self, server: str) -> Path:
         return self._folder / "disks" / server / "data"
 
+    def note(self, server: str, group: str) -> Path:
+        return self.data_dir(server) / f"{group}.note"
+
     def _mount(self, server: str, options: str) -> None:
         command = ["mount", "--options-mode=ignore", "-t", "tmpfs", "-o", options, "disk"]
         subprocess.run([*command, self.data_dir(server).parent], check=True)
 
-    def keep_copies(self) -> None:
-        """These are the old disks that a server may be restarted on."""
-        shutil.rmtree(self._folder / "old", ignore_errors=True)
+    def keep_copies(self, age: str = "old") -> None:
+        """These are the "old" or "recent" disks that a server may be restarted on."""
+        shutil.rmtree(self._folder / age, ignore_errors=True)
         for server in self._servers:
             with suppress(shutil.Error):  # a file was renamed meanwhile; the rest is copied
-                shutil.copytree(self.data_dir(server), self._folder / "old" / server)
+                shutil.copytree(self.data_dir(server), self._folder / age / server)
 
     def prepare(self, server: str, disk: str) -> None:
-        if disk == "discarded":
-            (self.data_dir(server) / f"{MISFORCED}.note").unlink(missing_ok=True)
+        """It is "kept", "empty", "old", "recent", or "without GROUP"."""
+        if disk.startswith("without "):
+            self.note(server, disk.removeprefix("without ")).unlink(missing_ok=True)
         elif disk != "kept":
             shutil.rmtree(self.data_dir(server))
-        if disk == "old":
-            shutil.copytree(self._folder / "old" / server, self.data_dir(server))
+        if disk in ("old", "recent"):
+            shutil.copytree(self._folder / disk / server, self.data_dir(server))
         self.data_dir(server).mkdir(exist_ok=True)
 
     def fill(self) -> None:
+        """Of inodes too, since a server that empties its outdated note frees a block for the next."""
         for server in self._servers:
             disk = self.data_dir(server).parent
             self._mount(server, f"remount,size={shutil.disk_usage(disk).used + (4 << 20)}")
-            with (disk / "ballast").open("wb", buffering=0) as ballast, suppress(OSError):
+            (disk / "ballast").mkdir()
+            with (disk / "ballast/blocks").open("wb", buffering=0) as ballast, suppress(OSError):
                 while True:
                     ballast.write(bytes(1 << 16))
+            with suppress(OSError):
+                for number in range(FILES):
+                    (disk / "ballast" / str(number)).touch()
 
     def free(self) -> None:
         for server in self._servers:
-            (self.data_dir(server).parent / "ballast").unlink()
+            shutil.rmtree(self.data_dir(server).parent / "ballast")
             self._mount(server, f"remount,size={ROOM}")
