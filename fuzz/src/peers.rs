@@ -118,7 +118,7 @@ fn act(world: &mut World, input: &mut Input) {
         }
         8 => _ = world.view.as_ref().map(|view| server.node.barrier(server.group, view.id)),
         // Enough for its sender to ask for a larger share of the window.
-        9 => (0..8).for_each(|_| _ = server.node.send(server.group, &[0; 2000], None)),
+        9 => _ = server.node.send(server.group, &[0; 16_000], None),
         _ => _ = server.node.send(server.group, input.take(3), None),
     }
 }
@@ -156,7 +156,7 @@ mod tests {
         form(&mut world);
         for _ in 0..40 {
             act(&mut world, &mut Input(&[0, 9]));
-            meddler.watch(&mut world, 30);
+            meddler.watch(&mut world, 6);
         }
         for _ in 0..2 {
             world.crash_or_restart(2);

@@ -24,13 +24,16 @@ pub(crate) fn surge(world: &mut World, dice: &mut Dice) -> Checked {
     let Some(members) = world.latest_view(0).map(|view| world.servers_of(view)) else {
         return Ok(());
     };
-    // An equal share is an eighth of the budget over the members. This fills one in about 40 ms.
-    let bytes = (world.layout().servers[0].group_budget_bytes / members.len() / 80).min(8_000);
+    // An equal share is an eighth of the budget over the members. These messages fill one in 40 ms,
+    // or all that a sender can ask for in about as long.
+    let budget = world.layout().servers[0].group_budget_bytes;
+    let bytes = (budget / dice.pick(&[80 * members.len(), 80])).min(8_000);
     tell!("== a surge of messages of {bytes} bytes");
     let mut surge = Surge { world, dice, members, bytes };
     let (first, second) = (surge.anyone(), surge.anyone());
-    surge.hiccups(first, 250 * MS)?;
-    let last = surge.hiccups(second, 400 * MS)?;
+    surge.hiccups(&[first], 250 * MS)?;
+    // The first one's part of the traffic shrinks while it is still using its share.
+    let last = surge.hiccups(&[first, second, second, second], 400 * MS)?;
     surge.demand_stability(second, last)?;
     surge.demand_promptness()?;
     if surge.dice.one_in(2) { surge.fill_windows(second) } else { Ok(()) }
@@ -48,13 +51,15 @@ impl Surge<'_> {
         self.dice.pick(&self.members)
     }
 
-    /// One member sends heavily, and the others lightly. Returns its last message.
-    fn traffic(&mut self, busy: usize, span: Micros) -> Checked<Option<MessageId>> {
+    /// The busy members send heavily, and the others lightly. Returns the last heavy message.
+    fn traffic(&mut self, busy: &[usize], span: Micros) -> Checked<Option<MessageId>> {
         let mut last = None;
         for _ in 0..span.div_ceil(STEP) {
             let other = self.anyone();
             self.world.send(other, 0, 0, false)?;
-            last = self.world.send(busy, 0, self.bytes, false)?.and_then(Result::ok).or(last);
+            for &sender in busy {
+                last = self.world.send(sender, 0, self.bytes, false)?.and_then(Result::ok).or(last);
+            }
             self.world.run_for(STEP)?;
         }
         Ok(last)
@@ -62,21 +67,21 @@ impl Surge<'_> {
 
     /// Traffic, while one thing after another stalls for a moment. An acknowledgement that leaves a
     /// member out shows only if that member is the last.
-    fn hiccups(&mut self, busy: usize, span: Micros) -> Checked<Option<MessageId>> {
+    fn hiccups(&mut self, busy: &[usize], span: Micros) -> Checked<Option<MessageId>> {
         let (end, mut last) = (self.world.now() + span, None);
         while self.world.now() < end {
-            let (one, other) = (self.anyone(), self.anyone());
+            let (one, other, sender) = (self.anyone(), self.anyone(), self.dice.pick(busy));
             let pace = self.world.pace(one, 0);
             match self.dice.below(6) {
                 0 => self.world.pause(one, false),
                 1 => self.world.set_pace(one, 0, NEVER),
-                2 => self.world.sever(busy, one),
+                2 => self.world.sever(sender, one),
                 3 => self.world.sever(one, other),
                 _ => {
                     // Many paths at once, so that those who go around one meet another.
                     for _ in 0..self.members.len().pow(2) / 4 {
                         let (other, to) = (self.anyone(), self.anyone());
-                        let from = self.dice.pick(&[busy, other, other]);
+                        let from = self.dice.pick(&[sender, other, other]);
                         self.world.set_path(from, to, Path::Cut);
                     }
                 }
@@ -141,13 +146,13 @@ impl Surge<'_> {
 
     /// The view ends while a stuck application holds all of a share that was requested.
     fn fill_windows(&mut self, busy: usize) -> Checked {
-        self.traffic(busy, 200 * MS)?;
+        self.traffic(&[busy], 200 * MS)?;
         let (stuck, victim) = (self.anyone(), self.anyone());
         self.world.set_pace(stuck, 0, NEVER);
-        self.bytes *= self.members.len().min(8);
-        self.traffic(busy, 60 * MS)?;
+        self.bytes *= 4;
+        self.traffic(&[busy], 60 * MS)?;
         self.world.crash(victim);
-        self.traffic(busy, 60 * MS)?;
+        self.traffic(&[busy], 60 * MS)?;
         self.world.set_pace(stuck, 0, 0);
         Ok(())
     }
