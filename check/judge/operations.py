@@ -1,5 +1,6 @@
 """What an operator's edits and commands may do to a group, as its clients see it."""
 
+import re
 from bisect import bisect_left
 from itertools import pairwise
 
@@ -99,26 +100,37 @@ def leaves_only_when_told(history: History, verdict: Verdict):
 
 
 def members_wait_for_an_order(history: History, verdict: Verdict):
-    """Servers that remember nothing install no view before `init` or `force`."""
-    for since, order in history.timeline.blank_spells(history.group):
+    """Servers that remember nothing, or lack an answer that they need, install no view before an operator acts."""
+    for since, order in history.timeline.waits(history.group):
         early = [stay for stay in history.stays if since < stay.t < order]
-        verdict.expect(not early, "%s, though nobody had remembered the group since t=%s", early[:1], since)
+        verdict.expect(not early, "%s, though it had had to wait since t=%s", early[:1], since)
 
 
 def cache_waits_for_an_order(requests: Requests, verdict: Verdict):
     """Nor do they answer. Unless it is the fleet's first start, they then wait for `RESUME` too."""
     for group in requests.plan.groups:
         resumes = [line["began"] for line in requests.resumes(group.name)]
-        for since, order in requests.timeline.blank_spells(group):
+        for since, order in requests.timeline.waits(group):
             until = min((t for t in resumes if t > order), default=NEVER) if since else order
             early = [r for r in requests.begun(since, until) if r.group == group.name and r.end < until]
             answered = [request for request in early if not request.error]
-            verdict.expect(not answered, "%s, though its disks were empty at t=%s", answered[:1], since)
+            verdict.expect(not answered, "%s, though it had had to wait since t=%s", answered[:1], since)
+
+
+def orders_follow_their_plan(history: History, verdict: Verdict):
+    """A `force` that succeeds has printed a plan. The next epoch begins with that founder, and only participants."""
+    for line in history.timeline.lines["command"]:
+        if line["arguments"][:2] == ["force", history.group.name] and line["status"] == 0:
+            plan = dict(re.findall(r"^ +(Founder|Participants): +(.*)$", line["said"], re.MULTILINE))
+            first = next((first for first, *_ in history.epochs.values() if first.t > line["began"]), None)
+            servers = set(map(server_of, first.members if first else ()))
+            participants = set(re.findall(r"(\w+) \(", plan.get("Participants", "")))
+            verdict.expect(plan.get("Founder") in servers and servers <= participants, "%s: %s", first, line)
 
 
 def rival_members_stop(history: History, verdict: Verdict):
     """From 5 s after two primaries can talk, nothing is stable in either. The next epoch admits a loss."""
-    for rivals in (line for line in history.timeline.lines["rivals"] if line["group"] == history.group.name):
+    for rivals in history.timeline.rivals(history.group.name):
         late = [s for _, s in _sends(history, rivals["healed"] + DEADLINE, rivals["t"]) if s.when("stable")]
         verdict.expect(not late, "%s, after %s", late[:1], rivals)
         forced, after = (
@@ -157,6 +169,7 @@ GROUP_JUDGES = [
     edits_keep_the_state,
     leaves_only_when_told,
     members_wait_for_an_order,
+    orders_follow_their_plan,
     rival_members_stop,
     old_frames_are_no_majority,
 ]
