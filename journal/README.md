@@ -24,6 +24,7 @@ One file for each key decision: the problem, the options with their numbers and 
   [turning TLS on](2027-01-04-turning-tls-on.md)
 - **Smaller recovery:** [orders as plans](2027-01-05-orders-as-plans.md), [what the models found](2027-01-05-modelling-smaller-recovery.md)
 - **Committed sends:** [what a sender is told](2027-01-05-committed-sends.md), [keeping them when a group forms anew](2027-01-05-committed-through-forming-anew.md)
+- **Smaller recovery:** [orders as plans](2027-01-05-orders-as-plans.md), [what the models found](2027-01-05-modelling-smaller-recovery.md), [checking it from outside](2027-01-05-checking-recovery.md), [what the simulator found](2027-01-05-simulating-smaller-recovery.md)
 - **Faults that reviews found:** [stale majorities](2027-01-04-fresh-majority.md), [stalled members](2027-01-04-stalled-members.md),
   [stuck applications](2027-01-04-stuck-applications.md), [hung applications and bad donors](2027-01-04-hung-applications.md), [namesakes](2027-01-04-namesakes.md),
   [spilling](2027-01-04-spilling-off-the-lock.md), [the client port](2027-01-04-client-port.md), [halted groups](2027-01-04-application-state.md)
