@@ -206,7 +206,7 @@ fn a_short_cut_costs_nothing_though_the_old_connections_are_slow_to_notice_its_e
             stage.wait(phase * 7 * MS);
             stage.isolate(last);
             if sends {
-                [a, b, last].map(|sender| stage.send(sender));
+                [a, b, last].into_iter().for_each(|sender| _ = stage.send(sender));
             }
             stage.wait(cut * MS);
             stage.heal();
