@@ -299,3 +299,26 @@ fn an_evicted_member_cannot_sleep_through_its_probation() {
     stage.resume(c);
     stage.until_view_of(&[a, b, c]);
 }
+
+#[test]
+fn members_that_ran_while_the_majority_was_paused_are_not_dropped_for_what_they_said_then() {
+    for pause in [300 * MS, 700 * MS, 2 * SECOND] {
+        let (mut stage, [a, b, c, d, e]) = Stage::of();
+        stage.set_load(Some(Load { gap: 5 * MS, ..BUSY }));
+        [a, b, c].into_iter().for_each(|server| stage.pause(server, false));
+        stage.wait(pause);
+        [a, b, c].into_iter().for_each(|server| stage.resume(server));
+        stage.wait(2 * SECOND);
+        assert_eq!(stage.views(), [[a, b, c, d, e]]);
+    }
+}
+
+#[test]
+fn one_late_pong_is_not_congestion() {
+    let (mut stage, [a, _, c]) = Stage::of();
+    stage.set_load(Some(BUSY));
+    pause_for(&mut stage, c, 100 * MS);
+    stage.wait(10 * MS);
+    stage.pause(c, false);
+    assert!(stall(&mut stage, a) <= 270 * MS);
+}

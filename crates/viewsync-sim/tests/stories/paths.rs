@@ -119,3 +119,28 @@ fn one_good_path_is_enough_but_a_member_that_needs_two_relays_goes() {
     stage.send_until_stable(near);
     assert_eq!(stage.views().len(), 2);
 }
+
+#[test]
+fn a_member_that_wakes_is_not_relayed_though_its_pong_comes_just_after_an_offer() {
+    let (mut stage, [a, _, paused]) = Stage::of();
+    stage.set_path(paused, a, Path::Slow(3 * MS));
+    let dials = stage.dials();
+    stage.send(a);
+    stage.pause(paused, false);
+    stage.wait(85 * MS);
+    stage.resume(paused);
+    stage.wait(SECOND);
+    assert_eq!(stage.dials(), dials);
+}
+
+#[test]
+fn a_group_that_is_spread_over_distant_sites_is_calm() {
+    let (mut stage, everyone) = Stage::of::<5>();
+    stage.set_paths(&everyone, &everyone, Path::Slow(40 * MS));
+    everyone.iter().for_each(|&one| everyone.iter().for_each(|&other| stage.reset(one, other)));
+    stage.wait(10 * SECOND);
+    let noise = |stage: &Stage| (stage.dials(), stage.reached().get("raised the alarm").copied());
+    let before = noise(&stage);
+    stage.wait(20 * SECOND);
+    assert_eq!((noise(&stage), stage.views().len()), (before, 1));
+}
