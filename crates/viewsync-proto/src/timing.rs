@@ -158,9 +158,10 @@ impl Timing {
         2 * (self.beat + round_trip)
     }
 
-    /// How long an offer to relay waits, in case the peer's own pong is just behind it (10 ms).
-    pub fn offer_settles_after(self) -> Duration {
-        self.beat / 10
+    /// How long an offer to relay waits, in case a pong that is so long `owed` is just behind it
+    /// (25 to 500 ms).
+    pub fn offer_settles_after(self, owed: Duration) -> Duration {
+        (owed / 2).min(5 * self.beat).min(SLOWEST_REDIAL)
     }
 
     /// When a seek that came to nothing is repeated, for a pong that is so long `owed` (50 to 500 ms).

@@ -213,7 +213,7 @@ impl Links {
 
     fn begin_on_new_path(&mut self, now: Time, server: &Name) {
         let Some(peer) = self.peers.get_mut(server) else { return };
-        peer.owed_since = None;
+        (peer.owed_since, peer.is_half_back) = (None, false);
         if peer.via.is_some() {
             peer.give_time(now, &mut self.rng);
         } else {

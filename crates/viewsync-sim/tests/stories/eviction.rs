@@ -44,6 +44,8 @@ fn assert_silence_is_judged_soon<const N: usize>() {
             stage.wait((7 + 31 * number as Micros) * MS);
             fault(&mut stage, ranks[rank]);
             let stall = stall(&mut stage, ranks[1]);
+            // One that is only deaf may go on sending, which earns it half a second.
+            let limit = if number == 2 { limit + 300 } else { limit };
             assert!(stall <= limit * MS, "fault {number} at {rank} of {N}, {load:?}: {stall} µs");
             assert_eq!(stage.views().iter().map(Vec::len).collect::<Vec<_>>(), [N, N - 1]);
         }
@@ -51,7 +53,7 @@ fn assert_silence_is_judged_soon<const N: usize>() {
 }
 
 #[test]
-fn a_member_that_is_gone_frozen_deaf_or_mute_stalls_a_send_for_300_ms_at_most() {
+fn a_member_that_is_gone_frozen_or_mute_stalls_a_send_for_300_ms_and_a_deaf_one_for_600() {
     assert_silence_is_judged_soon::<3>();
     assert_silence_is_judged_soon::<12>();
 }
@@ -126,17 +128,18 @@ fn a_flush_does_not_begin_while_a_member_is_paused() {
 
 #[test]
 fn a_member_that_was_only_paused_is_not_kept_out_as_if_it_had_lagged() {
-    let (mut stage, everyone @ [a, b, c]) = Stage::of();
-    stage.set_pace(c, 0, 2 * MS);
-    stage.set_load(Some(Load { gap: 20 * MS, ..BUSY }));
-    stage.wait(SECOND);
-    // Its application has work in hand when it is paused, and when it learns that it is out.
-    (0..5).for_each(|_| _ = [stage.send(a), stage.send(b)]);
-    stage.wait(3 * MS / 2);
-    pause_for(&mut stage, c, SECOND);
-    stage.wait(SECOND);
-    assert_eq!(stage.views().len(), 3);
-    stage.until_view_of(&everyone);
+    // It is a race whether it reads that it is out before or after its application moves again.
+    for phase in 0..20 {
+        let (mut stage, everyone @ [a, _, c]) = Stage::of();
+        stage.set_pace(c, 0, 5 * MS);
+        stage.set_load(Some(Load { gap: 30 * MS, ..BUSY }));
+        stage.wait(SECOND + phase * 11 * MS);
+        (0..3).for_each(|_| _ = (stage.send(a), stage.wait(5 * MS / 2)));
+        pause_for(&mut stage, c, SECOND);
+        stage.wait(SECOND);
+        assert_eq!(stage.views().len(), 3);
+        stage.until_view_of(&everyone);
+    }
 }
 
 #[test]
@@ -199,7 +202,7 @@ fn a_survivor_waits_only_for_the_dead_though_they_were_far_away() {
 
 #[test]
 fn a_short_cut_costs_nothing_though_the_old_connections_are_slow_to_notice_its_end() {
-    for (evict_after, cut, sends) in [(500, 350, false), (200, 140, true)] {
+    for (evict_after, cut, sends) in [(500, 350, false), (200, 175, true)] {
         // A new group each time, since one that has seen a cut is more patient with the next.
         for phase in 0..200 {
             let (mut stage, [a, b, last]) = Stage::backing_off_with(evict_after * MS);
@@ -321,4 +324,40 @@ fn one_late_pong_is_not_congestion() {
     stage.wait(10 * MS);
     stage.pause(c, false);
     assert!(stall(&mut stage, a) <= 270 * MS);
+}
+
+#[test]
+fn a_wish_to_leave_that_is_lost_with_a_connection_is_soon_repeated() {
+    let (mut stage, [a, b, leaver, d, e]) = Stage::of();
+    stage.leave(leaver, 0);
+    stage.wait(MS / 2);
+    stage.sever(leaver, a);
+    stage.wait(150 * MS);
+    assert_eq!(stage.views()[1..], [[a, b, d, e]]);
+}
+
+#[test]
+fn a_member_whose_data_keeps_coming_may_answer_later() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.set_load(Some(BUSY));
+    stage.wait(SECOND);
+    [a, b].into_iter().for_each(|server| stage.mute(server, &[c]));
+    stage.wait(270 * MS);
+    stage.heal();
+    stage.wait(SECOND);
+    assert_eq!(stage.views().len(), 1);
+}
+
+#[test]
+fn a_member_that_is_still_fetching_a_cut_is_not_taken_for_silent() {
+    let (mut stage, everyone @ [a, b, c, d, slow, one, other]) =
+        Stage::with_wiring(|wiring| wiring.buffer_bytes = 16 << 10);
+    stage.set_paths(&everyone, &[slow], Path::Slow(5 * MS));
+    for sender in [one, other] {
+        (0..2).for_each(|_| _ = stage.send_bytes(sender, 240_000, false).unwrap());
+    }
+    stage.wait(45 * MS);
+    [one, other].into_iter().for_each(|sender| stage.crash(sender));
+    stage.wait(3 * SECOND);
+    assert_eq!(stage.views()[1..], [[a, b, c, d, slow]]);
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 
 use viewsync_proto::{Cause, Configuration, Delivery, Outcome, SendError, View, Wait, Why};
-use viewsync_sim::{Disk, Layout, MS, Mark, MessageId, Micros, Path, SECOND, Verbosity, World};
+use viewsync_sim::{
+    Disk, Layout, MS, Mark, MessageId, Micros, Path, SECOND, Verbosity, Wiring, World,
+};
 
 /// Promise 5, which is also all the patience that a story has.
 const PATIENCE: Micros = 5 * SECOND;
@@ -29,6 +31,12 @@ impl Stage {
     pub fn backing_off_with<const N: usize>(evict_after: Micros) -> (Stage, [usize; N]) {
         let mut layout = Layout::plain(N, Delivery::OnReceipt);
         (layout.wiring.backs_off, layout.timeouts) = (true, vec![evict_after]);
+        Stage::from(layout)
+    }
+
+    pub fn with_wiring<const N: usize>(change: fn(&mut Wiring)) -> (Stage, [usize; N]) {
+        let mut layout = Layout::plain(N, Delivery::OnReceipt);
+        change(&mut layout.wiring);
         Stage::from(layout)
     }
 

@@ -14,6 +14,8 @@ use crate::wire::Opinion;
 pub(super) struct Contact {
     /// When anything of this view last came from it.
     pub heard_at: Option<Time>,
+    /// When chunks or acknowledgements last came from it.
+    pub data_at: Time,
     /// Its latest opinion, and when that came.
     pub opinion: Option<(Time, Opinion)>,
     /// Its latest question that has not been answered.
