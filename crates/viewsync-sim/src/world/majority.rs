@@ -43,7 +43,9 @@ impl World {
         for group in self.groups() {
             let Some(status) = self.status(server, group) else { continue };
             let Some((me, view)) = status.me.zip(status.view) else { continue };
-            let lately = now.saturating_sub(view.configuration.evict_after.as_micros() as u64);
+            // Half a second with the default, since a slow network earns some patience.
+            let evict_after = view.configuration.evict_after.as_micros() as u64;
+            let lately = now.saturating_sub((evict_after * 5 / 2).min(500 * MS).max(evict_after));
             if status.phase == Phase::Minority {
                 self.servers[server].majority.in_minority.push(me);
             // One whose clock may have stopped cannot tell how old an answer is.

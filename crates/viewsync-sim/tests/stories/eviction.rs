@@ -191,6 +191,16 @@ fn nobody_goes_if_every_link_is_slow() {
 }
 
 #[test]
+fn a_group_whose_members_are_all_far_apart_works_with_the_default() {
+    let (mut stage, everyone @ [a, ..]) = Stage::of::<3>();
+    stage.set_paths(&everyone, &everyone, Path::Slow(150 * MS));
+    everyone.iter().for_each(|&one| everyone.iter().for_each(|&other| stage.reset(one, other)));
+    stage.wait(20 * SECOND);
+    stage.send_until_stable(a);
+    assert_eq!(stage.views().len(), 1);
+}
+
+#[test]
 fn a_survivor_waits_only_for_the_dead_though_they_were_far_away() {
     let (mut stage, [a, b]) = Stage::of();
     stage.set_paths(&[a], &[b], Path::Slow(200 * MS));
