@@ -64,9 +64,11 @@ def committed_is_not_lost(history: History, verdict: Verdict):
             sends, views = history.members[name].sends, history.delivered_in[name]
             latest = max((seq for seq, send in enumerate(sends, 1) if send.commits), default=0)
             for seq, send in enumerate(sends[:latest], 1):  # each sender's order brings in those before it
-                undelivered = seq not in views and bool(send.commits)
-                owed[server_of(name)] += undelivered or views.get(seq) == last.view
-                verdict.figures["committed sends that nobody had read"] += undelivered
+                owed[server_of(name)] += views[seq] == last.view if seq in views else bool(send.commits)
+        process = founder.member.process
+        since = max([0, *(stay.t for stay in process.stays if stay.t < founder.t)])
+        if not any(since < reset < founder.t for reset in process.resets):
+            verdict.figures["replays to founders"] += sum(since < t < founder.t for t, *_ in process.replays)
         lost = last.counts() + owed - founder.counts()
         verdict.expect(not lost, "%s says that nothing is lost, and lacks %s", founder, lost)
 

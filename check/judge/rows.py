@@ -2,12 +2,16 @@
 
 from bisect import bisect_right
 
+from ..record import SECOND
 from ..routes import OVER_ROWS
 from .history import History
 from .verdict import Verdict
 from .views import lists_an_earlier_victim, newest
 
 SMALLEST = 10
+JUST_BEFORE = (
+    SECOND // 5
+)  # a client reads a view later than its server installs it, and starts on the hubs again
 # A full run needs this many of each, and this share of all faults, in every group that carries heavy traffic.
 WANTED = ("kill", "crash in a flush", "pause", "partial cut", "one-way cut", "slow", "slow-link", "join")
 LEAST, LEAST_SHARE = 3, 1 / 3
@@ -46,7 +50,8 @@ def count(history: History, changes: Changes) -> Verdict:
                 verdict.checked += 1
                 verdict.figures.update(_kinds(history, fault))
     for (epoch, number), (stay, *_) in history.views.items():
-        if (before := history.views.get((epoch, number - 1))) and _over_rows(history, changes, stay.t - 1):
+        before = history.views.get((epoch, number - 1))
+        if before and _over_rows(history, changes, max(before[0].t, stay.t - JUST_BEFORE)):
             verdict.figures["join"] += len(set(stay.members) - set(before[0].members))
     verdict.figures.update(TURNS[change] for own in changes.values() for _, change in own if change in TURNS)
     return verdict
