@@ -352,21 +352,19 @@ fn a_relay_serves_and_acknowledges_along_the_route_that_the_sender_chose_last() 
     scene.hear(B, routed(4, 1, Via::Hubs), &[]).unwrap();
     let sent = scene.poll_after(10);
     assert_eq!((chunks_in(&sent), acks_in(&sent)), (vec![(9, 4, 2)], vec![(4, 4, 5)]));
+    assert_eq!(sent.iter().map(|it| it.to).collect::<Vec<_>>(), [B, 4, 9]);
 
-    scene.hear(B, routed(4, 3, Via::Hubs), &[(4, 3)]).unwrap();
+    scene.hear(4, rig::data(), &[(4, 3)]).unwrap();
+    scene.spread.gather(scene.rig.now, &mut scene.streams);
+    scene.hear(B, routed(4, 3, Via::Hubs), &[]).unwrap();
     let sent = scene.poll_after(10);
-    assert_eq!((sent.len(), acks_in(&sent)), (1, vec![(B, 4, 5)]));
+    assert_eq!((chunks_in(&sent), acks_in(&sent)), (vec![], vec![(B, 4, 5)]));
 }
 
 #[test]
 fn busy_passes_are_a_little_under_a_round_trip_apart_and_nothing_is_read_in_between() {
     let mut scene = Scene::of(12, A);
-    for _ in 0..100 {
-        let sent = scene.send();
-        scene.rig.wait(4);
-        scene.answer(&sent);
-        scene.settle();
-    }
+    learn_round_trip(&mut scene, 4);
     assert!(!scene.send().is_empty());
     let (now, read_at) = (scene.rig.now, scene.spread.next_read(scene.rig.now).unwrap());
     let tick = read_at - now;
@@ -421,5 +419,96 @@ fn a_senders_patience_is_a_few_of_its_usual_waits() {
         scene.send();
         let stalls_after = routes_within(&mut scene, 200)[0].0;
         assert!((wait * 3 / 2..5 * wait).contains(&stalls_after), "{stalls_after} ms");
+    }
+}
+
+/// Sends once in each round trip, for long enough that its length is known.
+fn learn_round_trip(scene: &mut Scene, millis: u64) {
+    for _ in 0..100 {
+        let sent = scene.send();
+        scene.rig.wait(millis);
+        scene.answer(&sent);
+        scene.settle();
+    }
+}
+
+#[test]
+fn a_sender_keeps_to_the_rows_for_a_while_if_much_arrives_in_each_round_trip() {
+    for (bytes, expected) in [(10_000, &[][..]), (200_000, &[Via::Rows, Via::Hubs])] {
+        let mut scene = Scene::of(12, A);
+        learn_round_trip(&mut scene, 4);
+        let mut routes = Vec::new();
+        for _ in 0..60 {
+            scene.streams.push(4, chunk(bytes));
+            routes.extend(routes_within(&mut scene, 4));
+        }
+        routes.extend(routes_within(&mut scene, 2_000));
+        assert_eq!(routes.iter().map(|it| it.1).collect::<Vec<_>>(), expected);
+        assert!(routes.last().is_none_or(|it| it.0 > 500), "{routes:?}");
+    }
+}
+
+#[test]
+fn after_a_short_stall_a_sender_keeps_to_the_rows_for_longer_than_its_patience() {
+    let mut scene = Scene::of(12, A);
+    scene.send();
+    let patience = scene.rig.timer().unwrap() as u64;
+    routes_within(&mut scene, patience);
+    scene.settle();
+    let routes = routes_within(&mut scene, 2_000);
+    assert!(matches!(routes[..], [(at, Via::Hubs)] if at > 2 * patience), "{routes:?}");
+}
+
+#[test]
+fn a_member_is_a_leaf_or_a_hub_until_most_senders_take_the_rows() {
+    for (me, duties) in
+        [(A, [Duty::Hub, Duty::Hub, Duty::Row]), (5, [Duty::Leaf, Duty::Hub, Duty::Row])]
+    {
+        let mut scene = Scene::of(12, me);
+        for (senders, duty) in [0..0, 6..11, 11..12].into_iter().zip(duties) {
+            senders.for_each(|it| scene.hear(B, routed(it, 1, Via::Rows), &[]).unwrap());
+            assert_eq!(scene.spread.passes.duty, duty);
+        }
+    }
+}
+
+#[test]
+fn a_source_is_given_a_few_round_trips_and_one_late_answer_does_not_prolong_that() {
+    let mut scene = Scene::of(3, A);
+    learn_round_trip(&mut scene, 4);
+    let patience = |scene: &Scene| scene.spread.passes.starvation().as_millis();
+    assert!((8..=16).contains(&patience(&scene)), "{}", patience(&scene));
+    let sent = scene.send();
+    scene.rig.wait(1_000);
+    scene.answer(&sent);
+    scene.send();
+    assert!((8..=20).contains(&patience(&scene)), "{}", patience(&scene));
+}
+
+#[test]
+fn a_connection_without_room_causes_no_passes_and_is_caught_up_when_it_has_some() {
+    let mut scene = Scene::of(2, A);
+    let mut passes = 0;
+    for _ in 0..10 {
+        scene.rig.wait(10);
+        let (mut cx, offer) = (scene.rig.cx(), Offer { has_sends: true, busy_since: None });
+        let is_pass = scene.spread.begins_pass(&mut cx, &scene.streams, offer);
+        if is_pass {
+            passes += 1;
+            scene.streams.push(A, chunk(8));
+            scene.spread.gather(cx.now, &mut scene.streams);
+        }
+        scene.spread.transmit(&mut cx, &scene.streams, is_pass);
+    }
+    let written = chunks_in(&scene.rig.take_sent()).len();
+    assert_eq!((passes, chunks_in(&scene.poll()).len()), (written + 1, 1));
+}
+
+#[test]
+fn a_member_that_is_alone_begins_a_pass_whenever_it_has_something_to_send() {
+    let Scene { mut rig, mut spread, streams, .. } = Scene::of(1, A);
+    for has_sends in [false, true] {
+        let offer = Offer { has_sends, busy_since: None };
+        assert_eq!(spread.begins_pass(&mut rig.cx(), &streams, offer), has_sends);
     }
 }
