@@ -6,7 +6,8 @@ use viewsync_proto::Outcome;
 use crate::agenda::{MS, Micros, NEVER, SECOND};
 use crate::dice::Dice;
 use crate::expectations::{PATIENCE, await_that, unfinished};
-use crate::marks::tell;
+use crate::layout::LARGE_VIEW;
+use crate::marks::{server_name, tell};
 use crate::network::Path;
 use crate::state::MessageId;
 use crate::violation::{Checked, require};
@@ -18,6 +19,8 @@ const STEP: Micros = 4 * MS;
 const PROMPT_HOPS: u64 = 16;
 /// However short the hops are, a large view's passes are about this far apart.
 const SHORTEST_TICK: Micros = MS;
+/// With hops of a millisecond: time to leave the hubs, to raise an alarm, and to find another source.
+const WAY_AROUND: Micros = 180 * MS;
 
 /// Works on the first group, which must be at rest. It may leave a member dead.
 pub(crate) fn surge(world: &mut World, dice: &mut Dice) -> Checked {
@@ -36,7 +39,12 @@ pub(crate) fn surge(world: &mut World, dice: &mut Dice) -> Checked {
     let last = surge.hiccups(&[first, second, second, second], 400 * MS)?;
     surge.demand_stability(second, last)?;
     surge.demand_promptness()?;
+    surge.demand_a_way_around()?;
     if surge.dice.one_in(2) { surge.fill_windows(second) } else { Ok(()) }
+}
+
+fn flushes(world: &World) -> Option<u64> {
+    world.reached().get("wedged").copied()
 }
 
 struct Surge<'a> {
@@ -125,7 +133,6 @@ impl Surge<'_> {
         for laggard in self.dice.shuffled(self.members.clone()).into_iter().take(3) {
             await_that(self.world, "no-lost-sends", PATIENCE, |world| unfinished(world))?;
             let (sender, world) = (self.anyone(), &mut *self.world);
-            let flushes = |world: &World| world.reached().get("wedged").copied();
             let flushes_before = flushes(world);
             world.set_pace(laggard, 0, NEVER);
             let sent = world.send(sender, 0, 0, false)?;
@@ -141,6 +148,36 @@ impl Surge<'_> {
                 );
             }
         }
+        Ok(())
+    }
+
+    /// In a quiet group nobody knows that it lacks a chunk. Yet a relay that is paused keeps none from
+    /// the others, and that is mended long before it could be evicted.
+    fn demand_a_way_around(&mut self) -> Checked {
+        let layout = self.world.layout();
+        if self.members.len() < LARGE_VIEW || layout.longest_hop() > MS || !layout.is_patient() {
+            return Ok(());
+        }
+        let (sender, flushes_before) = (self.anyone(), flushes(self.world));
+        // The sender learns again how long stability usually takes.
+        for _ in 0..30 {
+            self.world.send(sender, 0, 0, false)?;
+            self.world.run_for(20 * MS)?;
+        }
+        // Those of the lowest ranks are the hubs.
+        let paused = self.members[self.dice.below(4)];
+        self.world.pause(paused, false);
+        let sent = self.world.send(sender, 0, 0, false)?;
+        self.world.run_for(WAY_AROUND)?;
+        if let (Some(Ok(message)), true) = (sent, flushes(self.world) == flushes_before) {
+            let lacks = |&&it: &&usize| {
+                let state = self.world.app(it, 0).map(|app| app.state());
+                it != paused && state.is_some_and(|state| !state.contains(message))
+            };
+            let starved = self.members.iter().find(lacks).map(|&it| server_name(it));
+            require!(starved.is_none(), "prompt", "a pause keeps {message:?} from {starved:?}");
+        }
+        self.world.resume(paused);
         Ok(())
     }
 

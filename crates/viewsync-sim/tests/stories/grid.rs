@@ -87,6 +87,18 @@ fn a_last_message_that_is_stuck_at_its_senders_hub_goes_along_the_rows() {
 }
 
 #[test]
+fn acknowledgements_that_are_stuck_at_the_senders_hub_are_given_again_along_the_rows() {
+    let (mut stage, ranks @ [_, hub, .., sender]) = Stage::of::<14>();
+    let message = stage.send(sender);
+    stage.wait(MS + MS / 2);
+    stage.pause(hub, false);
+    stage.until_it(sender, "turned to the rows, since none of its chunks had become stable");
+    assert!(ranks.iter().all(|&it| stage.has(it, message)) && !stage.is_committed(0, message));
+    stage.wait(EIGHT_HOPS);
+    assert!(stage.is_committed(0, message));
+}
+
+#[test]
 fn a_long_stall_costs_few_alarms() {
     let layout = Layout { timeouts: vec![10 * SECOND], ..Layout::plain(14, Delivery::OnReceipt) };
     let (mut stage, [sender, .., paused]) = Stage::from::<14>(layout);
