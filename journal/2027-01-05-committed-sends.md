@@ -20,7 +20,8 @@ The oracle cannot tell which view a committed send is in until somebody delivers
 and so does any view that has dropped its sender.
 
 Eight planted mistakes (71 to 78) are about committed sends. The two in which a founder fetches too little were missed by 20,000 seeds while a commit still needed every member, as they had to be.
-A hunt now aims at them. One member misses a commit, and half of the view restarts as the others wedge.
+A hunt now aims at them. One member misses a commit, and half of the view restarts as the others wedge. A witness that reports only what its application has taken was still missed in 8,000 seeds,
+until the hunt also slowed the applications. It is then caught by 6 of 8,000.
 
 `cargo mutants` made 61 mutants of the outbox's reports and of forming anew, and ran the stories on them. Seven survived. Six were in counters, in the count of bytes, and in ending a stay, and the stories now hold those.
 The seventh showed that it does not matter whether a member that is no witness keeps its chunks, so that rule was deleted.
