@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::*;
 use crate::group::rig::{self, A, Arrival, B, C, D, Rig, Sent, chunk};
-use crate::timing::LONGEST_STALL;
+use crate::timing::{LONGEST_STALL, TICK_FOR_EACH_FRAME};
 use crate::wire::{Ack, Agreed, FRAME_TARGET_BYTES, Progress, Stamps};
 
 struct Scene {
@@ -296,8 +296,8 @@ fn a_starved_member_asks_those_who_are_ahead_in_turn_until_the_usual_source_give
     assert_eq!(asked(scene.poll_after(patience)), [(B, true), (D, false)]);
 
     scene.rig.wait(patience);
-    scene.hear(B, rig::data(), &[(C, 2)]).unwrap();
-    assert_eq!(asked(scene.poll()), [(B, true)], "any progress counts");
+    scene.hear(D, rig::data(), &[(C, 2)]).unwrap();
+    assert_eq!(asked(scene.poll()), [(B, true), (D, false)], "any progress counts, from anyone");
     scene.hear(C, rig::data(), &[(C, 3)]).unwrap();
     assert_eq!(asked(scene.poll()), [(B, false), (C, false)]);
     scene.hear(B, news(C, 3), &[]).unwrap();
@@ -511,4 +511,34 @@ fn a_member_that_is_alone_begins_a_pass_whenever_it_has_something_to_send() {
         let offer = Offer { has_sends, busy_since: None };
         assert_eq!(spread.begins_pass(&mut rig.cx(), &streams, offer), has_sends);
     }
+}
+
+#[test]
+fn the_round_trip_is_that_of_the_middle_neighbour_less_the_time_that_it_kept_the_frame() {
+    let mut scene = Scene::of(6, A);
+    for _ in 0..100 {
+        let sent = scene.send();
+        scene.rig.wait(100);
+        for (frame, millis) in sent.iter().zip([90, 1, 2, 5, 80]) {
+            let echo = Some((said(frame).stamps.now, (100 - millis) * 1_000));
+            scene
+                .hear(frame.to, Data { stamps: Stamps { now: 0, echo }, ..rig::data() }, &[])
+                .unwrap();
+        }
+        scene.settle();
+    }
+    let round_trip = scene.spread.passes.round_trip();
+    assert!((4_900..=5_000).contains(&round_trip.as_micros()), "{round_trip:?}");
+}
+
+#[test]
+fn however_short_the_round_trip_a_relay_rests_for_longer_than_its_writes_took() {
+    let mut scene = Scene::of(12, A);
+    let frames = scene.send().len() as u32;
+    scene.send();
+    let rest = scene.spread.next_read(scene.rig.now).unwrap() - scene.rig.now;
+    assert!(
+        (1..4).contains(&(rest.as_micros() / (frames * TICK_FOR_EACH_FRAME).as_micros())),
+        "{rest:?}"
+    );
 }
