@@ -542,3 +542,16 @@ fn however_short_the_round_trip_a_relay_rests_for_longer_than_its_writes_took() 
         "{rest:?}"
     );
 }
+
+#[test]
+fn a_round_trip_that_has_fallen_far_is_believed_within_a_few_passes() {
+    let mut scene = Scene::of(12, A);
+    learn_round_trip(&mut scene, 200);
+    for _ in 0..3 {
+        scene.rig.wait(20);
+        let sent = scene.send();
+        scene.rig.wait(1);
+        scene.answer(&sent);
+    }
+    assert!(scene.spread.passes.round_trip() < Duration::from_millis(10));
+}
