@@ -74,10 +74,11 @@ fn a_member_tries_each_neighbour_that_is_ahead_until_one_gives() {
 #[test]
 fn an_acknowledgement_that_is_lost_on_its_way_to_the_relay_is_repeated_to_other_neighbours() {
     let (mut stage, [sender, relay, _, _, _, member, ..]) = on_the_rows::<16>(Delivery::OnReceipt);
-    let turns = stage.count(TURNED);
+    let (turns, alarms) = (stage.count(TURNED), stage.count(ALARM));
     stage.mute(member, &[relay]);
     assert!(stage.time_to_stable(sender) < 70 * MS);
     assert_eq!(stage.count(TURNED), turns, "it lacks no chunk");
+    assert_eq!(stage.count(ALARM), alarms + 1, "whoever overhears it passes it on");
 }
 
 #[test]
