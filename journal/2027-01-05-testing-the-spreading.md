@@ -5,7 +5,7 @@ Somebody who had not written it read it as an adversary, and then gave it tests.
 
 ## What the review found
 
-Nothing could be called committed or stable wrongly, and no honest chunk could fail the check of its share. All but the last of these were found by reading, and seeds had found none of those.
+It found no way for a chunk to be called committed or stable wrongly, or for an honest chunk to fail the check of its share. All but the last of these faults were found by reading.
 
 | fault | mended by | test |
 | --- | --- | --- |
