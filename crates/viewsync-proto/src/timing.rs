@@ -297,6 +297,11 @@ impl Timing {
         20 * self.beat
     }
 
+    /// The same for a learner that its donor has slowed down for, and so holds up stability (200 ms).
+    pub fn pacing_learner_timeout(self) -> Duration {
+        2 * self.beat
+    }
+
     /// How often a learner asks whether its spill has been read back from disk (1 ms).
     pub fn spill_poll_interval(self) -> Duration {
         self.beat / 100

@@ -1,6 +1,6 @@
 //! Coming into a group, or back into it.
 
-use viewsync_sim::{Disk, MS, Path, SECOND};
+use viewsync_sim::{Disk, MS, Micros, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -74,6 +74,42 @@ fn a_joiner_on_a_long_path_fetches_a_large_cut_before_it_is_taken_for_silent() {
     }
     let sizes: Vec<_> = stage.views().iter().map(Vec::len).collect();
     assert_eq!(sizes, [20, 19, 20]);
+}
+
+const SLOWED_DOWN: &str = "slowed down for a learner";
+
+/// Twenty members send 23 MB a second, where a connection carries 256 KiB in the time of its path.
+fn outrun_a_learner(joiners_path: Micros, steps: usize) -> (Stage, [usize; 20]) {
+    let (mut stage, ranks) = Stage::of::<20>();
+    let (joiner, rest) = ranks.split_last().unwrap();
+    stage.set_paths(rest, &[*joiner], Path::Slow(joiners_path));
+    stage.restart(*joiner, Disk::Empty);
+    for _ in 0..steps {
+        rest.iter().for_each(|&sender| _ = stage.send_bytes(sender, 12_000, false));
+        stage.wait(10 * MS);
+        if stage.count(SLOWED_DOWN) > 0 {
+            break;
+        }
+    }
+    (stage, ranks)
+}
+
+#[test]
+fn a_donor_does_not_slow_down_for_a_learner_that_carries_little_of_the_traffic() {
+    let (stage, _) = outrun_a_learner(60 * MS, 300);
+    assert!(stage.count("gave up on a learner") > 0);
+    assert_eq!(stage.count(SLOWED_DOWN), 0);
+}
+
+#[test]
+fn a_learner_that_sets_the_pace_and_then_pauses_holds_up_stability_no_longer_than_a_member() {
+    let (mut stage, [senders @ .., joiner]) = outrun_a_learner(20 * MS, 300);
+    assert_eq!(stage.count(SLOWED_DOWN), 1);
+    stage.pause(joiner, false);
+    senders.iter().for_each(|&sender| _ = stage.send_bytes(sender, 100_000, false));
+    stage.wait(50 * MS);
+    let took = stage.time_to_stable(senders[0]);
+    assert!((100 * MS..300 * MS).contains(&took), "{took} µs");
 }
 
 #[test]
