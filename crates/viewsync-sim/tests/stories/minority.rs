@@ -1,6 +1,6 @@
 //! What it takes for a minority to believe that the majority is back.
 
-use viewsync_proto::{Phase, Refusal, SendError};
+use viewsync_proto::{Phase, Refusal, SendError, Why};
 use viewsync_sim::{MS, Path, SECOND};
 
 use crate::stage::Stage;
@@ -84,4 +84,22 @@ fn an_old_decision_installs_a_view_but_ends_no_minority() {
     stage.until_view_of(&[a, b, c]);
     stage.wait(200 * MS);
     stage.send_until_stable(c);
+}
+
+#[test]
+fn two_members_on_a_slow_path_have_a_majority_or_name_each_other() {
+    for back in [Path::Open, Path::Slow(300 * MS)] {
+        let (mut stage, [a, b]) = Stage::of();
+        stage.set_path(a, b, Path::Slow(300 * MS));
+        stage.set_path(b, a, back);
+        stage.wait(6 * SECOND);
+        for (one, other) in [(a, b), (b, a)] {
+            let status = stage.status(one, 0).unwrap();
+            let names_it = stage.named(&status.waiting_for) == [(other, Why::Silent)];
+            assert!(status.phase == Phase::Primary || back != Path::Open && names_it, "{status:?}");
+        }
+        stage.heal();
+        stage.wait(2 * SECOND);
+        stage.send_until_stable(a);
+    }
 }
