@@ -32,7 +32,7 @@ Its successor allows each hop one pass.
 ## Mechanical mutants
 
 Of `spread/`, `stream/tally.rs` and `stream/shares.rs`, against the protocol's unit tests alone, 24 of the 354 mutants that compile survived the first set of tests. None was in `shares.rs`.
-With eight more tests, the files and functions that had survivors were run again at 15ed47c, and 9 of 137 survived. A temporary switch for tuning was left out.
+With eight more tests, the files and functions that had survivors were run again at 15ed47c, and 9 of 137 survived. A temporary switch for tuning was left out. The router has changed since.
 
 | survivor | why it is harmless |
 | --- | --- |

@@ -162,7 +162,7 @@ impl Surge<'_> {
             return Ok(());
         }
         let (sender, flushes_before) = (self.anyone(), flushes(self.world));
-        // The sender learns again how long stability usually takes.
+        // The sender learns again how long a round trip takes.
         for _ in 0..30 {
             self.world.send(sender, 0, 0, false)?;
             self.world.run_for(20 * MS)?;

@@ -328,7 +328,7 @@ fn only_under_safe_delivery_is_a_commit_worth_a_frame_and_stability_never_is() {
         Arc::make_mut(&mut Arc::make_mut(&mut scene.spread.view).configuration).delivery = delivery;
         scene.send();
         scene.hear(B, acks(A, &[B], 2), &[]).unwrap();
-        assert_eq!(scene.poll_after(10).len(), frames);
+        assert_eq!(scene.poll_after(1).len(), frames);
 
         scene.streams.next_to_queue(A, 2);
         scene.streams.mark_delivered(A, 2);
@@ -407,18 +407,17 @@ fn a_stalled_sender_turns_to_the_rows_then_raises_ever_rarer_alarms_and_later_go
 }
 
 #[test]
-fn a_senders_patience_is_a_few_of_its_usual_waits() {
-    for wait in [5, 20] {
+fn a_senders_patience_is_some_round_trips_and_begins_again_when_everyone_holds_more() {
+    for round_trip in [5, 20] {
         let mut scene = Scene::of(12, A);
-        for _ in 0..60 {
-            scene.send();
-            scene.rig.wait(wait);
-            scene.settle();
-            scene.rig.wait(20);
-        }
+        learn_round_trip(&mut scene, round_trip);
         scene.send();
-        let stalls_after = routes_within(&mut scene, 200)[0].0;
-        assert!((wait * 3 / 2..5 * wait).contains(&stalls_after), "{stalls_after} ms");
+        assert_eq!(routes_within(&mut scene, 4 * round_trip), []);
+        let held = Progress { held: scene.streams.held(A), delivered: 1 };
+        let acks = (1..12).map(|member| Ack::new(A, member, held)).collect();
+        scene.hear(B, Data { acks, ..rig::data() }, &[]).unwrap();
+        let stalls_after = routes_within(&mut scene, 250)[0].0;
+        assert!((4 * round_trip..10 * round_trip).contains(&stalls_after), "{stalls_after} ms");
     }
 }
 
