@@ -32,4 +32,4 @@ And the time that a view waited for its note counted as the application's lag.
 the view, an installer's answers, data as a sign of life, restarting the clocks after a stall, asking before wedging, the rescue dial and its condition, the wait of an offer, and each kind of patience.
 One that failed nothing was removed: waiting longer to seek a peer whose host had answered a dial.
 
-LAB_DETECTOR
+**Size.** Failure detection had 18 timeouts, and has 8, beside 5 for patience. Counting the relays, `link/` and `failure/` together have more lines than before, not fewer.

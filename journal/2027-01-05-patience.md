@@ -17,4 +17,14 @@ Since a send finds a silent member by itself, an idle member asks one other ever
 
 A member leaves a minority on answers that are no older than its patience, nor than 500 ms. The simulator's check of that stays at 500 ms, where it used to say `evict_after`.
 
-LAB_PATIENCE
+**Measured** at 7f1ea06 or just before, one run each, on 32 cores that other work kept at a load of 30 to 130. So these show that patience grows, and not how quick a quiet machine is.
+
+| scenario | healthy evicted | result |
+| --- | --- | --- |
+| `small-hiccups`, twice | 0 | longest stall 227 and 258 ms |
+| `hiccups` | 0 | no view |
+| `hot-silent`, twice | 0 | longest stall 783 and 1,634 ms, with a median send of 13 ms: congestion had earned patience |
+| `max-3`, `max-40`, 30 s of `fleet-peak` | 0 | the fleet had 9 cores, and p99 was 713 ms |
+| `fleet-idle` | 0 | 1.26 cores |
+
+In the simulator a member that vanishes or freezes stalls a busy group of 3 or 12 for at most 270 ms, and a lone sender for at most 300.

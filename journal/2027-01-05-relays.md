@@ -25,4 +25,4 @@ refused 11,268 sends and stalled for 818 ms at 4e93936, and two servers never re
 
 **Not done.** A connection has one relay at most. The cache's forwarding connections are not relayed. Without TLS, a TCP proxy that connects at once but delays the bytes can make a path come and go about once a second.
 
-LAB_RELAYS
+**Measured** at 7f1ea06, on a machine at three times its capacity: `dead-paths` takes 4 views, for its two kills. It refuses nothing, everyone returns, and the longest stall is 31 ms.
