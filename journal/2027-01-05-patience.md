@@ -23,7 +23,8 @@ A member leaves a minority on answers that are no older than its patience, nor t
 | --- | --- | --- |
 | `small-hiccups`, twice | 0 | longest stall 227 and 258 ms |
 | `hiccups` | 0 | no view |
-| `hot-silent`, twice | 0 | longest stall 783 and 1,634 ms, with a median send of 13 ms: congestion had earned patience |
+| `slow-member` | 0 | longest stall 1,211 ms, over its limit of 1,000 |
+| `hot-silent`, three times | 0 | longest stall 783, 1,634 and 1,003 ms, with a median send of 13 to 17 ms, which earns patience |
 | `max-3`, `max-40`, 30 s of `fleet-peak` | 0 | the fleet had 9 cores, and p99 was 713 ms |
 | `fleet-idle` | 0 | 1.26 cores |
 
