@@ -98,7 +98,7 @@ _SIDECARS = Plan("operated", False, _FEW_EDITED, 10, spares=("s06",), without=_R
 _CACHES = Plan("cache-operated", True, _FEW_EDITED, 20, spares=("s06",), without=_CACHE_RECOVERIES)
 # The short form has to fit on two cores, so its operated fleets wait for the others to finish.
 _SHORT = (
-    *(replace(plan, name="heavy", padding=70_000) if plan.padding else plan for plan in _UNOPERATED),
+    *(replace(plan, name="heavy") if plan.padding else plan for plan in _UNOPERATED),
     replace(_SIDECARS, batch=2, name="edits", bouts=_EDITS),
     replace(_CACHES, batch=2, name="cache-edits", bouts=(*_EDITS, "add_cache_group")),
     replace(_SIDECARS, batch=2, without=(*_EDITS, *_RECOVERIES)),

@@ -22,7 +22,7 @@ and records the outcome that this implies.
 | `slow_link` ended as the link healed | It watches for one more second | Returning to the direct path must cost no view either |
 | `on-a-grid`: the oldest member had logged a grid | `over-rows`: most members had logged a turn to the rows in that view. The same kinds, numbers and share of faults, and also three of each kind of turn | There is no shared shape, and each sender chooses |
 | `change_shape` | `change_route` | The same |
-| Two `grid` fleets, each with two large groups of 1.5 MB a second, in 20 or 10 sends a second from each member | Four `heavy` fleets, with those same four groups at 5 to 6 MB a second, in 8 or 6 sends. The short form's goes from 1.3 to 3 MB. `crowded` keeps its own | At 1.5 MB no sender found the traffic heavy, and 1 fault in 8 met the rows; now over nine in ten do. A logged turn does not name its group |
+| Two `grid` fleets, each with two large groups of 1.5 MB a second, in 20 or 10 sends a second from each member | Four `heavy` fleets, with those same four groups at 5 to 6 MB a second, in 8 or 6 sends. The short forms keep their load | At 1.5 MB no sender found the traffic heavy, and 1 fault in 8 met the rows; now over nine in ten do. A logged turn does not name its group |
 | `frozen_peers` cut for 200 ms before the pause | For 80 ms | The cut must be too short for an accusation. It is still two fifths of the default timeout |
 | `in-order-once` let an unanswered send be skipped | Not if it was committed | Stricter |
 
@@ -32,3 +32,9 @@ A first count of faults over rows was too generous: every view begins over the h
 
 A member that is cut off from all the rest of its group is relayed by a server of the fleet that is not in the group (7f1ea06, seed 1264648915, fleet `small`). No client is told anything false.
 But the audit expects a member that cannot reach a majority even through other members to report a minority, so `minority-detected` and `recovery` broke. The audit, its input and the bouts were left as they were.
+
+`slow-links` broke four times, all under heavy traffic on a machine at a load of over 100 (d4ab98c, seed 1416764763; d4961cd, seeds 1673143755 and 1175766494). Each time the links were relayed within 0.75 s,
+but sends were already slower than the limit before the fault. The judge used to be satisfied by an eviction, and now always measures time, so the heavy fleets need their cores. It was left as it is.
+One of the four was in the short form on two cores, whose heavy fleet a first draft had raised from 1.3 to 3 MB a second. The short form demands no share of faults over rows, so it has its old load again.
+
+The last of those runs also met [an old race](2027-01-04-checking-the-operator.md) again: a member that is being taken off the roster is answered `NOGROUP` just before it reads a view that still lists it.
