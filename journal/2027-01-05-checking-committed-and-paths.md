@@ -38,3 +38,5 @@ but sends were already slower than the limit before the fault. The judge used to
 One of the four was in the short form on two cores, whose heavy fleet a first draft had raised from 1.3 to 3 MB a second. The short form demands no share of faults over rows, so it has its old load again.
 
 The last of those runs also met [an old race](2027-01-04-checking-the-operator.md) again: a member that is being taken off the roster is answered `NOGROUP` just before it reads a view that still lists it.
+
+An aimed run of `slow_link` in two heavy fleets (e73dc4a, seed 3828797045) broke 3 bouts of 24. They fell in the same 14 s in both fleets, while servers waited longest for CPU, so starvation is likely, but not proven.
