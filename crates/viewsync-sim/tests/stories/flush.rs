@@ -326,3 +326,23 @@ fn chunks_that_are_offered_with_the_votes_spare_a_flush_any_fetch() {
     };
     assert!(flush_takes(true) < flush_takes(false) + MS, "a fetch would add a round trip");
 }
+
+#[test]
+fn members_too_far_away_to_finish_a_ballot_leave_it_to_the_others() {
+    let (mut stage, everyone @ [a, b, c, d, sender, .., dead]) = Stage::of::<11>();
+    // Paths that grow slow by degrees earn patience, so nobody finds these four silent.
+    for delay in (20..=300).step_by(20) {
+        stage.set_paths(&[a, b, c, d], &everyone, Path::Slow(delay * MS));
+        everyone.into_iter().for_each(|server| _ = stage.send(server));
+        stage.wait(300 * MS);
+    }
+    // The first of them is near for just long enough to take the lead.
+    stage.set_paths(&[a], &everyone, Path::Open);
+    stage.wait(400 * MS);
+    stage.crash(dead);
+    stage.until_it(a, "began a ballot");
+    stage.set_paths(&[a], &everyone, Path::Slow(300 * MS));
+    assert_eq!(stage.views().len(), 1);
+    stage.until(|stage| stage.views().len() > 1);
+    stage.send_until_stable(sender);
+}

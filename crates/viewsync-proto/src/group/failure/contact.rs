@@ -18,6 +18,8 @@ pub(super) struct Contact {
     pub data_at: Time,
     /// Its latest opinion, and when that came.
     pub opinion: Option<(Time, Opinion)>,
+    /// How long its latest answer took, in time or not.
+    pub round_trip: Duration,
     /// Its latest question that has not been answered.
     pub question: Option<u64>,
     asked_at: Option<Time>,
@@ -54,7 +56,11 @@ impl Contact {
         asked: Time,
         patience: Duration,
     ) -> Option<Duration> {
-        if asked > now || now - asked >= patience {
+        if asked > now {
+            return None;
+        }
+        self.round_trip = now - asked;
+        if self.round_trip >= patience {
             return None;
         }
         self.answered = self.answered.max(Some(asked));
