@@ -1,0 +1,27 @@
+# Seeds of the new design
+
+At d558604, 11 of the first 100,000 seeds failed. Any change to the protocol reshuffles the seeds, so that they pass later proves nothing. Each was traced at that commit.
+
+| seeds | check | cause | cure |
+| --- | --- | --- | --- |
+| 12967, 23821, 33695, 37026, 39071, 59526 | wait-has-a-reason | A view of two, on a path that is 300 ms slow. Its members had earned the patience to count each other's answers, but to leave a minority took an answer within the plain 200 ms. So they stayed in it, and nobody was overdue. | 7f1ea06 had cured it: the answer may take as long as patience allows, up to 500 ms, and a minority names whoever is later still. The story `two_members_on_a_slow_path_…` fails at d558604. |
+| 75814, 76262, 78969 | prompt | After the surge a relay still ticked every 10 ms, as it forgot a long round trip too slowly. | 9b0d6e9, with a test of its own. |
+| 91190 | prompt | One member was still being sent the surge over a narrow connection, and never got the probe in time. | 9b0d6e9: the check begins once connections have drained. |
+| 57860 | recovery | The simulator's driver lost a note. A joiner asked for it to be written and dropped the group in the same instant. The node then said that it expected to join, but its server, going by the disk, would not. | The library takes pending notes before it drops a group, and now the simulator does too. No check changed. The story is `a_joiner_that_drops_the_group_as_it_is_admitted_…`. |
+
+## A coordinator that is too far away
+
+Fresh seeds then found nothing, so we read the slowest recoveries. Seed 209680 (d4961cd) took 3.9 s. Its first member was 586 ms of round trip from the rest, and had earned the patience to stay.
+A phase lasts 500 ms, so each of its ballots timed out, and the others waited 600 ms and their turn after each. Only its growing back-off let them in.
+With four such members of eleven, the story `members_too_far_away_to_finish_a_ballot_…` had no view after five seconds, which breaks promise 5.
+
+| option | outcome |
+| --- | --- |
+| Wait only for a coordinator's first ballot | Not tried. Once everyone has failed once, nobody waits for anybody, and a large view duels. |
+| Rest for longer after a ballot has timed out | Not tried. Several far members would still take turns at failing. |
+| **Start no ballot while a majority's latest answers took longer than a phase** | The story's view comes after 2.1 s. It needs no timer and no message, and delays no ballot that could have finished. |
+
+## Slow, and left alone
+
+- A server that leaves while it is a learner without a donor, or while nobody can let it go, takes its full 3 s. If it joins again at once, forming anew waits for that.
+- A founder waits out its 1 s round for a participant that left the group between the two rounds. Seed 128266 (0165cd0) had both, and took 4.08 s, the longest that we saw.
