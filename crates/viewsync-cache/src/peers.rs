@@ -5,6 +5,7 @@
 //!
 //! After a cut, TCP can take far longer to recover than a new connection takes to make. So a link
 //! bears no more silence than a group would, and whoever was asking finds out what became of it.
+//! While no new one can be made, a third server passes the questions on.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
@@ -41,12 +42,15 @@ pub struct Peers {
     pub dialback: Arc<Dialback>,
     /// The servers that turned this one away the last time that it called, which is logged only once.
     refusers: Arc<Mutex<HashSet<Name>>>,
+    /// The servers to which the last attempt to connect failed.
+    unreachable: Arc<Mutex<HashSet<Name>>>,
     links: Mutex<HashMap<Name, mpsc::Sender<Call>>>,
 }
 
 impl Peers {
     pub fn new(server: Server, dialback: Arc<Dialback>) -> Peers {
-        Peers { server, dialback, refusers: Arc::default(), links: Mutex::default() }
+        let (refusers, unreachable, links) = Default::default();
+        Peers { server, dialback, refusers, unreachable, links }
     }
 
     pub async fn ask(&self, peer: &Name, group: Option<&Name>, question: Question) -> Answer {
@@ -54,6 +58,31 @@ impl Peers {
         match self.link(peer).send(Call(group.cloned(), question, asker)).await {
             Ok(()) => answer.await.unwrap_or(Answer::Lost),
             Err(_) => Answer::Retry,
+        }
+    }
+
+    pub fn is_unreachable(&self, peer: &Name) -> bool {
+        self.unreachable.lock().unwrap().contains(peer)
+    }
+
+    /// Also tries the direct path, so that later questions return to it once it is mended.
+    pub async fn ask_by_way_of(
+        &self,
+        third: &Name,
+        peer: &Name,
+        group: &Name,
+        question: &Question,
+    ) -> Answer {
+        self.link(peer);
+        self.ask(third, Some(group), Question::PassOn(peer.clone(), encode(question).into())).await
+    }
+
+    /// Asks on another server's behalf. A question goes by way of one server at most.
+    pub async fn pass_on(&self, peer: &Name, group: &Name, question: &[u8]) -> Answer {
+        match postcard::from_bytes(question) {
+            Ok(Question::PassOn(..)) | Err(_) => Answer::Retry,
+            Ok(_) if self.dialback.address_of(peer).is_none() => Answer::Retry,
+            Ok(question) => self.ask(peer, Some(group), question).await,
         }
     }
 
@@ -66,10 +95,18 @@ impl Peers {
         links.insert(peer.clone(), link.clone());
         let (dialback, peer, refusers) =
             (self.dialback.clone(), peer.clone(), self.refusers.clone());
+        let unreachable = self.unreachable.clone();
         let silence = peer_socket::silence(&self.server.fleet());
         tokio::spawn(async move {
             let served = async {
-                let socket = dialback.connect(&peer).await?;
+                let socket = dialback.connect(&peer).await;
+                // A peer that turns this server away has been reached, and needs an operator.
+                if socket.as_ref().is_err_and(|error| !error.is::<Refused>()) {
+                    unreachable.lock().unwrap().insert(peer.clone());
+                } else {
+                    unreachable.lock().unwrap().remove(&peer);
+                }
+                let socket = socket?;
                 refusers.lock().unwrap().remove(&peer);
                 converse(socket, silence, &mut calls).await
             };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use viewsync::{MAX_MESSAGE_BYTES, View, ViewId};
+use viewsync::{MAX_MESSAGE_BYTES, Name, View, ViewId};
 
 use crate::ledger::{BatchId, Fate};
 use crate::lookup::Lead;
@@ -53,6 +53,8 @@ pub enum Question {
     Route,
     /// Say where the group is. If the question names none, it is the one that holds this key.
     Locate(Bytes),
+    /// Ask that server this encoded question, since the path to it from here is dead.
+    PassOn(Name, Bytes),
 }
 
 #[derive(Serialize, Deserialize)]
