@@ -4,7 +4,7 @@
 
 use std::io::{self, ErrorKind};
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional_with_sizes};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 use viewsync_proto::{Name, Pass, Relay};
@@ -46,11 +46,21 @@ impl Network {
             let mut callee = timeout_at(deadline, self.connect(&server)).await??;
             socket::keep_alive(&caller)?;
             socket::keep_alive(&callee)?;
-            copy_bidirectional_with_sizes(&mut caller, &mut callee, BUFFER_BYTES, BUFFER_BYTES)
-                .await?;
-            Ok(())
+            copy_until_either_closes(&mut caller, &mut callee).await
         })
         .await
+    }
+}
+
+/// A pass proves no identity. So when the callee hangs up, the caller must not be able to keep the
+/// splice by leaving its own half open.
+async fn copy_until_either_closes(one: &mut TcpStream, other: &mut TcpStream) -> io::Result<()> {
+    let ((from_one, mut to_one), (from_other, mut to_other)) = (one.split(), other.split());
+    let [mut from_one, mut from_other] =
+        [from_one, from_other].map(|half| BufReader::with_capacity(BUFFER_BYTES, half));
+    tokio::select! {
+        copied = copy_buf(&mut from_one, &mut to_other) => copied.map(drop),
+        copied = copy_buf(&mut from_other, &mut to_one) => copied.map(drop),
     }
 }
 
@@ -59,4 +69,31 @@ pub(super) async fn starts_with_pass(stream: &TcpStream) -> io::Result<bool> {
     let bytes = stream.peek(&mut start).await?;
     // One byte could be the start of a hello's length.
     Ok(bytes > 1 && Pass::PREFIX.starts_with(&start[..bytes]))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_splice_ends_with_the_last_words_of_one_end_though_the_other_stays_open() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let connect = async || {
+            let far = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            (far, listener.accept().await.unwrap().0)
+        };
+        let ((mut caller, mut one), (mut callee, mut other)) = (connect().await, connect().await);
+        callee.write_all(b"goodbye").await.unwrap();
+        drop(callee);
+        let splice = copy_until_either_closes(&mut one, &mut other);
+        tokio::time::timeout(Duration::from_secs(30), splice).await.unwrap().unwrap();
+        drop(one);
+        let mut heard = Vec::new();
+        caller.read_to_end(&mut heard).await.unwrap();
+        assert_eq!(heard, b"goodbye");
+    }
 }
