@@ -250,7 +250,9 @@ impl Network {
             self.answer_and_forget(socket, Closed::Refused);
             return None;
         }
-        if !path.passes() {
+        // A firewall's own refusals reach the caller, even if it rejects both directions.
+        let is_refusal = matches!(packet, Packet::For(Arrival::Closed(Closed::Refused)));
+        if !(path.passes() || is_refusal && path == Path::Rejecting) {
             end.cut_since.get_or_insert(now);
             return None;
         }

@@ -203,6 +203,7 @@ impl Links {
         let replaced = peer.current.replace(id);
         peer.meet(now, hello.process);
         (peer.round_trip, peer.fastest, peer.congestion, peer.told) = Default::default();
+        peer.was_relayed = via.is_some();
         (peer.via, peer.search, peer.opened_at) = (via, Default::default(), now);
         (peer.problem, peer.late_hellos) = (None, 0);
         dials.into_iter().chain([replaced]).flatten().for_each(|id| self.close(now, id));
@@ -280,8 +281,9 @@ impl Links {
         }
         self.deadline = self.deadline.min(peer.redial_at);
 
-        // A refusal says nothing of a process that has said hello since we dialled.
-        if how == Closed::Refused && process == peer.process {
+        // A refusal says nothing of a process that has said hello since we dialled, nor of one that
+        // has lost its relay.
+        if how == Closed::Refused && process == peer.process && !peer.was_relayed {
             peer.problem = Some("nothing listens at its address".to_owned());
             if let Some(process) = process.filter(|&process| !peer.has_ended(process)) {
                 debug!(%server, "a refused dial shows that a peer has crashed");

@@ -89,6 +89,22 @@ fn the_loss_of_a_relay_costs_only_the_relay() {
 }
 
 #[test]
+fn a_firewall_that_was_gone_around_is_not_taken_for_a_crash_when_the_relay_dies() {
+    for back in [Path::Open, Path::Rejecting] {
+        let (mut stage, everyone @ [coordinator, b, ..]) = Stage::of::<5>();
+        stage.set_load(Some(STEADY));
+        stage.set_path(coordinator, b, Path::Rejecting);
+        stage.set_path(b, coordinator, back);
+        stage.wait(3 * SECOND);
+        let relay = stage.relay_between(coordinator, b).unwrap();
+        stage.crash(relay);
+        stage.wait(2 * SECOND);
+        let rest: Vec<_> = everyone.into_iter().filter(|&server| server != relay).collect();
+        assert_eq!(stage.views()[1..], [rest]);
+    }
+}
+
+#[test]
 fn a_refusal_by_a_relay_does_not_show_that_the_far_end_has_crashed() {
     let (mut stage, [a, b, relay]) = Stage::of();
     stage.set_paths(&[a], &[b], Path::Cut);
