@@ -30,3 +30,4 @@ One file for each key decision: the problem, the options with their numbers and 
 - **Sharper tests:** [the simulator](2027-01-04-sharper-simulator.md), [early "stable" in the lab](2027-01-04-early-stable-in-the-lab.md),
   [minorities in the lab](2027-01-04-minorities-and-blocking-in-the-lab.md), [the certificate test](2027-01-04-certificate-test.md), [the new spreading](2027-01-05-testing-the-spreading.md)
 - **Before the work on slow members:** [timeouts and timers](2027-01-05-timing.md), [mutants of the flush](2027-01-05-mutants-of-the-flush.md)
+- **After it:** [three faults around relays](2027-01-05-attacking-relays.md)
