@@ -90,9 +90,15 @@ async fn a_full_queue_keeps_the_order_of_calls_and_a_cancelled_send_sends_nothin
     let [a, b] = cluster.form().await;
     b.set_paused(true);
     let mut sent = 0;
-    while !still_pending(a.group.send(&numbered(sent, 10_000))).await {
-        sent += 1;
-    }
+    let mut fill = async || {
+        while !still_pending(a.group.send(&numbered(sent, 10_000))).await {
+            sent += 1;
+        }
+    };
+    fill().await;
+    // A busy sender is soon granted the shared half of the window, and then there is no more.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    fill().await;
     assert_eq!(a.group.try_send(b"no room").unwrap_err(), SendError::Full);
     assert!(still_pending(a.group.room()).await);
     assert!(cluster.status("a").memory_bytes <= 1 << 20);
