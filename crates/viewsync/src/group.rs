@@ -16,7 +16,9 @@ use crate::state::{Hold, Signals};
 /// This server's place in one group. Clones share it, and can be used from any task or thread.
 ///
 /// Sends are taken once the application has seen an [`Event::View`](crate::Event::View), and until
-/// it is excluded. They wait out a view change, and are refused in a minority.
+/// it is excluded. They wait out a view change, and are refused in a minority. A member is never
+/// told [`Refusal::NotMember`] of a send and then reads another view of the same stay: if the stay ends
+/// while such a view is unacknowledged, sends wait for that as they do for room.
 #[derive(Debug, Clone)]
 pub struct Group(pub(crate) Arc<Inner>);
 
@@ -90,7 +92,8 @@ impl Group {
         coop::consume_budget().await;
         loop {
             let room = self.0.signals.room.notified();
-            if !self.0.server.lock().is_some_and(|mut state| state.would_be_full(self.0.id)) {
+            let is_full = self.0.server.lock().is_some_and(|mut it| it.would_be_full(self.0.id));
+            if !is_full && !self.0.signals.unread_view.is_delaying_sends() {
                 return;
             }
             room.await;
@@ -120,10 +123,11 @@ impl Group {
     /// then do they count as delivered. A mark from another [`Events`](crate::Events) is ignored.
     #[inline]
     pub fn acknowledge(&self, mark: Mark) {
-        if mark.group == self.0.id
-            && mark.events > self.0.acknowledged.load(Relaxed)
-            && let Some(mut state) = self.0.server.lock()
-        {
+        if mark.group != self.0.id || mark.events <= self.0.acknowledged.load(Relaxed) {
+            return;
+        }
+        self.0.signals.pass(mark.events);
+        if let Some(mut state) = self.0.server.lock() {
             let before = self.0.acknowledged.fetch_max(mark.events, Relaxed);
             state.node.acknowledge(self.0.id, mark.events.max(before));
         }
@@ -154,8 +158,14 @@ impl Group {
     #[inline]
     fn send_now(&self, payload: &[u8], tie: Option<ViewId>) -> Result<Receipt, SendError> {
         pace::count_message();
-        let mut state = self.0.server.lock().ok_or(Refusal::NotMember)?;
-        state.send(self.0.id, payload, tie).map(Receipt)
+        let not_member = SendError::Refused(Refusal::NotMember);
+        let state = self.0.server.lock().ok_or(not_member);
+        match state.and_then(|mut state| state.send(self.0.id, payload, tie)) {
+            Err(error) if error == not_member && self.0.signals.unread_view.delay_send() => {
+                Err(SendError::Full)
+            }
+            sent => sent.map(Receipt),
+        }
     }
 
     #[inline]

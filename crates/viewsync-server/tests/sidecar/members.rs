@@ -234,3 +234,36 @@ fn a_client_is_told_that_its_server_is_off_the_roster_and_joins_again_when_it_is
     c.view_of(3);
     assert_eq!(c.state(), ["before", "meanwhile"]);
 }
+
+#[test]
+fn a_retired_member_is_refused_nothing_until_it_has_acknowledged_its_last_view() {
+    let cluster = Cluster::start(3, NO_EVICTION);
+    let [_a, _b, c] = three(&cluster);
+    assert_eq!(cluster.connect(0).call("SEND g before"), STABLE);
+    let mut member = c.stop();
+    let edit = |from: &str, to: &str| {
+        let file = std::fs::read_to_string(cluster.path("fleet.toml")).unwrap();
+        std::fs::write(cluster.path("fleet.toml"), file.replace(from, to)).unwrap();
+        (0..3).for_each(|index| cluster.signal(index, Signal::HUP));
+    };
+    edit("20000", "30000");
+    member.read_until("g", "view");
+    edit(", \"s2\"]", "]");
+    let mut other = cluster.connect(2);
+    eventually("s2 to be off the roster", || {
+        matches!(other.call("ACK g 0"), Value::Error(it) if it.starts_with("NOGROUP")).then_some(())
+    });
+
+    let socket = cluster.tcp(2);
+    let mut sender = Client::new(socket.try_clone().unwrap());
+    sender.start("SEND g late");
+    // Or a client that waits for its sends when it reads `excluded` would wait for ever.
+    assert_eq!(words(member.call("READ g TIMEOUT 200")).len(), 1, "only the position");
+    assert_error(member.call("SUBMIT g late"), "FULL");
+    socket.set_nonblocking(true).unwrap();
+    assert!(socket.peek(&mut [0]).is_err(), "the send has been answered");
+    socket.set_nonblocking(false).unwrap();
+
+    assert_eq!(member.events("NEXT g COUNT 1"), [["excluded"]]);
+    assert_error(sender.reply(), "NOGROUP");
+}

@@ -14,6 +14,7 @@ use super::{Chore, State};
 use crate::answer::Answer;
 use crate::app_state::AppState;
 use crate::error::Error;
+use crate::unread_view::UnreadView;
 
 /// How long a leave may take before the group is simply dropped, as in a crash.
 const LEAVE_LIMIT: Duration = Duration::from_secs(5);
@@ -23,6 +24,16 @@ const LEAVE_LIMIT: Duration = Duration::from_secs(5);
 pub(crate) struct Signals {
     pub room: Notify,
     pub left: Answer<()>,
+    pub unread_view: UnreadView,
+}
+
+impl Signals {
+    /// The application is done with so many events, or will never read them.
+    pub fn pass(&self, events: u64) {
+        if self.unread_view.pass(events) {
+            self.room.notify_waiters();
+        }
+    }
 }
 
 pub(super) struct GroupSlot {
@@ -55,7 +66,8 @@ impl State {
         }
         let name = config.name.clone();
         let id = self.node.join(now, config)?;
-        let signals = Arc::new(Signals { room: Notify::new(), left: Answer::new() });
+        let (room, unread_view) = Default::default();
+        let signals = Arc::new(Signals { room, left: Answer::new(), unread_view });
         let slot = GroupSlot {
             name,
             signals: signals.clone(),
@@ -157,9 +169,14 @@ impl State {
         Ok(slot.barriers.entry(barrier).or_insert_with(Answer::new).clone())
     }
 
-    /// The group's next event. The last is [`Event::Left`], after which the caller must
-    /// [`forget`](State::forget) the group.
-    pub fn poll_event(&mut self, id: GroupId, reader: Option<&Waker>) -> Poll<Event> {
+    /// The group's next event, whose number is `position`. The last is [`Event::Left`], after which the
+    /// caller must [`forget`](State::forget) the group.
+    pub fn poll_event(
+        &mut self,
+        id: GroupId,
+        position: u64,
+        reader: Option<&Waker>,
+    ) -> Poll<Event> {
         let Some(slot) = self.groups.get_mut(&id) else { return Poll::Ready(Event::Left) };
         let event = slot.held_view.take().or_else(|| self.node.poll_event(id));
         let is_view = matches!(event, Some(Event::View { .. }));
@@ -168,6 +185,9 @@ impl State {
             self.dispatch();
         }
         let slot = self.groups.get_mut(&id).expect("dispatching removes no group");
+        if is_view && slot.in_view {
+            slot.signals.unread_view.begin(position);
+        }
         match event {
             Some(view) if is_view && slot.note_writes > 0 => slot.held_view = Some(view),
             Some(event) => {
@@ -252,7 +272,10 @@ impl GroupSlot {
         if !last {
             self.receipts[index].1.suggest(outcome);
         } else if let Some((_, answer)) = self.receipts.remove(index) {
-            answer.settle(outcome);
+            match outcome {
+                Outcome::Refused(Refusal::NotMember) => self.signals.unread_view.refuse(answer),
+                _ => answer.settle(outcome),
+            }
         }
     }
 
@@ -274,6 +297,9 @@ impl Drop for GroupSlot {
     fn drop(&mut self) {
         self.receipts.iter().for_each(|(_, answer)| answer.settle(Outcome::InDoubt));
         self.barriers.values().for_each(|answer| answer.settle(Err(Refusal::NotMember)));
+        if self.held_view.is_some() {
+            self.signals.pass(u64::MAX);
+        }
         self.signals.left.settle(());
         self.make_room();
         self.wake();
