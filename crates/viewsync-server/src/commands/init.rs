@@ -134,20 +134,33 @@ async fn prepare(client: &Client, args: &Args) -> anyhow::Result<(Outcome, Surve
 
 /// It is no mistake to run `init` when there is nothing left to start.
 fn check_that_the_fleet_is_new(groups: &[Name], survey: &Survey) -> anyhow::Result<()> {
-    // Any stray file in a data directory passes for an illegible note, so those count only for our groups.
-    let notes = survey.answers.values().flat_map(|status| &status.notes);
-    let noted = notes.filter(|(_, note)| note.legible().is_some()).map(|(group, _)| group);
+    let noted = survey.answers.values().flat_map(|status| status.notes.keys());
     let mut known = groups.iter().chain(survey.groups()).chain(noted);
     let idle: Vec<_> = groups.iter().filter(|it| survey.primaries(it).is_empty()).collect();
     match known.find(|group| !survey.remembering(group).is_empty()) {
         Some(known) if !idle.is_empty() => bail!(
             "this fleet has run before: {known} is remembered by {}. So nothing was started. Not \
              running: {}. Name those that are new, as in `viewsync init GROUP`. For any that has \
-             run, see `viewsync status`",
+             run, see `viewsync status`.{}",
             few(survey.remembering(known), 8),
             few(idle, 8),
+            name_illegible_notes(known, survey),
         ),
         _ => Ok(()),
+    }
+}
+
+/// No other command shows these, so an operator would not know what it is that remembers the group.
+fn name_illegible_notes(group: &Name, survey: &Survey) -> String {
+    let holders = survey
+        .answers
+        .values()
+        .filter(|it| it.notes.get(group).is_some_and(|note| note.legible().is_none()));
+    match few(holders.map(|it| &it.server), 8) {
+        holders if holders.is_empty() => holders,
+        holders => format!(
+            " The data directory at {holders} has an illegible {group}.note, or a {group}.epoch."
+        ),
     }
 }
 
@@ -166,7 +179,8 @@ fn examine(group: &Name, fleet: &Fleet, survey: &Survey, order: &Order) -> Findi
             return Finding::NotYet(format!("{} {hint}", explain_obstacle(&obstacle)));
         }
         Err(obstacle) => {
-            let why = format!("{} See `viewsync status {group}`.", explain_obstacle(&obstacle));
+            let (rule, files) = (explain_obstacle(&obstacle), name_illegible_notes(group, survey));
+            let why = format!("{rule}{files} See `viewsync status {group}`.");
             let is_forming = obstacle.cause == Cause::Running || fleet.auto_init();
             return if is_forming { Finding::NotYet(why) } else { Finding::Refused(why) };
         }

@@ -164,8 +164,8 @@ fn a_file_that_another_build_left_in_a_data_directory_forbids_init() {
     std::fs::create_dir(cluster.path("data-b")).unwrap();
     std::fs::write(cluster.path("data-b/g.epoch"), "1").unwrap();
     cluster.start_all("ab");
-    cluster.run("init").expect(1, &["remembered by b"]);
-    cluster.run("init g").expect(1, &["remembered by b"]);
+    cluster.run("init").expect(1, &["remembered by b", "g.epoch"]);
+    cluster.run("init g").expect(1, &["remembered by b", "g.epoch"]);
     cluster.run_typing(cluster.advised("g", "force g"), "g\n").expect(0, &["may have been lost"]);
 }
 

@@ -10,6 +10,8 @@ use tracing::{info, warn};
 use viewsync_proto::{Name, Note, SavedNote};
 
 const EXTENSION: &str = "note";
+/// What earlier builds kept in place of a note. It shows only that the group has run.
+const OLD_EXTENSION: &str = "epoch";
 /// Several times what the longest roster takes.
 const MAX_FILE_BYTES: u64 = 128 << 10;
 
@@ -39,12 +41,12 @@ impl Notes {
         groups.map(|group| (group.clone(), self.recall(&group))).collect()
     }
 
-    /// Every file named `GROUP.SOMETHING`. Other builds have kept other files, and each of them shows
-    /// that the group has run.
+    /// The files that some build has written, by group. Any others are the operator's own.
     fn files(&self) -> Vec<(Name, PathBuf)> {
         let entries = std::fs::read_dir(&self.dir).into_iter().flatten().flatten();
-        let counts =
-            |path: &PathBuf| path.extension().is_some_and(|it| it == EXTENSION || path.is_file());
+        let counts = |path: &PathBuf| {
+            path.extension().is_some_and(|it| it == EXTENSION || it == OLD_EXTENSION)
+        };
         let paths = entries.map(|it| it.path()).filter(counts);
         paths.filter_map(|path| Some((path.file_stem()?.to_str()?.parse().ok()?, path))).collect()
     }
@@ -181,7 +183,7 @@ mod tests {
     }
 
     #[test]
-    fn any_file_of_a_group_shows_that_it_has_run_until_the_group_is_removed() {
+    fn an_earlier_builds_file_shows_that_it_has_run_until_the_group_is_removed() {
         let temp = tempfile::tempdir().unwrap();
         std::fs::write(temp.path().join("g.epoch"), "1").unwrap();
         let (notes, group) = (Notes::new(temp.path().into()), "g".parse::<Name>().unwrap());
@@ -189,6 +191,18 @@ mod tests {
 
         notes.delete(&group).unwrap();
         assert!(notes.all().is_empty());
+    }
+
+    #[test]
+    fn an_operators_own_file_is_neither_taken_for_a_note_nor_deleted() {
+        let temp = tempfile::tempdir().unwrap();
+        let own = temp.path().join("seats.csv");
+        std::fs::write(&own, "1A").unwrap();
+        let notes = Notes::new(temp.path().into());
+        assert!(notes.all().is_empty());
+
+        notes.delete(&"seats".parse().unwrap()).unwrap();
+        assert!(own.exists());
     }
 
     #[test]
