@@ -19,7 +19,7 @@ use super::text::{few, say, say_problems};
 pub struct Args {
     /// The groups that are new. Without any: every group, in a fleet that has never run one
     groups: Vec<Name>,
-    /// Servers to start without. Each must be stopped, or not have joined, until this command ends
+    /// Servers to start without. Each must be stopped, and stay so until this command ends
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     absent: Vec<Name>,
     /// How long to wait for servers that are still starting
@@ -174,8 +174,7 @@ fn examine(group: &Name, fleet: &Fleet, survey: &Survey, order: &Order) -> Findi
     let plan = match survey.judge(group, fleet, Some(order)) {
         Ok(plan) => plan,
         Err(obstacle) if obstacle.cause == Cause::Absent => {
-            let hint =
-                "Servers that are stopped can be named with --absent, if a majority is left.";
+            let hint = "Servers that are stopped, and stay so, can be named with --absent, if a majority is left.";
             return Finding::NotYet(format!("{} {hint}", explain_obstacle(&obstacle)));
         }
         Err(obstacle) => {
