@@ -85,15 +85,17 @@ impl State {
         Ok((id, signals))
     }
 
-    /// The groups that have been joined and are not being left.
+    /// Those that are being left too: what such a group last wanted is what the node answers with later.
     pub fn joined(&self) -> Vec<(GroupId, Name)> {
-        let staying = self.groups.iter().filter(|(_, slot)| !slot.leaving);
-        staying.map(|(&id, slot)| (id, slot.name.clone())).collect()
+        self.groups.iter().map(|(&id, slot)| (id, slot.name.clone())).collect()
     }
 
     /// The group of this name, if it has been joined and is not being left.
     pub fn find(&self, group: &str) -> Option<GroupId> {
-        self.joined().into_iter().find(|(_, name)| &**name == group).map(|(id, _)| id)
+        self.groups
+            .iter()
+            .find(|(_, slot)| &*slot.name == group && !slot.leaving)
+            .map(|(&id, _)| id)
     }
 
     /// Drops a group at once, as in a crash, and all memory of it.

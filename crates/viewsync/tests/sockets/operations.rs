@@ -297,3 +297,19 @@ async fn a_rolling_restart_loses_nothing_and_refuses_nothing_at_servers_that_sta
         }
     }
 }
+
+#[tokio::test]
+async fn a_reload_during_a_leave_is_what_the_server_answers_with_afterwards() {
+    let mut cluster = Cluster::of(&["a"]).with(|fleet| fleet.auto_init(false));
+    let server = cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
+    let (group, mut events) = server.join(GROUP).unwrap();
+    // A leave lasts until the last event has been read.
+    assert!(still_pending(group.leave()).await);
+    cluster.change(|fleet| fleet.evict_after_ms(GROUP, 7000));
+    cluster.reload("a").unwrap();
+    while soon(events.next()).await.is_some() {}
+
+    let standing = serde_json::to_value(server.standing(group.name()).unwrap()).unwrap();
+    let wanted = serde_json::to_value(server.fleet().configuration(GROUP)).unwrap();
+    assert_eq!(standing["wanted"], wanted);
+}
