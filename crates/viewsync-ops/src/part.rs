@@ -56,3 +56,38 @@ impl Part {
         self.is_blank && (self.awaits_init || !groups_at_start.contains(&self.group))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use viewsync::{Event, Fleet};
+
+    use super::*;
+
+    #[test]
+    fn a_server_whose_first_view_waits_for_its_note_is_learning_and_not_ready() {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+            let address = format!("127.0.0.1:{}", crate::free_ports(1).unwrap());
+            let fleet = Fleet::builder("test").server("a", address).group("g", ["a"]);
+            let dir = tempfile::tempdir().unwrap();
+            let server = Server::builder(fleet.build().unwrap(), "a").data_dir(dir.path());
+            let server = server.start().await.unwrap();
+            // The note queues behind this, so the view is held for as long as a view ever is.
+            let (_until_the_end, hang) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || hang.recv());
+            let (_group, mut events) = server.join("g").unwrap();
+
+            let part = || Part::all(&server, &server.status()).remove(0);
+            let mut last_phase = String::new();
+            while !matches!(events.try_next(), Some(Event::View { .. })) {
+                assert!(!part().in_primary);
+                last_phase = part().phase;
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            assert_eq!(last_phase, "learning");
+            assert!(part().in_primary);
+        });
+    }
+}

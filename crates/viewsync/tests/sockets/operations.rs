@@ -2,6 +2,7 @@
 
 use viewsync::{
     Answers, Cause, Delivery, Error, Need, Obstacle, Order, OrderError, Origin, Plan, Settings,
+    Wait, Why,
 };
 
 use crate::harness::*;
@@ -312,4 +313,21 @@ async fn a_reload_during_a_leave_is_what_the_server_answers_with_afterwards() {
     let standing = serde_json::to_value(server.standing(group.name()).unwrap()).unwrap();
     let wanted = serde_json::to_value(server.fleet().configuration(GROUP)).unwrap();
     assert_eq!(standing["wanted"], wanted);
+}
+
+#[tokio::test]
+async fn an_order_that_lapses_names_the_participants_that_its_founder_did_not_hear() {
+    let mut cluster =
+        Cluster::of(&["a", "b"]).with(|fleet| fleet.auto_init(false).group(GROUP, ["a"]));
+    // This gives `b` a say, though nothing but the plan tells `a` to wait for it.
+    std::fs::create_dir(cluster.path("b")).unwrap();
+    std::fs::write(cluster.path("b/g.note"), "").unwrap();
+    cluster.boot("b", cluster.fleet_of("b")).await.unwrap();
+    let _a = cluster.start("a").await;
+    let plan = plan(&cluster, &["a", "b"], force(&[])).unwrap();
+    cluster.crash("b");
+
+    let outcome = give(&cluster, plan).await;
+    let silent = [Wait { server: "b".parse().unwrap(), why: Why::Silent }];
+    assert!(matches!(&outcome, Err(Error::NotFormed(waits)) if *waits == silent), "{outcome:?}");
 }
