@@ -25,7 +25,7 @@ One file for each key decision: the problem, the options with their numbers and 
 - **Smaller recovery:** [the design](2027-01-05-smaller-recovery.md), [orders as plans](2027-01-05-orders-as-plans.md), [what the models found](2027-01-05-modelling-smaller-recovery.md), [checking it from outside](2027-01-05-checking-recovery.md), [what the simulator found](2027-01-05-simulating-smaller-recovery.md)
 - **Faults that reviews found:** [stale majorities](2027-01-04-fresh-majority.md), [stalled members](2027-01-04-stalled-members.md),
   [stuck applications](2027-01-04-stuck-applications.md), [hung applications and bad donors](2027-01-04-hung-applications.md), [namesakes](2027-01-04-namesakes.md),
-  [spilling](2027-01-04-spilling-off-the-lock.md), [the client port](2027-01-04-client-port.md), [halted groups](2027-01-04-application-state.md)
+  [spilling](2027-01-04-spilling-off-the-lock.md), [the client port](2027-01-04-client-port.md), [halted groups](2027-01-04-application-state.md), [a refusal that overtook a view](2027-01-05-the-last-view.md)
 - **Sharper tests:** [the simulator](2027-01-04-sharper-simulator.md), [early "stable" in the lab](2027-01-04-early-stable-in-the-lab.md),
   [minorities in the lab](2027-01-04-minorities-and-blocking-in-the-lab.md), [the certificate test](2027-01-04-certificate-test.md)
 - **Before the work on slow members:** [timeouts and timers](2027-01-05-timing.md), [mutants of the flush](2027-01-05-mutants-of-the-flush.md)
