@@ -13,12 +13,17 @@ The second road needs no sidecar. Both reach new sends, and sends that were stil
 
 - **Hold the refusal in the sidecar.** That leaves the library's held view, and every other user of `read_ahead`.
 - **Hold it in the node.** The simulator would cover it, but a group can be forgotten (a leave that times out, `remove`, a shutdown) while its view is still unread.
-- **Hold it in the library's handles, which outlast all that.** We chose this: `unread_view.rs`. Until a view other than the first of a stay is acknowledged, `NotMember` waits.
+- **Hold it in the library's handles, which outlast all that** (732ef51). Until a view other than the first of a stay was acknowledged, `NotMember` waited.
+  That narrowed "Every send gets an answer". An application that hung on a view and was evicted had no answer until it went on, and one that awaited a send while handling the view never went on.
+- **Hold it for a limited time.** That needs a timer which outlasts the server, and still needs an answer for when the time is up.
+- **Refuse with a new reason.** It would still be a refusal from a member that then reads another view, and clients would have a new word to learn.
+- **Answer *in doubt* at once.** We chose this: `unread_view.rs`. Sends that were under way get the same answer at the same moment, so every client handles it already.
 
-`Excluded` waits as well. Otherwise the view and `excluded` could come in one reply, and a client that waits for its sends on reading `excluded` would never acknowledge the view.
+A view that `Events::next` has returned has been read, so from then on sends are refused as they always were. One from `read_ahead`, as in the sidecar, counts as read once it is acknowledged.
+`Excluded` waits for that, so that every send after it is refused.
 
-The price: an application that hangs on a view and is evicted for it has its queued sends refused only when it goes on, or drops its events.
-Barriers are not held. A barrier is tied to its view, and that view has ended whichever comes next.
+The price: a send that nobody delivered is reported as in doubt, if the stay ends while a view is on its way.
+Barriers are refused at once. A barrier is tied to its view, and that view has ended whichever comes next.
 
 ## What we guessed wrong
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use tokio::task::coop;
-use viewsync_proto::{GroupId, Name, Refusal, SendError, ViewId};
+use viewsync_proto::{GroupId, Name, Outcome, Refusal, SendError, ViewId};
 
 use crate::answer::Answer;
 use crate::app_state::AppState;
@@ -18,7 +18,7 @@ use crate::state::{Hold, Signals};
 /// Sends are taken once the application has seen an [`Event::View`](crate::Event::View), and until
 /// it is excluded. They wait out a view change, and are refused in a minority. A member is never
 /// told [`Refusal::NotMember`] of a send and then reads another view of the same stay: if the stay ends
-/// while such a view is unacknowledged, sends wait for that as they do for room.
+/// while such a view is on its way to the application, sends are answered as in doubt.
 #[derive(Debug, Clone)]
 pub struct Group(pub(crate) Arc<Inner>);
 
@@ -92,8 +92,7 @@ impl Group {
         coop::consume_budget().await;
         loop {
             let room = self.0.signals.room.notified();
-            let is_full = self.0.server.lock().is_some_and(|mut it| it.would_be_full(self.0.id));
-            if !is_full && !self.0.signals.unread_view.is_delaying_sends() {
+            if !self.0.server.lock().is_some_and(|mut state| state.would_be_full(self.0.id)) {
                 return;
             }
             room.await;
@@ -126,7 +125,7 @@ impl Group {
         if mark.group != self.0.id || mark.events <= self.0.acknowledged.load(Relaxed) {
             return;
         }
-        self.0.signals.pass(mark.events);
+        self.0.signals.unread_view.pass(mark.events);
         if let Some(mut state) = self.0.server.lock() {
             let before = self.0.acknowledged.fetch_max(mark.events, Relaxed);
             state.node.acknowledge(self.0.id, mark.events.max(before));
@@ -161,8 +160,10 @@ impl Group {
         let not_member = SendError::Refused(Refusal::NotMember);
         let state = self.0.server.lock().ok_or(not_member);
         match state.and_then(|mut state| state.send(self.0.id, payload, tie)) {
-            Err(error) if error == not_member && self.0.signals.unread_view.delay_send() => {
-                Err(SendError::Full)
+            Err(error) if error == not_member && self.0.signals.unread_view.exists() => {
+                let answer = Answer::new();
+                answer.settle(Outcome::InDoubt);
+                Ok(Receipt(answer))
             }
             sent => sent.map(Receipt),
         }

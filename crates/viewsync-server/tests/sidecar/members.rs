@@ -254,16 +254,14 @@ fn a_retired_member_is_refused_nothing_until_it_has_acknowledged_its_last_view()
         matches!(other.call("ACK g 0"), Value::Error(it) if it.starts_with("NOGROUP")).then_some(())
     });
 
-    let socket = cluster.tcp(2);
-    let mut sender = Client::new(socket.try_clone().unwrap());
-    sender.start("SEND g late");
-    // Or a client that waits for its sends when it reads `excluded` would wait for ever.
+    assert_error(other.call("SEND g late"), "INDOUBT");
+    assert_error(other.call("SEND g late RESOLVE"), "INDOUBT");
     assert_eq!(words(member.call("READ g TIMEOUT 200")).len(), 1, "only the position");
-    assert_error(member.call("SUBMIT g late"), "FULL");
-    socket.set_nonblocking(true).unwrap();
-    assert!(socket.peek(&mut [0]).is_err(), "the send has been answered");
-    socket.set_nonblocking(false).unwrap();
+    assert_eq!(member.call("SUBMIT g late"), Value::Integer(1));
+    for detail in ["pending", "final"] {
+        assert_eq!(member.events("READ g COUNT 1")[1], ["outcome", "1", "in-doubt", detail]);
+    }
 
     assert_eq!(member.events("NEXT g COUNT 1"), [["excluded"]]);
-    assert_error(sender.reply(), "NOGROUP");
+    assert_error(other.call("SEND g late"), "NOGROUP");
 }

@@ -27,15 +27,6 @@ pub(crate) struct Signals {
     pub unread_view: UnreadView,
 }
 
-impl Signals {
-    /// The application is done with so many events, or will never read them.
-    pub fn pass(&self, events: u64) {
-        if self.unread_view.pass(events) {
-            self.room.notify_waiters();
-        }
-    }
-}
-
 pub(super) struct GroupSlot {
     name: Name,
     signals: Arc<Signals>,
@@ -274,10 +265,9 @@ impl GroupSlot {
         if !last {
             self.receipts[index].1.suggest(outcome);
         } else if let Some((_, answer)) = self.receipts.remove(index) {
-            match outcome {
-                Outcome::Refused(Refusal::NotMember) => self.signals.unread_view.refuse(answer),
-                _ => answer.settle(outcome),
-            }
+            let would_overtake = outcome == Outcome::Refused(Refusal::NotMember)
+                && self.signals.unread_view.exists();
+            answer.settle(if would_overtake { Outcome::InDoubt } else { outcome });
         }
     }
 
@@ -300,7 +290,7 @@ impl Drop for GroupSlot {
         self.receipts.iter().for_each(|(_, answer)| answer.settle(Outcome::InDoubt));
         self.barriers.values().for_each(|answer| answer.settle(Err(Refusal::NotMember)));
         if self.held_view.is_some() {
-            self.signals.pass(u64::MAX);
+            self.signals.unread_view.pass(u64::MAX);
         }
         self.signals.left.settle(());
         self.make_room();

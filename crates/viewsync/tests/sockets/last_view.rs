@@ -1,8 +1,9 @@
-//! No send is refused as a non-member's ahead of a view that the application has yet to read.
+//! No send is refused as a non-member's ahead of a view that the application has yet to read, and no
+//! send waits for the application to read one.
 
 use std::time::Duration;
 
-use viewsync::{Event, Events, Group, Outcome, Phase, Refusal, SendError, Server};
+use viewsync::{Event, Events, Group, Outcome, Phase, Receipt, Refusal, SendError, Server};
 
 use crate::harness::*;
 
@@ -30,29 +31,44 @@ async fn end_stay(server: &Server, group: &Group) {
     eventually(|| server.status().groups.iter().all(|it| it.phase == Phase::Left)).await;
 }
 
-#[tokio::test]
-async fn queued_and_new_sends_wait_for_a_view_that_was_handed_on() {
-    let (mut cluster, server, group, mut events) = alone().await;
-    change_view(&mut cluster, &server);
-    let Some((mark, Event::View { .. })) = soon(events.read_ahead()).await else { panic!() };
-    // With the view unacknowledged the window fills, and the last of these stays in the queue.
+/// With a view unacknowledged the window fills, and the last send stays in the queue.
+async fn queue_a_send(group: &Group) -> Receipt {
     let mut queued = None;
     while let Ok(sent) =
         tokio::time::timeout(Duration::from_millis(200), group.send(&[0; 9999])).await
     {
         queued = Some(sent.unwrap());
     }
-    let mut queued = queued.unwrap();
+    queued.unwrap()
+}
+
+#[tokio::test]
+async fn queued_and_new_sends_are_in_doubt_while_a_view_that_was_handed_on_is_unacknowledged() {
+    let (mut cluster, server, group, mut events) = alone().await;
+    change_view(&mut cluster, &server);
+    let Some((mark, Event::View { .. })) = soon(events.read_ahead()).await else { panic!() };
+    let queued = queue_a_send(&group).await;
     end_stay(&server, &group).await;
     server.shutdown().await;
 
-    let mut new = std::pin::pin!(group.send(b""));
-    assert!(still_pending(&mut queued).await && still_pending(&mut new).await);
-    assert!(still_pending(group.room()).await && events.try_read_ahead().is_none());
+    assert_eq!(soon(queued).await, Outcome::InDoubt);
+    assert_eq!(soon(soon(group.send(b"")).await.unwrap()).await, Outcome::InDoubt);
+    assert!(events.try_read_ahead().is_none());
     group.acknowledge(mark);
-    assert_eq!(soon(queued).await, Outcome::Refused(Refusal::NotMember));
-    assert_eq!(soon(new).await.unwrap_err(), NOT_MEMBER);
+    assert_eq!(soon(group.send(b"")).await.unwrap_err(), NOT_MEMBER);
     assert!(matches!(events.try_next(), Some(Event::Excluded)));
+}
+
+#[tokio::test]
+async fn an_application_that_hangs_on_a_view_that_it_has_read_has_its_sends_refused() {
+    let (mut cluster, server, group, mut events) = alone().await;
+    change_view(&mut cluster, &server);
+    assert!(matches!(soon(events.next()).await, Some(Event::View { .. })));
+    let queued = queue_a_send(&group).await;
+    end_stay(&server, &group).await;
+
+    assert_eq!(soon(queued).await, Outcome::Refused(Refusal::NotMember));
+    assert_eq!(soon(group.send(b"")).await.unwrap_err(), NOT_MEMBER);
 }
 
 #[test]
@@ -66,7 +82,7 @@ fn a_send_is_not_refused_ahead_of_a_view_that_waits_for_its_note() {
         still_pending(events.next()).await;
         end_stay(&server, &group).await;
 
-        let was_refused = group.try_send(b"").unwrap_err() == NOT_MEMBER;
+        let was_refused = group.try_send(b"").err() == Some(NOT_MEMBER);
         drop(disk_works);
         while let Some(event) = soon(events.next()).await {
             assert!(!(was_refused && matches!(event, Event::View { .. })));
