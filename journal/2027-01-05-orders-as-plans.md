@@ -10,10 +10,10 @@ The commands add one rule: the roster in the operator's own file must answer too
 
 | lines | at 20cf238 | now |
 | --- | --- | --- |
-| `overview.rs` and `overview/`, without tests | 767 | 633 |
-| with `survey.rs` and the new `explain.rs`, which the commands share | 833 | 835 |
+| `overview.rs` and `overview/`, without tests | 767 | 634 |
+| with `survey.rs` and the new `explain.rs`, which the commands share | 833 | 832 |
 
-So the code is no shorter in all. What went is the second set of rules, the count of who blames whom, and the circle between `group` and `remedy`. What came is a sentence with a cure for each reason to wait.
+So the code is hardly shorter in all. What went is the second set of rules, the count of who blames whom, and the circle between `group` and `remedy`. What came is a sentence with a cure for each reason to wait.
 
 ## Where the standings come from
 

@@ -20,19 +20,15 @@ pub fn explain_obstacle(obstacle: &Obstacle) -> String {
         }
         Cause::StateOffRoster => "Its most advanced state is off its roster.",
     };
-    format!("{rule} {}", explain_waits(&obstacle.waiting_for)).trim().to_owned()
-}
-
-/// A sentence or two for each kind of wait.
-fn explain_waits(waits: &[Wait]) -> String {
     let mut sentences = BTreeMap::<_, Vec<&Name>>::new();
-    for Wait { server, why } in waits {
+    for Wait { server, why } in &obstacle.waiting_for {
         sentences.entry(sentence(*why)).or_default().push(server);
     }
     let sentences = sentences.into_iter().map(|(text, at)| text.replace("{}", &few(at, 8)));
-    sentences.collect::<Vec<_>>().join(" ")
+    format!("{rule} {}", sentences.collect::<Vec<_>>().join(" ")).trim().to_owned()
 }
 
+/// A sentence or two for each kind of wait.
 fn sentence(why: Why) -> &'static str {
     match why {
         Why::Crashed | Why::Silent => "It waits for {}. Bring them back, even with empty disks.",

@@ -61,16 +61,13 @@ impl Overview {
         unreachable
             .extend(unlisted.map(|it| (it.clone(), "not under [servers] in this file".into())));
 
-        let (mut peer_problems, mut warnings) =
-            (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeMap::new());
+        let (mut peer_problems, mut warnings) = (BTreeMap::new(), BTreeMap::new());
         for (server, status) in &survey.answers {
-            for peer in status.peers.iter().filter(|peer| !peer.connected) {
-                let Some(problem) = peer.problem.clone() else { continue };
-                peer_problems
-                    .entry(server.clone())
-                    .or_default()
-                    .insert(peer.server.clone(), problem);
-            }
+            let unconnected = status.peers.iter().filter(|peer| !peer.connected);
+            let problems: BTreeMap<_, _> = unconnected
+                .filter_map(|it| Some((it.server.clone(), it.problem.clone()?)))
+                .collect();
+            peer_problems.extend((!problems.is_empty()).then(|| (server.clone(), problems)));
             warnings.extend(tls_warning(fleet, status).map(|it| (server.clone(), it.into())));
         }
         let peers = survey.answers.values().flat_map(|status| &status.peers);

@@ -213,10 +213,7 @@ impl Operator {
     pub fn discard_old_history(&self, world: &mut World) {
         let statuses = self.statuses(world);
         let Some(live) = world.newest_decided(self.group).map(|view| view.identity) else { return };
-        let must_choose = statuses.iter().any(|(_, it)| {
-            it.needs == Some(Need::Choice)
-                || it.waiting_for.iter().any(|it| it.why == Why::Diverged)
-        });
+        let must_choose = statuses.iter().any(|(_, it)| it.needs == Some(Need::Choice));
         for (server, status) in statuses.iter().filter(|_| must_choose) {
             if status.state_as_of.is_some() && status.identity != Some(live) {
                 world.abandon(*server, self.group);

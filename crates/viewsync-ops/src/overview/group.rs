@@ -133,8 +133,7 @@ pub enum Role {
 impl GroupOverview {
     /// Merges what the servers said of one group.
     pub fn merge(group: &Name, fleet: &Fleet, survey: &Survey) -> GroupOverview {
-        let answers: Vec<_> = survey.statuses(group).collect();
-        let all: Vec<_> = answers.iter().map(|&(_, status)| status).collect();
+        let (joined, all): (Vec<_>, Vec<_>) = survey.statuses(group).unzip();
 
         // A server that has just woken up still believes in an old view, so only the newest counts.
         let live = survey.primaries(group);
@@ -157,7 +156,6 @@ impl GroupOverview {
             .unwrap_or_default();
         let members: Vec<Name> =
             newest.iter().flat_map(|view| &view.members).map(|m| m.server.clone()).collect();
-        let joined = answers.iter().map(|&(server, _)| server);
         let servers = (roster.iter().chain(joined).collect::<BTreeSet<_>>().into_iter())
             .map(|server| ServerInGroup {
                 on_roster: roster.contains(server),
@@ -172,14 +170,21 @@ impl GroupOverview {
         let obstacle = match survey.judge(group, fleet, None) {
             Err(obstacle) => Some(obstacle),
             // Retired servers answer here, and the founder may have no reason to ask them.
-            Ok(plan) => (answers.iter())
-                .any(|(server, status)| **server == plan.founder && status.asks_for_an_order())
-                .then(|| Obstacle { cause: Cause::FewNotes, waiting_for: Vec::new() }),
+            Ok(plan) => (survey.status(&plan.founder, group))
+                .filter(|founder| founder.asks_for_an_order())
+                .map(|_| Obstacle { cause: Cause::FewNotes, waiting_for: Vec::new() }),
         };
         let obstacle = obstacle.filter(|it| primary.is_empty() && it.cause != Cause::Running);
+        // Those who keep an earlier group's state beside a running primary are not a side of a split.
+        let choosers = survey.statuses(group).filter(|(_, it)| it.needs == Some(Need::Choice));
+        let (leftovers, stopped): (Vec<_>, Vec<_>) = choosers.partition(|(_, it)| {
+            primary.first().is_some_and(|primary| primary.identity != it.identity)
+                && it.waiting_for.iter().any(|wait| wait.why == Why::Diverged)
+        });
         let is_split = live.len() > 1
             || obstacle.as_ref().is_some_and(|it| it.cause == Cause::TwoHistories)
-            || all.iter().any(|it| it.needs == Some(Need::Choice));
+            || !stopped.is_empty();
+        let hung_founder = survey.statuses(group).find(|(_, it)| is_hung_founder(it, newest));
 
         let mut overview = GroupOverview {
             group: group.clone(),
@@ -190,10 +195,7 @@ impl GroupOverview {
             roster,
             moving: Move::among(&primary),
             remedy: None,
-            hung_founder: answers
-                .iter()
-                .find(|(_, it)| is_hung_founder(it, newest))
-                .map(|(server, _)| (*server).clone()),
+            hung_founder: hung_founder.map(|(server, _)| server.clone()),
             sides: if is_split { Side::all(group, survey) } else { Vec::new() },
             view: newest.map(|view| ViewSummary {
                 epoch: view.id.epoch.to_string(),
@@ -220,7 +222,7 @@ impl GroupOverview {
             (Some(founder), _) => Some(Remedy::wake_the_founder(founder)),
             (_, Some(obstacle)) => Some(Remedy::overcome(obstacle, group, fleet, survey)),
             _ if primary.is_empty() => Some(Remedy::mend_links(&overview.waiting_for)),
-            _ => Remedy::discard_leftovers(&answers),
+            _ => Remedy::discard_leftovers(leftovers.into_iter().map(|(server, _)| server)),
         };
         overview
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Cause, Fleet, GroupStatus, Name, Obstacle, Order, Wait, Why};
+use viewsync::{Cause, Fleet, Name, Obstacle, Order, Wait, Why};
 
 use super::sides::Side;
 use crate::explain::{explain_loss, explain_obstacle};
@@ -85,12 +85,8 @@ impl Remedy {
     }
 
     /// For servers that will not follow the primary, because that would overwrite their state.
-    pub(super) fn discard_leftovers(answers: &[(&Name, &GroupStatus)]) -> Option<Remedy> {
-        let holders = answers.iter().filter(|(server, status)| {
-            status.waiting_for.contains(&Wait { server: (*server).clone(), why: Why::Diverged })
-        });
-        let holders =
-            Some(few(holders.map(|(server, _)| server), 8)).filter(|it| !it.is_empty())?;
+    pub(super) fn discard_leftovers<'a>(holders: impl Iterator<Item = &'a Name>) -> Option<Remedy> {
+        let holders = Some(few(holders, 8)).filter(|it| !it.is_empty())?;
         let advice = format!(
             "It is running. The state at {holders} is from an earlier group of the same name, so \
              they cannot follow this one. Restart them to discard that state."

@@ -1,6 +1,6 @@
 use serde_json::{Value, json};
 
-use viewsync::{AppState, Configuration, GroupStatus, Phase, ViewChange, Wait, Why};
+use viewsync::{AppState, Configuration, GroupStatus, Need, Phase, ViewChange, Wait, Why};
 
 use super::*;
 
@@ -79,9 +79,47 @@ fn two_epochs_are_two_primaries_only_if_each_has_a_majority() {
 #[test]
 fn one_server_that_has_stopped_for_two_primaries_is_believed_even_without_state() {
     let seeking = status(Phase::Seeking, 1, "abcde", &[]);
-    let stopped = GroupStatus { needs: Some(viewsync::Need::Choice), view: None, ..seeking };
+    let stopped = GroupStatus { needs: Some(Need::Choice), view: None, ..seeking };
     let stopped = GroupStatus { state_as_of: None, ..stopped };
     assert_eq!(merge(&[("a", stopped)]).health, Health::TwoPrimaries);
+}
+
+#[test]
+fn an_earlier_groups_state_beside_a_primary_is_a_leftover_and_not_a_second_primary() {
+    let holder = GroupStatus {
+        identity: serde_json::from_value(json!(2)).unwrap(),
+        needs: Some(Need::Choice),
+        ..status(Phase::Seeking, 1, "f", &[('f', Why::Diverged)])
+    };
+    let group = merge(&[("abcde", status(Phase::Primary, 5, "abcde", &[])), ("f", holder)]);
+    assert_eq!(group.health, Health::Ok);
+    assert!(group.remedy.unwrap().advice.contains("The state at f is from an earlier group"));
+}
+
+#[test]
+fn force_is_offered_if_the_founder_asks_for_an_order_although_the_answers_need_none() {
+    let configuration = Configuration::new("abc".chars().map(name));
+    let rebooted = |server: char| {
+        let note = json!({ "identity": 1, "as_of": id(1), "configuration": configuration });
+        let standing = json!({
+            "server": server, "process": 1, "has_joined": true, "note": { "legible": note },
+            "place": { "hearsay": false, "primary": false }, "wanted": configuration,
+            "is_moving": false, "starts_by_itself": false, "turned_away": [],
+            "highest_round": 1, "window_bytes": 1,
+        });
+        serde_json::from_value(standing).unwrap()
+    };
+    let command = |asking: &str, waits: &[(char, Why)]| {
+        let seeking = |waits| GroupStatus { view: None, ..status(Phase::Seeking, 1, "", waits) };
+        let needy = GroupStatus { needs: Some(Need::Force), ..seeking(waits) };
+        let mut survey = survey(&[("abc", seeking(&[])), (asking, needy)]);
+        survey.standings.insert(name("g"), "abc".chars().map(rebooted).collect());
+        assert_eq!(survey.participants(&name("g")).judge(None).unwrap().founder, name("a"));
+        merge_survey(&survey).remedy.unwrap().command
+    };
+    assert_eq!(command("a", &[]).as_deref(), Some("viewsync force g"));
+    assert_eq!(command("bc", &[]), None, "only the founder's word counts");
+    assert_eq!(command("a", &[('b', Why::Silent)]), None, "it has yet to hear from everyone");
 }
 
 #[test]

@@ -163,6 +163,27 @@ fn the_state_of_another_identity_is_never_overwritten() {
 }
 
 #[test]
+fn the_state_of_another_identity_off_the_live_roster_needs_a_choice_and_not_admission() {
+    let (mut stage, [a, b], [x, y]) = Stage::with_spares();
+    let sale = stage.send_until_stable(a);
+    stage.crash(b);
+    stage.pause(a, false);
+    [x, y].into_iter().for_each(|server| stage.set_roster(server, 0, &[x, y]));
+    assert!(stage.force(0, &[]));
+    stage.wait_despite_the_operator(SECOND);
+
+    // Only the holder's file names both sides, so the live group never asks for it.
+    stage.resume(a);
+    stage.set_roster(a, 0, &[a, x, y]);
+    stage.wait(10 * SECOND);
+    let status = stage.status(a, 0).unwrap();
+    assert!(status.waiting_for.iter().any(|wait| wait.why == Why::Diverged));
+    assert_eq!(status.needs, Some(Need::Choice));
+    assert!(stage.has(a, sale));
+    stage.send_until_stable(x);
+}
+
+#[test]
 fn a_split_on_disjoint_rosters_waits_for_an_operator() {
     let (mut stage, [a, b, stale], new @ [x, y]) = Stage::with_spares();
     stage.isolate(stale);

@@ -211,3 +211,17 @@ fn a_founder_asks_for_a_force_although_retired_servers_that_it_does_not_ask_know
     assert!(stage.force(0, &[]));
     stage.until_view_of(&[a]);
 }
+
+#[test]
+fn a_leaver_that_still_serves_its_last_view_confirms_a_new_epoch_before_it_goes() {
+    let (mut stage, [a, b, leaver], new) = Stage::with_spares::<3, 3>();
+    stage.edit(&[a, b]);
+    stage.until_it(leaver, "left the view");
+    [a, b].into_iter().for_each(|server| stage.crash(server));
+    stage.edit(&new);
+    stage.wait(SECOND / 2);
+    assert!(stage.app(leaver, 0).is_some() && stage.force(0, &[a, b]));
+    // Too soon for a second attempt, which an order would not last for if `evict_after` were long.
+    stage.wait(SECOND / 2);
+    assert_eq!(stage.epochs(), 2);
+}
