@@ -53,3 +53,9 @@ The cause was found by reading, and the original run was not replayed.
 - On an overloaded machine, `/readyz` said yes and the next send was refused. The library holds a first view back until its note is written, while the node counted it as taken. Such a server now shows as `learning`.
 - A directory in place of a note had come to count as no note, and so as a first start. An old test caught it.
 - `status` at first offered `force --gone` for callers that were being turned away. They are evidently running, so it now offers no command while there are any.
+
+## A leaver that went before it confirmed
+
+`force_goes_by_the_files_if_the_whole_roster_of_the_newest_note_is_lost` failed once on a busy machine. A retired server was still serving its last view, and left the group as soon as it gave that up,
+before its confirmation was sent. The founder's round then timed out, which with a long `evict_after` takes as long as the order lasts. A leaver now goes once it has confirmed.
+One that leaves for another reason between the two rounds still costs an attempt, and the operator must then repeat the command.
