@@ -64,7 +64,8 @@ impl Overview {
         let (mut peer_problems, mut warnings) = (BTreeMap::new(), BTreeMap::new());
         for (server, status) in &survey.answers {
             let problem_of = |peer: &viewsync::PeerStatus| {
-                let relayed = peer.via.as_ref().map(|via| format!("dead or slow, relayed by {via}"));
+                let relayed =
+                    peer.via.as_ref().map(|via| format!("dead or slow, relayed by {via}"));
                 let unconnected = peer.problem.clone().filter(|_| !peer.connected);
                 Some((peer.server.clone(), relayed.or(unconnected)?))
             };

@@ -60,7 +60,7 @@ impl Rig {
         };
         let rng = fastrand::Rng::with_seed(1);
         let mut links = Links::new(&config, 1, rng.clone());
-        links.set_peers(now, view.configuration.roster.iter().cloned().collect());
+        links.set_peers(now, vec![view.configuration.roster.iter().cloned().collect()]);
         let connect = |rank| {
             let (id, mut hello) = (links.handle_accepted(now, None), Vec::new());
             Hello { cluster: name(A), server: name(rank), process: 1, generation: 1, via: None }

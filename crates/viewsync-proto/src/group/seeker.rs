@@ -6,6 +6,7 @@ use super::context::Context;
 use super::recovery::Survey;
 use crate::configuration::Configuration;
 use crate::name::Name;
+use crate::status::{Wait, Why};
 use crate::time::Time;
 use crate::view::{MAX_MEMBERS, Member, View};
 use crate::wire::Standing;
@@ -29,6 +30,14 @@ impl Seeker {
         }
     }
 
+    /// The members that only outsiders link this server to, if they are so many that it would be dropped again.
+    pub fn apart_from(cx: &Context, view: &View) -> Vec<Wait> {
+        let bridged = cx.bridged(view);
+        let wait =
+            |rank: usize| Wait { server: view.members[rank].server.clone(), why: Why::Silent };
+        bridged.iter().filter(|_| 2 * bridged.len() > view.members.len()).map(wait).collect()
+    }
+
     /// Chooses a member of `view`, a live primary, to learn from.
     pub fn choose_donor(
         &self,
@@ -42,8 +51,9 @@ impl Seeker {
         // There is no point in giving up a state for a snapshot that cannot lead to admission. This
         // also rules out a view that still lists this server, whose state may be the best there is.
         let reaches_all = view.members.iter().all(|member| survey.has_answer_from(&member.server));
+        let is_apart = !Seeker::apart_from(cx, view).is_empty();
         cx.wake_at(self.rest_until);
-        if cx.now < self.rest_until || knows_better || !reaches_all {
+        if cx.now < self.rest_until || knows_better || !reaches_all || is_apart {
             return None;
         }
         let on_roster = view.configuration.lists(cx.server());

@@ -83,6 +83,8 @@ pub(crate) struct Opinion {
     pub silent: Ranks,
     /// Those whom the author reaches only through a relay.
     pub relayed: Ranks,
+    /// Those of them whose relay is not on the roster. It was chosen for the sake of another group.
+    pub bridged: Ranks,
     pub pace: Pace,
     pub wedged: bool,
     /// It wants to leave, or has a learner to bring in.

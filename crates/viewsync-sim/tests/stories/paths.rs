@@ -1,7 +1,7 @@
 //! A path that is dead or slow is gone around, and costs nobody a place.
 
-use viewsync_proto::Why;
-use viewsync_sim::{Disk, Load, MS, Path, SECOND};
+use viewsync_proto::{Delivery, Why};
+use viewsync_sim::{Disk, Layout, Load, MS, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -159,4 +159,38 @@ fn a_group_that_is_spread_over_distant_sites_is_calm() {
     let before = noise(&stage);
     stage.wait(20 * SECOND);
     assert_eq!((noise(&stage), stage.views().len()), (before, 1));
+}
+
+/// The first four servers are one group. The others, in a second group, leave out the fourth.
+fn two_groups() -> (Stage, [usize; 4]) {
+    let mut layout = Layout::plain(8, Delivery::OnReceipt);
+    layout.groups[0].0 = (0..4).collect();
+    layout.groups.push(((0..8).filter(|&it| it != 3).collect(), Delivery::OnReceipt));
+    let (stage, _) = Stage::from::<4>(layout);
+    (stage, [0, 1, 2, 3])
+}
+
+#[test]
+fn a_server_outside_a_group_does_not_keep_a_member_in_it() {
+    let (mut stage, [a, b, c, d]) = two_groups();
+    let other_view = stage.status(b, 1).unwrap().view;
+    stage.set_paths(&[a], &[b, c, d], Path::Cut);
+    stage.until_view_of(&[b, c, d]);
+    stage.wait(5 * SECOND);
+    assert_eq!(stage.views().len(), 2);
+    assert!(stage.try_send(a, false).is_err());
+    assert_eq!(stage.status(a, 0).unwrap().waiting_for.len(), 3);
+    assert_eq!(stage.status(a, 1).unwrap().view, other_view);
+}
+
+#[test]
+fn a_relay_is_chosen_that_is_in_every_group_of_the_two_ends() {
+    for phase in 0..10 {
+        let (mut stage, [a, b, c, _]) = two_groups();
+        stage.wait(phase * 31 * MS);
+        stage.set_paths(&[a], &[b], Path::Cut);
+        stage.send_until_stable(a);
+        stage.wait(2 * SECOND);
+        assert_eq!(stage.relay_between(a, b), Some(c));
+    }
 }

@@ -42,6 +42,11 @@ impl Verdict {
         if !(accused - verdict.out()).is_empty() {
             verdict.cut_off = cut_off(opinions, everyone - verdict.out(), majority);
         }
+        let bridged = opinions.iter().flatten().fold(Ranks::NONE, |all, o| all | o.bridged);
+        let is_apart =
+            |&rank: &Rank| count(&|o| (accused_by(o) | o.bridged).contains(rank)) >= majority;
+        let apart = ((bridged & everyone) - verdict.out()).iter().filter(is_apart).collect();
+        verdict.cut_off = verdict.cut_off | apart;
         verdict
     }
 
