@@ -129,6 +129,8 @@ pub(crate) struct Promise {
     pub accepted: Option<(Ballot, Proposal)>,
     pub learners: Vec<Sponsored>,
     pub leaving: bool,
+    /// Whether the author's application has taken this view.
+    pub has_taken_view: bool,
     /// What the author's file asks for, if that is not the view's own configuration.
     pub wish: Option<Arc<Configuration>>,
     pub window_bytes: u64,

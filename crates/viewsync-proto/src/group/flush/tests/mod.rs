@@ -22,6 +22,7 @@ fn promise(held: &[u64]) -> Promise {
         accepted: None,
         learners: Vec::new(),
         leaving: false,
+        has_taken_view: true,
         wish: None,
         window_bytes: 1 << 20,
     }
