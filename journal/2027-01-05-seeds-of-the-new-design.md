@@ -21,7 +21,20 @@ With four such members of eleven, the story `members_too_far_away_to_finish_a_ba
 | Rest for longer after a ballot has timed out | Not tried. Several far members would still take turns at failing. |
 | **Start no ballot while a majority's latest answers took longer than a phase** | The story's view comes after 2.1 s. It needs no timer and no message, and delays no ballot that could have finished. |
 
+## A view that was first told after a new epoch
+
+Seed 581903 (cdc0be9) broke *one-epoch*. A member installed view 7, and was paused with the answers to its gate on their way. View 8 dropped it and took it off the roster, before any application had heard of either view.
+The two that were left formed anew, as the whole roster. The paused member woke, and was the first to tell of view 7. Nothing was lost that the epoch did not admit, but an old epoch gained a view.
+
+| option | outcome |
+| --- | --- |
+| Excuse a view that had been decided before the new epoch | It narrows a promise, and nobody outside can see a decision. |
+| Begin the gate's barrier again after a stall | A slow path, or a pause that stops the clock, does the same harm. |
+| **Take nobody off the roster until some application has taken the view** | Chosen. A promise says whether its author's has. Whoever is then taken off can tell only of views up to one that is known. A move waits one barrier longer for each step. |
+
+The story `a_server_stays_on_the_roster_while_…` broke the same check before the change.
+
 ## Slow, and left alone
 
 - A server that leaves while it is a learner without a donor, or while nobody can let it go, takes its full 3 s. If it joins again at once, forming anew waits for that.
-- A founder waits out its 1 s round for a participant that left the group between the two rounds. Seed 128266 (0165cd0) had both, and took 4.08 s, the longest that we saw.
+- A founder waits out its 1 s round for a participant that left the group between the two rounds. Seed 128266 (0165cd0) had both, and took 4.08 s. The longest that we saw was 4.28 s (513520 at cdc0be9), which also began with such a leave.
