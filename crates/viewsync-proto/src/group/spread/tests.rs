@@ -534,7 +534,7 @@ fn the_round_trip_is_that_of_the_middle_neighbour_less_the_time_that_it_kept_the
 fn however_short_the_round_trip_a_relay_rests_for_longer_than_its_writes_took() {
     let mut scene = Scene::of(12, A);
     let frames = scene.send().len() as u32;
-    scene.send();
+    (0..2).for_each(|_| _ = scene.send());
     let rest = scene.spread.next_read(scene.rig.now).unwrap() - scene.rig.now;
     assert!(
         (1..4).contains(&(rest.as_micros() / (frames * TICK_FOR_EACH_FRAME).as_micros())),
