@@ -37,9 +37,9 @@ impl Calm {
     ];
 
     pub fn visit(self, world: &mut World, dice: &mut Dice) -> Checked {
+        let before: Vec<usize> = world.groups().map(|group| world.history(group).count()).collect();
         // Servers are more patient while they start.
         world.run_for(4 * SECOND)?;
-        let before: Vec<usize> = world.groups().map(|group| world.history(group).count()).collect();
         let (everyone, end) = (world.servers().len(), world.now() + 2 * SECOND);
         let heavy = Load { gap: 10 * MS, burst: 4, bytes: 1_000 };
         match self {

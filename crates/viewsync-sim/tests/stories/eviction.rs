@@ -177,17 +177,27 @@ fn a_member_that_is_far_from_everyone_goes() {
     stage.until_view_of(&ranks[1..]);
 }
 
+/// The slow links earn patience, but it has a ceiling, and lasts for only ten minutes.
 #[test]
-fn nobody_goes_if_every_link_is_slow() {
-    let (mut stage, ranks) = Stage::of::<11>();
-    stage.set_load(Some(Load { gap: 20 * MS, burst: 1, bytes: 16 }));
-    stage.set_paths(&ranks, &ranks, Path::Slow(100 * MS));
-    stage.wait(3 * SECOND);
-    stage.set_paths(&ranks, &ranks, Path::Slow(200 * MS));
-    stage.wait(5 * SECOND);
-    stage.heal();
-    stage.wait(2 * SECOND);
-    assert_eq!(stage.views().len(), 1);
+fn nobody_goes_if_every_link_is_slow_but_one_that_is_far_afterwards_does() {
+    let load = Some(Load { gap: 20 * MS, burst: 1, bytes: 16 });
+    for (rest, distance) in [(0, SECOND), (600 * SECOND, 200 * MS)] {
+        let (mut stage, ranks @ [root, ..]) = Stage::of::<11>();
+        stage.set_load(load);
+        stage.set_paths(&ranks, &ranks, Path::Slow(100 * MS));
+        stage.wait(3 * SECOND);
+        stage.set_paths(&ranks, &ranks, Path::Slow(200 * MS));
+        stage.wait(5 * SECOND);
+        stage.heal();
+        stage.wait(2 * SECOND);
+        stage.set_load(None);
+        stage.wait(rest);
+        assert_eq!(stage.views().len(), 1);
+
+        stage.set_load(load);
+        stage.set_paths(&[root], &ranks, Path::Slow(distance));
+        stage.until_view_of(&ranks[1..]);
+    }
 }
 
 #[test]
@@ -227,6 +237,18 @@ fn a_short_cut_costs_nothing_though_the_old_connections_are_slow_to_notice_its_e
             assert_eq!(stage.views().len(), 1, "a cut of {cut} ms, the {phase}th");
         }
     }
+}
+
+#[test]
+fn short_cuts_cost_nothing_however_many_one_group_sees() {
+    let (mut stage, [.., last]) = Stage::backing_off_with::<3>(500 * MS);
+    for _ in 0..200 {
+        stage.isolate(last);
+        stage.wait(350 * MS);
+        stage.heal();
+        stage.wait(3 * SECOND);
+    }
+    assert_eq!(stage.views().len(), 1);
 }
 
 #[test]

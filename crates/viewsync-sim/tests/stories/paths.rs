@@ -144,3 +144,65 @@ fn a_group_that_is_spread_over_distant_sites_is_calm() {
     stage.wait(20 * SECOND);
     assert_eq!((noise(&stage), stage.views().len()), (before, 1));
 }
+
+#[test]
+fn a_dead_path_between_two_hubs_costs_no_view_however_long_it_lasts() {
+    for broken_for in [SECOND, 3 * SECOND] {
+        let (mut stage, [hub, other, .., last]) = Stage::of::<16>();
+        // A short silence has everyone ping everyone, as if each path were in use.
+        stage.isolate(last);
+        stage.wait(140 * MS);
+        stage.heal();
+        stage.mute(hub, &[other]);
+        stage.send_until_stable(last);
+        stage.wait(broken_for);
+        stage.heal();
+        stage.wait(3 * SECOND);
+        assert_eq!(stage.views().len(), 1);
+    }
+}
+
+#[test]
+fn a_last_message_becomes_stable_though_two_paths_stall_and_only_one_recovers() {
+    let (mut stage, ranks) = Stage::of::<20>();
+    let sender = ranks[19];
+    for far in 2..19 {
+        stage.send_until_stable(sender);
+        stage.mute(ranks[0], &[ranks[1]]);
+        stage.mute(sender, &[ranks[far]]);
+        let message = stage.send(sender);
+        stage.wait(55 * MS);
+        stage.unmute(sender, &[ranks[far]]);
+        stage.until(|stage| stage.is_stable(message));
+        stage.heal();
+        stage.wait(2 * SECOND);
+    }
+    assert_eq!(stage.views().len(), 1);
+}
+
+#[test]
+fn slow_paths_to_a_few_cost_nobody_a_place_however_soon_they_recover() {
+    for slow_for in [400 * MS, 600 * MS, SECOND, 4 * SECOND] {
+        let (mut stage, [a, b, c, _, _]) = Stage::of::<5>();
+        let slowed_at = stage.now();
+        stage.set_paths(&[a], &[b, c], Path::Slow(210 * MS));
+        while stage.now() - slowed_at < slow_for {
+            stage.send(b);
+            stage.wait(5 * MS);
+        }
+        stage.heal();
+        stage.wait(2 * SECOND);
+        assert_eq!(stage.views().len(), 1, "slow for {slow_for} µs");
+    }
+}
+
+#[test]
+fn a_slow_path_that_no_stream_uses_costs_nobody_a_place() {
+    let (mut stage, [.., sender, a, b]) = Stage::of::<14>();
+    stage.set_paths(&[a], &[b], Path::Slow(200 * MS));
+    for _ in 0..900 {
+        stage.send(sender);
+        stage.wait(5 * MS);
+    }
+    assert_eq!(stage.views().len(), 1);
+}
