@@ -131,10 +131,7 @@ impl Surge<'_> {
     fn demand_promptness(&mut self) -> Checked {
         let deadline = PROMPT_HOPS * self.world.layout().longest_hop() + 3 * SHORTEST_TICK;
         for laggard in self.dice.shuffled(self.members.clone()).into_iter().take(3) {
-            // A narrow connection may still be busy with chunks that have since come another way.
-            await_that(self.world, "no-lost-sends", PATIENCE, |world| {
-                unfinished(world).or(world.has_backlog().then(|| "a connection is full".into()))
-            })?;
+            await_that(self.world, "no-lost-sends", PATIENCE, |world| unfinished(world))?;
             let (sender, world) = (self.anyone(), &mut *self.world);
             let flushes_before = flushes(world);
             world.set_pace(laggard, 0, NEVER);
