@@ -29,6 +29,7 @@ One file for each key decision: the problem, the options with their numbers and 
   [stuck applications](2027-01-04-stuck-applications.md), [hung applications and bad donors](2027-01-04-hung-applications.md), [namesakes](2027-01-04-namesakes.md),
   [spilling](2027-01-04-spilling-off-the-lock.md), [the client port](2027-01-04-client-port.md), [halted groups](2027-01-04-application-state.md)
 - **Sharper tests:** [the simulator](2027-01-04-sharper-simulator.md), [early "stable" in the lab](2027-01-04-early-stable-in-the-lab.md),
-  [minorities in the lab](2027-01-04-minorities-and-blocking-in-the-lab.md), [the certificate test](2027-01-04-certificate-test.md), [the new spreading](2027-01-05-testing-the-spreading.md), [seeds of the new design](2027-01-05-seeds-of-the-new-design.md)
+  [minorities in the lab](2027-01-04-minorities-and-blocking-in-the-lab.md), [the certificate test](2027-01-04-certificate-test.md), [the new spreading](2027-01-05-testing-the-spreading.md), [seeds of the new design](2027-01-05-seeds-of-the-new-design.md),
+  [a review of the tests that were replaced](2027-01-05-replaced-tests.md)
 - **Before the work on slow members:** [timeouts and timers](2027-01-05-timing.md), [mutants of the flush](2027-01-05-mutants-of-the-flush.md)
 - **After it:** [three faults around relays](2027-01-05-attacking-relays.md)

@@ -40,7 +40,7 @@ fn check_claims(
     let deadline = stranded.start + DEADLINE + skew;
     let is_in_time =
         |spell: &Spell| spell.from <= deadline && spell.until > deadline.min(beyond_doubt.end);
-    if deadline < stranded.end && !stay.spells.iter().any(is_in_time) {
+    if deadline < stranded.end.min(stay.excluded_at) && !stay.spells.iter().any(is_in_time) {
         findings.broken("minority-detected", format!("{opening} did not say so after 5 s"));
     }
     for spell in &stay.spells {
@@ -50,6 +50,7 @@ fn check_claims(
         }
         if let Some((at, seq)) = spell.taken_in
             && beyond_doubt.contains(&at)
+            && at < stay.excluded_at
             && !stay.sends.refused.contains(seq)
         {
             let evidence = format!("{opening} accepted its send #{seq} at {}", story.when(at));
@@ -59,7 +60,8 @@ fn check_claims(
 }
 
 /// The unbroken times in one view, which it left at `end`, for which a member ran at full speed
-/// and certainly had no majority.
+/// and certainly had no majority. Its exclusion does not end one, or the last second's grace would
+/// excuse a majority that it took from the same old frames that told it of its exclusion.
 fn stranded_times(
     story: &Story<'_>,
     certain: &Timeline,
@@ -68,8 +70,7 @@ fn stranded_times(
     end: Micros,
 ) -> Vec<Range<Micros>> {
     let Actor { life, stay } = actor;
-    let end = (end.min(stay.excluded_at).min(story.times.finished))
-        .min(life.died.min(story.killed_at(&stay.me)));
+    let end = end.min(story.times.finished).min(life.died.min(story.killed_at(&stay.me)));
     let faults = story.timeline.0.iter().chain(&certain.0);
     let departures = story.actors.iter().map(|other| other.life.died);
     let changes = faults.flat_map(|fault| [fault.at, fault.undone_by()]).chain(departures);

@@ -247,6 +247,11 @@ fn a_minority_must_not_claim_a_majority_at_any_moment() {
         assert_eq!(broken_by(stale_majority(at)), ["no-false-primary"], "at {at}");
     }
     assert_eq!(broken_by(stale_majority(28 * SECOND - MILLISECOND)), [""; 0]);
+    let is_then_excluded = |run: &mut Run| {
+        stale_majority(23 * SECOND)(run);
+        run.stay(2).excluded_at = 23 * SECOND + 20 * MILLISECOND;
+    };
+    assert!(broken_by(is_then_excluded).iter().any(|promise| promise == "no-false-primary"));
     let nobody_is_frozen = |run: &mut Run| {
         stale_majority(18 * SECOND + 1)(run);
         run.timeline.0.pop();

@@ -1,0 +1,55 @@
+# A review of the tests that were replaced
+
+**The problem.** The smaller recovery, committed sends and the new routes changed behaviour on purpose, and many tests changed with them. A fault test may be replaced only if it was wrong
+or is obsolete, and only by one as strict. So a reviewer who wrote none of the changes read what had been deleted or altered since 20cf238, and asked those two questions of each.
+Where there was doubt, the old test was put back and run.
+
+## Weaker than before, and left so
+
+| change | verdict |
+| --- | --- |
+| A busy grid had to make every send stable in under 8 hops, just after a view change. It now has 12 on the rows, and 18 by the hubs, where every view begins | **The limit was moved, and the old one was not wrong.** The story measured 8.0 and 10.5 hops, so the old limit fails. It is a price of passes and hubs |
+| A member 200 ms from everyone had to go within 5 s, just after every link had been that slow. The story was split in two, which dropped that order | The old story fails, since the slow links earn patience, as they are meant to. It is whole again: such a member goes ten minutes later, and one that is a second away goes at once |
+| The cache's `layout.rs`: overlapping groups no longer halt when they meet or wait to open, and a server outside a group takes a bad SIGHUP | Obsolete with the polling, and the promises name the price. The new tests demand a veto of each such start, and that the seat stays sold. None shows a false `force` of a cache group onto other servers in `status` |
+| After a wrong clock, the oracle lets an epoch that admits a loss start from the highest-numbered state | The models show that this is needed. It is wider than they ask: it does not wait for a lost note, and a pause that stops a clock turns it on too. It changes nothing while epochs are numbered in order |
+| Mistake 34, an order used for another plan, is caught by a story, where seeds caught its forerunner | It follows from an operator that gives only true orders |
+| A member may leave a minority if a majority ran within 2.5 times `evict_after`, and at most 500 ms. It was once `evict_after` | The same 500 ms at the default, and looser for shorter timeouts. It follows from learned patience |
+| The search `SERVERS=3 DISKS=lossy EDITS=1 EPOCHS=3` was dropped | It had 26 million states in the old model. The reviewer's run of it did not finish in time. Three epochs on lossy disks are still searched for two particular edits, and for any under the assumption |
+
+## Weaker without need, and restored
+
+| change | what was done |
+| --- | --- |
+| The lab's mistake 6, old frames that end a minority, no longer applied | Once ported, it was **missed**. The false majority came 10 ms before the news of the member's exclusion, and the judge excused the last second before an exclusion. It no longer does. The mistake is caught, and `stale-majority` is unchanged and holds |
+| `prompt` waited until no connection was full (9b0d6e9) | The same commit mended the protocol, and the wait is not needed. It is gone. 20,000 seeds pass, and 4,000 of 11 members, among them the one that it was added for, and 600 of 16 |
+| The calm checks let servers start for 4 s, and did not count the views of that time | The wait makes the trouble meet less patient servers, which is stricter. Its views now count |
+| Eleven searches were dropped or made smaller, among them most of those with five servers | They are back, with `NAMED=whole` for `REMEMBERED=1`, and with that and `ORDERS=truthful` for `FORCE=1`. All hold. The largest has 70 million states |
+| Five stories of broken and slow links were deleted | Their verdicts were obsolete, since a path now evicts nobody, but their faults were not. Four stories in `paths.rs` play faults of those kinds, and allow no view change |
+| 200 short cuts of one group became one cut each of 200 groups | That is stricter about a first cut, but lost what might build up. Both are there now |
+
+## As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| The outside check: what a mistaken `force` excuses | Stricter. It was a whole run, and is one epoch and one side |
+| Its start with `init --absent`; refused orders that end no wait; `init` after `status` prints `force` | The commands changed. It also demands the new refusals |
+| Its `full_disks` expects exit code 3 | Required. The views must still match the roster. A draw that moves nothing accepts any code |
+| Its operator may `force` a moved group, and a retired server's state may be given up | Required, and narrow: it takes `holds_state` at a server that moved, an order, and *may have lost* |
+| `slow-links` lets any view go around the link | Required, by the same measure of time. A new judge forbids the eviction, unless the kernel shows that the machine was starved |
+| `frozen_peers` cuts for 80 ms, and not 200 | The same two fifths of the default timeout |
+| `on-a-grid` became `over-rows`, in four heavier fleets | The same kinds, counts and share of faults, and turns too. Each member sends fewer and larger messages, and two large groups no longer share their servers |
+| Some of a client's sends ask for `COMMITTED`, and their outcomes are implied | An implied outcome cannot be missing, but it is judged otherwise, and 85% of that path's sends still have their own |
+| The oracle ignores the state at a server that has left | The old one was wrong. That state is gone, though a slow application has yet to hear so. A server that is only leaving still counts |
+| The last roster comes from every note that was written | The old one was wrong. The excuse now goes by what the participants had, and covered 18 seeds of 20,000 |
+| Promise 5's probes come only from servers that have joined | The old one could miss a roster of one. The deadline is the same, and a group that nobody has joined still fails |
+| *Stable* goes by acknowledgements; a malformed frame fails at once; a calm bad path may cost no view | Stricter |
+| Calm pauses last up to 150 ms, and not 200 | That is the promise, and three quarters of the timeout where it was two fifths |
+| `prompt` allows 3 ms more | Passes are a millisecond apart. In return it runs in every surge, and only a flush excuses it, where any log event did |
+| The lab's `deliver_ms` leaves out sends that were due while a fault held their sender (5fbbb53) | That is the format's definition, word for word. Only the latest fault is remembered, and only until its undo, so it errs towards counting a send |
+| The lab's `committed_ms` | It runs from the schedule, leaves out what `all_sends_ms` does, and counts a send that is never committed as infinitely late |
+| The lab's hold-ups; the limits in `bench/` | The hold-ups are as long as before. The limits are only tighter |
+| Stories and unit tests of the tree, the planner, detours and the old verdict | Their code is gone. Going around a link, waking and stopping are still demanded, and the first now has a deadline |
+| Stories of rosters and orders; the library's and the commands' `init`, `force` and `remove` | The commands changed. Each refusal is kept, and more are added. The story of one wrong file demands no second primary, the file's name, and recovery once it is corrected |
+| The simulator's mistakes 17, 18, 28, 29 and 34 were replaced, and twelve more were altered | Each has a counterpart, and a run caught all seventeen. Two now also remove an assertion, so that the oracle has to catch them |
+| The lab's mistakes 1 to 3 | They are the same mistakes in the new code. They apply, but were not run for this review |
+| Searches that removed rules which no longer exist | Obsolete. The rules that replaced them have searches of their own |
