@@ -194,8 +194,6 @@ fn a_relay_is_chosen_that_is_in_every_group_of_the_two_ends() {
         assert_eq!(stage.relay_between(a, b), Some(c));
     }
 }
-    }
-}
 
 #[test]
 fn a_dead_path_between_two_hubs_costs_no_view_however_long_it_lasts() {
