@@ -111,6 +111,22 @@ fn a_long_stall_costs_few_alarms() {
 }
 
 #[test]
+fn a_stuck_application_is_not_blamed_on_the_route_while_everyone_holds_more() {
+    let layout = Layout { timeouts: vec![10 * SECOND], ..Layout::plain(14, Delivery::OnReceipt) };
+    let (mut stage, [.., stuck, sender]) = Stage::from::<14>(layout);
+    let marks = [ALARM, "turned to the rows, since none of its chunks had become stable"];
+    let before = marks.map(|mark| stage.count(mark));
+    // The stream is under way first. From rest, a member's wait for its application outlasts the
+    // sender's patience once.
+    stage.chatter(&[sender], 200 * MS);
+    stage.set_pace(stuck, 0, NEVER);
+    let message = stage.send(sender);
+    stage.chatter(&[sender], 200 * MS);
+    assert!(!stage.is_stable(message));
+    assert_eq!(marks.map(|mark| stage.count(mark)), before);
+}
+
+#[test]
 fn a_busy_grid_with_nothing_wrong_raises_no_alarm_and_changes_no_source() {
     for (delivery, naps) in
         [(Delivery::OnReceipt, false), (Delivery::Safe, false), (Delivery::Safe, true)]

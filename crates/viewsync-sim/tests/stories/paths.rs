@@ -183,6 +183,21 @@ fn a_server_outside_a_group_does_not_keep_a_member_in_it() {
     assert_eq!(stage.status(a, 1).unwrap().view, other_view);
 }
 
+/// Every path is gone around here, so nobody finds anybody silent.
+#[test]
+fn a_member_that_all_the_others_reach_only_through_outsiders_is_dropped() {
+    let mut layout = Layout::plain(7, Delivery::OnReceipt);
+    layout.groups[0].0 = (0..3).collect();
+    layout.groups.push(((0..7).collect(), Delivery::OnReceipt));
+    let (mut stage, [a, b, apart]) = Stage::from(layout);
+    let other_view = stage.status(a, 1).unwrap().view;
+    stage.set_paths(&[apart], &[a, b], Path::Cut);
+    stage.until_view_of(&[a, b]);
+    assert!([a, b].into_iter().all(|it| stage.relay_between(it, apart).is_some()));
+    stage.send_until_stable(a);
+    assert_eq!(stage.status(apart, 1).unwrap().view, other_view);
+}
+
 #[test]
 fn a_relay_is_chosen_that_is_in_every_group_of_the_two_ends() {
     for phase in 0..10 {

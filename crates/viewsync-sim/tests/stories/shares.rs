@@ -56,6 +56,22 @@ fn a_share_passes_from_a_sender_that_has_fallen_quiet_to_one_that_is_busy() {
     assert!((0.45..0.65).contains(&busy) && quiet < 0.15, "{busy} and {quiet}");
 }
 
+/// Requests go straight to each member, so a smaller one could overtake the chunks that fill the share.
+#[test]
+fn a_sender_that_falls_quiet_keeps_the_share_that_its_unstable_chunks_fill() {
+    let (mut stage, ranks) = patient::<14>(BUDGET_BYTES);
+    let (sender, paused) = (ranks[13], ranks[6]);
+    offer(&mut stage, &[sender], SECOND);
+    stage.pause(paused, false);
+    offer(&mut stage, &[sender], SECOND / 2);
+    // This is long enough for the sender to stop counting as busy, and too short for an eviction.
+    stage.wait(8 * SECOND);
+    stage.resume(paused);
+    stage.wait(SECOND);
+    stage.send_until_stable(sender);
+    assert_eq!(stage.views().len(), 1);
+}
+
 #[test]
 fn a_stuck_application_holds_one_window_however_many_views_have_busy_senders() {
     let (mut stage, ranks) = patient::<9>(BUDGET_BYTES);
