@@ -38,3 +38,4 @@ The story `a_server_stays_on_the_roster_while_…` broke the same check before t
 
 - A server that leaves while it is a learner without a donor, or while nobody can let it go, takes its full 3 s. If it joins again at once, forming anew waits for that.
 - A founder waits out its 1 s round for a participant that left the group between the two rounds. Seed 128266 (0165cd0) had both, and took 4.08 s. The longest that we saw was 4.28 s (513520 at cdc0be9), which also began with such a leave.
+- A machine that reboots in the middle of a handshake holds its caller for the hello's 4 s, unless it calls back. In seed 18632 it came back blank, with a file that named only itself, and recovery took 4.04 s.
