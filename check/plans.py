@@ -64,7 +64,7 @@ _FULL = (
     Plan("cache-small", True, _CACHE, 200),
     Plan("cache-large", True, (_group("eleven", 1, 11), _group("eleven-safe", 2, 11)), 80),
     Plan("tight", False, _SMALL, 20, budget_mib=1),
-    # Each has one large group, with a short last row, since a logged turn to the rows does not name its group.
+    # Each has one large group, with a short last row.
     Plan("heavy", False, (_group("eleven", 1, 11), _group("two", 1, 2)), 8, padding=60_000),
     Plan("heavy-safe", False, (_group("eleven-safe", 1, 11),), 8, padding=60_000),
     Plan("heavy-larger", False, (_group("fourteen", 1, 14),), 6, padding=70_000),

@@ -35,7 +35,7 @@ class Routes:
         return self._changes
 
     def changes(self, group: str) -> dict[str, list[tuple[float, str]]]:
-        """Each server's so far, with their times on the wall clock. The fleet must have only one large group."""
+        """Each server's so far, with their times on the wall clock."""
         return {
             server: [(wall, change) for wall, change, named in own if named in (None, group)]
             for server, own in self._catch_up().items()

@@ -4,8 +4,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use viewsync::Fleet;
 
 /// Callers that have yet to authenticate at the peer and client ports (256 each), the operator port
-/// (128 in and 128 out), and files.
-const FIXED_NEEDS: u64 = 256 + 256 + 256 + 32;
+/// (128 in and 128 out), both ends of the 256 connections that a server may relay, and files.
+const FIXED_NEEDS: u64 = 256 + 256 + 256 + 512 + 32;
 /// A link and the dial that may replace it, and the cache's forwarding in each direction.
 const NEEDS_PER_SERVER: u64 = 4;
 
