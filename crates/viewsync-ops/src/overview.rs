@@ -61,18 +61,16 @@ impl Overview {
         unreachable
             .extend(unlisted.map(|it| (it.clone(), "not under [servers] in this file".into())));
 
-        let (mut peer_problems, mut warnings) =
-            (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeMap::new());
+        let (mut peer_problems, mut warnings) = (BTreeMap::new(), BTreeMap::new());
         for (server, status) in &survey.answers {
-            for peer in &status.peers {
+            let problem_of = |peer: &viewsync::PeerStatus| {
                 let relayed =
                     peer.via.as_ref().map(|via| format!("dead or slow, relayed by {via}"));
-                let Some(problem) = relayed.or(peer.problem.clone()) else { continue };
-                peer_problems
-                    .entry(server.clone())
-                    .or_default()
-                    .insert(peer.server.clone(), problem);
-            }
+                let unconnected = peer.problem.clone().filter(|_| !peer.connected);
+                Some((peer.server.clone(), relayed.or(unconnected)?))
+            };
+            let problems: BTreeMap<_, _> = status.peers.iter().filter_map(problem_of).collect();
+            peer_problems.extend((!problems.is_empty()).then(|| (server.clone(), problems)));
             warnings.extend(tls_warning(fleet, status).map(|it| (server.clone(), it.into())));
         }
         let peers = survey.answers.values().flat_map(|status| &status.peers);

@@ -2,6 +2,7 @@
 
 use viewsync::{
     Answers, Cause, Delivery, Error, Need, Obstacle, Order, OrderError, Origin, Plan, Settings,
+    Wait, Why,
 };
 
 use crate::harness::*;
@@ -296,4 +297,37 @@ async fn a_rolling_restart_loses_nothing_and_refuses_nothing_at_servers_that_sta
             replica.story().assert_has(name, replica.story().messages[name].len() as u64);
         }
     }
+}
+
+#[tokio::test]
+async fn a_reload_during_a_leave_is_what_the_server_answers_with_afterwards() {
+    let mut cluster = Cluster::of(&["a"]).with(|fleet| fleet.auto_init(false));
+    let server = cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
+    let (group, mut events) = server.join(GROUP).unwrap();
+    // A leave lasts until the last event has been read.
+    assert!(still_pending(group.leave()).await);
+    cluster.change(|fleet| fleet.evict_after_ms(GROUP, 7000));
+    cluster.reload("a").unwrap();
+    while soon(events.next()).await.is_some() {}
+
+    let standing = serde_json::to_value(server.standing(group.name()).unwrap()).unwrap();
+    let wanted = serde_json::to_value(server.fleet().configuration(GROUP)).unwrap();
+    assert_eq!(standing["wanted"], wanted);
+}
+
+#[tokio::test]
+async fn an_order_that_lapses_names_the_participants_that_its_founder_did_not_hear() {
+    let mut cluster =
+        Cluster::of(&["a", "b"]).with(|fleet| fleet.auto_init(false).group(GROUP, ["a"]));
+    // This gives `b` a say, though nothing but the plan tells `a` to wait for it.
+    std::fs::create_dir(cluster.path("b")).unwrap();
+    std::fs::write(cluster.path("b/g.note"), "").unwrap();
+    cluster.boot("b", cluster.fleet_of("b")).await.unwrap();
+    let _a = cluster.start("a").await;
+    let plan = plan(&cluster, &["a", "b"], force(&[])).unwrap();
+    cluster.crash("b");
+
+    let outcome = give(&cluster, plan).await;
+    let silent = [Wait { server: "b".parse().unwrap(), why: Why::Silent }];
+    assert!(matches!(&outcome, Err(Error::NotFormed(waits)) if *waits == silent), "{outcome:?}");
 }
