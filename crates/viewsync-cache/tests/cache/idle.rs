@@ -47,6 +47,9 @@ fn an_idle_server_holds_no_more_connections_in_a_large_fleet_than_in_a_small_one
 fn a_server_stops_asking_after_a_group_with_no_majority_when_its_clients_do() {
     let mut fleet = serving(2);
     fleet.client(0).transcript("SET 1:seat ann => OK");
+    // Both stop first. If one outlived the other, they could leave s3 as half of a view of two, and
+    // the group would come back with nothing lost.
+    (4..6).for_each(|server| fleet.signal(server, "STOP"));
     (4..6).for_each(|server| fleet.kill(server));
     fleet.client(0).transcript("GET 1:seat => CLUSTERDOWN no majority...");
     assert_stays_unconnected(&fleet, 0..4);
