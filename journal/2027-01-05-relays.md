@@ -26,3 +26,18 @@ refused 11,268 sends and stalled for 818 ms at 4e93936, and two servers never re
 **Not done.** A connection has one relay at most. The cache's forwarding connections are not relayed. Without TLS, a TCP proxy that connects at once but delays the bytes can make a path come and go about once a second.
 
 **Measured** at 7f1ea06, on a machine at three times its capacity: `dead-paths` takes 4 views, for its two kills. It refuses nothing, everyone returns, and the longest stall is 31 ms.
+
+## Which servers may relay
+
+At first any peer could. The outside check then cut a member off from the rest of its group in a fleet with other groups, and it stayed in its view by way of an outsider. No answer was wrong. But the audit demands that a member which cannot reach a majority
+*through other members* is in a minority within 5 s, and an operator who isolates a server from its group expects the same.
+
+| option | outcome |
+| --- | --- |
+| Call the audit wrong | It is not. A group's availability would depend on servers that it knows nothing of |
+| Relay only through a server that is in every group of the two ends | One shared group of two would leave all their other groups without a relay |
+| Drop a group's frames if the relay is an outsider | A single dead path would again hold up votes in that group |
+| **Seek within the shared groups, prefer the relay that is in most, and count an outsider towards no majority** | Kept. Only a member that needs outsiders for its majority is affected |
+
+One race is known and left. After a cut of 175 ms, one direction of one connection may recover first. The server then no longer thinks itself cut off, stops redialling, and is evicted at 200 ms. It showed in one of 200 phases of a story while alarms were timed differently.
+Redialling every overdue peer at that moment did not cure it, and made the stories fifteen times slower.

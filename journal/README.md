@@ -22,6 +22,7 @@ One file for each key decision: the problem, the options with their numbers and 
   [keeping them apart without polling](2027-01-05-cache-without-polling.md),
   [the operator's commands](2027-01-04-operator-commands.md), [checking the operator from outside](2027-01-04-checking-the-operator.md),
   [turning TLS on](2027-01-04-turning-tls-on.md)
+- **Nobody waits for the slowest member:** [hubs and rows](2027-01-05-hubs-and-rows.md), [naps between passes](2027-01-05-naps.md), [shares, and a learner that cannot keep up](2027-01-05-shares.md)
 - **Paths and silence:** [relays](2027-01-05-relays.md), [a detector with one question](2027-01-05-one-question.md), [patience](2027-01-05-patience.md)
 - **Committed sends:** [what a sender is told](2027-01-05-committed-sends.md), [keeping them when a group forms anew](2027-01-05-committed-through-forming-anew.md), [checking them, and dead paths, from outside](2027-01-05-checking-committed-and-paths.md)
 - **Smaller recovery:** [the design](2027-01-05-smaller-recovery.md), [orders as plans](2027-01-05-orders-as-plans.md), [what the models found](2027-01-05-modelling-smaller-recovery.md), [checking it from outside](2027-01-05-checking-recovery.md), [what the simulator found](2027-01-05-simulating-smaller-recovery.md)
