@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use tokio::task::coop;
-use viewsync_proto::{GroupId, Name, Refusal, SendError, ViewId};
+use viewsync_proto::{GroupId, Name, Outcome, Refusal, SendError, ViewId};
 
 use crate::answer::Answer;
 use crate::app_state::AppState;
@@ -16,7 +16,9 @@ use crate::state::{Hold, Signals};
 /// This server's place in one group. Clones share it, and can be used from any task or thread.
 ///
 /// Sends are taken once the application has seen an [`Event::View`](crate::Event::View), and until
-/// it is excluded. They wait out a view change, and are refused in a minority.
+/// it is excluded. They wait out a view change, and are refused in a minority. A member is never
+/// told [`Refusal::NotMember`] of a send and then reads another view of the same stay: if the stay ends
+/// while such a view is on its way to the application, sends are answered as in doubt.
 #[derive(Debug, Clone)]
 pub struct Group(pub(crate) Arc<Inner>);
 
@@ -120,10 +122,11 @@ impl Group {
     /// then do they count as delivered. A mark from another [`Events`](crate::Events) is ignored.
     #[inline]
     pub fn acknowledge(&self, mark: Mark) {
-        if mark.group == self.0.id
-            && mark.events > self.0.acknowledged.load(Relaxed)
-            && let Some(mut state) = self.0.server.lock()
-        {
+        if mark.group != self.0.id || mark.events <= self.0.acknowledged.load(Relaxed) {
+            return;
+        }
+        self.0.signals.unread_view.pass(mark.events);
+        if let Some(mut state) = self.0.server.lock() {
             let before = self.0.acknowledged.fetch_max(mark.events, Relaxed);
             state.node.acknowledge(self.0.id, mark.events.max(before));
         }
@@ -154,8 +157,16 @@ impl Group {
     #[inline]
     fn send_now(&self, payload: &[u8], tie: Option<ViewId>) -> Result<Receipt, SendError> {
         pace::count_message();
-        let mut state = self.0.server.lock().ok_or(Refusal::NotMember)?;
-        state.send(self.0.id, payload, tie).map(Receipt)
+        let not_member = SendError::Refused(Refusal::NotMember);
+        let state = self.0.server.lock().ok_or(not_member);
+        match state.and_then(|mut state| state.send(self.0.id, payload, tie)) {
+            Err(error) if error == not_member && self.0.signals.unread_view.exists() => {
+                let answer = Answer::new();
+                answer.settle(Outcome::InDoubt);
+                Ok(Receipt(answer))
+            }
+            sent => sent.map(Receipt),
+        }
     }
 
     #[inline]
