@@ -6,7 +6,7 @@ At d558604, 11 of the first 100,000 seeds failed. Any change to the protocol res
 | --- | --- | --- | --- |
 | 12967, 23821, 33695, 37026, 39071, 59526 | wait-has-a-reason | A view of two, on a path that is 300 ms slow. Its members had earned the patience to count each other's answers, but to leave a minority took an answer within the plain 200 ms. So they stayed in it, and nobody was overdue. | 7f1ea06 had cured it: the answer may take as long as patience allows, up to 500 ms, and a minority names whoever is later still. The story `two_members_on_a_slow_path_…` fails at d558604. |
 | 75814, 76262, 78969 | prompt | After the surge a relay still ticked every 10 ms, as it forgot a long round trip too slowly. | 9b0d6e9, with a test of its own. |
-| 91190 | prompt | One member was still being sent the surge over a narrow connection, and never got the probe in time. | 9b0d6e9: the check begins once connections have drained. |
+| 91190 | prompt | One member had not been given the probe after 97 ms. It had only just received the end of the surge, so its connection was probably still full of chunks that had come another way. | None that is proved. 9b0d6e9 made the check wait for connections to drain, and 2b9fa76 took that back. With the strict check, 6,000 seeds of twelve members pass at 346e6f0. |
 | 57860 | recovery | The simulator's driver lost a note. A joiner asked for it to be written and dropped the group in the same instant. The node then said that it expected to join, but its server, going by the disk, would not. | The library takes pending notes before it drops a group, and now the simulator does too. No check changed. The story is `a_joiner_that_drops_the_group_as_it_is_admitted_…`. |
 
 ## A coordinator that is too far away
@@ -33,6 +33,15 @@ The two that were left formed anew, as the whole roster. The paused member woke,
 | **Take nobody off the roster until some application has taken the view** | Chosen. A promise says whether its author's has. Whoever is then taken off can tell only of views up to one that is known. A move waits one barrier longer for each step. |
 
 The story `a_server_stays_on_the_roster_while_…` broke the same check before the change.
+
+## What was run
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| 0165cd0 to 5c2288e | 220,000 mixed, 40,000 of three members, 6,000 of twelve | none |
+| cdc0be9 and 99a0082, with the coordinator's cure | 188,000 | 581903 |
+| up to ca44c23, with the roster's cure | 190,000 | none |
+| 346e6f0, with the strict *prompt* check again | 45,000 mixed, 6,000 of twelve | none |
 
 ## Slow, and left alone
 
