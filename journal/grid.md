@@ -4,7 +4,7 @@
 the rule that [narrowed the tree](spreading.md), and meant to tune it.
 
 Figures are p50/p99 in ms, from scheduled send to stable, each from one run with every answer checked, on one set of 40 slow machines (E in
-[machines.md](../docs/machines.md)). Unless said otherwise they are the first 30 s of `hot-churn`, with one kill and one rejoin. The same code varies by up to 2x at p99.
+[machines.md](machines-with-trees.md)). Unless said otherwise they are the first 30 s of `hot-churn`, with one kill and one rejoin. The same code varies by up to 2x at p99.
 
 ## No width was right
 

@@ -162,7 +162,7 @@ But the result could not be verified, since the history, the offsets and the scr
 reports at 20 ms are unexplained. And 100 ms is longer than a typical send takes to become stable, so an early "stable" would mostly have passed. That every
 survivor delivered each stable message needs no clock, and stands.
 
-**[The second](../docs/machines.md)**, at 4fef5bf, had its clocks set beforehand (they were within -11.7 and +6.5 ms afterwards), an allowance of 50 ms that was
+**[The second](machines-with-trees.md)**, at 4fef5bf, had its clocks set beforehand (they were within -11.7 and +6.5 ms afterwards), an allowance of 50 ms that was
 named in advance, and no shifted times. It was audited again here, from the same 3.3 million deliveries. As first recorded it **breaks `minority-detected` four
 times**, and nothing else. One partition took up to 1.6 s to heal, the record dates a heal at its end, and four members said `primary` 0.44 to 0.58 s into it.
 

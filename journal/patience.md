@@ -36,7 +36,7 @@ three times `evict_after`. An alert is raised later in the same proportion, sinc
 These are too few to rank, and this set of machines was kinder than the first. The longer run with faults fell from 103 to 6, but on other machines and with other changes. Evictions before the warm-up
 are not counted, and are not cured: a server that has only just started has measured nothing.
 
-The price: on saturated machines a member that has really gone silent is dropped after up to 3.3 s, where it was 1.9. [The runs](../docs/machines.md) say what remains.
+The price: on saturated machines a member that has really gone silent is dropped after up to 3.3 s, where it was 1.9. [The runs](machines-with-trees.md) say what remains.
 
 ## An even split that heals
 

@@ -1,6 +1,6 @@
 # What small machines taught
 
-The figures are in [docs/machines.md](../docs/machines.md). Latencies here are in ms, and nearly all are single runs on noisy machines.
+The figures are in [the runs of that design](machines-with-trees.md). Latencies here are in ms, and nearly all are single runs on noisy machines.
 
 ## One stalled edge stalls a whole tree
 
