@@ -83,6 +83,8 @@ pub(crate) struct Opinion {
     pub silent: Ranks,
     /// Those whom the author reaches only through a relay.
     pub relayed: Ranks,
+    /// Those of them whose relay is not on the roster. It was chosen for the sake of another group.
+    pub bridged: Ranks,
     pub pace: Pace,
     pub wedged: bool,
     /// It wants to leave, or has a learner to bring in.
@@ -129,6 +131,8 @@ pub(crate) struct Promise {
     pub accepted: Option<(Ballot, Proposal)>,
     pub learners: Vec<Sponsored>,
     pub leaving: bool,
+    /// Whether the author's application has taken this view.
+    pub has_taken_view: bool,
     /// What the author's file asks for, if that is not the view's own configuration.
     pub wish: Option<Arc<Configuration>>,
     pub window_bytes: u64,

@@ -1,7 +1,7 @@
 //! A path that is dead or slow is gone around, and costs nobody a place.
 
-use viewsync_proto::Why;
-use viewsync_sim::{Disk, Load, MS, Path, SECOND};
+use viewsync_proto::{Delivery, Why};
+use viewsync_sim::{Disk, Layout, Load, MS, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -159,4 +159,100 @@ fn a_group_that_is_spread_over_distant_sites_is_calm() {
     let before = noise(&stage);
     stage.wait(20 * SECOND);
     assert_eq!((noise(&stage), stage.views().len()), (before, 1));
+}
+
+/// The first four servers are one group. The others, in a second group, leave out the fourth.
+fn two_groups() -> (Stage, [usize; 4]) {
+    let mut layout = Layout::plain(8, Delivery::OnReceipt);
+    layout.groups[0].0 = (0..4).collect();
+    layout.groups.push(((0..8).filter(|&it| it != 3).collect(), Delivery::OnReceipt));
+    let (stage, _) = Stage::from::<4>(layout);
+    (stage, [0, 1, 2, 3])
+}
+
+#[test]
+fn a_server_outside_a_group_does_not_keep_a_member_in_it() {
+    let (mut stage, [a, b, c, d]) = two_groups();
+    let other_view = stage.status(b, 1).unwrap().view;
+    stage.set_paths(&[a], &[b, c, d], Path::Cut);
+    stage.until_view_of(&[b, c, d]);
+    stage.wait(5 * SECOND);
+    assert_eq!(stage.views().len(), 2);
+    assert!(stage.try_send(a, false).is_err());
+    assert_eq!(stage.status(a, 0).unwrap().waiting_for.len(), 3);
+    assert_eq!(stage.status(a, 1).unwrap().view, other_view);
+}
+
+#[test]
+fn a_relay_is_chosen_that_is_in_every_group_of_the_two_ends() {
+    for phase in 0..10 {
+        let (mut stage, [a, b, c, _]) = two_groups();
+        stage.wait(phase * 31 * MS);
+        stage.set_paths(&[a], &[b], Path::Cut);
+        stage.send_until_stable(a);
+        stage.wait(2 * SECOND);
+        assert_eq!(stage.relay_between(a, b), Some(c));
+    }
+}
+
+#[test]
+fn a_dead_path_between_two_hubs_costs_no_view_however_long_it_lasts() {
+    for broken_for in [SECOND, 3 * SECOND] {
+        let (mut stage, [hub, other, .., last]) = Stage::of::<16>();
+        // A short silence has everyone ping everyone, as if each path were in use.
+        stage.isolate(last);
+        stage.wait(140 * MS);
+        stage.heal();
+        stage.mute(hub, &[other]);
+        stage.send_until_stable(last);
+        stage.wait(broken_for);
+        stage.heal();
+        stage.wait(3 * SECOND);
+        assert_eq!(stage.views().len(), 1);
+    }
+}
+
+#[test]
+fn a_last_message_becomes_stable_though_two_paths_stall_and_only_one_recovers() {
+    let (mut stage, ranks) = Stage::of::<20>();
+    let sender = ranks[19];
+    for far in 2..19 {
+        stage.send_until_stable(sender);
+        stage.mute(ranks[0], &[ranks[1]]);
+        stage.mute(sender, &[ranks[far]]);
+        let message = stage.send(sender);
+        stage.wait(55 * MS);
+        stage.unmute(sender, &[ranks[far]]);
+        stage.until(|stage| stage.is_stable(message));
+        stage.heal();
+        stage.wait(2 * SECOND);
+    }
+    assert_eq!(stage.views().len(), 1);
+}
+
+#[test]
+fn slow_paths_to_a_few_cost_nobody_a_place_however_soon_they_recover() {
+    for slow_for in [400 * MS, 600 * MS, SECOND, 4 * SECOND] {
+        let (mut stage, [a, b, c, _, _]) = Stage::of::<5>();
+        let slowed_at = stage.now();
+        stage.set_paths(&[a], &[b, c], Path::Slow(210 * MS));
+        while stage.now() - slowed_at < slow_for {
+            stage.send(b);
+            stage.wait(5 * MS);
+        }
+        stage.heal();
+        stage.wait(2 * SECOND);
+        assert_eq!(stage.views().len(), 1, "slow for {slow_for} µs");
+    }
+}
+
+#[test]
+fn a_slow_path_that_no_stream_uses_costs_nobody_a_place() {
+    let (mut stage, [.., sender, a, b]) = Stage::of::<14>();
+    stage.set_paths(&[a], &[b], Path::Slow(200 * MS));
+    for _ in 0..900 {
+        stage.send(sender);
+        stage.wait(5 * MS);
+    }
+    assert_eq!(stage.views().len(), 1);
 }
