@@ -8,7 +8,7 @@ One file for each key decision: the problem, the options with their numbers and 
 - **Speed:** [the baseline](baseline.md), [waiting for a beat](waiting-for-a-beat.md), [spreading](spreading.md),
   [batching](batching.md), [flush latency](flush-latency.md), [the library's hot path](library-hot-path.md),
   [shortening the tail](shortening-the-tail.md), [the fleet's CPU](fleet-cpu.md), [small machines](small-machines.md),
-  [the grid](grid.md)
+  [the grid](grid.md), [the earlier design on many machines](machines-with-trees.md), [hubs, rows and the tick on 40 machines](2027-01-05-rows-on-small-machines.md)
 - **Trade-offs:** [evicting early](evicting-early.md), [heartbeats](heartbeats.md), [safe delivery](safe-delivery.md),
   [rejoining](rejoining.md), [patience](patience.md)
 - **Clients:** [the sidecar](sidecar.md), [forwarding in the cache](cache-forwarding.md), [its batches](cache-batches.md), [its shedding](cache-shedding.md),
