@@ -53,3 +53,40 @@ Where there was doubt, the old test was put back and run.
 | The simulator's mistakes 17, 18, 28, 29 and 34 were replaced, and twelve more were altered | Each has a counterpart, and a run caught all seventeen. Two now also remove an assertion, so that the oracle has to catch them |
 | The lab's mistakes 1 to 3 | They are the same mistakes in the new code. They apply, but were not run for this review |
 | Searches that removed rules which no longer exist | Obsolete. The rules that replaced them have searches of their own |
+
+## A second review
+
+A second reviewer, who wrote none of the changes, asked the same two questions of the first reviewer's own changes, of the outside check's replacements, and of everything from 7c21e3e to ecafa40.
+This review went by reading alone. Nothing was built or run.
+
+### Weaker than before
+
+| change | verdict |
+| --- | --- |
+| The short form's heavy fleet went from 3 MB a second back to 1.3 (e73dc4a) | **The load was lowered after `slow-links` failed under it**, and starvation is likely but not proved. It is the old load, but that used to make a grid, and at 1.5 MB no sender finds the traffic heavy. So the short form probably meets the rows only in a stall, and the `crowded` form too. The full form still demands them |
+| Mistakes 11, 36, 41 and 88 must be caught by a story, and no longer by seeds (7ce3d9e) | **The old demand was not wrong, and no reason is recorded.** `mistakes/run` keeps stories for rules that no seed can count as broken. That may fit 41, since the operator's orders are true, but not the others. Seeds caught all four before, though rarely. Nothing shows that they still reach those states |
+| The far member's story, made whole again (698ff9a) | Obsolete, since patience must grow after stalls. It is stricter than the two halves, and still weaker than the original: just after the slow links the member is a second away, not 200 ms |
+| A commit is worth a frame only under safe delivery: the test waits 1 ms, and not 10 (a978ce5) | The old wait now meets the router's alarm at 8 ms. It is stricter about the frames that must come, but would miss a needless one that came a little later. A wait of 7 ms for that half would keep most of it |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| The lab judges a minority up to its exclusion (8e7e244) | Stricter. The old judge excused a false majority in the last second. The deadline and the refusals still end at the exclusion, and a new test holds the difference |
+| `a_full_queue_…` fills the queue again after a second (4adfdad) | Obsolete, since a busy sender's share now grows. Every assertion is kept, and memory is measured with a fuller window. A late grant could fail it, but not pass it |
+| `last_view.rs` and the sidecar's retired member expect *in doubt* (df1f0f2) | The old ones were wrong. They demanded that a send wait for a hung application, against "every send gets an answer". No refusal may overtake a view, as before, and answers are now due at once |
+| `slow-links` lets any view go around the link | Required. The measure is the one that large views had, and the eviction is now forbidden, unless the machine was starved. It has failed in the heavy fleets, and was rightly left as it is |
+| `slow_link` watches for a second after the link heals | Stricter |
+| `on-a-grid` became `over-rows`, and `change_shape` became `change_route` | Obsolete with the shared shape. The kinds, counts and share are the same, and turns are demanded too |
+| Two `grid` fleets became four `heavy` ones | Needed to reach the rows. There are more bytes in fewer sends. Two large groups no longer share servers under heavy traffic, and the reason for that is gone, now that a logged turn names its group (52c5d72) |
+| `frozen_peers` cuts for 80 ms | Required. A cut of 200 ms is now the whole timeout, so it would no longer stage the case. The freeze is as long as before |
+| `in-order-once` lets no committed send be skipped | Stricter |
+| The simulator writes a dropped group's last note (d4961cd) | The old driver was wrong: the library's `forget` takes the node's actions first. No check changed, and a story holds the case |
+| A sender's patience is tested in round trips (a978ce5) | Obsolete with the rule that it tested. The range is narrower, 4 to 10 round trips for 1.5 to 5 waits, and the wait must also begin again on progress |
+| `however_short_the_round_trip_…` sends once more (9e89e40) | Obsolete: a relay now rests after its third close pass, not its second (a2c0c3b). The bounds are the same |
+| The cache's idle test stops two servers before it kills them (6d0dbcf) | The old one was wrong. A view of two between the kills rightly recovers with nothing lost, where the test expects a halt. The assertions are the same |
+| `tests/lab.sh` forbids a view for one dead path (aae1e0f) | Required. The logs must show that the far end went around it. The cut is too short for the lab's deadlines, and its `stall_ms` has no limit, as before. The whole run now logs at `debug` |
+| The simulator's operator discards a state only when `status` needs a choice (301d9cd) | Stricter. A diverged server that does not say so now gets no help |
+| The model's `force` may take the roster in the files (5afd872) | It allows all that it did, and more. One search of 26 million states has not finished since, as `spec/README.md` says |
+| `init` must name the file that forbids it (8de5362) | Stricter |
+| Ten planted mistakes follow the code (11716f2, 301d9cd) | They are the same mistakes |
