@@ -1,6 +1,7 @@
 # Journal
 
 One file for each key decision: the problem, the options with their numbers and commits, and what was guessed wrong.
+Each speaks of the code as it was then. Trees, waves, the grid's rounds, eviction for a broken link and the 500 ms default are gone.
 
 - **The protocol:** [chunks and streams](chunks-and-streams.md), [links](links.md), [joining](joining.md),
   [what the models found](model-counterexamples.md), [what the simulator found](simulator-findings.md),
@@ -22,15 +23,14 @@ One file for each key decision: the problem, the options with their numbers and 
   [keeping them apart without polling](2027-01-05-cache-without-polling.md),
   [the operator's commands](2027-01-04-operator-commands.md), [checking the operator from outside](2027-01-04-checking-the-operator.md),
   [turning TLS on](2027-01-04-turning-tls-on.md)
-- **Nobody waits for the slowest member:** [hubs and rows](2027-01-05-hubs-and-rows.md), [naps between passes](2027-01-05-naps.md), [shares, and a learner that cannot keep up](2027-01-05-shares.md)
-- **Paths and silence:** [relays](2027-01-05-relays.md), [a detector with one question](2027-01-05-one-question.md), [patience](2027-01-05-patience.md)
+- **Nobody waits for the slowest member:** [hubs and rows](2027-01-05-hubs-and-rows.md), [naps between passes](2027-01-05-naps.md), [shares, and a learner that cannot keep up](2027-01-05-shares.md),
+  [timeouts and timers](2027-01-05-timing.md)
+- **Paths and silence:** [relays](2027-01-05-relays.md), [a detector with one question](2027-01-05-one-question.md), [the 200 ms default](2027-01-05-patience.md), [three faults around relays](2027-01-05-attacking-relays.md)
 - **Committed sends:** [what a sender is told](2027-01-05-committed-sends.md), [keeping them when a group forms anew](2027-01-05-committed-through-forming-anew.md), [checking them, and dead paths, from outside](2027-01-05-checking-committed-and-paths.md)
 - **Smaller recovery:** [the design](2027-01-05-smaller-recovery.md), [orders as plans](2027-01-05-orders-as-plans.md), [what the models found](2027-01-05-modelling-smaller-recovery.md), [checking it from outside](2027-01-05-checking-recovery.md), [what the simulator found](2027-01-05-simulating-smaller-recovery.md)
 - **Faults that reviews found:** [stale majorities](2027-01-04-fresh-majority.md), [stalled members](2027-01-04-stalled-members.md),
   [stuck applications](2027-01-04-stuck-applications.md), [hung applications and bad donors](2027-01-04-hung-applications.md), [namesakes](2027-01-04-namesakes.md),
   [spilling](2027-01-04-spilling-off-the-lock.md), [the client port](2027-01-04-client-port.md), [halted groups](2027-01-04-application-state.md), [a refusal that overtook a view](2027-01-05-the-last-view.md)
 - **Sharper tests:** [the simulator](2027-01-04-sharper-simulator.md), [early "stable" in the lab](2027-01-04-early-stable-in-the-lab.md),
-  [minorities in the lab](2027-01-04-minorities-and-blocking-in-the-lab.md), [the certificate test](2027-01-04-certificate-test.md), [the new spreading](2027-01-05-testing-the-spreading.md), [seeds of the new design](2027-01-05-seeds-of-the-new-design.md),
+  [minorities in the lab](2027-01-04-minorities-and-blocking-in-the-lab.md), [the certificate test](2027-01-04-certificate-test.md), [mutants of the flush](2027-01-05-mutants-of-the-flush.md), [the new spreading](2027-01-05-testing-the-spreading.md), [seeds of the new design](2027-01-05-seeds-of-the-new-design.md),
   [a review of the tests that were replaced](2027-01-05-replaced-tests.md)
-- **Before the work on slow members:** [timeouts and timers](2027-01-05-timing.md), [mutants of the flush](2027-01-05-mutants-of-the-flush.md)
-- **After it:** [three faults around relays](2027-01-05-attacking-relays.md)
