@@ -328,7 +328,7 @@ fn only_under_safe_delivery_is_a_commit_worth_a_frame_and_stability_never_is() {
         Arc::make_mut(&mut Arc::make_mut(&mut scene.spread.view).configuration).delivery = delivery;
         scene.send();
         scene.hear(B, acks(A, &[B], 2), &[]).unwrap();
-        assert_eq!(scene.poll_after(1).len(), frames);
+        assert_eq!(scene.poll_after(7).len(), frames);
 
         scene.streams.next_to_queue(A, 2);
         scene.streams.mark_delivered(A, 2);
