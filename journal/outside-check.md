@@ -59,6 +59,20 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | bf91c6b | 4235726959 | twelve bouts of recovery on the two operated fleets, 5 minutes | 164 | held |
 | dcec508 | 795962255 | short, on two cores, 3 minutes | 201 | **failed**: `refusals`, [once](2027-01-05-checking-recovery.md#what-it-found) |
 | dcec508 | 958457000 | `undo_edit` and `replace_all` on three fleets and two cores, 3 minutes | | **failed**: `reloads-take-effect`, once. `refusals` held |
+| ecafa40 | 3460683607 | full, fourteen fleets, 30 minutes, with committed sends, relays and the 200 ms timeout | 9,763 | **failed**: [four judges of progress](#the-first-full-run-with-relays). Every judge of safety held, and so did the audit. It was run once |
+
+## The first full run with relays
+
+None of these is mended yet. The machine was saturated throughout: the check had 21 cores for five minutes and then all 32, with other work beside it at a lower priority.
+
+| judge | cases | what happened |
+| --- | --- | --- |
+| `flushes-only-delay` | 20 sends of 944,575, in at least two bouts | In `tight`, a cut had just healed, and s02 still reached s03 through s05, which is outside their group of three. Then s01 was cut off. An outsider counts towards no majority, so both were in a minority for about a tenth of a second, until the direct path was tried again. Sends were in doubt, and then stable. In `heavy-larger-safe`, a send was refused at a member that had been dropped for lagging during another's kill |
+| `paths-evict-nobody` | 1 of 742 | In `tight`, the path from s02 to s01 was slowed 0.4 s after a cut between s01 and s03 had healed. That pair was probably still relayed by s02, which would make both of s01's connections slow. It was dropped |
+| `slow-links` | 2 of 296 | Both were in heavy fleets, where sends were still late 5 s into the fault. Starvation is likely and not proved |
+| `cache-keeps-going` | 99 of 333,250 | Requests waited over 5 s while one server was harmed. It failed 357 times in the run before |
+
+The first two seem to share a cause: **a path that has healed stays relayed for up to a second.** Trying the direct path at once whenever a relayed peer is overdue, or is needed for a majority, should cure both.
 
 ## "Nothing lost", with 17 messages missing
 
