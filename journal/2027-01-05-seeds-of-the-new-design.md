@@ -48,3 +48,12 @@ The story `a_server_stays_on_the_roster_while_…` broke the same check before t
 - A server that leaves while it is a learner without a donor, or while nobody can let it go, takes its full 3 s. If it joins again at once, forming anew waits for that.
 - A founder waits out its 1 s round for a participant that left the group between the two rounds. Seed 128266 (0165cd0) had both, and took 4.08 s. The longest that we saw was 4.28 s (513520 at cdc0be9), which also began with such a leave.
 - A machine that reboots in the middle of a handshake holds its caller for the hello's 4 s, unless it calls back. In seed 18632 it came back blank, with a file that named only itself, and recovery took 4.04 s.
+
+## A million seeds
+
+At ecafa40, eight of seeds 0 to 999,999 fail, all of them `prompt`. Two were traced a little way, and none is mended.
+
+- In 224368 (21 servers), one column got the message 50 to 85 ms after everyone else.
+- In 473650 (3 servers), one member was still changing sources and raising alarms until just before the send, and had not had the message when the check ended.
+
+Both look like seed 91190: after a surge, a connection is still full of chunks that a second source has already brought. That is a guess. If it is right, the cure is to stop sending a stream to a neighbour that takes it from elsewhere, and not to make the check wait.
