@@ -1,0 +1,138 @@
+//! Where this server stands in the group, as it tells other servers, the driver and the operator.
+
+use super::flush::ClosedView;
+use super::membership::Membership;
+use super::seeker::Seeker;
+use super::{Context, Group, Role};
+use crate::name::Name;
+use crate::status::{GroupStatus, Phase};
+use crate::time::Time;
+use crate::timing::Timing;
+use crate::view::{Member, View, ViewId};
+use crate::wire::{Place, Standing};
+
+impl Group {
+    pub(super) fn has_primary(&self) -> bool {
+        matches!(self.role, Role::Member(_) | Role::Installer(_)) && !self.app.is_minority()
+    }
+
+    /// The view whose end this server is still concerned with.
+    pub(super) fn unfinished_view(&self) -> Option<ViewId> {
+        match &self.role {
+            Role::Member(member) => Some(member.view().id),
+            Role::Installer(_) => self.history.closed().map(|closed| closed.view().id),
+            Role::Learner(learner, _) => learner.committed_in(),
+            Role::Seeker(_) | Role::Left => None,
+        }
+    }
+
+    /// The member that the newest view lists for this server, if it is still that member.
+    fn me(&self) -> Option<&Member> {
+        let rank = match &self.role {
+            Role::Member(member) => member.rank(),
+            Role::Installer(installer) => installer.rank(),
+            Role::Seeker(_) | Role::Learner(..) | Role::Left => return None,
+        };
+        self.history.newest().map(|view| &view.members[rank])
+    }
+
+    /// The servers that it needs connections to.
+    pub fn peers(&self) -> impl Iterator<Item = &Name> {
+        let wanted = self.wanted.iter().flat_map(|wanted| &wanted.roster);
+        self.history.servers().chain(wanted).chain(self.recovery.survey.asked())
+    }
+
+    pub(super) fn knows(&self, server: &Name) -> bool {
+        self.peers().any(|peer| peer == server)
+    }
+
+    pub fn timing(&self) -> Timing {
+        let of_view = self.membership().map(|member| &member.view().configuration);
+        let configuration = of_view.or(self.history.configuration()).or(self.wanted.as_ref());
+        configuration.map_or_else(Timing::default, |it| Timing::new(it.evict_after))
+    }
+
+    pub fn standing(&self, cx: &Context) -> Standing {
+        let me = match &self.role {
+            Role::Installer(installer) if !installer.is_hopeful(cx) => None,
+            Role::Learner(learner, _) => learner.committed_in().map(|_| learner.me()),
+            _ => self.me(),
+        };
+        let (view, state) = (self.history.newest(), self.app.inbox.state());
+        let bare = cx.bare_standing(self.records());
+        let known = view.map(|it| it.id).into_iter().chain(state.map(|it| it.view));
+        let standing = Standing {
+            place: Place {
+                view: view.cloned(),
+                hearsay: self.history.is_hearsay(),
+                me: me.cloned(),
+                primary: self.has_primary() && self.membership().is_some(),
+                witness: self.membership().and_then(|member| member.witness(&self.app.inbox)),
+            },
+            state,
+            // One that is leaving will neither found an epoch nor be a member of it.
+            has_joined: self.has_primary() || self.departure.asked_at().is_none(),
+            is_moving: self.membership().is_some_and(Membership::is_moving),
+            highest_round: known.map(|id| id.epoch.round).fold(bare.highest_round, u64::max),
+            ..bare
+        };
+        self.recovery.complete(standing, matches!(self.role, Role::Seeker(_)))
+    }
+
+    pub fn status(&self, cx: &Context) -> GroupStatus {
+        let (phase, mut waiting_for) = match &self.role {
+            Role::Seeker(_) => {
+                let primary = self.recovery.live_primary();
+                (Phase::Seeking, primary.map(|it| Seeker::apart_from(cx, it)).unwrap_or_default())
+            }
+            Role::Learner(learner, _) => (Phase::Learning, learner.waiting_for()),
+            Role::Installer(_) => (self.app.phase(true), Vec::new()),
+            Role::Member(member) => {
+                (self.app.phase(member.is_wedged()), member.waiting_for(cx, self.app.is_minority()))
+            }
+            Role::Left => (Phase::Left, Vec::new()),
+        };
+        let is_fed = phase == Phase::Learning && !waiting_for.is_empty();
+        let mut needs = None;
+        if !self.has_primary() && phase != Phase::Left && !is_fed {
+            let (mut more, need) = self.recovery.obstacles(&self.standing(cx));
+            more.retain(|wait| waiting_for.iter().all(|known| known.server != wait.server));
+            waiting_for.append(&mut more);
+            needs = need;
+        }
+        let view = self.history.newest().filter(|_| !matches!(phase, Phase::Seeking | Phase::Left));
+        GroupStatus {
+            group: cx.group().clone(),
+            identity: self.history.note().legible().map(|note| note.identity),
+            configuration: self.history.configuration().cloned(),
+            wanted: self.wanted.clone(),
+            phase,
+            me: self.me().cloned(),
+            view: view.map(|view| View::clone(view)),
+            state_as_of: self.app.inbox.state().map(|state| state.view),
+            waiting_for,
+            needs,
+            move_waits_for: self.membership().map_or_else(Vec::new, Membership::move_waits_for),
+            lag_ms: self.app.inbox.lag(cx.now).as_millis() as u64,
+            oldest_unstable_ms: self.app.outbox.oldest_unstable(cx.now).as_millis() as u64,
+            memory_bytes: self.memory_bytes() as u64,
+            counters: self.journal.add_to(self.app.counters()),
+            recent_views: self.journal.recent(cx.now),
+        }
+    }
+
+    /// When it next has a use for what has arrived, if it is writing in close passes.
+    pub fn next_read(&self, now: Time) -> Option<Time> {
+        self.membership()?.next_read(now)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let current = self.membership().map_or(0, |member| member.streams().bytes());
+        let closed = self.history.closed().map_or(0, ClosedView::bytes);
+        // The inbox mostly refers to the same chunks as the streams.
+        (current + closed + self.recovery.bytes()).max(self.app.inbox.bytes())
+            + self.app.outbox.waiting_bytes()
+            + self.donor.bytes()
+            + self.backlog.bytes()
+    }
+}
