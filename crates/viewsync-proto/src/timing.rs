@@ -42,6 +42,9 @@ pub(crate) const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
 /// A connection is dialled afresh once a ping has gone unanswered for this long. After a cut, TCP
 /// waits ever longer to retransmit, and a new connection notices the healing sooner.
 pub(crate) const REDIAL_UNANSWERED: Duration = Duration::from_secs(1);
+/// A peer that there is data for is pinged once nothing has come from it for this long. It does not
+/// grow with patience, since it leads to a relay and not to an eviction.
+pub(crate) const UNHEARD_IN_USE: Duration = Duration::from_millis(500);
 /// Peers that no group watches are pinged this often, so that a flush finds the path to them warm.
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(8);
 /// How long two processes with one name are reported after they last met. They take each other's

@@ -271,3 +271,21 @@ fn a_slow_path_that_no_stream_uses_costs_nobody_a_place() {
     }
     assert_eq!(stage.views().len(), 1);
 }
+
+/// The streams find another source within a few round trips, so no chunk is ever overdue.
+#[test]
+fn a_dead_path_is_found_though_the_streams_have_gone_around_it_unaided() {
+    for evict_after in [200 * MS, 10 * SECOND] {
+        for (back, phase) in (0..3).flat_map(|it| [(Path::Cut, it), (Path::Open, it)]) {
+            let mut layout = Layout::plain(5, Delivery::OnReceipt);
+            (layout.wiring.latency, layout.timeouts) = (MS / 10, vec![evict_after]);
+            let (mut stage, everyone @ [a, _, c, ..]) = Stage::from::<5>(layout);
+            stage.chatter(&everyone, (100 + 37 * phase) * MS);
+            stage.set_path(a, c, Path::Cut);
+            stage.set_path(c, a, back);
+            stage.chatter(&everyone, 2 * SECOND);
+            assert!(stage.relay_between(a, c).is_some(), "{evict_after} µs, {back:?}, {phase}");
+            assert_eq!(stage.views().len(), 1);
+        }
+    }
+}
