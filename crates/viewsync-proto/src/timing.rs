@@ -39,6 +39,8 @@ pub(crate) const TURNED_AWAY_FOR: Duration = Duration::from_secs(10);
 /// The wait between failed dials doubles from the first of these to the second.
 pub(crate) const QUICKEST_REDIAL: Duration = Duration::from_millis(2);
 pub(crate) const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
+/// The least time between two tries of the direct path to a peer that is relayed.
+pub(crate) const QUICKEST_RETURN: Duration = Duration::from_millis(100);
 /// A connection is dialled afresh once a ping has gone unanswered for this long. After a cut, TCP
 /// waits ever longer to retransmit, and a new connection notices the healing sooner.
 pub(crate) const REDIAL_UNANSWERED: Duration = Duration::from_secs(1);
@@ -47,6 +49,8 @@ pub(crate) const REDIAL_UNANSWERED: Duration = Duration::from_secs(1);
 pub(crate) const UNHEARD_IN_USE: Duration = Duration::from_millis(500);
 /// Peers that no group watches are pinged this often, so that a flush finds the path to them warm.
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(8);
+/// How long a relay honours a pass: longer than a seeker takes to settle on an offer and connect.
+pub(crate) const PASS_LASTS: Duration = Duration::from_secs(5);
 /// How long two processes with one name are reported after they last met. They take each other's
 /// connection about once a second, for as long as both run.
 pub(crate) const NAMESAKES_REPORTED_FOR: Duration = Duration::from_secs(10);
@@ -195,6 +199,13 @@ impl Timing {
     /// How long an opinion counts (300 ms).
     pub fn opinion_lasts(self) -> Duration {
         3 * self.beat
+    }
+
+    /// How long a member may lack direct paths before that counts against it (500 ms). Relays are
+    /// found meanwhile, and mended paths are returned to. More patience does not lengthen it, since
+    /// that is for a member that may only be paused.
+    pub fn paths_settle_after(self) -> Duration {
+        self.long_wait().min(5 * QUICKEST_RETURN)
     }
 
     /// An application with more lag than this is close to falling behind (25 ms).

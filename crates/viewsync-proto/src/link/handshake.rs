@@ -26,7 +26,10 @@ impl Links {
             return;
         };
         peer.generation = peer.generation.saturating_add(1);
-        *if via.is_some() { &mut peer.detour } else { &mut peer.dial } = Some(id);
+        match via {
+            Some(_) => peer.detour = Some(id),
+            None => (peer.dial, peer.dialled_at) = (Some(id), now),
+        }
         connection.via = via.as_ref().map(|relay| relay.server.clone());
         (connection.generation, connection.process) = (peer.generation, peer.process);
         self.actions.push_back(Action::Dial { connection: id, server: server.clone(), via });

@@ -289,3 +289,69 @@ fn a_dead_path_is_found_though_the_streams_have_gone_around_it_unaided() {
         }
     }
 }
+
+/// A group of three among five servers. The path between its first two has only just been mended,
+/// and an outsider still relays for them.
+fn just_mended(phase: u64) -> (Stage, [usize; 3]) {
+    let mut layout = Layout::plain(5, Delivery::OnReceipt);
+    layout.groups[0].0 = (0..3).collect();
+    layout.groups.push(((0..5).collect(), Delivery::OnReceipt));
+    let (mut stage, ranks @ [a, b, c]) = Stage::from(layout);
+    stage.set_paths(&[a], &[b], Path::Cut);
+    // The third member would be the better relay, so it is kept from offering.
+    stage.pause(c, false);
+    stage.send(a);
+    stage.until(|stage| stage.relay_between(a, b).is_some());
+    stage.resume(c);
+    stage.wait(2 * SECOND + phase * 53 * MS);
+    assert!(stage.relay_between(a, b).is_some_and(|relay| relay != c));
+    stage.heal();
+    (stage, ranks)
+}
+
+#[test]
+fn a_relay_that_is_left_over_from_a_mended_path_makes_no_minority() {
+    let faults: [fn(&mut Stage, usize); 2] = [|stage, it| stage.crash(it), Stage::isolate];
+    for (fault, phase) in (0..10).flat_map(|phase| faults.map(|it| (it, phase))) {
+        let (mut stage, [a, b, c]) = just_mended(phase);
+        fault(&mut stage, c);
+        for _ in 0..100 {
+            [a, b].into_iter().for_each(|sender| _ = stage.send(sender));
+            stage.wait(10 * MS);
+        }
+        assert_eq!(stage.views()[1..], [[a, b]]);
+    }
+}
+
+#[test]
+fn a_relay_that_is_left_over_from_a_mended_path_costs_no_place_when_another_path_fails() {
+    for phase in 0..20 {
+        let (mut stage, everyone @ [a, _, c]) = just_mended(phase);
+        stage.set_paths(&[a], &[c], Path::Slow(200 * MS));
+        for _ in 0..200 {
+            everyone.into_iter().for_each(|sender| _ = stage.send(sender));
+            stage.wait(10 * MS);
+        }
+        assert_eq!(stage.views().len(), 1);
+    }
+}
+
+/// Patience is for a member that does not answer. This one does, and its paths are known to be dead.
+#[test]
+fn a_patient_group_does_not_wait_for_a_member_that_only_outsiders_can_reach() {
+    for (back, phase) in (0..12).flat_map(|it| [(Path::Cut, it), (Path::Open, it)]) {
+        let mut layout = Layout::plain(5, Delivery::OnReceipt);
+        layout.groups[0].0 = (0..3).collect();
+        layout.groups.push(((0..5).collect(), Delivery::OnReceipt));
+        layout.timeouts = vec![10 * SECOND];
+        let (mut stage, ranks) = Stage::from::<3>(layout);
+        let [apart, a, b] = [0, 1, 2].map(|it| ranks[(it + phase as usize) % 3]);
+        stage.wait(phase * 97 * MS);
+        let began = stage.now();
+        stage.set_paths(&[apart], &[a, b], back);
+        [a, b].into_iter().for_each(|it| stage.mute(it, &[apart]));
+        ranks.into_iter().for_each(|sender| _ = stage.send(sender));
+        stage.until_view_of(&[a, b]);
+        assert!(stage.now() - began < 4 * SECOND);
+    }
+}
