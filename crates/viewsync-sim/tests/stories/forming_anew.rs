@@ -1,7 +1,7 @@
 //! When a majority has died.
 
 use viewsync_proto::{Need, Origin, Why};
-use viewsync_sim::{Disk, NEVER, Path, SECOND};
+use viewsync_sim::{Disk, MS, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -256,4 +256,42 @@ fn nothing_lost_rests_on_the_answers_to_the_first_round_and_not_on_the_survey() 
     stage.heal();
     stage.until_view_of(&everyone);
     assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+#[test]
+fn the_half_rule_waits_for_a_dropped_member_that_may_yet_be_the_first_to_tell_of_a_view() {
+    let (mut stage, everyone @ [.., joiner]) = Stage::of::<6>();
+    stage.restart(joiner, Disk::Kept);
+    stage.set_pace(joiner, 0, NEVER);
+    let a = stage.until_anyone("began to feed a learner");
+    let mut others = everyone.into_iter().filter(|&it| it != a);
+    let [b, c, cut_off, crashed] = std::array::from_fn(|_| others.next().unwrap());
+    stage.wait(50 * MS);
+    let known = stage.view();
+
+    // The next view passes its gates, but no application takes it.
+    [a, b, c, cut_off].into_iter().for_each(|server| stage.set_pace(server, 0, NEVER));
+    stage.crash(crashed);
+    stage.wait(50 * MS);
+    stage.isolate(cut_off);
+    // The joiner's state follows its donor through that view all the same.
+    stage.set_pace(joiner, 0, 0);
+    stage.until_it(joiner, "a learner was admitted");
+    stage.set_pace(joiner, 0, NEVER);
+    stage.wait(SECOND);
+    let last = stage.status(joiner, 0).unwrap().view.unwrap();
+    assert_eq!((last.members.len(), stage.view()), (4, known));
+
+    // Half of the last view are witnesses, and all of it answers. The joiner has the best state.
+    [b, c].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+    stage.wait(SECOND);
+    stage.set_pace(joiner, 0, 0);
+    stage.wait(SECOND);
+    stage.set_pace(cut_off, 0, 0);
+    stage.wait(SECOND);
+
+    [a, b, c].into_iter().for_each(|server| stage.set_pace(server, 0, 0));
+    stage.heal();
+    stage.start(crashed, Disk::Kept);
+    stage.until_view_of(&everyone);
 }

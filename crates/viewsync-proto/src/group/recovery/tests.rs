@@ -175,8 +175,10 @@ fn half_of_the_last_view_needs_only_that_view_and_loses_nothing() {
 
     let other = Member { server: name("b"), process: 1, stay: 1 };
     let split = Split { epochs: [id(1, 1).epoch, id(9, 1).epoch], servers: ["a", "b"].map(name) };
+    let learnt = StateMark { view: id(1, 4), as_member: false };
     for unproved in [
         [a.clone().holding(id(1, 3)), b.clone()],
+        [a.clone().with(|it| it.state = Some(learnt)), b.clone()],
         [a.clone().with(|it| it.place.witness = None), b.clone()],
         [a.clone().with(|it| it.place.witness.as_mut().unwrap().backed = Some(other)), b.clone()],
         [a.clone(), b.clone().noting(id(1, 6), "abc")],
