@@ -146,6 +146,7 @@ impl Rig {
             base: vec![Streams::VIEW_CHUNK; cut.len()],
             holders: vec![holder; cut.len()],
             changes: Vec::new(),
+            all_took_old_view: true,
         }
     }
 }

@@ -171,6 +171,8 @@ pub(crate) struct Proposal {
     /// For each sender, whom to ask first for missing chunks. Only a hint: it may differ by ballot.
     pub holders: Vec<Rank>,
     pub changes: Vec<(Name, Change)>,
+    /// Whether every kept member's application had taken the old view, and so has nothing earlier queued.
+    pub all_took_old_view: bool,
 }
 
 impl Proposal {

@@ -1,7 +1,7 @@
 //! How far a sender may run ahead. The oracle checks the budget at every step.
 
 use viewsync_proto::Delivery;
-use viewsync_sim::{Layout, MS, Micros, NEVER, SECOND};
+use viewsync_sim::{Disk, Layout, MS, Micros, NEVER, SECOND};
 
 use crate::stage::Stage;
 
@@ -106,4 +106,35 @@ fn a_barrier_does_not_wait_for_a_chunk_that_a_full_share_keeps_from_being_sent()
     stage.begin_barrier(sender, 0).unwrap();
     stage.wait(5 * MS);
     assert_eq!(stage.app(sender, 0).unwrap().open_barriers(), 0);
+}
+
+#[test]
+fn a_joiner_commits_at_once_although_a_member_pauses_before_it_takes_the_view() {
+    let (mut stage, [.., paused, joiner]) = Stage::with_budget::<5>(BUDGET_BYTES);
+    stage.restart(joiner, Disk::Kept);
+    stage.until_it(joiner, "a learner was admitted");
+    stage.pause(paused, false);
+    stage.wait(10 * MS);
+    let filled = offer(&mut stage, &[joiner], 50 * MS) as f64 / WINDOW_BYTES as f64;
+    assert!((0.09..0.11).contains(&filled), "{filled}");
+    assert_eq!(stage.view().members.len(), 5);
+}
+
+#[test]
+fn a_stuck_application_holds_the_sends_of_only_one_views_joiners() {
+    let (mut stage, [stuck, .., first, second]) = patient::<5>(BUDGET_BYTES);
+    [first, second].into_iter().for_each(|server| stage.crash(server));
+    stage.until(|stage| stage.view().members.len() == 3);
+    stage.wait(100 * MS);
+    stage.set_pace(stuck, 0, NEVER);
+    let committed = [first, second].map(|joiner| {
+        stage.start(joiner, Disk::Kept);
+        stage.until(|stage| stage.number_at(joiner).is_some());
+        offer(&mut stage, &[joiner], 200 * MS)
+    });
+    assert!(committed[0] > 0 && committed[1] == 0, "{committed:?}");
+
+    stage.set_pace(stuck, 0, 0);
+    stage.wait(100 * MS);
+    stage.send_until_stable(second);
 }
