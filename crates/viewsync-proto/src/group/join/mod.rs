@@ -3,6 +3,8 @@
 mod backlog;
 mod damping;
 mod donor;
+#[cfg(test)]
+mod donor_tests;
 mod feed;
 mod learner;
 

@@ -42,6 +42,15 @@ fn the_cut_is_the_most_that_any_reporter_holds_and_the_base_the_least_that_any_k
 }
 
 #[test]
+fn shares_apply_at_once_only_if_every_kept_members_application_has_taken_the_old_view() {
+    for (accused, all_took_it) in [(&[][..], false), (&[C], true)] {
+        let mut made = vec![promise(&[1; 3]); 3];
+        made[C].has_taken_view = false;
+        assert_eq!(propose(&rig::view(3), made, silent(accused)).all_took_old_view, all_took_it);
+    }
+}
+
+#[test]
 fn those_who_should_go_are_kept_only_to_make_up_a_majority_and_leavers_first() {
     let mut made = vec![promise(&[1; 5]); 5];
     made[E].leaving = true;

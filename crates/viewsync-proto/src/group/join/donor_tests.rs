@@ -1,0 +1,277 @@
+//! A donor's limits and its pace, with the default budget: a feed may hold 16 MiB.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Donor;
+use crate::action::{Action, SnapshotError, SnapshotId};
+use crate::chunk::cost_of;
+use crate::group::app::Inbox;
+use crate::group::reconfigure::Wishes;
+use crate::group::rig::{A, B, D, E, Rig, chunk, name};
+use crate::ranks::Rank;
+use crate::settings::MAX_MESSAGE_BYTES;
+use crate::status::Change;
+use crate::timing::Timing;
+use crate::view::Member;
+use crate::wire::{Proposal, Report};
+
+const TRANSFER: u64 = 7;
+/// The cost of every chunk and part here. The tests count in these units.
+const UNIT_BYTES: usize = 64 << 10;
+const LIMIT: usize = 256;
+
+/// `A` feeds `D`, which has received the start of its feed.
+struct Scene {
+    rig: Rig,
+    donor: Donor,
+    inbox: Inbox,
+    snapshot: SnapshotId,
+    report: Report,
+}
+
+impl Scene {
+    fn new() -> Scene {
+        Scene::in_view_of(3)
+    }
+
+    fn in_view_of(size: usize) -> Scene {
+        let (rig, snapshot) = (Rig::new(size, A), SnapshotId(0));
+        let (donor, inbox, report) = Default::default();
+        let mut scene = Scene { rig, donor, inbox, snapshot, report };
+        scene.snapshot = scene.begin(D);
+        scene.receive(1);
+        scene
+    }
+
+    /// A feed that has just begun to set the pace, with a backlog of 66.
+    fn paced() -> Scene {
+        let mut scene = Scene::new();
+        scene.queue(33 + 66);
+        scene.receive(33);
+        assert!(!scene.donor.takes_chunks());
+        scene
+    }
+
+    fn begin(&mut self, rank: Rank) -> SnapshotId {
+        let learner = Member { server: name(rank), process: 1, stay: 1 };
+        let (view, streams) = (self.rig.view.clone(), self.rig.streams(&[]));
+        self.donor.begin(&self.rig.cx(), TRANSFER, learner, u64::MAX, &view, &streams)
+    }
+
+    fn queue(&mut self, units: usize) {
+        let chunk = chunk(UNIT_BYTES - chunk(0).cost());
+        (0..units).for_each(|_| self.donor.record_chunk(B, &chunk));
+    }
+
+    /// Queues chunks for as long as the donor takes them, and returns how many.
+    fn fill(&mut self) -> usize {
+        let mut units = 0;
+        while self.donor.takes_chunks() && units < LIMIT {
+            self.queue(1);
+            units += 1;
+        }
+        units
+    }
+
+    fn write_part(&mut self) -> Result<(), SnapshotError> {
+        self.donor.write_snapshot(self.snapshot, vec![0; UNIT_BYTES - cost_of(0)].into())
+    }
+
+    /// The learner reports this many more items. Returns whether it still has a feed.
+    fn receive(&mut self, items: u64) -> bool {
+        self.report.received += items;
+        self.donor.handle_report(&self.rig.cx(), &name(D), TRANSFER, self.report.clone())
+    }
+
+    /// Returns whether the feed outlasts this silence.
+    fn survives(&mut self, silence: Duration) -> bool {
+        self.rig.now = self.rig.now + silence;
+        self.donor.poll(&mut self.rig.cx());
+        self.receive(0)
+    }
+
+    fn offers_room(&mut self) -> bool {
+        self.donor.poll(&mut self.rig.cx());
+        self.rig.take_actions().iter().any(|action| matches!(action, Action::Room(_)))
+    }
+
+    /// Returns whether the learner is put forward, if it says that it is ready after this long.
+    fn is_sponsored_after(&mut self, span: Duration) -> bool {
+        self.rig.now = self.rig.now + span;
+        let view = self.rig.view.clone();
+        self.report.ready.get_or_insert((view.id, vec![1; view.members.len()]));
+        self.receive(0);
+        let (streams, wishes) = (self.rig.streams(&[]), Wishes::new(view.clone(), A));
+        let any = self.donor.review(&mut self.rig.cx(), &view, &streams, &self.inbox, &wishes);
+        assert_eq!(self.donor.sponsored(&view).len(), usize::from(any));
+        any
+    }
+
+    /// Ends a view in which this happened to the learner's server, which is not in the next.
+    fn decide(&mut self, change: Change) {
+        let proposal = self.rig.proposal(&vec![1; self.rig.view.members.len()], A);
+        let decision = Proposal { changes: vec![(name(D), change)], ..proposal };
+        self.donor.record_decision(&self.rig.cx(), &decision);
+    }
+
+    /// Returns how many beats the learner must stay ready before it is put forward.
+    fn probation(&mut self) -> usize {
+        assert!(!self.is_sponsored_after(Duration::ZERO));
+        (1..=200).find(|_| self.is_sponsored_after(beat())).unwrap()
+    }
+}
+
+fn beat() -> Duration {
+    Timing::default().beat
+}
+
+const INSTANT: Duration = Duration::from_micros(1);
+
+#[test]
+fn a_donor_slows_down_only_for_a_feed_that_is_losing_and_yet_carries_a_third_of_the_traffic() {
+    // A feed is losing when it is a quarter of its limit and one item behind.
+    for (received, backlog, slows) in [(40, 65, false), (33, 66, true), (32, 66, false)] {
+        let mut scene = Scene::new();
+        scene.queue(received + backlog);
+        scene.receive(received as u64);
+        assert_eq!(scene.donor.takes_chunks(), !slows, "{received} and {backlog}");
+    }
+}
+
+#[test]
+fn it_goes_at_half_the_learners_rate_until_that_is_nearly_level_and_then_at_its_rate() {
+    let mut scene = Scene::paced();
+    let rates = [(); 17].map(|_| {
+        scene.receive(8);
+        scene.fill()
+    });
+    assert_eq!(rates, [4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 6, 8, 8]);
+    assert_eq!(scene.donor.bytes(), LIMIT / 32 * UNIT_BYTES);
+}
+
+#[test]
+fn the_slowest_feed_sets_the_pace_until_it_ends() {
+    let mut scene = Scene::paced();
+    scene.begin(E);
+    for (server, transfer) in [(E, TRANSFER + 1), (D, TRANSFER + 1), (B, TRANSFER)] {
+        scene.donor.handle_withdraw(&name(server), transfer);
+        assert!(!scene.donor.takes_chunks());
+    }
+    scene.donor.handle_withdraw(&name(D), TRANSFER);
+    assert!(scene.donor.takes_chunks());
+}
+
+#[test]
+fn a_silent_learner_is_given_up_and_sooner_if_it_sets_the_pace() {
+    let timing = Timing::default();
+    for (mut scene, timeout) in [
+        (Scene::new(), timing.learner_timeout()),
+        (Scene::paced(), timing.pacing_learner_timeout()),
+    ] {
+        assert!(scene.survives(timeout) && scene.survives(timeout));
+        assert!(!scene.survives(timeout + INSTANT));
+        assert!(scene.donor.takes_chunks());
+    }
+}
+
+#[test]
+fn a_feed_may_be_its_limit_and_one_item_behind_not_counting_the_snapshot() {
+    let mut scene = Scene::new();
+    scene.write_part().unwrap();
+    scene.queue(LIMIT + 1);
+    assert!(scene.survives(Duration::ZERO));
+    scene.queue(1);
+    assert!(!scene.survives(Duration::ZERO));
+}
+
+#[test]
+fn a_snapshot_is_written_no_faster_than_the_learner_applies_it() {
+    let mut scene = Scene::new();
+    let too_large = Bytes::from(vec![0; MAX_MESSAGE_BYTES + 1]);
+    assert_eq!(scene.donor.write_snapshot(scene.snapshot, too_large), Err(SnapshotError::TooLarge));
+    let write_all = |scene: &mut Scene| (0..99).take_while(|_| scene.write_part().is_ok()).count();
+    assert_eq!(write_all(&mut scene), 16);
+    scene.receive(16);
+    assert!(!scene.offers_room());
+
+    for applied_parts in [2, 4] {
+        scene.report.applied_parts = applied_parts;
+        scene.receive(0);
+        assert!(scene.offers_room() && !scene.offers_room());
+        assert_eq!(write_all(&mut scene), 2);
+    }
+    scene.donor.abort_snapshot(scene.snapshot);
+    assert!(scene.offers_room(), "the writer must find out that its feed has ended");
+    assert_eq!(scene.write_part(), Err(SnapshotError::Cancelled));
+}
+
+#[test]
+fn a_server_has_one_feed_and_a_donor_at_most_four_until_its_stay_ends() {
+    let mut scene = Scene::new();
+    assert!(scene.donor.has_place(3) && !scene.donor.has_place(4));
+    [D, E, E + 1].into_iter().for_each(|rank| _ = scene.begin(rank));
+    assert_eq!(scene.write_part(), Err(SnapshotError::Cancelled));
+    assert!(scene.donor.has_place(0));
+    scene.begin(E + 2);
+    assert!(!scene.donor.has_place(0));
+    scene.donor.end_stay();
+    assert!(!scene.receive(0));
+}
+
+#[test]
+fn history_is_kept_for_as_long_as_a_learner_may_be_silent() {
+    let mut scene = Scene::new();
+    scene.donor.expect_learners(&scene.rig.cx());
+    let end = scene.rig.now + Timing::default().learner_timeout();
+    assert!(scene.donor.expects_learners(scene.rig.now) && !scene.donor.expects_learners(end));
+}
+
+#[test]
+fn a_learner_is_put_forward_once_it_is_level_and_stays_so_for_the_view() {
+    let mut scene = Scene::new();
+    scene.queue(17);
+    assert!(!scene.is_sponsored_after(beat()) && !scene.is_sponsored_after(beat()));
+    scene.receive(1);
+    assert!(scene.is_sponsored_after(Duration::ZERO), "within half of the history");
+    scene.queue(17);
+    assert!(scene.is_sponsored_after(beat()));
+}
+
+#[test]
+fn a_learner_that_is_ready_in_another_view_is_not_put_forward() {
+    for (is_later, senders) in [(true, 3), (false, 2)] {
+        let mut scene = Scene::new();
+        let id = scene.rig.view.id;
+        scene.report.ready = Some((if is_later { id.next() } else { id }, vec![1; senders]));
+        assert!((0..3).all(|_| !scene.is_sponsored_after(beat())));
+    }
+}
+
+#[test]
+fn probation_grows_with_failures_but_not_far_in_a_view_with_no_member_to_spare() {
+    for (size, change, beats) in
+        [(3, Change::Left, 1), (3, Change::Crashed, 16), (2, Change::Crashed, 8)]
+    {
+        let mut scene = Scene::in_view_of(size);
+        (0..4).for_each(|_| scene.decide(change));
+        assert_eq!(scene.probation(), beats);
+        scene.decide(Change::Left);
+        assert_eq!(scene.probation(), beats, "it begins again if the learner is passed over");
+    }
+}
+
+#[test]
+fn a_slow_learner_is_put_forward_only_by_a_donor_that_is_overloaded_too() {
+    let mut scene = Scene::new();
+    scene.report.strained = true;
+    assert!((0..3).all(|_| !scene.is_sponsored_after(beat())));
+    scene.inbox.push_snapshot_request(scene.rig.now, scene.snapshot);
+    assert!((0..3).any(|_| scene.is_sponsored_after(beat())));
+
+    scene.inbox = Inbox::default();
+    scene.decide(Change::Left);
+    assert!(!scene.is_sponsored_after(Timing::default().overload_lasts()));
+    assert!(!scene.is_sponsored_after(beat()));
+}
