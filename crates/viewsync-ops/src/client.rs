@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use viewsync::tls::rustls::pki_types::ServerName;
 use viewsync::tls::tokio_rustls::TlsConnector;
-use viewsync::tls::{HOW_TO_TURN_ON, met_plaintext};
+use viewsync::tls::{HOW_TO_TURN_ON, answered_in_plaintext, met_plaintext};
 use viewsync::{Fleet, Name, Plaintext, Plan, Server, ServerStatus, Standing, Token};
 
 use crate::census::Census;
@@ -275,10 +275,11 @@ impl Client {
                     Err(_) if self.fleet.allow_plaintext() == Plaintext::Everyone => {
                         exchange(connect(address).await?, request).await?
                     }
-                    Err(_) => {
+                    Err(error) if answered_in_plaintext(&error) => {
                         let problem = format!("it does not answer in TLS: {HOW_TO_TURN_ON}");
                         return Err(unreachable(problem));
                     }
+                    Err(_) => return Err(unreachable("it hung up during the TLS handshake")),
                 }
             }
         };

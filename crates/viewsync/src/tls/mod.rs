@@ -13,5 +13,5 @@ mod plaintext;
 pub use authority::{Authority, Certificate, DEFAULT_VALIDITY, issue_missing};
 pub use credentials::{Credentials, client_config};
 pub use files::TlsError;
-pub use plaintext::{HOW_TO_TURN_ON, met_plaintext};
+pub use plaintext::{HOW_TO_TURN_ON, answered_in_plaintext, met_plaintext};
 pub use {rustls, tokio_rustls};

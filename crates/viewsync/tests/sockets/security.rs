@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use viewsync::tls::rustls::pki_types::pem::PemObject;
 use viewsync::tls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use viewsync::tls::rustls::{ClientConfig, RootCertStore};
@@ -150,6 +150,25 @@ async fn a_dialler_checks_whose_certificate_answers() {
     let swapped = cluster.builder_of("a").server("b", c).server("c", b).build().unwrap();
     let _a = Replica::join(&cluster.boot("a", swapped).await.unwrap(), GROUP);
     eventually(|| cluster.problem("a", "c").contains("certificate is for b, not c")).await;
+}
+
+#[tokio::test]
+async fn a_peer_without_tls_is_reported_and_one_that_only_hangs_up_is_not() {
+    let dying = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = dying.local_addr().unwrap();
+    let mut cluster = Cluster::of(&ALL).with(move |fleet| fleet.server("c", address));
+    let _b = cluster.start("b").await;
+    let mut cluster = cluster.with_tls();
+    let _a = cluster.start("a").await;
+    eventually(|| cluster.problem("a", "b").contains(tls::HOW_TO_TURN_ON)).await;
+
+    // A server dials again only once it has dealt with the last dial's end. Only `a` speaks TLS.
+    let mut handshakes = 0;
+    while handshakes < 3 {
+        let (mut stream, _) = soon(dying.accept()).await.unwrap();
+        handshakes += u32::from(stream.read_u8().await.is_ok_and(|first| first == 0x16));
+    }
+    assert_eq!(cluster.problem("a", "c"), "it does not answer");
 }
 
 #[tokio::test]
