@@ -19,7 +19,11 @@ async fn main() -> anyhow::Result<()> {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
             match group.send(&1u64.to_le_bytes()).await {
-                Ok(receipt) => println!("adding one: {:?}", receipt.await),
+                Ok(receipt) => {
+                    // First a majority holds it, and then every member has applied it.
+                    let committed = receipt.committed().await.is_ok();
+                    println!("adding one: committed {committed}, then {:?}", receipt.await);
+                }
                 Err(refused) => println!("not adding one: {refused}"),
             }
         }
