@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
+use ring::rand;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use viewsync::{View, ViewId};
@@ -83,10 +84,17 @@ struct Queue<'a> {
     batches: u64,
 }
 
+/// Two queues with one origin would each be told the fate of the other's batches. A generator that
+/// is seeded from the clock will not do, since servers are often started together.
+fn new_origin() -> u64 {
+    let random = rand::generate(&rand::SystemRandom::new());
+    u64::from_le_bytes(random.expect("the operating system has randomness").expose())
+}
+
 /// Answers each job: carried out exactly once, or not at all, or in doubt.
 pub async fn run(shard: &Shard, mut inbox: mpsc::UnboundedReceiver<Job>) {
     let (view, lanes, unsorted, under_way, batches) = Default::default();
-    let origin = fastrand::u64(..);
+    let origin = new_origin();
     let mut queue = Queue { shard, view, lanes, unsorted, under_way, origin, batches };
     let mut expiries = interval(EXPIRE_EVERY);
     expiries.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -197,5 +205,19 @@ impl Queue<'_> {
         };
         self.unsorted.retain_mut(stays);
         self.lanes.iter_mut().for_each(|lane| lane.waiting.retain_mut(stays));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn processes_that_start_at_the_same_instant_draw_different_origins() {
+        let first_origin = || {
+            fastrand::seed(1);
+            new_origin()
+        };
+        assert_ne!(first_origin(), first_origin());
     }
 }
