@@ -355,3 +355,25 @@ fn a_patient_group_does_not_wait_for_a_member_that_only_outsiders_can_reach() {
         assert!(stage.now() - began < 4 * SECOND);
     }
 }
+
+/// A patient server looks for a relay late, so the slow pong arrives while the offer is settling.
+#[test]
+fn a_slow_path_is_gone_around_however_patient_stalls_have_made_the_servers() {
+    let stalls = [150, 230, 350, 450, 650, 750].map(|it| it * MS);
+    for (seen, back) in (0..=stalls.len()).flat_map(|it| [(it, 0), (it, 200 * MS)]) {
+        let (mut stage, [a, b, c]) = Stage::of();
+        for &stall in &stalls[..seen] {
+            stage.pause(c, false);
+            [a, b].into_iter().for_each(|sender| _ = stage.send(sender));
+            stage.wait(stall);
+            stage.resume(c);
+            stage.wait(2 * SECOND);
+        }
+        stage.set_load(Some(STEADY));
+        stage.set_path(a, b, Path::Slow(400 * MS - back));
+        stage.set_path(b, a, Path::Slow(back));
+        stage.wait(2 * SECOND);
+        assert_eq!(stage.relay_between(a, b), Some(c), "{seen} stalls, {back} µs back");
+        assert_eq!(stage.views().len(), 1, "{seen} stalls, {back} µs back");
+    }
+}
