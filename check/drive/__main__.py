@@ -19,6 +19,7 @@ from .operator import Operator
 from .recoveries import Recoveries
 
 SPARE_AFTER = 0.15  # of the run; until then any server may be killed, and all at once
+MOST_EXTRA_BOUTS = 20
 
 
 def _start(fleet: Fleet, operator: Operator) -> None:
@@ -34,6 +35,17 @@ def _start(fleet: Fleet, operator: Operator) -> None:
         fleet.start_client(server)
 
 
+def _reach_every_group(bouts: Bouts) -> None:
+    """A small deck can miss a group by chance, and the audit will not rule on one that met no fault."""
+    for _ in range(MOST_EXTRA_BOUTS):
+        if not bouts.injector.has_missed_a_group():
+            return
+        bouts.play(bouts.deck()[0])
+        if not bouts.operator.settle():
+            return
+        time.sleep(0.2)
+
+
 def _play(fleet: Fleet, bouts: Bouts, seconds: float) -> None:
     """Plays one deck of bouts, or as many as fill that time. Stops early if the fleet does not mend."""
     began = time.monotonic()
@@ -45,7 +57,7 @@ def _play(fleet: Fleet, bouts: Bouts, seconds: float) -> None:
                 return
             time.sleep(0.2)
         if not seconds:
-            return
+            return _reach_every_group(bouts)
         if time.monotonic() - began > seconds * SPARE_AFTER:
             bouts.spared = {fleet.plan.servers[2], fleet.plan.servers[-1]}
 

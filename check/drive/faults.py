@@ -41,6 +41,11 @@ class Injector:
         self._fleet, self._network, self._record = fleet, network, record
         self._ids = itertools.count(1)
         self.in_force: list[Fault] = []
+        self._hit: set[str] = set()
+
+    def has_missed_a_group(self) -> bool:
+        """Whether there have been faults, and some group has had none on its own servers."""
+        return bool(self._hit) and any(self._hit.isdisjoint(g.roster) for g in self._fleet.plan.groups)
 
     def inject(self, kind: str, servers: list[str], *, far=None, direction="both", delay=0.0, **notes):
         fleet, fault, began = self._fleet, Fault(next(self._ids), kind, servers), now()
@@ -70,6 +75,7 @@ class Injector:
         do = AS_RECORDED.get(kind, kind)
         self._record.write("fault", id=fault.id, do=do, kind=kind, servers=servers, began=began, **notes)
         self.in_force.append(fault)
+        self._hit.update(servers)
         return fault
 
     def undo(self, fault: Fault, disks: dict[str, str]) -> None:
