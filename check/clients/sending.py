@@ -45,7 +45,7 @@ class Submitter:
     def __init__(self, group: str, link):
         self._group, self._link = group, link
         self._tickets: dict[int, Message] = {}
-        self._held: Message | None = None  # was answered FULL, and goes before any other
+        self._held: Message | None = None  # has no ticket yet, perhaps for FULL, and goes before any other
 
     def __len__(self) -> int:
         return len(self._tickets) + bool(self._held)
@@ -60,6 +60,7 @@ class Submitter:
         return await receive(self._link)
 
     async def send(self, message: Message, excluded: bool = False) -> None:
+        self._held = message  # or a drain could end while this is on its way
         await send(self._link, "SUBMIT", *message.arguments())
         reply, self._held = await receive(self._link), None
         if not isinstance(reply, ResponseError):
