@@ -63,7 +63,7 @@ pub(crate) const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 pub(crate) const USUAL_LATENESS: Duration = Duration::from_millis(1);
 
 /// A relay's pass is followed by at least this long for each frame: a few times what it cost.
-pub(crate) const TICK_FOR_EACH_FRAME: Duration = Duration::from_micros(35);
+pub(crate) const TICK_FOR_EACH_FRAME: Duration = Duration::from_micros(70);
 pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(10);
 /// A member that relays nothing waits no longer than this for an answer before sending more. So on a long, lossy
 /// or stuck path batches overlap, at a rate that even a small machine can take.
@@ -78,8 +78,6 @@ pub(crate) const ROWS_AFTER_STALL: Duration = Duration::from_millis(100);
 pub(crate) const HEAVY_TRAFFIC_LASTS: Duration = Duration::from_secs(1);
 /// How often the traffic is weighed for that.
 pub(crate) const TRAFFIC_REVIEW_INTERVAL: Duration = Duration::from_millis(100);
-/// How long a member may leave a chunk unacknowledged before it is watched for silence.
-pub(crate) const ACKNOWLEDGEMENT_OVERDUE: Duration = Duration::from_millis(25);
 /// How often a sender considers its share of the window.
 pub(crate) const SHARE_REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -191,9 +189,11 @@ impl Timing {
         self.beat
     }
 
-    /// How often a member is asked that holds up a chunk, but answers (25 ms).
-    pub fn ask_awaited_every(self) -> Duration {
-        self.beat / 4
+    /// How long a member that may take `patience` can hold up a chunk before it is asked whether it is
+    /// there, and how often it is then asked (25 ms). On congested machines every chunk takes longer than
+    /// that, and if every sender asked everyone, they would stay congested.
+    pub fn awaited_after(self, patience: Duration) -> Duration {
+        self.overdue_after(patience) / 2
     }
 
     /// How long an opinion counts (300 ms).

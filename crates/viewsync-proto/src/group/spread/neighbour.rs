@@ -43,10 +43,21 @@ pub(super) struct Neighbour {
     pub is_heard: bool,
     /// The time on its clock in its latest frame, and when that came.
     stamp: Option<(u64, Time)>,
-    /// When this member wrote the latest frame that it is known to have read, and the latest with chunks.
+    /// When this member wrote the latest frame that it is known to have read.
     read_up_to: Option<Time>,
-    chunks_sent_at: Option<Time>,
+    unanswered: Option<Unanswered>,
+    /// The latest round trip, less the time for which it kept the answer back.
     pub round_trip: Option<Duration>,
+    /// The whole of the time that it last took to answer chunks.
+    pub answered_after: Option<Duration>,
+}
+
+/// When a neighbour was sent the chunks that it is not yet known to have read.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Unanswered {
+    /// It may be a frame too early, if several are on their way.
+    pub oldest: Time,
+    pub latest: Time,
 }
 
 impl Neighbour {
@@ -70,8 +81,9 @@ impl Neighbour {
             is_heard: false,
             stamp: None,
             read_up_to: None,
-            chunks_sent_at: None,
+            unanswered: None,
             round_trip: None,
+            answered_after: None,
         }
     }
 
@@ -98,7 +110,7 @@ impl Neighbour {
     pub fn begin_again(&mut self) {
         self.sent.copy_from_slice(&self.held);
         (self.unsent, self.untold) = (self.served(), Ranks::all(self.held.len()));
-        (self.repeat_acks, self.chunks_sent_at) = (self.taken, None);
+        (self.repeat_acks, self.unanswered) = (self.taken, None);
         self.is_blocked = true;
     }
 
@@ -115,6 +127,13 @@ impl Neighbour {
             self.read_up_to = self.read_up_to.max(Some(written_at));
             self.round_trip =
                 Some((now - written_at).saturating_sub(Duration::from_micros(kept_micros)));
+            if let Some(Unanswered { latest, .. }) =
+                self.unanswered.filter(|it| it.oldest <= written_at)
+            {
+                self.answered_after = Some(now - written_at);
+                self.unanswered =
+                    (latest > written_at).then_some(Unanswered { oldest: written_at, latest });
+            }
         }
     }
 
@@ -136,9 +155,8 @@ impl Neighbour {
         self.must_greet || self.is_blocked || self.unsent_bytes >= WORTH_A_WRITE_BYTES
     }
 
-    /// When it was sent chunks that it is not yet known to have read.
-    pub fn unanswered_since(&self) -> Option<Time> {
-        self.chunks_sent_at.filter(|_| self.chunks_sent_at > self.read_up_to)
+    pub fn chunks_unanswered(&self) -> Option<Unanswered> {
+        self.unanswered
     }
 
     /// Whether it is known to have read a frame that was written at this time or later.
@@ -164,7 +182,9 @@ impl Neighbour {
             {
                 *sent += 1;
                 frame.push(sender as u8, *sent, chunk);
-                (self.next_sender, self.chunks_sent_at) = (sender + 1, Some(now));
+                self.next_sender = sender + 1;
+                let oldest = self.unanswered.map_or(now, |it| it.oldest);
+                self.unanswered = Some(Unanswered { oldest, latest: now });
             }
             if !frame.is_full() || *sent >= streams.held(sender) {
                 self.unsent.remove(sender);
