@@ -62,18 +62,20 @@ pub(crate) const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(600);
 /// Pongs are about this late on a machine that is busy but not congested.
 pub(crate) const USUAL_LATENESS: Duration = Duration::from_millis(1);
 
-/// A relay's pass is followed by at least this long for each frame: a few times what it cost.
+/// On the rows, a pass is followed by at least this long for each frame: a few times what it cost.
 pub(crate) const TICK_FOR_EACH_FRAME: Duration = Duration::from_micros(70);
 pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(10);
-/// A member that relays nothing waits no longer than this for an answer before sending more. So on a long, lossy
+/// Elsewhere a member waits no longer than this for an answer before sending more. So on a long, lossy
 /// or stuck path batches overlap, at a rate that even a small machine can take.
 pub(crate) const LONGEST_BATCH: Duration = Duration::from_millis(8);
+/// The most that the root rests after a wave. Those who wait for the next have not yet given up by then.
+pub(crate) const LONGEST_REST: Duration = Duration::from_millis(6);
 /// A stream that brings nothing is given at least this long before another source is asked for it.
 pub(crate) const SHORTEST_STARVATION: Duration = Duration::from_millis(2);
 /// A sender's stream is given between these to make stable progress, before it counts as stalled.
 pub(crate) const SHORTEST_STALL: Duration = Duration::from_millis(8);
 pub(crate) const LONGEST_STALL: Duration = Duration::from_millis(250);
-/// How long a stream keeps to the rows after a stall, and after heavy traffic.
+/// How long a view keeps to the rows after a stall, and after heavy traffic.
 pub(crate) const ROWS_AFTER_STALL: Duration = Duration::from_millis(100);
 pub(crate) const HEAVY_TRAFFIC_LASTS: Duration = Duration::from_secs(1);
 /// How often the traffic is weighed for that.

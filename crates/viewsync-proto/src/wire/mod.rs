@@ -6,7 +6,7 @@ mod hello;
 mod message;
 mod recovery;
 
-pub(crate) use data::{Ack, Agreed, Data, News, Progress, Route, ShareRequest, Stamps, Via};
+pub(crate) use data::{Ack, Agreed, Call, Data, News, Progress, Reason, ShareRequest, Stamps};
 pub(crate) use frame::{
     Congestion, Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Piece, Pieces,
     digest, parse,

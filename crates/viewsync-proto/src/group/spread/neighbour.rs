@@ -92,7 +92,7 @@ impl Neighbour {
         self.usual | self.asked
     }
 
-    /// The sender has chosen a route in which this member is, or is not, its usual source.
+    /// The view has taken a route in which this member is, or is not, its usual source of this stream.
     pub fn set_usual(&mut self, sender: Rank, is_usual: bool) {
         if is_usual && !self.served().contains(sender) {
             self.unsent.insert(sender);

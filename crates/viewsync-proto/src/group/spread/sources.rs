@@ -8,12 +8,11 @@ use std::time::Duration;
 
 use tracing::debug;
 
-use super::grid::Grid;
+use super::grid::{Grid, Via};
 use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
-use crate::wire::Via;
 
 struct Source {
     usual: Rank,
@@ -35,7 +34,7 @@ pub(super) struct Sources {
 impl Sources {
     pub fn new(grid: Grid, size: usize, me: Rank) -> Sources {
         let source = |sender| {
-            let usual = grid.usual_source(me, sender, Via::default());
+            let usual = grid.usual_source(me, sender, Via::Hubs);
             Source { usual, present: usual, most_held: 0, starved_since: None }
         };
         Sources {
@@ -62,7 +61,7 @@ impl Sources {
             .collect()
     }
 
-    /// The sender has chosen another route.
+    /// The view has taken another route.
     pub fn set_usual(&mut self, sender: Rank, usual: Rank) {
         let source = &mut self.sources[sender];
         if std::mem::replace(&mut source.usual, usual) != usual {

@@ -32,7 +32,7 @@ impl Ticks {
         // The round trip includes the tick. So a tick of seven eighths of it comes to seven times the
         // delay of the path and the machines.
         let least = TICK_FOR_EACH_FRAME * frames as u32;
-        self.tick = round_trip.mul_f64(trial!("RATIO", 0.875)).max(least).min(LONGEST_TICK);
+        self.tick = (round_trip * 7 / 8).max(least).min(LONGEST_TICK);
         // The first passes after a lull hold nothing back, so that a lone message pays no tick at any hop.
         // It causes three at a relay: for the chunk, and for two kinds of acknowledgement.
         let is_busy = self.last_at.replace(now).is_some_and(|last| now - last < 2 * self.tick);
