@@ -75,8 +75,7 @@ pub(crate) const SHORTEST_STARVATION: Duration = Duration::from_millis(2);
 /// A sender's stream is given between these to make stable progress, before it counts as stalled.
 pub(crate) const SHORTEST_STALL: Duration = Duration::from_millis(8);
 pub(crate) const LONGEST_STALL: Duration = Duration::from_millis(250);
-/// How long a view keeps to the rows after a stall, and after heavy traffic.
-pub(crate) const ROWS_AFTER_STALL: Duration = Duration::from_millis(100);
+/// How long a view keeps to the rows after heavy traffic.
 pub(crate) const HEAVY_TRAFFIC_LASTS: Duration = Duration::from_secs(1);
 /// How often the traffic is weighed for that.
 pub(crate) const TRAFFIC_REVIEW_INTERVAL: Duration = Duration::from_millis(100);
