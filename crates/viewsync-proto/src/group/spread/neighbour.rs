@@ -159,6 +159,12 @@ impl Neighbour {
         self.unanswered
     }
 
+    /// Whether nothing has come from it since this time, although it had been sent chunks by then.
+    pub fn is_silent_since(&self, time: Time) -> bool {
+        self.unanswered.is_some_and(|it| it.oldest <= time)
+            && self.stamp.is_none_or(|(_, came_at)| came_at <= time)
+    }
+
     /// Whether it is known to have read a frame that was written at this time or later.
     pub fn has_read_since(&self, time: Time) -> bool {
         self.read_up_to >= Some(time)

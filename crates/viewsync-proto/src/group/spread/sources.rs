@@ -1,7 +1,8 @@
 //! Where this member gets each sender's chunks from, and so where it sends its acknowledgements.
 //!
 //! There is one repair. If a neighbour holds more of a stream than this member, and none of it has come
-//! for a few round trips, this member asks such a neighbour for it as well. It stops asking when the usual
+//! for a few round trips, this member asks such a neighbour for it as well. It does so at once if the source
+//! has left it unanswered for that long already. It stops asking when the usual
 //! source is the first with a chunk again. Nobody else has to agree, or to know why.
 
 use std::time::Duration;
@@ -90,11 +91,13 @@ impl Sources {
     }
 
     /// `ahead_in` gives the neighbours that are known to hold more of a stream than this member.
+    /// The `silent` ones have owed an answer for all of `patience`.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         streams: &Streams,
         patience: Duration,
+        silent: Ranks,
         ahead_in: impl Fn(Rank) -> Ranks,
     ) {
         for sender in self.behind.iter() {
@@ -104,10 +107,13 @@ impl Sources {
                 continue;
             }
             let since = source.starved_since.get_or_insert(cx.now);
-            if cx.now - *since >= patience {
-                *since = cx.now;
+            let is_starved = cx.now - *since >= patience;
+            if is_starved || silent.contains(source.present) {
+                let ahead = if is_starved { ahead_in(sender) } else { ahead_in(sender) - silent };
+                if is_starved || !ahead.is_empty() {
+                    *since = cx.now;
+                }
                 // Each in turn, since the one that holds the most may be the one that has stalled.
-                let ahead = ahead_in(sender);
                 let next = (ahead - Ranks::all(source.present + 1)).first().or(ahead.first());
                 if let Some(next) = next.filter(|&next| next != source.present) {
                     debug!("turned to another source of a stream");

@@ -1,12 +1,15 @@
 //! One member's spreading, among neighbours whose frames are made up. How whole views behave is told
 //! in the simulator's stories.
 
+mod routes;
+mod waves;
+
 use std::time::Duration;
 
 use super::*;
 use crate::group::rig::{self, A, Arrival, B, C, D, Rig, Sent, chunk};
-use crate::timing::{LONGEST_STALL, TICK_FOR_EACH_FRAME};
-use crate::wire::{Ack, Agreed, FRAME_TARGET_BYTES, Progress, Stamps};
+use crate::timing::TICK_FOR_EACH_FRAME;
+use crate::wire::{Ack, Agreed, FRAME_TARGET_BYTES, Progress, Reason, Stamps};
 
 struct Scene {
     rig: Rig,
@@ -38,6 +41,17 @@ impl Scene {
         scene
     }
 
+    /// The same, after another member has called for the rows.
+    fn on_the_rows(size: usize, me: Rank) -> Scene {
+        let mut scene = Scene::of(size, me);
+        let neighbour = scene.spread.neighbours[0].rank;
+        scene.hear(neighbour, calling(neighbour, 1, Some(Reason::Stall)), &[]).unwrap();
+        scene.send();
+        scene.settle();
+        scene.rig.wait(100);
+        scene
+    }
+
     fn hear(&mut self, from: Rank, data: Data, chunks: &[(Rank, u64)]) -> Result<(), Malformed> {
         let Scene { rig, streams, shares, spread, .. } = self;
         spread.handle_data(&rig.cx(), streams, shares, from, &data, Arrival::of(chunks, 8).pieces())
@@ -47,12 +61,12 @@ impl Scene {
     fn poll(&mut self) -> Vec<Sent> {
         let mut cx = self.rig.cx();
         self.spread.gather(cx.now, &mut self.streams);
-        let is_pass = self.spread.begins_pass(&mut cx, &self.streams, self.offer);
-        if is_pass && std::mem::take(&mut self.offer.has_sends) {
+        let pass = self.spread.begin_pass(&mut cx, &self.streams, self.offer);
+        if pass.is_some() && std::mem::take(&mut self.offer.has_sends) {
             self.streams.push(self.me, chunk(8));
             self.spread.gather(cx.now, &mut self.streams);
         }
-        self.spread.transmit(&mut cx, &self.streams, is_pass);
+        self.spread.transmit(&mut cx, &self.streams, pass);
         self.rig.take_sent()
     }
 
@@ -101,14 +115,17 @@ fn acks_in(sent: &[Sent]) -> Vec<(Rank, Rank, Rank)> {
 }
 
 fn news(sender: Rank, held: u64) -> Data {
-    Data { news: vec![News::new(sender, held, Agreed::default(), Route::default())], ..rig::data() }
+    Data { news: vec![News::new(sender, held, Agreed::default(), Call::default())], ..rig::data() }
 }
 
-fn routed(sender: Rank, number: u64, via: Via) -> Data {
-    Data {
-        news: vec![News::new(sender, 1, Agreed::default(), Route { number, via })],
-        ..rig::data()
-    }
+fn calling(member: Rank, number: u64, for_rows: Option<Reason>) -> Data {
+    let call = Call { number, for_rows, is_alarm: false };
+    Data { news: vec![News::new(member, 1, Agreed::default(), call)], ..rig::data() }
+}
+
+fn alarm(member: Rank, number: u64) -> Data {
+    let call = Call { number, for_rows: None, is_alarm: true };
+    Data { news: vec![News::new(member, 1, Agreed::default(), call)], ..rig::data() }
 }
 
 fn acks(sender: Rank, members: &[Rank], held: u64) -> Data {
@@ -118,8 +135,7 @@ fn acks(sender: Rank, members: &[Rank], held: u64) -> Data {
 
 #[test]
 fn a_pass_waits_for_a_busy_application_but_not_for_one_that_is_never_idle() {
-    for size in [3, ONE_ROW_UP_TO + 1] {
-        let mut scene = Scene::of(size, A);
+    for mut scene in [Scene::of(3, A), Scene::of(12, 5), Scene::on_the_rows(12, A)] {
         for _ in 0..2 {
             let is_held_back = |_: &u32| {
                 scene.rig.now = scene.rig.now + Duration::from_micros(100);
@@ -177,7 +193,7 @@ fn chunks_are_taken_only_in_order_and_only_within_their_senders_share() {
 fn what_a_neighbour_says_of_this_members_own_stream_or_progress_is_ignored() {
     let mut scene = Scene::of(3, A);
     scene.send();
-    let claim = News::new(A, 2, Agreed { committed: 2, stable: 2 }, Route::default());
+    let claim = News::new(A, 2, Agreed { committed: 2, stable: 2 }, Call::default());
     scene.hear(B, Data { news: vec![claim], ..acks(C, &[A], 9) }, &[]).unwrap();
     assert!(scene.poll().is_empty());
     assert_eq!(scene.streams.agreed(A).committed, 1);
@@ -189,13 +205,9 @@ fn those_who_leave_a_chunk_unacknowledged_for_long_are_awaited() {
     scene.send();
     scene.hear(B, acks(A, &[B], 2), &[]).unwrap();
     scene.hear(C, acks(A, &[C], 1), &[]).unwrap();
-    let awaited = |after| scene.spread.awaited(scene.rig.now + after);
-    assert_eq!(awaited(ACKNOWLEDGEMENT_OVERDUE / 2), Ranks::NONE);
-    assert_eq!(
-        awaited(ACKNOWLEDGEMENT_OVERDUE),
-        [A, C, D].into_iter().collect(),
-        "its own application too"
-    );
+    let awaited = |ago| scene.spread.awaited(scene.rig.now - Duration::from_micros(ago));
+    assert_eq!(awaited(1), Ranks::NONE);
+    assert_eq!(awaited(0), [A, C, D].into_iter().collect(), "its own application too");
 }
 
 #[test]
@@ -305,18 +317,35 @@ fn a_starved_member_asks_those_who_are_ahead_in_turn_until_the_usual_source_give
 }
 
 #[test]
+fn a_source_that_has_long_owed_an_answer_is_left_at_once_but_only_for_one_that_has_not() {
+    for (answered, asked) in [(&[B, C][..], None), (&[B], Some(B)), (&[], None)] {
+        let mut scene = Scene::of(3, A);
+        let mut sent = scene.send();
+        sent.retain(|it| answered.contains(&it.to));
+        scene.answer(&sent);
+        scene.hear(B, news(C, 2), &[]).unwrap();
+        scene.rig.wait(3);
+        assert_eq!(
+            scene.poll().iter().find(|it| !said(it).wanted.is_empty()).map(|it| it.to),
+            asked
+        );
+    }
+}
+
+#[test]
 fn an_alarm_is_passed_on_once_with_acknowledgements_only_if_the_source_may_not_be_reading() {
     for (silence, repeated) in [(0, vec![]), (100, vec![(B, B, A), (C, B, A)])] {
         let mut scene = Scene::of(3, A);
         scene.hear(B, rig::data(), &[(B, 2)]).unwrap();
+        scene.streams.agree(C, Agreed { committed: 1, stable: 1 });
         let sent = scene.poll();
         scene.answer(&sent);
         scene.rig.wait(silence);
-        scene.hear(C, routed(B, 1, Via::RowsWithAlarm), &[]).unwrap();
+        scene.hear(C, alarm(B, 1), &[]).unwrap();
         let sent = scene.poll();
         assert_eq!((sent.len(), acks_in(&sent)), (2, repeated));
-        assert!(sent.iter().all(|it| said(it).news[0].route.number == 1));
-        scene.hear(B, routed(B, 1, Via::RowsWithAlarm), &[]).unwrap();
+        assert!(sent.iter().all(|it| said(it).news[0].call.number == 1));
+        scene.hear(B, alarm(B, 1), &[]).unwrap();
         assert!(scene.poll().is_empty());
     }
 }
@@ -342,28 +371,28 @@ fn only_under_safe_delivery_is_a_commit_worth_a_frame_and_stability_never_is() {
 
 /// In rows of four, rank 1 is the hub of ranks 5 and 9.
 #[test]
-fn a_relay_serves_and_acknowledges_along_the_route_that_the_sender_chose_last() {
+fn a_relay_serves_and_acknowledges_along_the_route_that_was_called_for_last() {
     let mut scene = Scene::of(12, 5);
+    let acks_in = |sent| acks_in(sent).into_iter().filter(|it| it.1 == 4).collect::<Vec<_>>();
     scene.hear(B, news(4, 2), &[(4, 2)]).unwrap();
     let sent = scene.poll();
     assert_eq!((chunks_in(&sent), acks_in(&sent)), (vec![], vec![(B, 4, 5)]));
 
-    scene.hear(4, routed(4, 2, Via::Rows), &[]).unwrap();
-    scene.hear(B, routed(4, 1, Via::Hubs), &[]).unwrap();
+    scene.hear(4, calling(4, 2, Some(Reason::Stall)), &[]).unwrap();
+    scene.hear(B, calling(4, 1, None), &[]).unwrap();
     let sent = scene.poll_after(10);
     assert_eq!((chunks_in(&sent), acks_in(&sent)), (vec![(9, 4, 2)], vec![(4, 4, 5)]));
-    assert_eq!(sent.iter().map(|it| it.to).collect::<Vec<_>>(), [B, 4, 9]);
 
     scene.hear(4, rig::data(), &[(4, 3)]).unwrap();
     scene.spread.gather(scene.rig.now, &mut scene.streams);
-    scene.hear(B, routed(4, 3, Via::Hubs), &[]).unwrap();
+    scene.hear(B, calling(4, 3, None), &[]).unwrap();
     let sent = scene.poll_after(10);
     assert_eq!((chunks_in(&sent), acks_in(&sent)), (vec![], vec![(B, 4, 5)]));
 }
 
 #[test]
 fn busy_passes_are_a_little_under_a_round_trip_apart_and_nothing_is_read_in_between() {
-    let mut scene = Scene::of(12, A);
+    let mut scene = Scene::on_the_rows(12, A);
     learn_round_trip(&mut scene, 4);
     assert!(!scene.send().is_empty());
     let (now, read_at) = (scene.rig.now, scene.spread.next_read(scene.rig.now).unwrap());
@@ -381,46 +410,6 @@ fn busy_passes_are_a_little_under_a_round_trip_apart_and_nothing_is_read_in_betw
     assert!(!scene.send().is_empty() && !scene.send().is_empty(), "a lull is followed by no tick");
 }
 
-/// The routes that a member of a large view announces in this many milliseconds, and when.
-fn routes_within(scene: &mut Scene, millis: u64) -> Vec<(u64, Via)> {
-    let next = |at| {
-        let before = scene.spread.routes[scene.me].number;
-        scene.poll_after(1);
-        Some(scene.spread.routes[scene.me]).filter(|it| it.number > before).map(|it| (at, it.via))
-    };
-    (1..=millis).filter_map(next).collect()
-}
-
-#[test]
-fn a_stalled_sender_turns_to_the_rows_then_raises_ever_rarer_alarms_and_later_goes_back() {
-    let mut scene = Scene::of(12, A);
-    scene.send();
-    let patience = scene.rig.timer().unwrap() as u64;
-    let routes = routes_within(&mut scene, 2_000);
-    let alarms = [2, 4].map(|times| (times * patience, Via::RowsWithAlarm));
-    assert_eq!(routes[..3], [(patience, Via::Rows), alarms[0], alarms[1]]);
-    assert!(routes[1..].iter().all(|it| it.1 == Via::RowsWithAlarm));
-    assert!(routes.windows(2).all(|it| it[1].0 - it[0].0 <= LONGEST_STALL.as_millis() as u64));
-
-    scene.settle();
-    assert!(matches!(routes_within(&mut scene, 2_000)[..], [(_, Via::Hubs)]));
-}
-
-#[test]
-fn a_senders_patience_is_some_round_trips_and_begins_again_when_everyone_holds_more() {
-    for round_trip in [5, 20] {
-        let mut scene = Scene::of(12, A);
-        learn_round_trip(&mut scene, round_trip);
-        scene.send();
-        assert_eq!(routes_within(&mut scene, 4 * round_trip), []);
-        let held = Progress { held: scene.streams.held(A), delivered: 1 };
-        let acks = (1..12).map(|member| Ack::new(A, member, held)).collect();
-        scene.hear(B, Data { acks, ..rig::data() }, &[]).unwrap();
-        let stalls_after = routes_within(&mut scene, 250)[0].0;
-        assert!((4 * round_trip..10 * round_trip).contains(&stalls_after), "{stalls_after} ms");
-    }
-}
-
 /// Sends once in each round trip, for long enough that its length is known.
 fn learn_round_trip(scene: &mut Scene, millis: u64) {
     for _ in 0..100 {
@@ -428,46 +417,6 @@ fn learn_round_trip(scene: &mut Scene, millis: u64) {
         scene.rig.wait(millis);
         scene.answer(&sent);
         scene.settle();
-    }
-}
-
-#[test]
-fn a_sender_keeps_to_the_rows_for_a_while_if_much_arrives_in_each_round_trip() {
-    for (bytes, expected) in [(10_000, &[][..]), (200_000, &[Via::Rows, Via::Hubs])] {
-        let mut scene = Scene::of(12, A);
-        learn_round_trip(&mut scene, 4);
-        let mut routes = Vec::new();
-        for _ in 0..60 {
-            scene.streams.push(4, chunk(bytes));
-            routes.extend(routes_within(&mut scene, 4));
-        }
-        routes.extend(routes_within(&mut scene, 2_000));
-        assert_eq!(routes.iter().map(|it| it.1).collect::<Vec<_>>(), expected);
-        assert!(routes.last().is_none_or(|it| it.0 > 500), "{routes:?}");
-    }
-}
-
-#[test]
-fn after_a_short_stall_a_sender_keeps_to_the_rows_for_longer_than_its_patience() {
-    let mut scene = Scene::of(12, A);
-    scene.send();
-    let patience = scene.rig.timer().unwrap() as u64;
-    routes_within(&mut scene, patience);
-    scene.settle();
-    let routes = routes_within(&mut scene, 2_000);
-    assert!(matches!(routes[..], [(at, Via::Hubs)] if at > 2 * patience), "{routes:?}");
-}
-
-#[test]
-fn a_member_is_a_leaf_or_a_hub_until_most_senders_take_the_rows() {
-    for (me, duties) in
-        [(A, [Duty::Hub, Duty::Hub, Duty::Row]), (5, [Duty::Leaf, Duty::Hub, Duty::Row])]
-    {
-        let mut scene = Scene::of(12, me);
-        for (senders, duty) in [0..0, 6..11, 11..12].into_iter().zip(duties) {
-            senders.for_each(|it| scene.hear(B, routed(it, 1, Via::Rows), &[]).unwrap());
-            assert_eq!(scene.spread.passes.duty, duty);
-        }
     }
 }
 
@@ -491,13 +440,13 @@ fn a_connection_without_room_causes_no_passes_and_is_caught_up_when_it_has_some(
     for _ in 0..10 {
         scene.rig.wait(10);
         let (mut cx, offer) = (scene.rig.cx(), Offer { has_sends: true, busy_since: None });
-        let is_pass = scene.spread.begins_pass(&mut cx, &scene.streams, offer);
-        if is_pass {
+        let pass = scene.spread.begin_pass(&mut cx, &scene.streams, offer);
+        if pass.is_some() {
             passes += 1;
             scene.streams.push(A, chunk(8));
             scene.spread.gather(cx.now, &mut scene.streams);
         }
-        scene.spread.transmit(&mut cx, &scene.streams, is_pass);
+        scene.spread.transmit(&mut cx, &scene.streams, pass);
     }
     let written = chunks_in(&scene.rig.take_sent()).len();
     assert_eq!((passes, chunks_in(&scene.poll()).len()), (written + 1, 1));
@@ -508,7 +457,7 @@ fn a_member_that_is_alone_begins_a_pass_whenever_it_has_something_to_send() {
     let Scene { mut rig, mut spread, streams, .. } = Scene::of(1, A);
     for has_sends in [false, true] {
         let offer = Offer { has_sends, busy_since: None };
-        assert_eq!(spread.begins_pass(&mut rig.cx(), &streams, offer), has_sends);
+        assert_eq!(spread.begin_pass(&mut rig.cx(), &streams, offer).is_some(), has_sends);
     }
 }
 
@@ -532,7 +481,7 @@ fn the_round_trip_is_that_of_the_middle_neighbour_less_the_time_that_it_kept_the
 
 #[test]
 fn however_short_the_round_trip_a_relay_rests_for_longer_than_its_writes_took() {
-    let mut scene = Scene::of(12, A);
+    let mut scene = Scene::on_the_rows(12, A);
     let frames = scene.send().len() as u32;
     (0..2).for_each(|_| _ = scene.send());
     let rest = scene.spread.next_read(scene.rig.now).unwrap() - scene.rig.now;
