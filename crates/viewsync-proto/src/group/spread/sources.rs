@@ -33,13 +33,13 @@ pub(super) struct Sources {
 }
 
 impl Sources {
-    pub fn new(grid: Grid, size: usize, me: Rank) -> Sources {
+    pub fn new(grid: Grid, me: Rank, via: Via) -> Sources {
         let source = |sender| {
-            let usual = grid.usual_source(me, sender, Via::Hubs);
+            let usual = grid.usual_source(me, sender, via);
             Source { usual, present: usual, most_held: 0, starved_since: None }
         };
         Sources {
-            sources: (0..size).map(source).collect(),
+            sources: (0..grid.size()).map(source).collect(),
             behind: Ranks::NONE,
             moved: Ranks::NONE,
         }

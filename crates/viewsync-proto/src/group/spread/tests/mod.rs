@@ -34,8 +34,9 @@ impl Scene {
         let mut scene = Scene { rig, me, streams, shares, spread, offer };
         scene.poll();
         for from in Grid::new(size).neighbours_of(me).iter() {
-            scene.hear(from, rig::data(), &[]).unwrap();
+            scene.hear(from, calling(A, 1, None), &[]).unwrap();
         }
+        scene.poll();
         scene.rig.wait(100);
         assert!(scene.poll().is_empty() && !scene.spread.is_unsettled());
         scene
@@ -46,6 +47,8 @@ impl Scene {
         let mut scene = Scene::of(size, me);
         let neighbour = scene.spread.neighbours[0].rank;
         scene.hear(neighbour, calling(neighbour, 1, Some(Reason::Stall)), &[]).unwrap();
+        scene.poll();
+        scene.rig.wait(100);
         scene.send();
         scene.settle();
         scene.rig.wait(100);
@@ -143,7 +146,7 @@ fn a_pass_waits_for_a_busy_application_but_not_for_one_that_is_never_idle() {
                 scene.send().is_empty()
             };
             let waited = (0..1_000).take_while(is_held_back).count();
-            assert!((1..200).contains(&waited), "{waited} tenths of a millisecond");
+            assert!((1..200).contains(&waited), "{waited} tenths of a millisecond at {}", scene.me);
             scene.rig.wait(10);
         }
     }

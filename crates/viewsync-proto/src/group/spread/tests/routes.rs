@@ -108,6 +108,19 @@ fn after_a_short_stall_a_sender_keeps_to_the_rows_for_longer_than_its_patience()
 }
 
 #[test]
+fn a_large_view_begins_on_the_rows_and_takes_the_hubs_once_the_root_finds_it_stable() {
+    for (me, afterwards) in [(A, Via::Hubs), (B, Via::Rows)] {
+        let mut scene = Scene::of(12, me);
+        scene.streams = scene.rig.streams(&[]);
+        scene.spread = Spread::new(scene.rig.now, scene.rig.view.clone(), me);
+        scene.poll();
+        assert_eq!(scene.spread.router.via(), Via::Rows);
+        scene.settle();
+        assert_eq!(scene.spread.router.via(), afterwards);
+    }
+}
+
+#[test]
 fn a_view_keeps_to_the_rows_until_every_call_for_them_is_withdrawn() {
     let mut scene = Scene::of(12, A);
     let stall = Some(Reason::Stall);
@@ -143,7 +156,7 @@ fn the_root_calls_for_the_rows_for_a_while_if_much_arrives_in_each_round_trip_or
     ] {
         let mut scene = Scene::of(12, me);
         learn_round_trip(&mut scene, round_trip);
-        scene.send();
+        scene.poll_after(10);
         scene.settle();
         let calls = calls_under_load(&mut scene, bytes);
         assert_eq!(calls.iter().map(|it| it.1).collect::<Vec<_>>(), expected);

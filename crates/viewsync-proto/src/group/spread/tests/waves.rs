@@ -98,11 +98,14 @@ fn waves_of(bytes: usize) -> usize {
     let mut has_gone = true;
     let is_wave = |_: &u32| {
         if has_gone {
-            scene.streams.push(4, chunk(bytes));
+            scene.streams.push(A, chunk(bytes));
         }
         let sent = scene.poll();
         scene.rig.wait(1);
         scene.answer(&sent);
+        if !sent.is_empty() {
+            scene.settle();
+        }
         has_gone = !chunks_in(&sent).is_empty();
         has_gone
     };
