@@ -393,3 +393,47 @@ fn a_member_that_is_still_fetching_a_cut_is_not_taken_for_silent() {
     stage.wait(3 * SECOND);
     assert_eq!(stage.views()[1..], [[a, b, c, d, slow]]);
 }
+
+/// It answers every question in time, since its stalls have made the others patient, and its
+/// application is never behind with what has reached it.
+#[test]
+fn a_server_that_hardly_runs_is_dropped_and_stays_out_until_it_runs_again() {
+    for stall in [210 * MS, 400 * MS, 700 * MS] {
+        let (mut stage, everyone @ [a, b, c]) = Stage::of();
+        for borne in [150, 230, 350, 450, 650].map(|it| it * MS) {
+            [a, b].into_iter().for_each(|sender| _ = stage.send(sender));
+            pause_for(&mut stage, c, borne);
+            stage.wait(SECOND);
+        }
+        let began = stage.now();
+        while stage.now() - began < 12 * SECOND {
+            stage.send(a);
+            pause_for(&mut stage, c, stall);
+            stage.wait(8 * MS);
+            if stage.now() - began > 3 * SECOND {
+                assert_eq!(stage.views()[1..], [[a, b]], "stalls of {stall} µs");
+            }
+        }
+        stage.until_view_of(&everyone);
+    }
+}
+
+#[test]
+fn a_server_that_is_only_throttled_keeps_its_place() {
+    let (mut stage, [a, _, c]) = Stage::of();
+    stutter(&mut stage, a, &[c], 80 * MS, 20 * MS);
+    assert_eq!(stage.views().len(), 1);
+}
+
+#[test]
+fn a_group_in_which_every_server_hardly_runs_still_admits_one() {
+    let (mut stage, everyone @ [a, b, c]) = Stage::of();
+    stage.crash(c);
+    stage.until_view_of(&[a, b]);
+    stage.start(c, Disk::Kept);
+    stage.isolate(c);
+    stutter(&mut stage, a, &everyone, 210 * MS, 20 * MS);
+    stage.heal();
+    (0..2).for_each(|_| stutter(&mut stage, a, &everyone, 210 * MS, 20 * MS));
+    assert_eq!(stage.views().last().map(Vec::len), Some(3));
+}
