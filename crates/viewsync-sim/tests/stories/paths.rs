@@ -377,3 +377,25 @@ fn a_slow_path_is_gone_around_however_patient_stalls_have_made_the_servers() {
         assert_eq!(stage.views().len(), 1, "{seen} stalls, {back} µs back");
     }
 }
+
+/// The last pong was seconds late, and no prompt one has come since to end that search for a relay.
+#[test]
+fn a_path_that_dies_just_after_a_long_cut_is_gone_around_as_soon() {
+    for phase in 0..100 {
+        let (mut stage, everyone @ [a, b, c]) = Stage::backing_off_with(10 * SECOND);
+        let talk = |stage: &mut Stage, tenths| {
+            for _ in 0..tenths {
+                everyone.into_iter().for_each(|sender| _ = stage.send(sender));
+                stage.wait(100 * MS);
+            }
+        };
+        stage.wait(phase * 31 * MS);
+        stage.mute(a, &[b, c]);
+        talk(&mut stage, 40);
+        stage.heal();
+        talk(&mut stage, 2);
+        stage.mute(a, &[b]);
+        talk(&mut stage, 40);
+        assert_eq!(stage.relay_between(a, b), Some(c), "the {phase}th");
+    }
+}
