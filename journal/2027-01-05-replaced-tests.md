@@ -90,3 +90,12 @@ This review went by reading alone. Nothing was built or run.
 | The model's `force` may take the roster in the files (5afd872) | It allows all that it did, and more. One search of 26 million states has not finished since, as `spec/README.md` says |
 | `init` must name the file that forbids it (8de5362) | Stricter |
 | Ten planted mistakes follow the code (11716f2, 301d9cd) | They are the same mistakes |
+
+## A third review
+
+A third reviewer, who wrote neither change, read two changes to the outside check beside the audit's reader, the drain and the judges that they touch, and then ran the short form with them.
+
+| change | verdict |
+| --- | --- |
+| A short run plays more bouts until every group's servers have met a fault (c3cc484) | **Stricter.** The old check was wrong: the audit refuses a history in which no fault names a member, and that failed a run in which the servers had done nothing amiss. The first deck, its draws and every limit are unchanged, and the extra bouts are judged like the rest, so nothing is played again or thrown away. If 20 more still miss, the audit's refusal fails the run as before |
+| A `SUBMIT` that awaits its ticket counts as outstanding (156e906) | **As strict.** The old client was wrong: it could report itself drained with a send on its way, and the run then ended before any server could have answered. Such a send now has the 30 s of the drain, like every other. If it gets no answer, both `drains` and `every-send-answered` fail. The load is the same, since that connection does one thing at a time, and nothing but the drain looks at the count while the ticket is awaited |
