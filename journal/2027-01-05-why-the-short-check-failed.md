@@ -1,0 +1,27 @@
+# Why the short check failed
+
+**The problem.** `check/run short` broke `paths-are-named` in CI, with seed 1974591262. A seed fixes the order of the bouts and not their timing, and that record was not kept.
+Three commits followed (b17fba9, e197863, cdd3a33), and nobody knew whether they were enough. They were not. Runs on fresh seeds, and the check's bouts played in the simulator, found two more faults.
+
+## A server that hardly runs kept its place
+
+The replay of that seed broke `cache-keeps-going`, and so did two of the next eleven runs. It was also the unexplained failure of the last two full runs. Each time the bout was `stall`,
+in which a server runs for 2 ms in every 200 or 400. Its stalls made the others patient, so it answered in time. Its application was never behind, since the work was waiting in its sockets.
+So it stayed in the view, or was readmitted, and requests waited until the bout ended, for over 6 s.
+
+| option | outcome |
+| --- | --- |
+| Learn no patience from repeated stalls | Not built. Saturated machines stall repeatedly too, and patience is there for them |
+| Count every stall as lag | Not built. One pause that the others had borne would evict the member as it woke |
+| Leave it to the cache | Not built. Any application that takes several steps at that server has the same trouble |
+| **The server reports itself as lagging once stalls have followed each other for 1.5 s** | Chosen. That is the longest that one silence may last. A laggard goes only while a majority keeps up, so stalls that most share still evict nobody |
+
+With only that bout played for 150 s (seed 2089288654), 3,960 requests of 108,437 waited over 5 s before, and none of 110,241 after.
+A stall counts only if it is longer than a beat, so a server that is throttled for part of each 100 ms stays.
+
+## A search for a relay outlived its cut
+
+A seek is repeated only when a ping has waited four times as long as at the last, and only a prompt pong ended that. After a cut of 4 s the one pong was late. In a patient group the next ping
+may be seconds away, so if the path died first, no relay was sought for up to 8 s. The streams went around it, and `status` named nothing. That is what `paths-are-named` forbids, and the `patient` fleet plays those two bouts in a row.
+
+A late pong now cuts the wait to a second at most. In 2,000 simulated runs of twelve such bouts, 20 dead paths were unnamed after 5 s before, and none after. The real check never showed this one.
