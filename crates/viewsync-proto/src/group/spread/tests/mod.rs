@@ -146,7 +146,9 @@ fn a_pass_waits_for_a_busy_application_but_not_for_one_that_is_never_idle() {
                 scene.send().is_empty()
             };
             let waited = (0..1_000).take_while(is_held_back).count();
-            assert!((1..200).contains(&waited), "{waited} tenths of a millisecond at {}", scene.me);
+            assert!((1..200).contains(&waited), "{waited} tenths of a millisecond");
+            scene.offer.busy_since = None;
+            scene.settle();
             scene.rig.wait(10);
         }
     }
