@@ -162,7 +162,7 @@ pub(crate) fn name(rank: Rank) -> Name {
 /// A frame of the steady state that says nothing.
 pub(crate) fn data() -> Data {
     let (stamps, (news, acks)) = (Stamps { now: 0, echo: None }, Default::default());
-    Data { is_greeting: false, wanted: Ranks::NONE, stamps, news, acks }
+    Data { is_greeting: false, wanted: Ranks::NONE, stamps, rest_micros: 0, news, acks }
 }
 
 /// A chunk with one message of this size.

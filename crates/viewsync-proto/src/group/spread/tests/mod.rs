@@ -4,8 +4,6 @@
 mod routes;
 mod waves;
 
-use std::time::Duration;
-
 use super::*;
 use crate::group::rig::{self, A, Arrival, B, C, D, Rig, Sent, chunk};
 use crate::timing::TICK_FOR_EACH_FRAME;
@@ -207,12 +205,30 @@ fn what_a_neighbour_says_of_this_members_own_stream_or_progress_is_ignored() {
 #[test]
 fn those_who_leave_a_chunk_unacknowledged_for_long_are_awaited() {
     let mut scene = Scene::of(4, A);
+    scene.hear(B, acks(A, &[B, C, D], 1), &[]).unwrap();
+    scene.poll();
     scene.send();
     scene.hear(B, acks(A, &[B], 2), &[]).unwrap();
-    scene.hear(C, acks(A, &[C], 1), &[]).unwrap();
-    let awaited = |ago| scene.spread.awaited(scene.rig.now - Duration::from_micros(ago));
+    scene.poll();
+    let awaited = |ago| scene.spread.awaited().since(scene.rig.now - Duration::from_micros(ago));
     assert_eq!(awaited(1), Ranks::NONE);
     assert_eq!(awaited(0), [A, C, D].into_iter().collect(), "its own application too");
+}
+
+#[test]
+fn only_its_own_progress_ends_the_wait_for_a_member() {
+    let mut scene = Scene::of(3, A);
+    [B, C].into_iter().for_each(|it| scene.hear(it, acks(A, &[it], 1), &[]).unwrap());
+    scene.send();
+    let sent_at = scene.rig.now;
+    scene.rig.wait(10);
+    scene.send();
+    scene.settle();
+    scene.hear(B, acks(A, &[B], 2), &[]).unwrap();
+    scene.poll();
+    let awaited = scene.spread.awaited();
+    assert_eq!((awaited.earliest(), awaited.since(sent_at)), (sent_at, Ranks::only(C)));
+    assert_eq!(awaited.since(scene.rig.now), [B, C].into_iter().collect());
 }
 
 #[test]

@@ -120,6 +120,32 @@ fn the_root_rests_for_longer_the_emptier_a_wave_was() {
 }
 
 #[test]
+fn word_of_a_rest_goes_down_with_the_wave_and_is_allowed_for() {
+    let mut root = Scene::of(12, A);
+    learn_round_trip(&mut root, 1);
+    root.rig.wait(100);
+    let announce = |_| {
+        let sent = root.send();
+        root.rig.wait(1);
+        root.answer(&sent);
+        said(&sent[0]).rest_micros.div_ceil(1_000)
+    };
+    assert_eq!([0; 4].map(announce), [0, 0, 1, 3]);
+
+    let mut hub = Scene::of(12, B);
+    hub.hear(A, Data { rest_micros: 5_000, ..rig::data() }, &[(A, 2)]).unwrap();
+    assert_eq!(said(&hub.poll()[0]).rest_micros, 5_000);
+
+    let mut leaf = Scene::of(12, 5);
+    leaf.hear(B, Data { rest_micros: 5_000, ..rig::data() }, &[(A, 2), (A, 3), (A, 4)]).unwrap();
+    leaf.poll();
+    assert!(leaf.send().is_empty());
+    assert_eq!(leaf.rig.timer(), Some(7), "it holds its chunk for the next wave");
+    assert!(!leaf.poll_after(7).is_empty());
+    assert_eq!(leaf.rig.timer(), Some(10), "and is that much slower to call a stall");
+}
+
+#[test]
 fn after_a_lull_a_few_waves_follow_each_other_without_a_rest() {
     let mut scene = Scene::of(12, A);
     learn_round_trip(&mut scene, 1);
