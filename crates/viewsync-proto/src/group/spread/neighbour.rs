@@ -41,6 +41,8 @@ pub(super) struct Neighbour {
     /// Whether the next frame is a greeting, and whether anything has come since the last one was due.
     pub must_greet: bool,
     pub is_heard: bool,
+    /// Whether it has greeted this member in this view, over any connection.
+    has_greeted: bool,
     /// The time on its clock in its latest frame, and when that came.
     stamp: Option<(u64, Time)>,
     /// When this member wrote the latest frame that it is known to have read.
@@ -79,6 +81,7 @@ impl Neighbour {
             is_blocked: false,
             must_greet: true,
             is_heard: false,
+            has_greeted: false,
             stamp: None,
             read_up_to: None,
             unanswered: None,
@@ -111,6 +114,16 @@ impl Neighbour {
         self.sent.copy_from_slice(&self.held);
         (self.unsent, self.untold) = (self.served(), Ranks::all(self.held.len()));
         (self.repeat_acks, self.unanswered) = (self.taken, None);
+        self.is_blocked = true;
+    }
+
+    /// Only its first greeting means that it has dropped anything. From then on frames are lost only with a
+    /// connection, which this member notices itself. It greets until an answer has come, and on a thin path
+    /// that answer would be ever later if each greeting had every chunk sent again.
+    pub fn handle_greeting(&mut self) {
+        if !std::mem::replace(&mut self.has_greeted, true) {
+            self.begin_again();
+        }
         self.is_blocked = true;
     }
 
