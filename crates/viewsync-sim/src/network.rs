@@ -354,10 +354,6 @@ impl Network {
         }
     }
 
-    pub fn open_sockets(&self) -> impl Iterator<Item = Socket> {
-        (0..self.ends.len()).filter(|&it| self.ends[it].open).map(Socket)
-    }
-
     fn sockets_of(&self, server: usize) -> Vec<Socket> {
         (0..self.ends.len())
             .map(Socket)

@@ -131,9 +131,7 @@ impl Surge<'_> {
     fn demand_promptness(&mut self) -> Checked {
         let deadline = PROMPT_HOPS * self.world.layout().longest_hop() + 3 * SHORTEST_TICK;
         for laggard in self.dice.shuffled(self.members.clone()).into_iter().take(3) {
-            // What has become stable by way of another source may still fill the usual one's connection.
-            let is_busy = |world: &mut World| unfinished(world).or_else(|| world.backlog());
-            await_that(self.world, "no-lost-sends", PATIENCE, is_busy)?;
+            await_that(self.world, "no-lost-sends", PATIENCE, |world| unfinished(world))?;
             let (sender, world) = (self.anyone(), &mut *self.world);
             let flushes_before = flushes(world);
             world.set_pace(laggard, 0, NEVER);
