@@ -450,6 +450,13 @@ mod tests {
     }
 
     #[test]
+    fn a_member_that_holds_up_a_chunk_is_asked_after_25_ms_unless_it_has_earned_more() {
+        let timing = Timing::default();
+        let waits = [1, 4].map(|times| timing.awaited_after(times * timing.evict_after));
+        assert_eq!(waits.map(|it| it.as_millis()), [25, 100]);
+    }
+
+    #[test]
     fn timeouts_outlast_what_they_wait_for_even_with_less_patience() {
         for timing in [50, 200, 500, 5000, 60_000].map(|ms| Timing::new(Duration::from_millis(ms)))
         {

@@ -36,7 +36,7 @@ impl Scene {
         for from in Grid::new(size).neighbours_of(me).iter() {
             scene.hear(from, calling(A, 1, None), &[]).unwrap();
         }
-        scene.poll();
+        assert!(scene.poll().is_empty() || size > ONE_ROW_UP_TO, "only a change of route is told");
         scene.rig.wait(100);
         assert!(scene.poll().is_empty() && !scene.spread.is_unsettled());
         scene
@@ -115,6 +115,12 @@ fn chunks_in(sent: &[Sent]) -> Vec<(Rank, Rank, u64)> {
 fn acks_in(sent: &[Sent]) -> Vec<(Rank, Rank, Rank)> {
     let acks = sent.iter().flat_map(|it| said(it).acks.iter().map(|ack| (it.to, ack)));
     acks.map(|(to, ack)| (to, ack.sender.into(), ack.member.into())).collect()
+}
+
+fn recipients(sent: &[Sent]) -> Vec<Rank> {
+    let mut recipients: Vec<_> = sent.iter().map(|it| it.to).collect();
+    recipients.sort_unstable();
+    recipients
 }
 
 fn news(sender: Rank, held: u64) -> Data {
@@ -246,6 +252,17 @@ fn a_greeting_is_answered_with_all_news_and_acknowledgements_and_the_chunks_that
 }
 
 #[test]
+fn a_later_greeting_is_answered_but_has_no_chunk_sent_again() {
+    let mut scene = Scene::of(3, A);
+    scene.send();
+    for chunks in [vec![(B, A, 2)], vec![]] {
+        scene.hear(B, Data { is_greeting: true, ..rig::data() }, &[]).unwrap();
+        let sent = scene.poll();
+        assert_eq!((recipients(&sent), chunks_in(&sent)), (vec![B], chunks));
+    }
+}
+
+#[test]
 fn in_a_single_row_more_chunks_go_to_whoever_has_answered_and_to_the_rest_a_little_later() {
     let mut scene = Scene::of(3, A);
     let first = scene.send();
@@ -356,6 +373,17 @@ fn an_alarm_is_passed_on_once_with_acknowledgements_only_if_the_source_may_not_b
 }
 
 #[test]
+fn an_alarm_repeats_the_acknowledgements_of_every_stream_that_is_not_stable() {
+    let mut scene = Scene::of(4, A);
+    scene.streams.agree(B, Agreed { committed: 1, stable: 1 });
+    [C, D].into_iter().for_each(|it| scene.hear(it, rig::data(), &[(it, 2)]).unwrap());
+    scene.poll();
+    scene.rig.wait(100);
+    scene.hear(B, alarm(B, 1), &[]).unwrap();
+    assert_eq!(acks_in(&scene.poll()), [B, C, D].map(|to| [(to, C, A), (to, D, A)]).concat());
+}
+
+#[test]
 fn only_under_safe_delivery_is_a_commit_worth_a_frame_and_stability_never_is() {
     for (delivery, frames) in [(Delivery::OnReceipt, 0), (Delivery::Safe, 2)] {
         let mut scene = Scene::of(3, A);
@@ -387,6 +415,11 @@ fn a_relay_serves_and_acknowledges_along_the_route_that_was_called_for_last() {
     scene.hear(B, calling(4, 1, None), &[]).unwrap();
     let sent = scene.poll_after(10);
     assert_eq!((chunks_in(&sent), acks_in(&sent)), (vec![(9, 4, 2)], vec![(4, 4, 5)]));
+    assert_eq!(
+        recipients(&sent),
+        [B, 4, 6, 7, 9],
+        "each neighbour once, as the whole route has changed"
+    );
 
     scene.hear(4, rig::data(), &[(4, 3)]).unwrap();
     scene.spread.gather(scene.rig.now, &mut scene.streams);

@@ -53,14 +53,18 @@ fn a_sender_that_is_stuck_at_any_other_member_keeps_to_the_hubs_and_is_slower_to
 }
 
 #[test]
-fn a_sender_that_has_called_for_the_rows_keeps_to_them_while_it_is_stuck_anywhere() {
-    let mut scene = stuck_at(B);
-    scene.hear(C, rig::data(), &[]).unwrap();
-    scene.streams.push(A, chunk(8));
-    assert_eq!(calls_within(&mut scene, 8), [(8, ROWS)]);
-    scene.hear(C, acks(A, &[B, C, D], 3), &[]).unwrap();
-    scene.rig.wait(4);
-    assert!(calls_within(&mut scene, 8).is_empty(), "until the next look");
+fn a_sender_on_the_rows_keeps_to_them_while_the_same_stall_lasts_even_if_no_hub_is_to_blame() {
+    for (answering, keeps) in [(&[B][..], true), (&[B, 5], false)] {
+        let mut scene = Scene::of(12, A);
+        scene.send();
+        scene.hear(C, acks(A, &[C, D, 4, 6, 7, 8, 9, 10, 11], 2), &[]).unwrap();
+        assert_eq!(calls_within(&mut scene, 16), [(8, ROWS), (16, ROWS_AND_ALARM)]);
+        // Its own application has yet to deliver the chunk.
+        scene.hear(C, acks(A, answering, 2), &[]).unwrap();
+        let calls = calls_within(&mut scene, 1_000);
+        assert_eq!(calls.iter().all(|it| it.1 == ROWS_AND_ALARM), keeps, "{calls:?}");
+        assert_eq!(calls.last().unwrap().1, if keeps { ROWS_AND_ALARM } else { ALARM });
+    }
 }
 
 #[test]
@@ -104,7 +108,7 @@ fn after_a_short_stall_a_sender_keeps_to_the_rows_for_longer_than_its_patience()
     calls_within(&mut scene, patience);
     scene.settle();
     let calls = calls_within(&mut scene, 2_000);
-    assert!(matches!(calls[..], [(at, HUBS)] if at > patience), "{calls:?}");
+    assert!(matches!(calls[..], [(at, HUBS)] if at >= 2 * patience), "{calls:?}");
 }
 
 #[test]

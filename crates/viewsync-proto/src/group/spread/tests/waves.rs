@@ -2,10 +2,6 @@
 
 use super::*;
 
-fn recipients(sent: &[Sent]) -> Vec<Rank> {
-    sent.iter().map(|it| it.to).collect::<Ranks>().iter().collect()
-}
-
 /// This member reads what it was sent, and acknowledges the root's chunks so far.
 fn acknowledge(scene: &mut Scene, sent: &[Sent], member: Rank) {
     let frame = sent.iter().find(|it| it.to == member).unwrap();
@@ -33,6 +29,19 @@ fn a_hub_passes_a_wave_on_at_once_and_answers_for_its_column_in_one_frame() {
     acknowledge(&mut scene, &sent, 9);
     let answer = scene.poll();
     assert_eq!((answer.len(), acks_in(&answer)), (1, vec![(A, A, B), (A, A, 5), (A, A, 9)]));
+}
+
+#[test]
+fn a_hubs_answer_waits_for_a_busy_application_but_not_for_one_that_is_never_idle() {
+    let (mut scene, sent) = hub_in_a_wave();
+    [5, 9].into_iter().for_each(|it| acknowledge(&mut scene, &sent, it));
+    let is_held_back = |_: &u32| {
+        scene.offer.busy_since = Some(scene.rig.now);
+        let sent = scene.poll();
+        scene.rig.wait(1);
+        sent.is_empty()
+    };
+    assert_eq!((0..100).take_while(is_held_back).count(), 2);
 }
 
 #[test]
