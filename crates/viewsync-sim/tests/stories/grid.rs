@@ -121,7 +121,8 @@ fn a_stuck_application_is_not_blamed_on_the_route_while_everyone_holds_more() {
     stage.chatter(&[sender], 200 * MS);
     stage.set_pace(stuck, 0, NEVER);
     let message = stage.send(sender);
-    stage.chatter(&[sender], 200 * MS);
+    // With this timeout, a member that is no hub is given a quarter of a second.
+    stage.chatter(&[sender], 600 * MS);
     assert!(!stage.is_stable(message));
     assert_eq!(marks.map(|mark| stage.count(mark)), before);
 }

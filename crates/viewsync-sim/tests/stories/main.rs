@@ -4,6 +4,7 @@
 //! `STORY_TRACE=1 cargo test -p viewsync-sim --test stories NAME -- --nocapture` narrates one.
 
 mod broadcast;
+mod calls;
 mod committed;
 mod eviction;
 mod flush;
@@ -20,3 +21,4 @@ mod shares;
 mod sources;
 mod stage;
 mod stragglers;
+mod waves;

@@ -3,7 +3,7 @@
 //! In a view of sixteen, the member of rank 5 takes the chunks of rank 0 from rank 1, its relay.
 
 use viewsync_proto::Delivery;
-use viewsync_sim::{MS, Mark, Path};
+use viewsync_sim::{Layout, MS, Mark, Path, SECOND};
 
 use crate::grid::on_the_rows;
 use crate::stage::Stage;
@@ -122,4 +122,40 @@ fn a_member_that_installs_a_view_late_is_sent_again_what_it_had_to_drop() {
     stage.wait(15 * MS);
     assert!(stage.is_stable(message));
     assert_eq!(stage.count(TURNED), turns);
+}
+
+#[test]
+fn a_source_that_has_long_owed_an_answer_is_left_at_the_first_sign_of_hunger() {
+    let (mut stage, [sender, member, other]) = Stage::of();
+    stage.chatter(&[sender, member, other], 50 * MS);
+    stage.wait(20 * MS);
+    stage.mute(sender, &[member]);
+    stage.chatter(&[member, other], 20 * MS);
+    let (sent_at, message) = (stage.now(), stage.send(sender));
+    while !stage.has(member, message) && stage.now() < sent_at + 50 * MS {
+        stage.chatter(&[other], MS);
+    }
+    let took = stage.now() - sent_at;
+    assert!(took < 9 * MS, "{took} µs");
+}
+
+/// A frame takes longer than a beat to cross, so the member greets again before it has had an answer.
+#[test]
+fn what_a_broken_connection_has_lost_is_sent_again_only_once() {
+    let mut layout = Layout::plain(2, Delivery::OnReceipt);
+    (layout.wiring.buffer_bytes, layout.timeouts) = (2 << 10, vec![10 * SECOND]);
+    let (mut stage, [sender, member]) = Stage::from(layout);
+    let mut time_to_rest = |breaks: bool| {
+        let began = stage.now();
+        (0..5).for_each(|_| _ = stage.send_bytes(sender, 50_000, false).unwrap());
+        if breaks {
+            stage.wait(5 * MS);
+            stage.sever(sender, member);
+        }
+        // The second is behind whatever was repeated while the first was on its way.
+        (0..2).for_each(|_| _ = stage.send_until_stable(sender));
+        stage.now() - began
+    };
+    let (whole, broken) = (time_to_rest(false), time_to_rest(true));
+    assert!(broken < whole * 3 / 2, "{broken} µs, and {whole} without the break");
 }
