@@ -69,9 +69,12 @@ fn a_withdrawn_call_reaches_everyone_although_nobody_sends() {
     let (mut stage, ranks @ [_, hub, .., sender]) = patient::<14>(Delivery::OnReceipt);
     let before = [FOLLOWED, WENT_BACK].map(|mark| stage.count(mark));
     stage.pause(hub, false);
-    stage.send(sender);
+    let message = stage.send(sender);
     stage.until_it(sender, STALLED);
     stage.resume(hub);
+    // Everyone hears that it is stable, or the withdrawal would travel with that news.
+    stage.until(|stage| stage.is_stable(message));
+    stage.chatter(&ranks[..13], 5 * MS);
     stage.wait(SECOND);
     assert_eq!(
         [FOLLOWED, WENT_BACK].map(|mark| stage.count(mark)),
