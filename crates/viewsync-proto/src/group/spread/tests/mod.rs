@@ -216,7 +216,9 @@ fn those_who_leave_a_chunk_unacknowledged_for_long_are_awaited() {
     scene.send();
     scene.hear(B, acks(A, &[B], 2), &[]).unwrap();
     scene.hear(C, acks(A, &[C], 1), &[]).unwrap();
-    let awaited = |ago| scene.spread.awaited(scene.rig.now - Duration::from_micros(ago));
+    let sent_at = scene.rig.now;
+    scene.poll_after(5);
+    let awaited = |earlier| scene.spread.awaited(sent_at - Duration::from_micros(earlier));
     assert_eq!(awaited(1), Ranks::NONE);
     assert_eq!(awaited(0), [A, C, D].into_iter().collect(), "its own application too");
 }
@@ -352,6 +354,31 @@ fn a_source_that_has_long_owed_an_answer_is_left_at_once_but_only_for_one_that_h
             asked
         );
     }
+}
+
+#[test]
+fn a_source_is_not_silent_before_its_time_and_the_next_is_given_all_of_its_own() {
+    let asked =
+        |sent: Vec<Sent>| sent.iter().find(|it| !said(it).wanted.is_empty()).map(|it| it.to);
+    let mut scene = Scene::of(4, A);
+    let mut sent = scene.send();
+    sent.retain(|it| it.to != C);
+    scene.answer(&sent);
+    scene.rig.wait(1);
+    [B, D].into_iter().for_each(|from| scene.hear(from, news(C, 2), &[]).unwrap());
+    assert_eq!(asked(scene.poll()), None);
+    let turns = [1, 1, 1].map(|millis| asked(scene.poll_after(millis)));
+    assert_eq!(turns, [Some(D), None, Some(B)]);
+}
+
+#[test]
+fn a_starved_member_asks_a_silent_neighbour_if_no_other_is_ahead() {
+    let mut scene = Scene::of(3, A);
+    scene.send();
+    scene.hear(B, news(C, 2), &[]).unwrap();
+    scene.rig.wait(3);
+    assert!(scene.poll().is_empty() && scene.poll_after(1).is_empty());
+    assert!(scene.poll_after(1).iter().any(|it| it.to == B && said(it).wanted.contains(C)));
 }
 
 #[test]

@@ -164,6 +164,7 @@ fn the_root_calls_for_the_rows_for_a_while_if_much_arrives_in_each_round_trip_or
         scene.settle();
         let calls = calls_under_load(&mut scene, bytes);
         assert_eq!(calls.iter().map(|it| it.1).collect::<Vec<_>>(), expected);
+        assert!(calls.first().is_none_or(|it| it.0 <= 4), "while the load lasts: {calls:?}");
         assert!(calls.last().is_none_or(|it| it.0 > 500), "{calls:?}");
     }
 }

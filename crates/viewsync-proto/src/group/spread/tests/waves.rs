@@ -151,3 +151,42 @@ fn the_root_gives_a_hub_longer_than_a_hub_gives_its_column() {
     assert!(scene.send().is_empty() && scene.poll_after(2).is_empty());
     assert_eq!(recipients(&scene.poll_after(1)), [B, C, D, 4, 8]);
 }
+
+#[test]
+fn a_hub_that_has_passed_on_a_wave_wakes_to_answer_it_although_nothing_more_comes() {
+    let (mut scene, _) = hub_in_a_wave();
+    assert_eq!(scene.rig.timer(), Some(2));
+    assert_eq!(acks_in(&scene.poll_after(2)), [(A, A, B)]);
+}
+
+/// The root after many lone waves, each answered in this long, of which the children spent some waiting.
+fn root_after_waves(millis: u64, kept_micros: u64) -> Scene {
+    let mut scene = Scene::of(12, A);
+    for _ in 0..100 {
+        let sent = scene.send();
+        scene.rig.wait(millis);
+        for frame in &sent {
+            let stamps = Stamps { now: 0, echo: Some((said(frame).stamps.now, kept_micros)) };
+            scene.hear(frame.to, Data { stamps, ..rig::data() }, &[]).unwrap();
+        }
+        scene.settle();
+        scene.rig.wait(20);
+    }
+    scene
+}
+
+#[test]
+fn a_straggler_is_given_a_few_round_trips() {
+    let mut scene = root_after_waves(1, 0);
+    let sent = scene.send();
+    scene.rig.wait(1);
+    scene.answer(&sent[1..]);
+    assert!(scene.send().is_empty() && scene.poll_after(3).is_empty());
+    assert!(!scene.poll_after(1).is_empty());
+}
+
+#[test]
+fn the_roots_round_trip_includes_the_time_for_which_hubs_keep_their_answers_back() {
+    let round_trip = root_after_waves(4, 3_000).spread.passes.round_trip();
+    assert!((3_900..=4_000).contains(&round_trip.as_micros()), "{round_trip:?}");
+}
