@@ -99,3 +99,47 @@ A third reviewer, who wrote neither change, read two changes to the outside chec
 | --- | --- |
 | A short run plays more bouts until every group's servers have met a fault (c3cc484) | **Stricter.** The old check was wrong: the audit refuses a history in which no fault names a member, and that failed a run in which the servers had done nothing amiss. The first deck, its draws and every limit are unchanged, and the extra bouts are judged like the rest, so nothing is played again or thrown away. If 20 more still miss, the audit's refusal fails the run as before |
 | A `SUBMIT` that awaits its ticket counts as outstanding (156e906) | **As strict.** The old client was wrong: it could report itself drained with a send on its way, and the run then ended before any server could have answered. Such a send now has the 30 s of the drain, like every other. If it gets no answer, both `drains` and `every-send-answered` fail. The load is the same, since that connection does one thing at a time, and nothing but the drain looks at the count while the ticket is awaited |
+
+## A fourth review: the waves
+
+A fourth reviewer, who wrote neither the waves nor their tests, read what had changed in the tests of spreading up to 11b1025, and ran the seed that the change to `prompt` was made for.
+
+### `prompt` waited for connections to drain again (11b1025)
+
+**Weaker, and taken back.** It is the change of 9b0d6e9, which the first review had taken back too. Seed 689745 does fail before it, and a full connection is the reason: an acknowledgement
+waited behind chunks that were already stable. But the protocol had filled that connection itself. A member greets each beat until it is answered, the answer was behind a large frame, and each greeting had
+every unacknowledged chunk sent again over the same connection. Chunks 128 to 136 of one stream went three times. The check was right, and the wait would have let such repeats go on for five seconds unseen.
+
+Now only a neighbour's first greeting in a view has chunks sent again. After that a frame is lost only with a connection, which each end notices itself. The seed passes with the strict check, and a story
+holds the case: to mend a broken thin connection took 259 ms, and takes 137, where the same messages take 128 with no break. The wait took effect in 2 of 818 probes, in seeds 0 to 2,999.
+
+This does not prove that `prompt` can no longer fail so. Three frames of 256 KiB may still be on their way when their chunks arrive from another source, and a window of 4 KiB takes a quarter of a second over them.
+No such seed is known, but the million have not been run again.
+
+### The unit tests
+
+| change | verdict |
+| --- | --- |
+| Every scene begins with a poll whose frames are thrown away | Needed in a large view, which turns to the hubs there. In a single row it hid needless frames, and must be empty again |
+| The wait for a busy application is tested at a leaf and on the rows, and no longer at the root | Obsolete for a wave on its way down, which carries no acknowledgement. It left a hub's answer untested, and that has a test now |
+| Those who are awaited are tested by the moment, and not after 25 ms | The boundary is sharper, but nothing held the 25 ms any more. A test in `timing.rs` does, and the moment must now survive a later poll |
+| The relay's test no longer says who is written to, and looks at one stream's acknowledgements | The filter is needed, since all streams change route together. The recipients were dropped without need, and are back |
+| The alarm's test makes another stream stable first | Needed, since an alarm now covers every unstable stream. Nothing tested that it does, and now something does |
+| After a short stall the rows are kept for more than one patience, and not two | The fixed 100 ms is gone, but the rule is two patiences, and the test says so again |
+| New: a sender on the rows keeps to them while it is stuck anywhere | **It could not fail, and its title was untrue.** It watched for 12 ms of a stay that lasts 16. Once everyone holds more, a sender that is stuck at a leaf goes back to the hubs. That does no harm. The test now holds both cases |
+| The sender's calls, its patience, and heavy traffic | As strict, with more cases. Heavy traffic must now also be called for while it lasts |
+| The duties of a leaf, a hub and a row | Obsolete. The tests of the waves take their place |
+| Ticks are tested on the rows | Obsolete by the hubs, which have none. The bounds are the same |
+| The story of a stuck application is unchanged | **It no longer caught mistake 60.** Its group has a long timeout, so a member that is no hub is now given 250 ms, and the story watched for 200. It watches for 600 |
+
+### Mutants
+
+Of the 266 mutants that compile in `mod.rs`, `passes.rs`, `router.rs`, `sources.rs`, `stall.rs` and `waves.rs`, 24 survived the unit tests of spreading, and new tests kill eight. They were listed by
+cargo-mutants, and compiled into one binary to save time. These are left.
+
+| survivors | why |
+| --- | --- |
+| Seven in `Router::handle_call` | They choose which line is logged. Stories count those lines |
+| `<=` for `<` twice in `Router::poll`, `>=` for `>` in `Sources::handle_held`, and the moment at which `StallWatch::poll` puts off a stall | They change nothing, or one instant, or cost one more wake-up |
+| The cap on the first round trip in `Passes::learn` | It only tunes the first few passes |
+| Four in `Waves`: a parent's frame without chunks taken for a wave, an owed answer that does not go with the next wave (two), and which neighbours show that a wave has gone | They change how frames are batched. A hub's second pass, or its timer, still sends all that is due |
