@@ -34,7 +34,7 @@ impl Scene {
         for from in Grid::new(size).neighbours_of(me).iter() {
             scene.hear(from, calling(A, 1, None), &[]).unwrap();
         }
-        scene.poll();
+        assert!(scene.poll().is_empty() || size > ONE_ROW_UP_TO, "only a change of route is told");
         scene.rig.wait(100);
         assert!(scene.poll().is_empty() && !scene.spread.is_unsettled());
         scene
@@ -113,6 +113,12 @@ fn chunks_in(sent: &[Sent]) -> Vec<(Rank, Rank, u64)> {
 fn acks_in(sent: &[Sent]) -> Vec<(Rank, Rank, Rank)> {
     let acks = sent.iter().flat_map(|it| said(it).acks.iter().map(|ack| (it.to, ack)));
     acks.map(|(to, ack)| (to, ack.sender.into(), ack.member.into())).collect()
+}
+
+fn recipients(sent: &[Sent]) -> Vec<Rank> {
+    let mut recipients: Vec<_> = sent.iter().map(|it| it.to).collect();
+    recipients.sort_unstable();
+    recipients
 }
 
 fn news(sender: Rank, held: u64) -> Data {
@@ -209,8 +215,10 @@ fn those_who_leave_a_chunk_unacknowledged_for_long_are_awaited() {
     scene.poll();
     scene.send();
     scene.hear(B, acks(A, &[B], 2), &[]).unwrap();
+    let sent_at = scene.rig.now;
     scene.poll();
-    let awaited = |ago| scene.spread.awaited().since(scene.rig.now - Duration::from_micros(ago));
+    scene.poll_after(5);
+    let awaited = |earlier| scene.spread.awaited().since(sent_at - Duration::from_micros(earlier));
     assert_eq!(awaited(1), Ranks::NONE);
     assert_eq!(awaited(0), [A, C, D].into_iter().collect(), "its own application too");
 }
@@ -259,6 +267,17 @@ fn a_greeting_is_answered_with_all_news_and_acknowledgements_and_the_chunks_that
     let sent = scene.poll();
     assert_eq!(chunks_in(&sent), [(B, A, 3)]);
     assert_eq!((said(&sent[0]).news.len(), acks_in(&sent)), (3, vec![(B, B, A)]));
+}
+
+#[test]
+fn a_later_greeting_is_answered_but_has_no_chunk_sent_again() {
+    let mut scene = Scene::of(3, A);
+    scene.send();
+    for chunks in [vec![(B, A, 2)], vec![]] {
+        scene.hear(B, Data { is_greeting: true, ..rig::data() }, &[]).unwrap();
+        let sent = scene.poll();
+        assert_eq!((recipients(&sent), chunks_in(&sent)), (vec![B], chunks));
+    }
 }
 
 #[test]
@@ -354,6 +373,31 @@ fn a_source_that_has_long_owed_an_answer_is_left_at_once_but_only_for_one_that_h
 }
 
 #[test]
+fn a_source_is_not_silent_before_its_time_and_the_next_is_given_all_of_its_own() {
+    let asked =
+        |sent: Vec<Sent>| sent.iter().find(|it| !said(it).wanted.is_empty()).map(|it| it.to);
+    let mut scene = Scene::of(4, A);
+    let mut sent = scene.send();
+    sent.retain(|it| it.to != C);
+    scene.answer(&sent);
+    scene.rig.wait(1);
+    [B, D].into_iter().for_each(|from| scene.hear(from, news(C, 2), &[]).unwrap());
+    assert_eq!(asked(scene.poll()), None);
+    let turns = [1, 1, 1].map(|millis| asked(scene.poll_after(millis)));
+    assert_eq!(turns, [Some(D), None, Some(B)]);
+}
+
+#[test]
+fn a_starved_member_asks_a_silent_neighbour_if_no_other_is_ahead() {
+    let mut scene = Scene::of(3, A);
+    scene.send();
+    scene.hear(B, news(C, 2), &[]).unwrap();
+    scene.rig.wait(3);
+    assert!(scene.poll().is_empty() && scene.poll_after(1).is_empty());
+    assert!(scene.poll_after(1).iter().any(|it| it.to == B && said(it).wanted.contains(C)));
+}
+
+#[test]
 fn an_alarm_is_passed_on_once_with_acknowledgements_only_if_the_source_may_not_be_reading() {
     for (silence, repeated) in [(0, vec![]), (100, vec![(B, B, A), (C, B, A)])] {
         let mut scene = Scene::of(3, A);
@@ -369,6 +413,17 @@ fn an_alarm_is_passed_on_once_with_acknowledgements_only_if_the_source_may_not_b
         scene.hear(B, alarm(B, 1), &[]).unwrap();
         assert!(scene.poll().is_empty());
     }
+}
+
+#[test]
+fn an_alarm_repeats_the_acknowledgements_of_every_stream_that_is_not_stable() {
+    let mut scene = Scene::of(4, A);
+    scene.streams.agree(B, Agreed { committed: 1, stable: 1 });
+    [C, D].into_iter().for_each(|it| scene.hear(it, rig::data(), &[(it, 2)]).unwrap());
+    scene.poll();
+    scene.rig.wait(100);
+    scene.hear(B, alarm(B, 1), &[]).unwrap();
+    assert_eq!(acks_in(&scene.poll()), [B, C, D].map(|to| [(to, C, A), (to, D, A)]).concat());
 }
 
 #[test]
@@ -403,6 +458,11 @@ fn a_relay_serves_and_acknowledges_along_the_route_that_was_called_for_last() {
     scene.hear(B, calling(4, 1, None), &[]).unwrap();
     let sent = scene.poll_after(10);
     assert_eq!((chunks_in(&sent), acks_in(&sent)), (vec![(9, 4, 2)], vec![(4, 4, 5)]));
+    assert_eq!(
+        recipients(&sent),
+        [B, 4, 6, 7, 9],
+        "each neighbour once, as the whole route has changed"
+    );
 
     scene.hear(4, rig::data(), &[(4, 3)]).unwrap();
     scene.spread.gather(scene.rig.now, &mut scene.streams);
