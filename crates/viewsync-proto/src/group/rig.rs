@@ -38,12 +38,14 @@ pub(crate) struct Rig {
     connections: Vec<(Rank, ConnectionId)>,
 }
 
+/// The sender and number of each chunk in a frame.
+type Numbers = Vec<(Rank, u64)>;
+
 /// One frame that has been sent.
 pub(crate) struct Sent {
     pub to: Rank,
     pub body: InView,
-    /// The sender and number of each chunk that it carries.
-    pub chunks: Vec<(Rank, u64)>,
+    pub chunks: Numbers,
 }
 
 impl Rig {
@@ -106,6 +108,21 @@ impl Rig {
 
     /// All that has been sent in a view since the last call, in order of recipient.
     pub fn take_sent(&mut self) -> Vec<Sent> {
+        let in_view = |(to, message, chunks)| match message {
+            Message::InView(_, body) => Some(Sent { to, body, chunks }),
+            _ => None,
+        };
+        self.take_frames().into_iter().filter_map(in_view).collect()
+    }
+
+    /// The numbers of the items that have been fed to learners since the last call.
+    pub fn take_fed(&mut self) -> Vec<u64> {
+        let fed = self.take_frames().into_iter().filter(|it| matches!(it.1, Message::Transfer(..)));
+        fed.flat_map(|(_, _, items)| items).map(|(_, number)| number).collect()
+    }
+
+    /// Each frame's recipient and message, and what it carries.
+    fn take_frames(&mut self) -> Vec<(Rank, Message, Numbers)> {
         let mut sent = Vec::new();
         for &(to, id) in &self.connections {
             let mut segments = VecDeque::new();
@@ -113,11 +130,9 @@ impl Rig {
             let (bytes, mut deframer) = (Vec::from(segments).concat(), Deframer::default());
             let mut rest = &bytes[..];
             while let Some(frame) = deframer.next(&mut rest, None).unwrap() {
-                if let (Head::Group(_, Message::InView(_, body)), pieces) =
-                    wire::parse(frame).unwrap()
-                {
+                if let (Head::Group(_, message), pieces) = wire::parse(frame).unwrap() {
                     let chunks = pieces.flatten().map(|it| (it.tag.into(), it.number)).collect();
-                    sent.push(Sent { to, body, chunks });
+                    sent.push((to, message, chunks));
                 }
             }
         }

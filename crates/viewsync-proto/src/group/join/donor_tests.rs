@@ -92,6 +92,11 @@ impl Scene {
         self.receive(0)
     }
 
+    fn transmit(&mut self) -> Vec<u64> {
+        self.donor.poll(&mut self.rig.cx());
+        self.rig.take_fed()
+    }
+
     fn offers_room(&mut self) -> bool {
         self.donor.poll(&mut self.rig.cx());
         self.rig.take_actions().iter().any(|action| matches!(action, Action::Room(_)))
@@ -205,6 +210,35 @@ fn a_snapshot_is_written_no_faster_than_the_learner_applies_it() {
     scene.donor.abort_snapshot(scene.snapshot);
     assert!(scene.offers_room(), "the writer must find out that its feed has ended");
     assert_eq!(scene.write_part(), Err(SnapshotError::Cancelled));
+}
+
+#[test]
+fn a_snapshot_may_have_a_part_of_the_largest_size_and_has_none_after_its_end() {
+    let mut scene = Scene::new();
+    scene.donor.write_snapshot(scene.snapshot, vec![0; MAX_MESSAGE_BYTES].into()).unwrap();
+    scene.donor.finish_snapshot(scene.snapshot);
+    assert_eq!(scene.write_part(), Err(SnapshotError::Cancelled));
+    assert_eq!(scene.transmit().len(), 2);
+}
+
+#[test]
+fn items_go_once_as_the_connection_has_room_and_again_from_the_last_report_if_it_breaks() {
+    let mut scene = Scene::new();
+    scene.queue(20);
+    let mut fed = scene.transmit();
+    assert!(fed.len() < 20);
+    (0..20).for_each(|_| fed.extend(scene.transmit()));
+    assert_eq!(fed, Vec::from_iter(1..=20));
+
+    scene.receive(19);
+    for (server, transfer) in [(E, TRANSFER), (D, TRANSFER + 1)] {
+        let report = Report { received: 21, ..Report::default() };
+        assert!(!scene.donor.handle_report(&scene.rig.cx(), &name(server), transfer, report));
+    }
+    for (server, again) in [(E, &[][..]), (D, &[20])] {
+        scene.donor.handle_reconnect(&name(server));
+        assert_eq!(scene.transmit(), again);
+    }
 }
 
 #[test]

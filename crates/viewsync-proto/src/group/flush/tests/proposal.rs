@@ -135,6 +135,22 @@ fn a_server_off_the_roster_is_admitted_only_if_the_members_want_it() {
 }
 
 #[test]
+fn a_roster_shrinks_only_once_some_reporters_application_has_taken_the_view() {
+    for (taken_by, roster) in [(None, "abc"), (Some(A), "ab"), (Some(C), "ab")] {
+        let wishing = |rank| Promise {
+            wish: Some(configuration("ab")),
+            leaving: rank == C,
+            has_taken_view: taken_by == Some(rank),
+            ..promise(&[1; 3])
+        };
+        let made = [A, B, C].map(wishing).into();
+        let proposal = propose(&view_of("abc", "abc"), made, Verdict::default());
+        assert_eq!(members(&proposal), "ab");
+        assert_eq!(proposal.next.configuration, configuration(roster));
+    }
+}
+
+#[test]
 fn no_more_servers_enter_a_roster_than_it_has_room_for() {
     let old = configuration("abc");
     let absent = (0..124).map(|number| format!("s{number}").parse().unwrap());
