@@ -47,7 +47,10 @@ fn sentence(why: Why) -> &'static str {
              is retired, stop it and delete the group's note from its data directory."
         }
         Why::Remembers => "It is remembered by {}.",
-        Why::HoldsState => "That state is at {}. Copy out whatever you need from it first.",
+        Why::HoldsState => {
+            "That state is at {}. `force` keeps it only if every server's file puts it on the roster. \
+             Otherwise, copy out whatever you need from it first."
+        }
         Why::Diverged => "Its states are at {}.",
         Why::Lagging => "The application at {} is behind.",
         Why::Donating => "The state is on its way from {}.",

@@ -44,6 +44,18 @@ fn with_a_forgotten_epoch(clock_error: i64) -> (Stage, [usize; 4], MessageId) {
     (stage, [a, b, retired, x], sale)
 }
 
+/// The only copy of a sale is at `a`, which is paused, and an operator has forced the group back on `x` and `y`.
+fn with_two_identities() -> (Stage, [usize; 4], MessageId) {
+    let (mut stage, [a, b], [x, y]) = Stage::with_spares();
+    let sale = stage.send_until_stable(a);
+    stage.crash(b);
+    stage.pause(a, false);
+    [x, y].into_iter().for_each(|server| stage.set_roster(server, 0, &[x, y]));
+    assert!(stage.force(0, &[]));
+    stage.wait_despite_the_operator(SECOND);
+    (stage, [a, b, x, y], sale)
+}
+
 #[test]
 fn a_retired_servers_note_of_a_forgotten_epoch_is_simply_older() {
     let (mut stage, [a, .., x], sale) = with_a_forgotten_epoch(0);
@@ -72,6 +84,22 @@ fn a_better_state_off_the_roster_is_given_up_only_by_force() {
     assert!(stage.force(0, &[]));
     assert_eq!(stage.wait_despite_the_operator(5 * SECOND), ["epoch-keeps-stable"]);
     assert!(!stage.has(a, sale) && stage.view().origin == Origin::MayHaveLost);
+}
+
+#[test]
+fn force_keeps_the_state_of_a_server_that_was_on_its_way_back_onto_the_roster() {
+    let (mut stage, everyone @ [a, b, returner]) = Stage::of::<3>();
+    let sale = stage.send_until_stable(a);
+    stage.edit(&[a, b]);
+    stage.until(|stage| stage.app(returner, 0).is_none());
+    stage.edit(&everyone);
+    stage.until(|stage| stage.app(returner, 0).is_some() && stage.has(returner, sale));
+    reboot(&mut stage, &[a, b], Disk::Kept);
+    assert_eq!(stage.obstacle(), (Cause::StateOffRoster, vec![(returner, Why::HoldsState)]));
+
+    assert!(stage.force(0, &[]));
+    stage.until_view_of(&everyone);
+    assert!(stage.has(a, sale) && stage.view().origin == Origin::MayHaveLost);
 }
 
 #[test]
@@ -164,13 +192,7 @@ fn the_state_of_another_identity_is_never_overwritten() {
 
 #[test]
 fn the_state_of_another_identity_off_the_live_roster_needs_a_choice_and_not_admission() {
-    let (mut stage, [a, b], [x, y]) = Stage::with_spares();
-    let sale = stage.send_until_stable(a);
-    stage.crash(b);
-    stage.pause(a, false);
-    [x, y].into_iter().for_each(|server| stage.set_roster(server, 0, &[x, y]));
-    assert!(stage.force(0, &[]));
-    stage.wait_despite_the_operator(SECOND);
+    let (mut stage, [a, _, x, y], sale) = with_two_identities();
 
     // Only the holder's file names both sides, so the live group never asks for it.
     stage.resume(a);
@@ -238,13 +260,7 @@ fn a_sleeper_and_two_wiped_servers_make_a_second_primary_only_if_no_file_names_t
 
 #[test]
 fn the_states_of_two_identities_wait_for_an_operator() {
-    let (mut stage, [a, b], [x, y]) = Stage::with_spares();
-    let sale = stage.send_until_stable(a);
-    stage.crash(b);
-    stage.pause(a, false);
-    [x, y].into_iter().for_each(|server| stage.set_roster(server, 0, &[x, y]));
-    assert!(stage.force(0, &[]));
-    stage.wait_despite_the_operator(SECOND);
+    let (mut stage, [a, b, x, y], sale) = with_two_identities();
 
     // The two meet only when neither has a primary, so there is no proof of a split.
     stage.crash(y);

@@ -246,6 +246,25 @@ fn a_better_state_off_the_roster_takes_a_force() {
 }
 
 #[test]
+fn force_keeps_a_better_state_off_the_roster_if_every_file_lists_its_server() {
+    let a = blank("a", "ax").noting(id(2, 1), "a");
+    let x = blank("x", "ax").noting(id(2, 1), "a").holding(id(2, 3));
+    assert_eq!(obstacle(&[a.clone(), x.clone()], None).0, Cause::StateOffRoster);
+    let moved = plan(&[a.clone(), x.clone()], force(""));
+    assert_eq!((moved.founder, moved.configuration), (name("x"), configuration("ax")));
+    assert_eq!((moved.identity, moved.origin), (Some(Identity(1)), Origin::MayHaveLost));
+
+    for stays in [
+        [a.clone().holding(id(2, 3)), x.clone()],
+        [a.clone().wanting("a"), x.clone()],
+        [a, x.noting(id(1, 1), "a").of_another_identity()],
+    ] {
+        let plan = plan(&stays, force(""));
+        assert_eq!((plan.founder, plan.configuration), (name("a"), configuration("a")));
+    }
+}
+
+#[test]
 fn a_few_notes_take_a_force_unless_a_view_is_left_or_the_group_starts_by_itself() {
     let with_blanks = |a| [a, blank("b", "abc"), blank("c", "abc")];
     let few = with_blanks(rebooted("a", "abc"));
