@@ -29,6 +29,15 @@ pub struct Config {
     pub settings: Settings,
 }
 
+#[cfg(test)]
+impl Config {
+    /// A server with the default settings, in a cluster of its own name.
+    pub(crate) fn of(server: Name) -> Config {
+        let (wall_clock, settings) = Default::default();
+        Config { cluster: server.clone(), server, seed: 1, wall_clock, settings }
+    }
+}
+
 /// What each server may choose for itself. The rest is agreed, in a group's [`Configuration`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Settings {
