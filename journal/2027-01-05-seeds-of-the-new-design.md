@@ -51,7 +51,8 @@ The story `a_server_stays_on_the_roster_while_…` broke the same check before t
 
 ## A million seeds
 
-At ecafa40, eight of seeds 0 to 999,999 fail, all of them `prompt`. Two were traced a little way, and none is mended.
+At ecafa40, `SEEDS=2000 mistakes/run` caught all 89 planted mistakes, 57 by seeds and 32 by stories.
+At the same commit, 1,016 of seeds 0 to 999,999 are excused and eight fail, all of them `prompt`. Two were traced a little way, and none is mended.
 
 - In 224368 (21 servers), one column got the message 50 to 85 ms after everyone else.
 - In 473650 (3 servers), one member was still changing sources and raising alarms until just before the send, and had not had the message when the check ended.
