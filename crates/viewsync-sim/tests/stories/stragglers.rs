@@ -107,3 +107,19 @@ fn a_sender_runs_on_past_a_paused_member_as_far_as_its_share_goes_and_then_waits
     assert!((0.04..0.05).contains(&quiet), "{quiet}");
     assert!((0.125..0.25).contains(&busy), "{busy}");
 }
+
+#[test]
+fn to_acknowledge_an_earlier_view_makes_none_of_its_messages_stable() {
+    let (mut stage, [sender, _, slow, first, second]) = Stage::backing_off_with(10 * SECOND);
+    stage.set_pace(slow, 0, 500 * MS);
+    stage.crash(first);
+    stage.until(|stage| stage.view().members.len() == 4);
+    let sale = stage.send(sender);
+    stage.wait(10 * MS);
+    stage.crash(second);
+    stage.until(|stage| stage.view().members.len() == 3);
+
+    // The slow application finishes with the view of four when its server is already in the next.
+    stage.until(|stage| stage.is_stable(sale));
+    assert!(stage.has(slow, sale));
+}
