@@ -160,3 +160,17 @@ fn no_more_servers_enter_a_roster_than_it_has_room_for() {
     made[A].learners = vec![learner(D, &[1; 3]), learner(E, &[1; 3])];
     assert_eq!(members(&propose(&view, made, Verdict::default())), "abcd");
 }
+
+#[test]
+fn a_decision_promises_room_only_if_every_kept_members_application_has_taken_the_view() {
+    for (behind, has_room) in [(None, true), (Some(B), false), (Some(C), true)] {
+        let report = |rank| Promise {
+            leaving: rank == C,
+            has_taken_view: behind != Some(rank),
+            ..promise(&[1; 3])
+        };
+        let made = [A, B, C].map(report).into();
+        let proposal = propose(&view_of("abc", "abc"), made, Verdict::default());
+        assert_eq!(proposal.all_took_old_view, has_room);
+    }
+}
