@@ -27,7 +27,8 @@ Each speaks of the code as it was then. Trees, waves, the grid's rounds, evictio
   [timeouts and timers](2027-01-05-timing.md)
 - **Paths and silence:** [relays](2027-01-05-relays.md), [a detector with one question](2027-01-05-one-question.md), [the 200 ms default](2027-01-05-patience.md), [three faults around relays](2027-01-05-attacking-relays.md), [why the short check failed](2027-01-05-why-the-short-check-failed.md)
 - **Committed sends:** [what a sender is told](2027-01-05-committed-sends.md), [keeping them when a group forms anew](2027-01-05-committed-through-forming-anew.md), [checking them, and dead paths, from outside](2027-01-05-checking-committed-and-paths.md)
-- **Smaller recovery:** [the design](2027-01-05-smaller-recovery.md), [orders as plans](2027-01-05-orders-as-plans.md), [what the models found](2027-01-05-modelling-smaller-recovery.md), [checking it from outside](2027-01-05-checking-recovery.md), [what the simulator found](2027-01-05-simulating-smaller-recovery.md)
+- **Smaller recovery:** [the design](2027-01-05-smaller-recovery.md), [orders as plans](2027-01-05-orders-as-plans.md), [what the models found](2027-01-05-modelling-smaller-recovery.md), [checking it from outside](2027-01-05-checking-recovery.md), [what the simulator found](2027-01-05-simulating-smaller-recovery.md),
+  [views that are taken late, and a state that `force` threw away](2027-01-05-views-taken-late.md)
 - **Faults that reviews found:** [stale majorities](2027-01-04-fresh-majority.md), [stalled members](2027-01-04-stalled-members.md),
   [stuck applications](2027-01-04-stuck-applications.md), [hung applications and bad donors](2027-01-04-hung-applications.md), [namesakes](2027-01-04-namesakes.md),
   [spilling](2027-01-04-spilling-off-the-lock.md), [the client port](2027-01-04-client-port.md), [halted groups](2027-01-04-application-state.md), [a refusal that overtook a view](2027-01-05-the-last-view.md)
