@@ -25,3 +25,11 @@ A seek is repeated only when a ping has waited four times as long as at the last
 may be seconds away, so if the path died first, no relay was sought for up to 8 s. The streams went around it, and `status` named nothing. That is what `paths-are-named` forbids, and the `patient` fleet plays those two bouts in a row.
 
 A late pong now cuts the wait to a second at most. In 2,000 simulated runs of twelve such bouts, 20 dead paths were unnamed after 5 s before, and none after. The real check never showed this one.
+
+## A judge that was wrong
+
+`members-wait-for-an-order` broke twice (seeds 3688690559 and 3255661530). The bout `wipe_all` kills three servers one by one, and the last two rightly installed a view without the first, in the old epoch.
+A client read that view 1 to 2 ms after the driver had begun the restart, and over 40 ms before any server started on an empty disk. The judge took it for a view of the blank servers.
+
+It now lets pass only a view that the old client of a server in that restart reads before the restart is over. The driver ends that client before it starts the server, so it can never speak for a blank one.
+The bouts and their timing are unchanged, both records now hold, and a doctored record shows each case that must still fail.

@@ -5,7 +5,7 @@ from bisect import bisect_left
 from itertools import pairwise
 
 from ..record import NEVER, SECOND
-from .history import History, server_of
+from .history import History, Stay, server_of
 from .messages import LAG
 from .requests import Requests
 from .timeline import Timeline
@@ -99,10 +99,23 @@ def leaves_only_when_told(history: History, verdict: Verdict):
         verdict.figures["taken off a roster"] += not stopped
 
 
+def _is_last_gasp(timeline: Timeline, stay: Stay, since: float) -> bool:
+    """Whether a killed server's client read this view while that restart was still waiting for it to end.
+
+    Servers are killed one by one, so the last may rightly install a view without the first.
+    """
+    process = stay.member.process
+    return any(
+        process.first < undo["began"] == since and stay.t < undo["t"] and process.server in undo["disks"]
+        for undo in timeline.lines["undo"]
+    )
+
+
 def members_wait_for_an_order(history: History, verdict: Verdict):
     """Servers that remember nothing, or lack an answer that they need, install no view before an operator acts."""
     for since, order in history.timeline.waits(history.group):
         early = [stay for stay in history.stays if since < stay.t < order]
+        early = [stay for stay in early if not _is_last_gasp(history.timeline, stay, since)]
         verdict.expect(not early, "%s, though it had had to wait since t=%s", early[:1], since)
 
 

@@ -115,6 +115,18 @@ class Doctored(Trial):
     def test_cache(self):
         self.hold(cache_record, judge_cache, CACHE_CASES)
 
+    def test_only_the_client_of_a_killed_server_may_read_a_view_as_the_disks_are_emptied(self):
+        def is_broken(process, seconds):
+            record = group_record()
+            late = view(seconds, f"{process[0]}/9", 9, "", 2, "three")
+            record.setdefault(process, [line(1, "start")] * (process == "d.1")).append(late)
+            return bool(judge_group(record)["members-wait-for-an-order"].broken)
+
+        self.assertFalse(is_broken("b.1", 50.05))
+        self.assertTrue(is_broken("b.1", 50.15))  # after the restart
+        self.assertTrue(is_broken("b.2", 50.05))  # the client of the restarted server
+        self.assertTrue(is_broken("d.1", 50.05))  # of one that was never killed
+
     def test_keys_are_judged_unless_a_second_primary_was_resumed(self):
         def judged(*resumes):
             record = cache_record()
