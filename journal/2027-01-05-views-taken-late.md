@@ -8,7 +8,7 @@ The models could not have found it, since in `reconfiguration` to install a view
 
 ## The half rule had the same hole
 
-**How we knew.** Putting that rule into the model meant asking who else is not waited for. There is only one other case: the half rule does not wait for members that were dropped from the view before the last.
+**How we knew.** It came to light while that rule was being put into the model. The half rule does not wait for members that were dropped from the view before the last.
 It demanded that the founder's state had reached that view. But a learner's state reaches a view through its donor's feed, which passes no gates, so no application need have taken it.
 
 1. View N-1 passes its gates, and no application takes it. A learner's state follows its donor into it.
