@@ -135,6 +135,22 @@ fn a_server_off_the_roster_is_admitted_only_if_the_members_want_it() {
 }
 
 #[test]
+fn a_roster_shrinks_only_once_some_reporters_application_has_taken_the_view() {
+    for (taken_by, roster) in [(None, "abc"), (Some(A), "ab"), (Some(C), "ab")] {
+        let wishing = |rank| Promise {
+            wish: Some(configuration("ab")),
+            leaving: rank == C,
+            has_taken_view: taken_by == Some(rank),
+            ..promise(&[1; 3])
+        };
+        let made = [A, B, C].map(wishing).into();
+        let proposal = propose(&view_of("abc", "abc"), made, Verdict::default());
+        assert_eq!(members(&proposal), "ab");
+        assert_eq!(proposal.next.configuration, configuration(roster));
+    }
+}
+
+#[test]
 fn no_more_servers_enter_a_roster_than_it_has_room_for() {
     let old = configuration("abc");
     let absent = (0..124).map(|number| format!("s{number}").parse().unwrap());
@@ -143,4 +159,18 @@ fn no_more_servers_enter_a_roster_than_it_has_room_for() {
     let mut made = vec![Promise { wish: Some(configuration("abcde")), ..promise(&[1; 3]) }; 3];
     made[A].learners = vec![learner(D, &[1; 3]), learner(E, &[1; 3])];
     assert_eq!(members(&propose(&view, made, Verdict::default())), "abcd");
+}
+
+#[test]
+fn a_decision_promises_room_only_if_every_kept_members_application_has_taken_the_view() {
+    for (behind, has_room) in [(None, true), (Some(B), false), (Some(C), true)] {
+        let report = |rank| Promise {
+            leaving: rank == C,
+            has_taken_view: behind != Some(rank),
+            ..promise(&[1; 3])
+        };
+        let made = [A, B, C].map(report).into();
+        let proposal = propose(&view_of("abc", "abc"), made, Verdict::default());
+        assert_eq!(proposal.all_took_old_view, has_room);
+    }
 }
