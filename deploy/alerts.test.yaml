@@ -91,6 +91,18 @@ tests:
         exp_samples: [{ labels: '{alertname="ViewsyncHalted"}', value: 1 }]
       - { expr: *firing, eval_time: 28m }
 
+  - name: a cache group is full, with moments of room
+    interval: 1m
+    input_series:
+      - { series: 'viewsync_group_primary{instance="a", group="g"}', values: 1x20 }
+      - { series: 'viewsync_group_app_failing{instance="a", group="g"}', values: 0x4 1 0 1 0x12 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 4m }
+      - expr: *firing
+        eval_time: 6m
+        exp_samples: [{ labels: '{alertname="ViewsyncFailing"}', value: 1 }]
+      - { expr: *firing, eval_time: 11m }
+
   - name: a forced epoch serves beside the old one, until they meet; an epoch that has ended does not count
     interval: 1m
     input_series:

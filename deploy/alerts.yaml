@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "{{ $labels.group }} is halted by its application. Run: viewsync status {{ $labels.group }}"
 
+      - alert: ViewsyncFailing
+        # A full cache whose keys expire goes in and out of this state, and should page only once.
+        expr: max by (group) (max_over_time(viewsync_group_app_failing[2m]) == 1 and viewsync_group_primary == 1)
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.group }} fails some requests, and may be full. Run: viewsync status {{ $labels.group }}"
+
       - alert: ViewsyncHeldUp
         # Only a primary's members count: a server that is cut off blames everybody else.
         expr: |

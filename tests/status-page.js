@@ -140,12 +140,15 @@ async function main() {
   apps[3].stalled = false;
   await sees("#verdict h2", "All is well");
 
-  console.log("it shows a group that its application has halted, and why");
+  console.log("it shows a group that its application has halted or is failing, and why");
   sender.write(`REPORT ${HELD} HALTED out-of-seats\r\n`);
   await sees("#verdict h2", "1 group halted");
   await sees("#verdict li", `${HELD} is halted: out-of-seats`);
   await sees("#servers tr", "halted: out-of-seats");
   await shot("halted");
+  sender.write(`REPORT ${HELD} FAILING full\r\n`);
+  await sees("#verdict h2", "1 group failing requests");
+  await sees("#verdict li", `${HELD} is failing: full`);
   sender.write(`REPORT ${HELD} SERVING\r\n`);
   await sees("#verdict h2", "All is well");
 

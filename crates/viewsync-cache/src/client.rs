@@ -12,6 +12,7 @@ use crate::cache::Cache;
 use crate::command::{self, COMMANDS};
 use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::pipeline::{KEYS_IN_FLIGHT, Pipeline};
+use crate::resume;
 use crate::state::encode;
 use crate::unread::Account;
 use crate::wire::{Answer, PATIENCE, Question, Request};
@@ -46,7 +47,7 @@ impl Session for Client {
         self.is_server
     }
 
-    async fn call(&mut self, Command { name, args }: Command) -> Reply {
+    async fn call(&mut self, Command { name, args, by_operator }: Command) -> Reply {
         self.cache.metrics.count_command(name);
         match (name, &args[..]) {
             ("peer", [question]) if self.is_server => self.answer_peer(question),
@@ -55,9 +56,9 @@ impl Session for Client {
             ("peerhash", [name]) => Value::bulk(self.cache.peers.dialback.hash_for(name)).into(),
             ("info", _) => Value::bulk(self.cache.info()).into(),
             ("config", [verb, names @ ..]) => config(verb, names).into(),
-            ("resume", [group, token @ ..]) => self.resume(group, token.first()).await.into(),
+            ("resume", args) => self.resume(args, by_operator).await.into(),
             _ => match command::parse(name, &args) {
-                Ok((keys, op)) => self.start(name, keys, op).await,
+                Ok((keys, op)) => self.start(name, keys, op, by_operator).await,
                 Err(text) => Value::error(text).into(),
             },
         }
@@ -81,12 +82,18 @@ impl Client {
     }
 
     /// Pipelined commands run side by side, except that those for one key keep their order.
-    async fn start(&mut self, name: &'static str, keys: &[Bytes], op: Op) -> Reply {
+    async fn start(
+        &mut self,
+        name: &'static str,
+        keys: &[Bytes],
+        op: Op,
+        by_operator: bool,
+    ) -> Reply {
         let (metrics, began) = (self.cache.metrics.clone(), Instant::now());
         let directory = self.cache.directory_for(keys).await;
         let (traffic, places) = self.pipeline.admit(keys, op.is_read()).await;
         let submit = |key: &Bytes| {
-            let request = Request { key: key.clone(), op: op.clone() };
+            let request = Request { key: key.clone(), op: op.clone(), by_operator };
             directory.submit(request, traffic, self.account.clone())
         };
         let replies = keys.iter().map(submit).collect();
@@ -123,16 +130,10 @@ impl Client {
         )
     }
 
-    async fn resume(&mut self, group: &[u8], offered: Option<&Bytes>) -> Value {
-        match self.cache.server.fleet().auth().operator_token() {
-            Ok(None) => {}
-            Ok(Some(token)) if offered.is_some_and(|offered| token.matches(offered)) => {}
-            _ => return Value::error("NOPERM RESUME needs the operator token"),
-        }
-        match self.cache.shard(group) {
-            Some(shard) => value_of(shard.resume().await),
-            None => Value::error("ERR no such group"),
-        }
+    /// Waits for the connection's earlier commands, or the end of a refill would race with buyers.
+    async fn resume(&mut self, args: &[Bytes], by_operator: bool) -> Value {
+        self.pipeline.drained().await;
+        value_of(resume::run(&self.cache, args, by_operator).await)
     }
 }
 

@@ -39,7 +39,12 @@ pub const COMMANDS: &[CommandSpec] = &[
     writes("pexpire", 3, "key milliseconds", "Sets a key's expiry"),
     CommandSpec::new("info", -1, "", "Describes this server and its groups"),
     CommandSpec::new("config", -3, "GET name [name ...]", "Says that nothing is saved to disk"),
-    CommandSpec::new("resume", -2, "group [operator-token]", "Lets a halted group serve again"),
+    CommandSpec::new(
+        "resume",
+        -2,
+        "group [operator-token] [EPOCH epoch]",
+        "Lets a halted group serve again",
+    ),
     CommandSpec::new("peer", 2, "question", "Carries requests between servers"),
     CommandSpec::new("peerauth", 3, "server key", "Proves that the caller is a server")
         .before_admission(),

@@ -1,18 +1,18 @@
 //! This server's part in a group, for as long as a roster lists it: feeds the replica its events, and
 //! tells operators how it is doing.
 
+use std::sync::Mutex;
 use std::time::Duration;
 
 use tokio::time::{MissedTickBehavior, interval};
 use viewsync::{AppState, Event, Events, Group};
 
+use crate::health;
 use crate::metrics::Metrics;
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::wire::Route;
 
-const WHY_HALTED: &str = "data may have been lost, so its keys are refused until RESUME";
-const WHY_DEGRADED: &str = "its settings give it other keys than those that it holds and serves";
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 /// While keys are expiring. An idle server is not woken so often.
 const SWEEP_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -20,6 +20,8 @@ const SWEEP_AGAIN_AFTER: Duration = Duration::from_millis(50);
 struct Stay<'a> {
     shard: &'a Shard,
     group: Group,
+    /// What operators were last told.
+    reported: Mutex<AppState>,
 }
 
 /// Joins the group whenever the agreed roster or the wanted one lists this server.
@@ -38,7 +40,7 @@ pub async fn run(shard: &Shard, metrics: &Metrics) -> anyhow::Result<()> {
         };
         *shard.replica() = Some(Replica::new(group.clone()));
         tokio::select! {
-            ended = Stay { shard, group }.follow(events, metrics) => ended?,
+            ended = Stay { shard, group, reported: Mutex::default() }.follow(events, metrics) => ended?,
             never = shard.learn_what_the_file_lacks() => match never {},
         }
         shard.replica().take().into_iter().for_each(|mut replica| replica.state.reset());
@@ -62,6 +64,7 @@ impl Stay<'_> {
                         sweeps.reset_after(SWEEP_AGAIN_AFTER);
                     }
                     gauges.measure(&replica.state.store, replica.settings.max_memory_mib);
+                    self.report(replica);
                 }),
             }
         }
@@ -79,18 +82,23 @@ impl Stay<'_> {
             });
         }
         if replica.state.halted && !was_halted {
-            tracing::error!(group = %self.shard.name, "data may have been lost: halted until RESUME");
+            tracing::error!(group = %self.shard.name, "data may have been lost: halted until refilled and resumed");
         }
         if is_view || replica.state.halted != was_halted {
-            self.group.report(match &replica.state.share {
-                _ if replica.state.halted => AppState::Halted(WHY_HALTED.into()),
-                Some(held) if *held != replica.settings.share => {
-                    AppState::Degraded(WHY_DEGRADED.into())
-                }
-                _ => AppState::Serving,
-            });
+            self.report(replica);
         }
         Ok(())
+    }
+
+    /// Reporting wakes the protocol's driver, so an idle server must not do it at every sweep.
+    fn report(&self, replica: &Replica) {
+        let Some(view) = replica.view() else { return };
+        let now = health::of(&self.shard.name, view.id.epoch, &replica.state, &replica.settings);
+        let mut reported = self.reported.lock().expect("nothing panics while holding this lock");
+        if *reported != now {
+            self.group.report(now.clone());
+            *reported = now;
+        }
     }
 
     /// A group of two shrinks to one by forming anew. The minority on the way is expected, and over

@@ -6,13 +6,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::layout::hash;
-use crate::op::Entry;
+use crate::op::{Entry, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 /// Enough that copying or rehashing one bucket is too quick for a failure detector to notice.
 const BUCKETS: usize = 1024;
 
 /// What an entry takes beyond its key and value: table slots, slack and allocator headers.
 const ENTRY_OVERHEAD_BYTES: usize = 200;
+
+/// A group with less room than this refuses some writes.
+pub const LARGEST_COST: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES + ENTRY_OVERHEAD_BYTES;
 
 type Bucket = Arc<HashMap<Bytes, Entry>>;
 

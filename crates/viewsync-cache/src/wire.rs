@@ -27,6 +27,8 @@ const _: () = assert!(MAX_KEY_BYTES + 2 * MAX_VALUE_BYTES + OVERHEAD_BYTES <= BA
 pub struct Request {
     pub key: Bytes,
     pub op: Op,
+    /// A halted group serves only these.
+    pub by_operator: bool,
 }
 
 impl Request {

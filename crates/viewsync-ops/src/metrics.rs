@@ -141,6 +141,8 @@ impl Collector for Scrape {
         };
         let rows = apps().map(|(labels, app)| (labels, matches!(app, Some(AppState::Halted(_)))));
         family(out, "group_halted", Gauge, "1 if the application refuses to serve", rows)?;
+        let rows = apps().map(|(labels, app)| (labels, matches!(app, Some(AppState::Failing(_)))));
+        family(out, "group_app_failing", Gauge, "1 if the application fails some requests", rows)?;
         let rows = apps().map(|(labels, app)| (labels, matches!(app, Some(AppState::Degraded(_)))));
         family(
             out,

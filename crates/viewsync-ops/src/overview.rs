@@ -45,6 +45,14 @@ impl Overview {
         Overview::of_groups(fleet, survey, names)
     }
 
+    /// Whether every group serves. If not, `viewsync status` fails.
+    pub fn is_well(&self) -> bool {
+        let serves = |group: &GroupOverview| {
+            group.has_primary && group.health > Health::Failing && group.hung_founder.is_none()
+        };
+        self.groups.iter().all(serves) && self.duplicated.is_empty()
+    }
+
     /// Of these groups alone.
     pub fn of_groups<'a>(
         fleet: &Fleet,

@@ -22,6 +22,30 @@ pub struct Security {
     pub allow_plaintext: bool,
     /// Allows listening off the loopback address without a token.
     pub insecure: bool,
+    /// Who may authenticate as the user `operator`. The session learns of it from
+    /// [`Command::by_operator`](crate::Command::by_operator).
+    pub operator: Operator,
+}
+
+/// What it takes to be the user `operator`. Any other user name is ignored.
+#[derive(Clone, Default)]
+pub enum Operator {
+    /// The service has no operator, so this name is ignored too.
+    #[default]
+    Nobody,
+    /// What it takes to be a client.
+    AnyClient,
+    /// This token. Its holder needs no place among the clients, so they cannot crowd it out.
+    Token(String),
+}
+
+/// What a user name and a token are good for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Rights {
+    Client,
+    /// A client that calls itself the operator, where that takes no token of its own.
+    ClientAsOperator,
+    Operator,
 }
 
 /// An address that other machines can reach would be open to all of them.
@@ -92,9 +116,16 @@ impl Gate {
     }
 
     /// How long this takes depends on whether the length is right, but not on which bytes are.
-    pub(crate) fn accepts(&self, offered: &[u8]) -> bool {
-        let policy = lock(&self.0);
-        policy.security.token.as_ref().is_none_or(|token| token.as_bytes().ct_eq(offered).into())
+    pub(crate) fn rights_of(&self, user: &[u8], offered: &[u8]) -> Option<Rights> {
+        let security = &lock(&self.0).security;
+        let (token, rights) = match (user, &security.operator) {
+            (b"operator", Operator::Token(token)) => (Some(token), Rights::Operator),
+            (b"operator", Operator::AnyClient) => {
+                (security.token.as_ref(), Rights::ClientAsOperator)
+            }
+            _ => (security.token.as_ref(), Rights::Client),
+        };
+        token.is_none_or(|token| token.as_bytes().ct_eq(offered).into()).then_some(rights)
     }
 }
 

@@ -11,6 +11,8 @@ pub struct Command {
     pub name: &'static str,
     /// What followed the name.
     pub args: Vec<Bytes>,
+    /// Whether the connection has authenticated as the [operator](crate::Operator).
+    pub by_operator: bool,
 }
 
 /// One entry of a table of commands. Clients read it with `COMMAND`: cluster clients to find the
@@ -117,7 +119,7 @@ impl Table {
         let name = words.remove(0);
         let spec = self.find(&name).ok_or_else(|| unknown("command", &name))?;
         if count == spec.arity || (spec.arity < 0 && count >= -spec.arity) {
-            Ok(Command { name: spec.name, args: words })
+            Ok(Command { name: spec.name, args: words, by_operator: false })
         } else {
             Err(wrong_arity(spec.name))
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::admission::Admission;
+use crate::admission::{Admission, Rights};
 use crate::command::{Command, CommandSpec, Table, unknown, wrong_arity};
 use crate::session::Session;
 use crate::transaction::Transaction;
@@ -41,8 +41,11 @@ pub(crate) enum Step {
 /// What the other end has been admitted as.
 enum Standing {
     Stranger,
-    Client { _place: OwnedSemaphorePermit },
-    Server,
+    Client {
+        _place: OwnedSemaphorePermit,
+    },
+    /// A server, or an operator with the token. Neither takes a place among the clients.
+    Trusted,
 }
 
 pub(crate) struct Handshake {
@@ -53,6 +56,7 @@ pub(crate) struct Handshake {
     name: Option<Bytes>,
     wrong_tokens: u32,
     standing: Standing,
+    is_operator: bool,
     on_admitted: Option<oneshot::Sender<()>>,
     transaction: Transaction,
     pub protocol: Protocol,
@@ -72,6 +76,7 @@ impl Handshake {
             name: None,
             wrong_tokens: 0,
             standing: Standing::Stranger,
+            is_operator: false,
             on_admitted: Some(on_admitted),
             transaction: Transaction::default(),
             protocol: Protocol::Resp2,
@@ -82,9 +87,13 @@ impl Handshake {
         !matches!(self.standing, Standing::Stranger)
     }
 
+    pub fn is_operator(&self) -> bool {
+        self.is_operator
+    }
+
     /// Gives up any place among the clients.
-    pub fn admit_server(&mut self) {
-        self.standing = Standing::Server;
+    pub fn admit_trusted(&mut self) {
+        self.standing = Standing::Trusted;
         self.on_admitted.take().map(|admitted| admitted.send(()));
     }
 
@@ -131,10 +140,12 @@ impl Handshake {
             ("auth", [_]) if !self.admission.gate.has_token() => {
                 Value::error("ERR AUTH called, but this server has no token configured")
             }
-            ("auth", [token] | [_, token]) => match self.authenticate(token) {
-                Ok(()) => Value::OK,
-                Err(step) => return step,
-            },
+            ("auth", [user @ .., token]) if user.len() <= 1 => {
+                match self.authenticate(user.first().map_or(&[], |user| user), token) {
+                    Ok(()) => Value::OK,
+                    Err(step) => return step,
+                }
+            }
             _ if needs_admission && !self.is_admitted() => Value::error(NO_AUTH),
             ("ping", []) => Value::simple("PONG"),
             ("ping" | "echo", [message]) => Value::Bulk(message.clone()),
@@ -143,12 +154,16 @@ impl Handshake {
             ("select", _) => Value::error("ERR DB index is out of range"),
             ("client", [verb, args @ ..]) => self.client(verb, args),
             ("command", args) => self.table.describe(args),
-            _ => return Step::Call(command),
+            _ => return Step::Call(Command { by_operator: self.is_operator, ..command }),
         })
     }
 
-    fn authenticate(&mut self, token: &[u8]) -> Result<(), Step> {
-        if self.admission.gate.accepts(token) {
+    fn authenticate(&mut self, user: &[u8], token: &[u8]) -> Result<(), Step> {
+        if let Some(rights) = self.admission.gate.rights_of(user, token) {
+            self.is_operator = rights != Rights::Client;
+            if rights == Rights::Operator {
+                self.admit_trusted();
+            }
             return self.admit().map_err(Step::AnswerAndClose);
         }
         self.wrong_tokens += 1;
@@ -171,8 +186,8 @@ impl Handshake {
         loop {
             options = match options {
                 [] => break,
-                [option, _user, token, rest @ ..] if option.eq_ignore_ascii_case(b"auth") => {
-                    self.authenticate(token)?;
+                [option, user, token, rest @ ..] if option.eq_ignore_ascii_case(b"auth") => {
+                    self.authenticate(user, token)?;
                     rest
                 }
                 [option, name, rest @ ..] if option.eq_ignore_ascii_case(b"setname") => {

@@ -41,7 +41,7 @@ mod transaction;
 mod value;
 mod wire;
 
-pub use admission::{Gate, Security, Unprotected};
+pub use admission::{Gate, Operator, Security, Unprotected};
 pub use command::{Command, CommandSpec};
 pub use limits::Limits;
 pub use listener::{ListenError, Listener};

@@ -10,8 +10,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use viewsync_resp::{
-    Command, CommandSpec, Gate, Limits, ListenError, Listener, Reply, Security, Session, Value,
-    encode_command,
+    Command, CommandSpec, Gate, Limits, ListenError, Listener, Operator, Reply, Security, Session,
+    Value, encode_command,
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -123,6 +123,21 @@ fn command(words: &[&str]) -> BytesMut {
 fn assert_error(reply: impl Into<Option<Value>>, start: &str) {
     let reply = reply.into();
     assert!(matches!(&reply, Some(Value::Error(text)) if text.starts_with(start)), "{reply:?}");
+}
+
+#[tokio::test]
+async fn clients_cannot_crowd_out_the_operator_or_pass_for_it() {
+    let mut limits = Limits::default();
+    limits.clients = 1;
+    let (address, _, gate) = serve(limits, None).await;
+    let operator = Operator::Token("key".into());
+    gate.replace(Security { operator, ..with_token(Some("secret")) }).unwrap();
+    let mut client = Client::connect(address).await;
+    assert_error(client.call("AUTH operator secret").await, "WRONGPASS");
+    assert_error(client.call("AUTH key").await, "WRONGPASS");
+    assert_eq!(client.call("AUTH secret").await, Value::OK);
+    assert_error(Client::connect(address).await.call("AUTH secret").await, "ERR max number");
+    assert_eq!(Client::connect(address).await.call("AUTH operator key").await, Value::OK);
 }
 
 #[tokio::test]

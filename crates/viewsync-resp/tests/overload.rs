@@ -10,7 +10,8 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use viewsync_resp::{
-    Command, CommandSpec, Limits, Listener, Reply, Security, Session, Value, encode_command,
+    Command, CommandSpec, Limits, Listener, Operator, Reply, Security, Session, Value,
+    encode_command,
 };
 
 /// With [`SLOW_MS`], that is 320 commands a second.
@@ -61,7 +62,8 @@ impl Replies {
 }
 
 async fn connect() -> (OwnedWriteHalf, Replies, Started) {
-    let mut listener = Listener::new(Limits::default(), Security::default());
+    let security = Security { operator: Operator::AnyClient, ..Security::default() };
+    let mut listener = Listener::new(Limits::default(), security);
     let address = listener.bind_tcp("127.0.0.1:0").await.unwrap();
     let started = Started::default();
     let shared = started.clone();
@@ -128,6 +130,24 @@ async fn a_bulk_load_is_not_refused_for_stalls() {
     for number in 0..ALL {
         assert!(replies.is_served(number).await, "{number}");
     }
+}
+
+#[tokio::test]
+async fn a_slow_bulk_load_is_refused_unless_it_is_the_operators() {
+    const ALL: usize = 2000;
+    let all_served = async |user: &str| {
+        let (mut output, mut replies, _) = connect().await;
+        output.write_all(format!("AUTH {user} token\r\n").as_bytes()).await.unwrap();
+        replies.0.read_exact(&mut [0; b"+OK\r\n".len()]).await.unwrap();
+        let load = wire((0..ALL).map(|number| ("WORK", SLOW_MS, number)));
+        let _sender = tokio::spawn(async move { output.write_all(&load).await.map(|()| output) });
+        let mut all = true;
+        for number in 0..ALL {
+            all &= replies.is_served(number).await;
+        }
+        all
+    };
+    assert_eq!(tokio::join!(all_served("default"), all_served("operator")), (false, true));
 }
 
 #[tokio::test]

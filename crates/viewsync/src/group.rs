@@ -134,7 +134,7 @@ impl Group {
 
     /// Tells operators how the application is doing in this group, until the next call or until the
     /// group is left. It shows in [`Server::status`](crate::Server::status), and changes nothing in
-    /// the protocol. A reason is cut to one line of 200 characters.
+    /// the protocol. A reason is cut to one line of 400 characters.
     pub fn report(&self, app_state: AppState) {
         let app_state = app_state.tidied();
         if let Some(mut state) = self.0.server.lock() {

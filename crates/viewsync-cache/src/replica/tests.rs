@@ -63,14 +63,14 @@ fn a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_it() {
         // From here on b applies nothing.
         let (old_view, owner, key) = c.place();
         let id = BatchId { origin: 7, owner, number: 1 };
-        let requests = vec![Request { key, op: Op::Incr { by: 1 } }];
+        let requests = vec![Request { key, op: Op::Incr { by: 1 }, by_operator: false }];
         drop(c.0.answer(Question::Execute(old_view, Batch { id: Some(id), requests })));
         a.run_until(|replica| replica.state.store.keys() == 1).await;
         doomed.shutdown_background();
         a.run_until(has_members(2)).await;
 
         let (view, _, key) = a.place();
-        let requests = vec![Request { key, op: Op::Get }];
+        let requests = vec![Request { key, op: Op::Get, by_operator: false }];
         let mut read = a.0.answer(Question::Execute(view, Batch { id: None, requests }));
         let mut fate = a.0.answer(Question::Fate(old_view, id));
         tokio::select! {

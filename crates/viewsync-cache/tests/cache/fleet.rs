@@ -194,6 +194,14 @@ impl Fleet {
         self.request(server, &format!("POST {path} HTTP/1.1\r\n{headers}\r\n\r\n{json}"))
     }
 
+    /// What `viewsync status` would show, given the current file.
+    pub fn status(&self) -> viewsync_ops::Overview {
+        let fleet = viewsync::Fleet::load(self.dir.path().join("fleet.toml")).unwrap();
+        let client = viewsync_ops::Client::new(fleet, Duration::from_secs(3)).unwrap();
+        let survey = tokio::runtime::Runtime::new().unwrap().block_on(client.survey());
+        viewsync_ops::Overview::of(client.fleet(), &survey)
+    }
+
     /// Does what `viewsync force` would.
     pub fn force(&self, group: &str, gone: &[&str]) {
         let fleet = viewsync::Fleet::load(self.dir.path().join("fleet.toml")).unwrap();

@@ -12,5 +12,6 @@ mod moving;
 mod operator_port;
 mod overload;
 mod ports;
+mod refill;
 mod relay;
 mod turning_tls_on;

@@ -1,5 +1,7 @@
 //! What the cache tells an operator about itself.
 
+use viewsync_ops::Health;
+
 use crate::fleet::{Fleet, eventually};
 
 #[track_caller]
@@ -32,6 +34,62 @@ fn a_halted_group_is_not_ready_and_can_still_be_resumed() {
     eventually("the group to resume", || operator.say("RESUME g") == "OK");
     (0..3).for_each(|server| until_it_says(&fleet, server, "/readyz", "HTTP/1.1 200"));
     until_it_says(&fleet, 0, "/fleet", r#""health":"ok""#);
+}
+
+#[test]
+fn a_full_group_fails_status_and_stays_ready_until_it_has_room_again() {
+    let limited =
+        |mib| format!("groups.g = {{ roster = ['s0', 's1', 's2'], app.max_memory_mib = {mib} }}");
+    let fleet = Fleet::start(3, &limited(1));
+    fleet.until(0..3, "members=3");
+    let (mut client, value) = (fleet.client(0), "v".repeat(1000));
+    let mut keys = 0..;
+    for mib in [1, 2] {
+        eventually("status to pass", || fleet.status().is_well());
+        keys.find(|key| client.say(&format!("SET {key} {value}")).starts_with("OOM"));
+        for server in 0..3 {
+            until_it_says(&fleet, server, "/metrics", "viewsync_group_app_failing{group=\"g\"} 1");
+        }
+        eventually("status to fail", || fleet.status().groups[0].health == Health::Failing);
+        let status = fleet.status();
+        assert!(!status.is_well());
+        assert!(
+            status.groups[0].app_trouble().unwrap().contains(&format!("max_memory_mib from {mib}"))
+        );
+        fleet.until_ready(0..3);
+        client.transcript("GET 0 => v...");
+        fleet.reload(0..3, &limited(2));
+    }
+    client.pipeline((0..300).map(|key| format!("DEL {key}")));
+    eventually("status to pass", || fleet.status().is_well());
+}
+
+/// The two sides have no server in common, so they never meet, and only an operator can see both.
+#[test]
+fn status_reveals_a_false_force_onto_other_servers() {
+    let on = |roster| format!("auto_init = false\ngroups.g.roster = {roster}");
+    let mut fleet = Fleet::stopped(6, 0, "groups.g.roster = ['s0', 's1', 's2']");
+    (0..3).for_each(|server| fleet.restart(server));
+    fleet.until(0..3, "members=3");
+    assert_eq!(fleet.sell(0, "ann"), ["nil"]);
+    (0..3).for_each(|server| fleet.signal(server, "STOP"));
+    fleet.configure(&on("['s3', 's4', 's5']"));
+    (3..6).for_each(|server| fleet.restart(server));
+    fleet.until(3..6, "group_g:state=loading");
+    fleet.force("g", &["s0", "s1", "s2"]);
+    fleet.until(3..6, "members=3");
+    eventually("the group to resume", || fleet.client(3).say("RESUME g") == "OK");
+    eventually("status to pass", || fleet.status().is_well());
+
+    (0..3).for_each(|server| fleet.signal(server, "CONT"));
+    assert_eq!(fleet.sell(3, "bob"), ["nil"]);
+    eventually("the old side to sell", || fleet.sell(0, "bob") == ["ann"]);
+    eventually("status to show both sides", || {
+        let status = fleet.status();
+        let group = &status.groups[0];
+        let sides: Vec<_> = group.sides.iter().map(|side| side.servers.len()).collect();
+        group.health == Health::TwoPrimaries && sides == [3, 3] && !status.is_well()
+    });
 }
 
 #[test]

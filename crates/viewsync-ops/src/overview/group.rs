@@ -65,6 +65,8 @@ pub enum Health {
     NoPrimary,
     /// There is a primary, but a member's application refuses to serve.
     Halted,
+    /// There is a primary, but a member's application fails some of its requests.
+    Failing,
     /// Too few servers answered to tell.
     Unknown,
     /// There is a primary, but its sends are waiting for somebody.
@@ -227,6 +229,16 @@ impl GroupOverview {
         overview
     }
 
+    /// What the application gives as the reason, if it is `halted` or `failing`.
+    pub fn app_trouble(&self) -> Option<&str> {
+        let mut members = self.servers.iter().filter(|server| server.in_view);
+        members.find_map(|server| match (self.health, &server.app) {
+            (Health::Halted, AppState::Halted(reason))
+            | (Health::Failing, AppState::Failing(reason)) => Some(reason.as_str()),
+            _ => None,
+        })
+    }
+
     fn judge(&self, primary: &[&GroupStatus]) -> Health {
         let roster = || self.servers.iter().filter(|server| server.on_roster);
         // Only the primary's members count, since a server that is out of it may have an old state.
@@ -239,6 +251,8 @@ impl GroupOverview {
             Health::NoPrimary
         } else if apps.iter().any(|app| matches!(app, AppState::Halted(_))) {
             Health::Halted
+        } else if apps.iter().any(|app| matches!(app, AppState::Failing(_))) {
+            Health::Failing
         } else if !self.waiting_for.is_empty() {
             Health::HeldUp
         } else if primary.iter().any(|status| status.phase == Phase::Flushing) {

@@ -18,6 +18,7 @@ const WHY = {
 const ADVICE = {
   no_primary: "Sends are refused.",
   halted: "The application refuses to serve, though the group has a primary. Its reason is beside each server below.",
+  failing: "The application fails some requests until an operator acts. Its reason is beside each server below.",
   unknown: "None of its servers answered on the operator port. The group itself may be working.",
   held_up: "Sends are not becoming stable. The member is evicted unless it recovers, or the group cannot do without it.",
   degraded: "Working, but a server is absent or its application or its disk is in trouble. Absent servers join by themselves once they are running and can be reached.",
@@ -115,6 +116,7 @@ function drawVerdict() {
     ["two_primaries", "with TWO PRIMARIES"],
     ["no_primary", "without a primary"],
     ["halted", "halted"],
+    ["failing", "failing requests"],
     ["unknown", "not heard from"],
     ["held_up", "held up"],
     ["flushing", "changing view"],
@@ -131,8 +133,8 @@ function drawVerdict() {
     few(groups.map((group) => el("a", { href: link(group) }, group.group)), 6),
   ]);
   if (blamed.length > 4) lines.push(["Also waiting for ", few(blamed.slice(4).map(({ server }) => server), 10)]);
-  const halted = groups.filter((group) => group.health === "halted").slice(0, 4);
-  lines.unshift(...halted.map((group) => [el("a", { href: link(group) }, group.group), ` is halted: ${appIn(group, "halted").reason}`]));
+  const refusing = groups.filter(({ health }) => health === "halted" || health === "failing").slice(0, 4);
+  lines.unshift(...refusing.map((group) => [el("a", { href: link(group) }, group.group), ` is ${group.health}: ${appIn(group, group.health).reason}`]));
   for (const [label, test] of [
     ["Changing roster or settings: ", (group) => group.moving],
     ["Not in this server's fleet file, but not removed: ", (group) => !group.in_file],

@@ -19,7 +19,7 @@ use std::process::ExitCode;
 pub enum Command {
     /// Show each group's view and members, and who it is waiting for
     ///
-    /// Exits with 3 if a group has no primary, has had two, or is halted, or if none of its servers answers.
+    /// Exits with 3 if a group has no primary, has had two, is halted or failing, or if none of its servers answers.
     Status(status::Args),
     /// Show recent views, the reason for each, and how long its flush took
     Views(views::Args),

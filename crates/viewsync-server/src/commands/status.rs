@@ -40,11 +40,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         say_remedies(&overview, &args.target.file);
         say_summary(&overview);
     }
-    let serves = |group: &GroupOverview| {
-        group.has_primary && group.health > Health::Halted && group.hung_founder.is_none()
-    };
-    let is_well = overview.groups.iter().all(serves) && overview.duplicated.is_empty();
-    Ok(if is_well { ExitCode::SUCCESS } else { TROUBLE.into() })
+    Ok(if overview.is_well() { ExitCode::SUCCESS } else { TROUBLE.into() })
 }
 
 fn groups_table(overview: &Overview) -> Table<6> {
@@ -94,6 +90,7 @@ fn notes(overview: &Overview, group: &GroupOverview, server: &ServerInGroup) -> 
     match &server.app {
         AppState::Serving => {}
         AppState::Degraded(reason) => notes.push(format!("degraded: {reason}")),
+        AppState::Failing(reason) => notes.push(format!("failing: {reason}")),
         AppState::Halted(reason) => notes.push(format!("halted: {reason}")),
     }
     if !server.waiting_for.is_empty() {
@@ -163,15 +160,11 @@ fn say_disk_problems(overview: &Overview) {
     say_problems("disk problem at", problems.collect::<BTreeMap<_, _>>());
 }
 
-fn say_halts(overview: &Overview) {
-    let halted = overview.groups.iter().filter(|group| group.health == Health::Halted);
-    let reasons = halted.filter_map(|group| {
-        group.servers.iter().find_map(|server| match &server.app {
-            AppState::Halted(reason) if server.in_view => Some((&group.group, reason)),
-            _ => None,
-        })
-    });
-    say_problems("halted", reasons);
+fn say_app_troubles(overview: &Overview) {
+    for health in [Health::Halted, Health::Failing] {
+        let groups = overview.groups.iter().filter(|group| group.health == health);
+        say_problems(&word(health), groups.filter_map(|it| Some((&it.group, it.app_trouble()?))));
+    }
 }
 
 fn say_summary(overview: &Overview) {
@@ -180,7 +173,7 @@ fn say_summary(overview: &Overview) {
     say_problems("warning at", &overview.warnings);
     say_disk_problems(overview);
     say_moves(overview);
-    say_halts(overview);
+    say_app_troubles(overview);
     let split = overview.groups.iter().filter(|group| group.health == Health::TwoPrimaries);
     say_problems(
         "TWO PRIMARIES in",

@@ -105,6 +105,7 @@ fn security(server: &Server) -> anyhow::Result<Security> {
         tls: server.credentials().map(|credentials| credentials.server_config()),
         allow_plaintext: fleet.allow_plaintext() >= Plaintext::Clients,
         insecure: fleet.insecure(),
+        ..Security::default()
     })
 }
 

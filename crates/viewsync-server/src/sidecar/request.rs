@@ -32,7 +32,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     CommandSpec::new(
         "report",
         -3,
-        "group SERVING|DEGRADED reason|HALTED reason",
+        "group SERVING|DEGRADED reason|FAILING reason|HALTED reason",
         "Tells operators the member's state",
     ),
     CommandSpec::new("groups", 1, "", "Lists this server's groups"),
@@ -175,8 +175,9 @@ impl Args {
         match self.keyword().as_deref() {
             Some(b"serving") => Ok(AppState::Serving),
             Some(b"degraded") => Ok(AppState::Degraded(self.parse("the reason must be text")?)),
+            Some(b"failing") => Ok(AppState::Failing(self.parse("the reason must be text")?)),
             Some(b"halted") => Ok(AppState::Halted(self.parse("the reason must be text")?)),
-            _ => Err(syntax("expected SERVING, DEGRADED or HALTED")),
+            _ => Err(syntax("expected SERVING, DEGRADED, FAILING or HALTED")),
         }
     }
 

@@ -80,6 +80,11 @@ fn what_an_application_reports_shows_in_status_readiness_and_metrics() {
     assert_eq!(cluster.get('b', "/healthz").unwrap().0, 200);
     assert!(cluster.has_metric('b', "viewsync_group_halted{group=\"g\"} 1"));
 
+    report(&["FAILING", "it is full"]);
+    cluster.run("status").expect(3, &["g failing", "failing g: it is full"]);
+    assert_eq!(cluster.get('b', "/readyz").unwrap().0, 200);
+    assert!(cluster.has_metric('b', "viewsync_group_app_failing{group=\"g\"} 1"));
+
     report(&["DEGRADED", "nearly full"]);
     cluster.run("status").expect(0, &["g degraded", "degraded: nearly full"]);
     assert_eq!(cluster.get('b', "/readyz").unwrap().0, 200);

@@ -1,0 +1,40 @@
+//! What a member tells operators about its group. It says `Serving` only if buyers are served.
+
+use viewsync::{AppState, Epoch, Name};
+
+use crate::layout::GroupSettings;
+use crate::op::{Reply, error};
+use crate::state::State;
+use crate::store::LARGEST_COST;
+
+/// It depends only on replicated state, so every member says the same, whichever keys it owns.
+pub fn of(group: &Name, epoch: Epoch, state: &State, settings: &GroupSettings) -> AppState {
+    let limit_mib = settings.max_memory_mib;
+    if state.halted {
+        AppState::Halted(format!(
+            "data may have been lost, so only the operator is served. \
+             1. Put the data back: redis-cli --user operator --pipe <FILE. \
+             2. See that it reports 0 errors. \
+             3. Let clients in: redis-cli --user operator RESUME {group} EPOCH {epoch}"
+        ))
+    } else if state.store.bytes() + LARGEST_COST > limit_mib.saturating_mul(1 << 20) {
+        AppState::Failing(format!(
+            "it is full, so writes get OOM. Delete keys, or raise max_memory_mib from {limit_mib} \
+             and reload"
+        ))
+    } else if state.share.as_ref().is_some_and(|held| *held != settings.share) {
+        AppState::Degraded(
+            "its settings give it other keys than those that it holds and serves".into(),
+        )
+    } else {
+        AppState::Serving
+    }
+}
+
+/// What a halted group tells everyone but the operator.
+pub fn halted_error(group: &Name) -> Reply {
+    error(format!(
+        "HALTED group {group} may have lost data: an operator must first put it back, as the user \
+         `operator`, and then send RESUME. `viewsync status {group}` gives the commands"
+    ))
+}

@@ -1,0 +1,106 @@
+//! After a loss, the operator puts the sales back before any buyer is served.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use crate::failures::StopOnDrop;
+use crate::fleet::{Client, Fleet, eventually};
+
+const FLEET: &str = "auth.operator_token_file = 'operator.token'
+                     settings.evict_after_ms = 2000
+                     groups.g.roster = ['s0', 's1', 's2']";
+const SOLD: usize = 5000;
+
+fn cut_power(fleet: &mut Fleet) {
+    (0..3).for_each(|server| fleet.signal(server, "STOP"));
+    (0..3).for_each(|server| fleet.kill(server));
+    (0..3).for_each(|server| fleet.restart(server));
+    fleet.until(0..3, "halted,");
+    fleet.until(0..3, "members=3");
+}
+
+fn operator(fleet: &Fleet, server: usize) -> Client {
+    let mut client = fleet.client(server);
+    client.transcript("AUTH operator operator-secret => OK");
+    client
+}
+
+/// The last of the steps that `status` gives.
+fn advised_resume(fleet: &Fleet) -> String {
+    let mut command = None;
+    eventually("status to give the steps", || {
+        let status = fleet.status();
+        let steps = status.groups[0].app_trouble().unwrap_or_default();
+        command = steps.find("RESUME").map(|at| steps[at..].to_owned());
+        command.is_some()
+    });
+    command.unwrap()
+}
+
+#[test]
+fn a_group_is_refilled_after_a_power_cut_while_buyers_retry_and_sells_no_seat_twice() {
+    let mut fleet = Fleet::start(4, FLEET);
+    fleet.until(0..3, "members=3");
+    let sales = || (0..SOLD).map(|seat| format!("SET seat:{seat} ann NX"));
+    assert!(fleet.client(0).pipeline(sales()).iter().all(|reply| reply == "OK"));
+    cut_power(&mut fleet);
+
+    let (stop, refused) = (&AtomicBool::new(false), &AtomicUsize::new(0));
+    std::thread::scope(|scope| {
+        let _stop = StopOnDrop(stop);
+        let buy = |server| {
+            let mut buyer = fleet.client(server);
+            // The end of the file is what a buyer could most easily get to first.
+            let claims = || (SOLD - 100..SOLD).map(|seat| format!("SET seat:{seat} bob NX GET"));
+            scope.spawn(move || {
+                while !stop.load(Relaxed) {
+                    let replies = buyer.pipeline(claims());
+                    assert!(!replies.contains(&"nil".into()), "a seat was sold twice");
+                    if replies.iter().all(|reply| reply == "ann") {
+                        return buyer.transcript(&format!("SET free:{server} bob NX => OK"));
+                    }
+                    refused.fetch_add(usize::from(replies[0].starts_with("HALTED")), Relaxed);
+                }
+            })
+        };
+        let buyers = [0, 1, 2, 3].map(buy);
+        eventually("buyers to be refused", || refused.load(Relaxed) > 20);
+
+        // Through a server outside the group, and then with RESUME hard on the heels of the last sale.
+        let mut replies = operator(&fleet, 3).pipeline(sales().take(SOLD / 2));
+        let rest = sales().skip(SOLD / 2).chain([advised_resume(&fleet)]);
+        replies.extend(operator(&fleet, 1).pipeline(rest));
+        assert!(replies.iter().all(|reply| reply == "OK"));
+        buyers.into_iter().for_each(|buyer| buyer.join().unwrap());
+    });
+    let owners = fleet.client(2).pipeline((0..SOLD).map(|seat| format!("GET seat:{seat}")));
+    assert!(owners.iter().all(|owner| owner == "ann"));
+}
+
+#[test]
+fn only_the_operator_is_served_and_a_refill_that_was_lost_again_does_not_open_the_group() {
+    let mut fleet = Fleet::start(3, FLEET);
+    fleet.until(0..3, "members=3");
+    fleet.client(0).transcript("SET seat ann => OK");
+    cut_power(&mut fleet);
+    fleet.client(0).transcript(
+        "
+        AUTH operator client-secret => WRONGPASS...
+        AUTH operator-secret => WRONGPASS...
+        SET seat bob => HALTED...
+        AUTH operator operator-secret => OK
+        GET seat => nil
+        SET seat ann => OK
+        GET seat => ann
+        AUTH client-secret => OK
+        GET seat => HALTED...
+        RESUME g => NOPERM...
+        ",
+    );
+    let outdated = advised_resume(&fleet);
+    cut_power(&mut fleet);
+    operator(&fleet, 0).transcript(&format!("{outdated} => ERR the group is in another epoch..."));
+    fleet.client(0).transcript("SET seat bob NX => HALTED...");
+    operator(&fleet, 0)
+        .transcript(&format!("SET seat ann => OK \n {} => OK", advised_resume(&fleet)));
+    fleet.client(0).transcript("SET seat bob NX GET => ann");
+}
