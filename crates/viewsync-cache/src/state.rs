@@ -8,9 +8,12 @@ use viewsync::{Epoch, Origin, SnapshotWriter, View};
 use crate::layout::{GroupSettings, OnLoss, Share};
 use crate::ledger::{BatchId, Ledger, Page};
 use crate::op::{Entry, Replies};
-use crate::store::{Store, cost};
+use crate::record::Record;
+use crate::store::Store;
 
 const SNAPSHOT_PART_BYTES: usize = 64 << 10;
+/// Covers the encoding of a record.
+const OVERHEAD_BYTES: usize = 16;
 
 /// What members broadcast. Updates carry results rather than commands, so that applying one needs
 /// no clock and no judgement.
@@ -28,7 +31,7 @@ pub enum Message {
 #[derive(Serialize, Deserialize)]
 enum SnapshotPart {
     Header { share: Option<Share>, epoch: Option<Epoch>, halted: bool },
-    Entries(Vec<(Bytes, Entry)>),
+    Records(Vec<Record>),
     Ledger(Page),
 }
 
@@ -44,10 +47,8 @@ pub struct State {
 }
 
 impl State {
-    /// Freeing a large store here would silence this server for long enough to be evicted.
     pub fn reset(&mut self) {
-        let old = std::mem::take(self);
-        tokio::task::spawn_blocking(move || drop(old));
+        free_elsewhere(std::mem::take(self));
     }
 
     /// Every view of an epoch tells how the epoch began, but it is news only once.
@@ -66,7 +67,7 @@ impl State {
     pub fn apply(&mut self, message: Message) {
         match message {
             Message::Update { changes, answers } => {
-                changes.into_iter().for_each(|(key, entry)| self.store.put(key, entry));
+                changes.iter().for_each(|(key, entry)| self.store.put(key, entry.as_ref()));
                 answers.into_iter().for_each(|(id, replies)| self.ledger.record(id, replies));
             }
             Message::Resume => self.halted = false,
@@ -79,21 +80,23 @@ impl State {
         let share = self.share.clone();
         let header = SnapshotPart::Header { share, epoch: self.epoch, halted: self.halted };
         let pages = self.ledger.pages().into_iter().map(SnapshotPart::Ledger);
-        let mut entries = self.store.snapshot();
+        let mut records = self.store.snapshot();
         let parts = std::iter::from_fn(move || {
             let (mut part, mut bytes) = (Vec::new(), 0);
             while bytes < SNAPSHOT_PART_BYTES
-                && let Some((key, entry)) = entries.next()
+                && let Some(record) = records.next()
             {
-                bytes += cost(&key, Some(&entry));
-                part.push((key, entry));
+                bytes += record.size() + OVERHEAD_BYTES;
+                part.push(record);
             }
-            (!part.is_empty()).then_some(SnapshotPart::Entries(part))
+            (!part.is_empty()).then_some(SnapshotPart::Records(part))
         });
         tokio::spawn(async move {
-            for part in std::iter::once(header).chain(pages).chain(parts) {
+            let mut parts = std::iter::once(header).chain(pages).chain(parts);
+            while let Some(part) = parts.next() {
                 if writer.write(encode(&part)).await.is_err() {
-                    return; // The joiner has gone, or has turned to another donor.
+                    // The joiner has gone, or has turned to another donor.
+                    return free_elsewhere(parts);
                 }
                 tokio::task::yield_now().await;
             }
@@ -107,12 +110,17 @@ impl State {
                 (self.share, self.epoch, self.halted) = (share, epoch, halted);
             }
             SnapshotPart::Ledger(page) => self.ledger.restore(page),
-            SnapshotPart::Entries(entries) => {
-                entries.into_iter().for_each(|(key, entry)| self.store.put(key, Some(entry)));
+            SnapshotPart::Records(records) => {
+                records.into_iter().for_each(|record| self.store.insert(record));
             }
         }
         Ok(())
     }
+}
+
+/// Freeing a large store on this thread would silence the server for long enough to be evicted.
+fn free_elsewhere(large: impl Send + 'static) {
+    tokio::task::spawn_blocking(move || drop(large));
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

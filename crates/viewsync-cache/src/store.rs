@@ -1,28 +1,33 @@
 //! A group's keys and values, as every member holds them.
+//!
+//! Keys are hashed into buckets, which are the leaves of a tree that is copied on write. So a snapshot
+//! costs nothing up front and can be sent at leisure, and a write meanwhile copies at most one branch
+//! and one small bucket, of pointers. A key is in the same bucket on every member, for good.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
-
-use bytes::Bytes;
 
 use crate::layout::hash;
 use crate::op::{Entry, MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use crate::record::Record;
 
-/// Enough that copying or rehashing one bucket is too quick for a failure detector to notice.
-const BUCKETS: usize = 1024;
+/// The root has this many branches, and each has this many buckets. With a million keys a bucket
+/// takes 5 µs to copy. With a sixteenth as many buckets, writes during a snapshot cost seven times more.
+const FAN_OUT: usize = 128;
 
-/// What an entry takes beyond its key and value: table slots, slack and allocator headers.
+/// The most that a small entry takes beyond its key and value: its header, its slots in a bucket and
+/// among the expiries, and the allocator's rounding.
 const ENTRY_OVERHEAD_BYTES: usize = 200;
 
 /// A group with less room than this refuses some writes.
 pub const LARGEST_COST: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES + ENTRY_OVERHEAD_BYTES;
 
-type Bucket = Arc<HashMap<Bytes, Entry>>;
+type Bucket = Arc<HashSet<Record>>;
+type Branch = Arc<[Bucket]>;
 
 pub struct Store {
-    /// Copied on write, so that a snapshot costs nothing up front and can be sent at leisure.
-    buckets: Vec<Bucket>,
-    by_expiry: BTreeSet<(i64, Bytes)>,
+    root: Vec<Branch>,
+    by_expiry: BTreeSet<(i64, Record)>,
     keys: usize,
     bytes: usize,
 }
@@ -32,48 +37,67 @@ pub fn cost(key: &[u8], entry: Option<&Entry>) -> usize {
     entry.map_or(0, |entry| key.len() + entry.value.len() + ENTRY_OVERHEAD_BYTES)
 }
 
-fn bucket_of(key: &[u8]) -> usize {
-    hash(key, b"bucket") % BUCKETS
+/// The key's branch, and its bucket there.
+fn place_of(key: &[u8]) -> (usize, usize) {
+    let hash = hash(key, b"bucket");
+    (hash / FAN_OUT % FAN_OUT, hash % FAN_OUT)
 }
 
 impl Default for Store {
     fn default() -> Store {
-        Store {
-            buckets: vec![Bucket::default(); BUCKETS],
-            by_expiry: BTreeSet::new(),
-            keys: 0,
-            bytes: 0,
-        }
+        let root = vec![Branch::from(vec![Bucket::default(); FAN_OUT]); FAN_OUT];
+        Store { root, by_expiry: BTreeSet::new(), keys: 0, bytes: 0 }
     }
 }
 
 impl Store {
-    pub fn get(&self, key: &[u8]) -> Option<&Entry> {
-        self.buckets[bucket_of(key)].get(key)
+    pub fn get(&self, key: &[u8]) -> Option<Entry> {
+        let (branch, bucket) = place_of(key);
+        self.root[branch][bucket].get(key).map(Record::entry)
     }
 
-    pub fn put(&mut self, key: Bytes, entry: Option<Entry>) {
-        let bucket = Arc::make_mut(&mut self.buckets[bucket_of(&key)]);
-        let old = bucket.remove(&key);
-        self.keys = self.keys + usize::from(entry.is_some()) - usize::from(old.is_some());
-        self.bytes = self.bytes + cost(&key, entry.as_ref()) - cost(&key, old.as_ref());
-        if let Some(at) = old.and_then(|old| old.expires_ms) {
-            self.by_expiry.remove(&(at, key.clone()));
+    pub fn put(&mut self, key: &[u8], entry: Option<&Entry>) {
+        match entry {
+            Some(entry) => self.insert(Record::new(key, entry)),
+            None => {
+                let old = self.bucket_mut(key).take(key);
+                self.forget(old);
+            }
         }
-        if let Some(entry) = entry {
-            self.by_expiry.extend(entry.expires_ms.map(|at| (at, key.clone())));
-            bucket.insert(key, entry);
+    }
+
+    pub fn insert(&mut self, record: Record) {
+        let expiry = record.expires_ms().map(|at| (at, record.clone()));
+        (self.keys, self.bytes) =
+            (self.keys + 1, self.bytes + record.size() + ENTRY_OVERHEAD_BYTES);
+        let old = self.bucket_mut(record.key()).replace(record);
+        // In this order, since the old record may have had the same expiry.
+        self.forget(old);
+        self.by_expiry.extend(expiry);
+    }
+
+    fn bucket_mut(&mut self, key: &[u8]) -> &mut HashSet<Record> {
+        let (branch, bucket) = place_of(key);
+        Arc::make_mut(&mut Arc::make_mut(&mut self.root[branch])[bucket])
+    }
+
+    fn forget(&mut self, old: Option<Record>) {
+        let Some(old) = old else { return };
+        (self.keys, self.bytes) = (self.keys - 1, self.bytes - old.size() - ENTRY_OVERHEAD_BYTES);
+        if let Some(at) = old.expires_ms() {
+            self.by_expiry.remove(&(at, old));
         }
     }
 
     /// The keys whose time is up, longest overdue first.
-    pub fn expired(&self, now_ms: i64) -> impl Iterator<Item = &Bytes> {
-        self.by_expiry.iter().take_while(move |(at, _)| *at <= now_ms).map(|(_, key)| key)
+    pub fn expired(&self, now_ms: i64) -> impl Iterator<Item = &[u8]> {
+        self.by_expiry.iter().take_while(move |(at, _)| *at <= now_ms).map(|(_, it)| it.key())
     }
 
-    /// Everything held now, unaffected by later changes.
-    pub fn snapshot(&self) -> impl Iterator<Item = (Bytes, Entry)> + use<> {
-        self.buckets.clone().into_iter().flat_map(Arc::unwrap_or_clone)
+    /// Everything held now, unaffected by later changes. It lets go of each bucket as it passes it.
+    pub fn snapshot(&self) -> impl Iterator<Item = Record> + use<> {
+        let buckets = self.root.clone().into_iter().flat_map(|branch| Vec::from(&*branch));
+        buckets.flat_map(Arc::unwrap_or_clone)
     }
 
     pub fn keys(&self) -> usize {
@@ -87,30 +111,36 @@ impl Store {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
 
-    fn entry(value: &'static str, expires_ms: Option<i64>) -> Entry {
-        Entry { value: value.into(), expires_ms }
-    }
-
     #[test]
-    fn a_snapshot_does_not_see_later_changes() {
-        let mut store = Store::default();
-        store.put("a".into(), Some(entry("old", None)));
-        let snapshot = store.snapshot();
-        store.put("a".into(), Some(entry("new", None)));
-        store.put("b".into(), Some(entry("new", None)));
-        assert_eq!(snapshot.collect::<Vec<_>>(), [("a".into(), entry("old", None))]);
-    }
-
-    #[test]
-    fn replacing_an_entry_forgets_its_size_and_its_expiry() {
-        let mut store = Store::default();
-        store.put("a".into(), Some(entry("longer", Some(5))));
-        assert_eq!(store.expired(5).count(), 1);
-        store.put("a".into(), Some(entry("short", None)));
-        assert_eq!(store.expired(5).count(), 0);
-        store.put("a".into(), None);
-        assert_eq!((store.keys(), store.bytes()), (0, 0));
+    fn it_behaves_as_a_map_and_snapshots_do_not_see_later_changes() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let (mut store, mut model) = (Store::default(), BTreeMap::<Vec<u8>, Entry>::new());
+        let mut snapshots = Vec::new();
+        for step in 0..60_000 {
+            let key = random.u32(..20_000).to_string().into_bytes();
+            assert_eq!(store.get(&key), model.get(&key).cloned());
+            let value = vec![step as u8; random.usize(..9)].into();
+            let entry = Entry { value, expires_ms: random.bool().then(|| random.i64(0..3)) };
+            let entry = Some(entry).filter(|_| random.u8(..4) > 0);
+            store.put(&key, entry.as_ref());
+            model.remove(&key);
+            model.extend(entry.map(|entry| (key, entry)));
+            if step % 10_000 == 0 {
+                snapshots.push((store.snapshot(), model.clone()));
+            }
+        }
+        for (snapshot, then) in snapshots {
+            let mut held: Vec<_> = snapshot.map(|it| (it.key().to_vec(), it.entry())).collect();
+            held.sort_by(|one, other| one.0.cmp(&other.0));
+            assert!(held == Vec::from_iter(then));
+        }
+        let bytes = model.iter().map(|(key, entry)| cost(key, Some(entry))).sum();
+        assert_eq!((store.keys(), store.bytes()), (model.len(), bytes));
+        let due = |at| model.iter().filter(move |(_, entry)| entry.expires_ms == Some(at));
+        assert!(store.expired(1).eq(due(0).chain(due(1)).map(|(key, _)| &key[..])));
     }
 }
