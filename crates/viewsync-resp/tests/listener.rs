@@ -127,9 +127,7 @@ fn assert_error(reply: impl Into<Option<Value>>, start: &str) {
 
 #[tokio::test]
 async fn clients_cannot_crowd_out_the_operator_or_pass_for_it() {
-    let mut limits = Limits::default();
-    limits.clients = 1;
-    let (address, _, gate) = serve(limits, None).await;
+    let (address, _, gate) = serve(Limits { clients: 1, ..Limits::default() }, None).await;
     let operator = Operator::Token("key".into());
     gate.replace(Security { operator, ..with_token(Some("secret")) }).unwrap();
     let mut client = Client::connect(address).await;
