@@ -44,6 +44,13 @@ pub(crate) const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
 pub(crate) const REDIAL_UNANSWERED: Duration = Duration::from_secs(1);
 /// Peers that no group watches are pinged this often, so that a flush finds the path to them warm.
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(8);
+
+/// A connection that was made for direct messages is closed this long after the last.
+pub(crate) const CALL_LASTS: Duration = Duration::from_secs(5);
+/// The least time between two dials for them.
+pub(crate) const CALL_AGAIN_AFTER: Duration = Duration::from_millis(25);
+/// They are not sent to a server that has been silent for this long, or for `evict_after_ms` if that is more.
+pub(crate) const CALL_UNANSWERED: Duration = Duration::from_millis(500);
 /// How long two processes with one name are reported after they last met. They take each other's
 /// connection about once a second, for as long as both run.
 pub(crate) const NAMESAKES_REPORTED_FOR: Duration = Duration::from_secs(10);

@@ -69,12 +69,16 @@ impl<T: Copy> Answer<T> {
     /// Waits for the milestone, or gives the answer if one comes without it. A provisional answer
     /// is passed over if `patient`.
     pub async fn milestone(mut self, patient: bool) -> Result<(), T> {
+        std::future::poll_fn(|cx| self.poll_milestone(cx, patient)).await
+    }
+
+    pub fn poll_milestone(&mut self, cx: &Context<'_>, patient: bool) -> Poll<Result<(), T>> {
         let read = |this: &Self| {
             // The answer is read first, so that a milestone which came before it is not missed.
             let answer = if patient { this.cell.settled.get().copied() } else { this.latest() };
             if this.has_passed_milestone() { Some(Ok(())) } else { answer.map(Err) }
         };
-        std::future::poll_fn(|cx| self.poll_for(cx, Interest::MilestoneOrAnswer, read)).await
+        self.poll_for(cx, Interest::MilestoneOrAnswer, read)
     }
 
     pub fn latest(&self) -> Option<T> {
@@ -83,8 +87,11 @@ impl<T: Copy> Answer<T> {
 
     /// Waits past any provisional answer.
     pub async fn settled(mut self) -> T {
-        let read = |this: &Self| this.cell.settled.get().copied();
-        std::future::poll_fn(|cx| self.poll_for(cx, Interest::Answer, read)).await
+        std::future::poll_fn(|cx| self.poll_settled(cx)).await
+    }
+
+    pub fn poll_settled(&mut self, cx: &Context<'_>) -> Poll<T> {
+        self.poll_for(cx, Interest::Answer, |this| this.cell.settled.get().copied())
     }
 
     fn poll_for<U>(

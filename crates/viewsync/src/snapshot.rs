@@ -1,5 +1,7 @@
 //! Handing the application's state to a server that is joining.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use viewsync_proto::{SnapshotError, SnapshotId};
 
@@ -13,18 +15,34 @@ pub struct SnapshotWriter {
     group: Group,
     id: SnapshotId,
     finished: bool,
+    /// Parts that go ahead of the application's.
+    pub(crate) preface: VecDeque<Bytes>,
 }
 
 impl SnapshotWriter {
     pub(crate) fn new(group: Group, id: SnapshotId) -> SnapshotWriter {
-        SnapshotWriter { group, id, finished: false }
+        SnapshotWriter { group, id, finished: false, preface: VecDeque::new() }
     }
 
     /// Adds one part, of at most [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES), which the joiner
     /// gets as one [`Event::SnapshotPart`](crate::Event::SnapshotPart). Waits while the joiner is
     /// behind, so it never says [`SnapshotError::Full`]. If dropped early, it has written nothing.
     pub async fn write(&mut self, part: impl Into<Bytes>) -> Result<(), SnapshotError> {
-        let (group, part) = (&self.group.0, part.into());
+        let part = part.into();
+        self.write_preface().await?;
+        self.write_part(part).await
+    }
+
+    async fn write_preface(&mut self) -> Result<(), SnapshotError> {
+        while let Some(part) = self.preface.front() {
+            self.write_part(part.clone()).await?;
+            self.preface.pop_front();
+        }
+        Ok(())
+    }
+
+    async fn write_part(&self, part: Bytes) -> Result<(), SnapshotError> {
+        let group = &self.group.0;
         tokio::task::consume_budget().await;
         loop {
             let room = group.signals.room.notified();
@@ -37,9 +55,28 @@ impl SnapshotWriter {
         }
     }
 
+    /// Writes these parts and finishes, in a task of its own.
+    pub fn send(mut self, parts: Vec<Bytes>) {
+        tokio::spawn(async move {
+            for part in parts {
+                self.write(part).await?;
+            }
+            self.finish();
+            Ok::<_, SnapshotError>(())
+        });
+    }
+
     /// Says that the snapshot is complete.
     pub fn finish(mut self) {
-        self.finished = true;
+        if self.preface.is_empty() {
+            self.finished = true;
+        } else if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(async move {
+                if self.write_preface().await.is_ok() {
+                    self.finish();
+                }
+            });
+        }
     }
 }
 

@@ -10,6 +10,8 @@ use crate::wire::{Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Hello};
 
 /// A peer that leaves this much of our control traffic unread loses its connection.
 const MAX_URGENT_BYTES: usize = 1 << 20;
+/// Likewise for the application's direct messages.
+const MAX_DIRECT_BYTES: usize = 16 << 20;
 /// One frame of a lane can wait while the one before it is written. More would only delay the others.
 const FRAMES_PER_LANE: usize = 2;
 
@@ -53,6 +55,8 @@ pub(super) struct Output {
     /// Heartbeats and votes, which go ahead of all bulk.
     urgent: Vec<u8>,
     bulk: VecDeque<(Lane, Frame)>,
+    direct: VecDeque<Frame>,
+    direct_bytes: usize,
     /// Whether the driver has been told that there is something to write.
     pub announced: bool,
     /// Whether some lane is waiting for room.
@@ -68,6 +72,13 @@ impl Output {
     pub fn push_urgent(&mut self, frame: Frame) -> bool {
         frame.finish(|bytes| self.urgent.extend_from_slice(&bytes));
         self.urgent.len() <= MAX_URGENT_BYTES
+    }
+
+    /// False if the peer has stopped reading.
+    pub fn push_direct(&mut self, frame: Frame) -> bool {
+        self.direct_bytes += frame.len();
+        self.direct.push_back(frame);
+        self.direct_bytes <= MAX_DIRECT_BYTES
     }
 
     pub fn has_room(&mut self, lane: Lane) -> bool {
@@ -92,6 +103,14 @@ impl Output {
             bytes += frame.len();
             frame.finish(|segment| out.push_back(segment));
         }
-        bytes > 0
+        // These have a turn of their own, so that neither they nor the groups can starve the other.
+        let before = self.direct_bytes;
+        while before - self.direct_bytes < FRAME_TARGET_BYTES
+            && let Some(frame) = self.direct.pop_front()
+        {
+            self.direct_bytes -= frame.len();
+            frame.finish(|segment| out.push_back(segment));
+        }
+        bytes > 0 || before > 0
     }
 }

@@ -255,7 +255,7 @@ impl Links {
             return;
         };
         let Some(peer) = self.peers.get_mut(&server) else { return };
-        if peer.current == Some(id) && peer.is_guest {
+        if peer.current == Some(id) && peer.is_guest && peer.called_at.is_none() {
             self.peers.remove(&server);
             return;
         } else if peer.current == Some(id) {

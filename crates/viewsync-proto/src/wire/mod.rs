@@ -15,3 +15,4 @@ pub(crate) use hello::{Hello, MAX_HELLO_BYTES};
 pub(crate) use message::*;
 pub use recovery::Standing;
 pub(crate) use recovery::*;
+pub use frame::Envelope;

@@ -17,6 +17,7 @@ use viewsync_proto::{
 
 use crate::answer::Answer;
 use crate::app_state::AppState;
+use crate::channel::{Channel, Inbox};
 use crate::config::{Fleet, Plaintext};
 use crate::data_dir::DataDir;
 use crate::error::Error;
@@ -143,6 +144,23 @@ impl Server {
         let (id, signals) = state.join(self.0.hold.now(), config)?;
         let group = Group::new(self.0.hold.clone(), id, name, signals);
         Ok((group.clone(), Events::new(group)))
+    }
+
+    /// Opens a channel for messages to single servers, which arrive at their channels of the same name.
+    /// It takes the place of any that has that name here.
+    pub fn channel(&self, name: &str) -> (Channel, Inbox) {
+        Channel::open(self.0.hold.clone(), self.0.name.clone(), name)
+    }
+
+    /// Where this server would dial that one.
+    pub fn address_of(&self, server: &Name) -> Option<String> {
+        self.0.network.address_of(server)
+    }
+
+    /// Gives the `address` of a server that the fleet file lacks. With TLS, whoever answers there must
+    /// still have that server's certificate.
+    pub fn introduce(&self, server: Name, address: String) {
+        self.0.network.introduce(server, address);
     }
 
     /// This server's name.

@@ -1,0 +1,100 @@
+//! Messages from the application to one other server, over the connection that the groups use.
+//!
+//! They are outside every group, and are lost with their connection. A server that shares no group with
+//! this one is dialled when there is a message for it, as a guest, and is hung up on once there have
+//! been none for a while. So an idle server has connections only to the members of its own groups.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tracing::debug;
+
+use super::Links;
+use super::peer::Peer;
+use crate::action::ConnectionId;
+use crate::name::Name;
+use crate::time::Time;
+use crate::timing::{CALL_AGAIN_AFTER, CALL_LASTS, CALL_UNANSWERED, CONNECT_TIMEOUT};
+use crate::wire::{Envelope, Frame, Head, Malformed, Pieces};
+
+/// Whether a direct message could be sent to a server now.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    /// It could, on this connection.
+    Open(ConnectionId),
+    /// This connection is being made.
+    Dialling(ConnectionId),
+    /// The last dial failed, or the server has stopped answering.
+    Unreachable,
+}
+
+/// A direct message that has arrived.
+#[derive(Debug)]
+pub struct Direct {
+    /// Who sent it.
+    pub from: Name,
+    /// The connection that it came on, which is where a reply belongs.
+    pub connection: ConnectionId,
+    /// What it is.
+    pub envelope: Envelope,
+    /// The application's bytes.
+    pub payload: Bytes,
+}
+
+impl Links {
+    /// Dials the server if need be. Call it again while waiting for a reply, so that silence is noticed.
+    pub fn reach(&mut self, now: Time, server: &Name) -> Reach {
+        if !self.peers.contains_key(server) {
+            self.peers.insert(server.clone(), Peer::new(now, true));
+        }
+        let peer = self.peers.get_mut(server).expect("it has just been added");
+        peer.called_at = Some(now);
+        if peer.is_guest && peer.current.or(peer.dial).is_none() && now >= peer.call_again_at {
+            peer.call_again_at = now + CALL_AGAIN_AFTER;
+            self.dial(now, server, CONNECT_TIMEOUT, None);
+        }
+        let is_quiet = now - self.peers[server].heard_at >= self.timing.beat;
+        let silent_for = if is_quiet { self.watch(now, server) } else { Duration::ZERO };
+        let peer = &self.peers[server];
+        match (peer.current, peer.detour.or(peer.dial)) {
+            _ if silent_for >= CALL_UNANSWERED.max(self.timing.evict_after) => Reach::Unreachable,
+            (Some(open), _) => Reach::Open(open),
+            (None, Some(dial)) => Reach::Dialling(dial),
+            (None, None) => Reach::Unreachable,
+        }
+    }
+
+    pub fn send_direct(&mut self, now: Time, id: ConnectionId, envelope: Envelope, payload: &Bytes) {
+        let mut frame = Frame::new(&Head::Direct(envelope));
+        frame.push(0, 0, payload);
+        if self.is_open(id) && self.write(id, |output| output.push_direct(frame)) == Some(false) {
+            debug!("closed a connection on which direct messages were not being read");
+            self.close(now, id);
+        }
+    }
+
+    pub(super) fn handle_direct(
+        &mut self,
+        from: &Name,
+        connection: ConnectionId,
+        envelope: Envelope,
+        mut pieces: Pieces,
+    ) -> Result<(), Malformed> {
+        let piece = pieces.next().ok_or(Malformed("a direct message has no payload"))??;
+        let payload = Bytes::copy_from_slice(piece.bytes);
+        self.directs.push_back(Direct { from: from.clone(), connection, envelope, payload });
+        Ok(())
+    }
+
+    /// Hangs up on the guests for which there has lately been no message.
+    pub(super) fn end_idle_calls(&mut self, now: Time) {
+        let mut idle = Vec::new();
+        self.peers.retain(|_, peer| {
+            let is_over = peer.called_at.take_if(|at| now - *at >= CALL_LASTS).is_some();
+            let hangs_up = is_over && peer.is_guest;
+            idle.extend([peer.current, peer.dial].into_iter().flatten().filter(|_| hangs_up));
+            !hangs_up
+        });
+        idle.into_iter().for_each(|id| self.close(now, id));
+    }
+}

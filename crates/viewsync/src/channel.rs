@@ -1,0 +1,168 @@
+//! Messages to one server, and requests that it replies to.
+
+use std::future::poll_fn;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use viewsync_proto::{ConnectionId, Envelope, MAX_MESSAGE_BYTES, Name, Reach};
+
+use crate::state::{Arrival, Hold, Placed};
+
+/// How often a request that is waiting has its connection tested.
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+
+/// Sends to single servers of the fleet, this one included, whether or not they share a group with it.
+///
+/// Messages travel on the connections that the groups use, so they have the same certificates and
+/// addresses, and between the members of a group they go around a dead path. Any other server is dialled
+/// when there is a message for it, and is hung up on five seconds after the last.
+///
+/// A message arrives at most once, and in no particular order with respect to any group's events.
+#[derive(Debug, Clone)]
+pub struct Channel {
+    server: Hold,
+    me: Name,
+    key: u64,
+}
+
+/// What arrives on a [`Channel`]. It holds 32 MiB, and declines whatever comes beyond that.
+#[derive(Debug)]
+pub struct Inbox {
+    server: Hold,
+    arrivals: mpsc::UnboundedReceiver<Arrival>,
+}
+
+/// A message from one server. If it is dropped with no reply, an asker gets [`AskError::NoReply`].
+#[derive(Debug)]
+pub struct Request {
+    /// Who sent it. With TLS, its certificate says so.
+    pub from: Name,
+    /// What was sent.
+    pub payload: Bytes,
+    server: Hold,
+    reply_to: Option<(Option<ConnectionId>, u64)>,
+}
+
+/// Why a request has no reply.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum AskError {
+    /// The other application has not seen the request and never will, so it is safe to ask again.
+    #[error("the request could not be delivered")]
+    NotDelivered,
+    /// It may have acted on the request, or may yet. The connection broke or fell silent, or it gave no reply.
+    #[error("the request may or may not have been carried out")]
+    NoReply,
+    /// The request is larger than [`MAX_MESSAGE_BYTES`].
+    #[error("the request is too large")]
+    TooLarge,
+}
+
+impl Channel {
+    pub(crate) fn open(server: Hold, me: Name, name: &str) -> (Channel, Inbox) {
+        let key = Envelope::channel(name);
+        let arrivals = match server.lock() {
+            Some(mut state) => state.open_channel(key),
+            None => mpsc::unbounded_channel().1,
+        };
+        (Channel { server: server.clone(), me, key }, Inbox { server, arrivals })
+    }
+
+    /// Sends a request, and waits for the reply for as long as the other server answers pings. One that
+    /// has been silent for half a second, or for `evict_after_ms` if that is more, is given up on.
+    pub async fn ask(&self, to: &Name, payload: impl Into<Bytes>) -> Result<Bytes, AskError> {
+        let payload = payload.into();
+        if payload.len() > MAX_MESSAGE_BYTES {
+            return Err(AskError::TooLarge);
+        }
+        let (on, mut reply) = loop {
+            let placed = self.server.lock().map(|mut state| {
+                state.ask(self.server.now(), &self.me, to, self.key, &payload)
+            });
+            match placed {
+                Some(Placed::Sent { on, reply }) => break (on, reply),
+                Some(Placed::Dialling(ended)) => drop(timeout(CHECK_EVERY, ended).await),
+                Some(Placed::Unreachable) | None => return Err(AskError::NotDelivered),
+            }
+        };
+        loop {
+            match timeout(CHECK_EVERY, &mut reply).await {
+                Ok(reply) => return reply.unwrap_or(Err(AskError::NoReply)),
+                Err(_) if on.is_none_or(|id| self.reach(to) == Reach::Open(id)) => {}
+                Err(_) => return Err(AskError::NoReply),
+            }
+        }
+    }
+
+    /// Sends a message that needs no reply. It is lost if there is no connection yet, if the connection
+    /// breaks, or if it is larger than [`MAX_MESSAGE_BYTES`].
+    pub fn send(&self, to: &Name, payload: impl Into<Bytes>) {
+        let payload = payload.into();
+        if let Some(mut state) = self.server.lock().filter(|_| payload.len() <= MAX_MESSAGE_BYTES) {
+            state.send_one_way(self.server.now(), &self.me, to, self.key, payload);
+        }
+    }
+
+    /// The quickest round trip on the present connection to this server, or zero if there is none.
+    pub(crate) fn distance(&self, to: &Name) -> Duration {
+        self.server.lock().map_or(Duration::ZERO, |state| state.node.distance(to))
+    }
+
+    fn reach(&self, to: &Name) -> Reach {
+        let state = self.server.lock();
+        state.map_or(Reach::Unreachable, |mut state| state.node.reach(self.server.now(), to))
+    }
+}
+
+impl Inbox {
+    /// The next message, or `None` once the server has stopped. It is safe to cancel.
+    pub async fn next(&mut self) -> Option<Request> {
+        poll_fn(|cx| self.poll_next(cx)).await
+    }
+
+    pub(crate) fn poll_next(&mut self, cx: &mut Context<'_>) -> Poll<Option<Request>> {
+        self.arrivals.poll_recv(cx).map(|arrival| {
+            let Arrival { from, payload, reply_to, .. } = arrival?;
+            Some(Request { from, payload, server: self.server.clone(), reply_to })
+        })
+    }
+}
+
+/// Nobody is left waiting for what was never read.
+impl Drop for Inbox {
+    fn drop(&mut self) {
+        self.arrivals.close();
+        while let Ok(arrival) = self.arrivals.try_recv() {
+            if let Some(((on, number), mut state)) = arrival.reply_to.zip(self.server.lock()) {
+                state.reply(self.server.now(), on, Envelope::Declined(number), Bytes::new());
+            }
+        }
+    }
+}
+
+impl Request {
+    /// Replies, unless the message came from [`Channel::send`]. A reply that is larger than
+    /// [`MAX_MESSAGE_BYTES`] counts as none.
+    pub fn reply(mut self, payload: impl Into<Bytes>) {
+        let payload = payload.into();
+        if payload.len() <= MAX_MESSAGE_BYTES {
+            self.conclude(Envelope::Reply, payload);
+        }
+    }
+
+    fn conclude(&mut self, envelope: fn(u64) -> Envelope, payload: Bytes) {
+        if let Some((on, number)) = self.reply_to.take()
+            && let Some(mut state) = self.server.lock()
+        {
+            state.reply(self.server.now(), on, envelope(number), payload);
+        }
+    }
+}
+
+impl Drop for Request {
+    fn drop(&mut self) {
+        self.conclude(Envelope::Dropped, Bytes::new());
+    }
+}

@@ -1,0 +1,66 @@
+//! One partition's decisions in one view, from when they are delivered until they are applied.
+//!
+//! Terms have different senders, so their messages interleave differently at each member. The log that
+//! comes of them depends only on which were delivered.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::wire::Place;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Log {
+    /// The present term, and the index of its opening. Term 0 has none.
+    pub term: u32,
+    pub opened_at: u64,
+    pub settled: u64,
+    pub applied: u64,
+    /// From the index after `applied`.
+    entries: VecDeque<Bytes>,
+    /// Of later terms. They wait until the log reaches the place where the next one opens.
+    early: Vec<(u32, Place, Bytes)>,
+}
+
+impl Log {
+    /// The last index.
+    pub fn len(&self) -> u64 {
+        self.applied + self.entries.len() as u64
+    }
+
+    pub fn insert(&mut self, term: u32, place: Place, payload: Bytes) {
+        self.append_or_keep(term, place, payload);
+        while let Some(&(term, opening, _)) = self.early.iter().find(|(term, place, _)| {
+            *term - 1 == self.term && place.opens && place.index <= self.len() + 1
+        }) {
+            self.entries.truncate(opening.index.saturating_sub(self.applied + 1) as usize);
+            (self.term, self.opened_at) = (term, opening.index);
+            for (term, place, payload) in std::mem::take(&mut self.early) {
+                self.append_or_keep(term, place, payload);
+            }
+        }
+    }
+
+    /// An entry that is out of place was built on one that was refused.
+    fn append_or_keep(&mut self, term: u32, place: Place, payload: Bytes) {
+        if term > self.term {
+            self.early.push((term, place, payload));
+        } else if term == self.term && place.index == self.len() + 1 {
+            self.settled = self.settled.max(place.settled);
+            self.entries.push_back(payload);
+        }
+    }
+
+    /// The next entry that is settled. The caller must apply it.
+    pub fn take_settled(&mut self) -> Option<Bytes> {
+        let entry = (self.applied < self.settled).then(|| self.entries.pop_front())??;
+        self.applied += 1;
+        Some(entry)
+    }
+
+    /// The view is over. All who survive it have this same log, so all of it stands.
+    pub fn into_rest(self) -> VecDeque<Bytes> {
+        self.entries
+    }
+}

@@ -1,0 +1,225 @@
+//! One member's part in one partition: confirming its owner's decisions, and changing its owner.
+//!
+//! It is Raft's change of leader among three members, with the broadcast doing the replication. The
+//! owner needs one of its two deputies to confirm each decision. The successor needs one of the other
+//! two to stop, and starts from a log that is as long as that one's. `docs/protocol.md` has the argument.
+
+use std::task::Context;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+use viewsync_proto::{Outcome, SendError};
+
+use super::assignment::{Panel, Stage, Term};
+use super::log::Log;
+use super::tenure::{Tenure, Verdict};
+use super::watch::Watch;
+use super::wire::{Header, Note, Outlet, Place};
+use crate::receipt::Receipt;
+
+/// How soon a broadcast that found no room, or was refused, is tried again.
+const RETRY_AFTER: Duration = Duration::from_millis(10);
+
+/// A member's place in a view.
+#[derive(Clone, Copy)]
+pub(super) struct Seat {
+    pub me: usize,
+    pub members: usize,
+    pub settle_at: Stage,
+}
+
+pub(super) struct Partition {
+    seat: Seat,
+    term: Term,
+    panel: Panel,
+    /// This member decides and confirms nothing in terms with lower numbers than this.
+    fenced_below: u32,
+    /// The length that it last confirmed in this term.
+    confirmed: u64,
+    /// Its reply to the latest fence, until that has been delivered.
+    reply: Option<(Header, Once)>,
+    /// As the owner.
+    tenure: Option<Tenure>,
+    /// As the successor, one and then the other.
+    watch: Option<Watch>,
+    takeover: Option<Takeover>,
+}
+
+#[derive(Default)]
+struct Takeover {
+    fence: Once,
+    /// How long the log must be, once someone has replied.
+    length: Option<u64>,
+    opening: Once,
+}
+
+/// A broadcast that must go out, and only once.
+#[derive(Default)]
+struct Once(Option<Receipt>);
+
+impl Once {
+    /// Returns whether it is on its way.
+    fn send(&mut self, out: &mut impl Outlet, header: Header) -> bool {
+        if self.0.as_ref().is_none_or(|it| matches!(it.peek(), Some(Outcome::Refused(_)))) {
+            self.0 = out.broadcast(header, &[]).ok();
+        }
+        self.0.is_some()
+    }
+}
+
+impl Partition {
+    pub fn new(seat: Seat, term: Term, log: &Log, now: Instant) -> Partition {
+        let panel = Panel::of(term, seat.members, seat.settle_at);
+        let (majority, has_deputies) = (seat.members / 2 + 1, panel.deputies.is_some());
+        let tenure = (panel.owner == seat.me)
+            .then(|| Tenure::new(term, log, seat.settle_at, majority, has_deputies, now));
+        let watch = (panel.deputies.filter(|&(successor, _)| successor == seat.me))
+            .map(|(_, witness)| Watch::new(term, panel.owner, witness, now));
+        let (fenced_below, confirmed, reply, takeover) = Default::default();
+        Partition { seat, term, panel, fenced_below, confirmed, reply, tenure, watch, takeover }
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    fn is_fenced(&self) -> bool {
+        self.term.number < self.fenced_below
+    }
+
+    /// Whether this member may decide. A new owner first applies all that it has inherited.
+    pub fn is_owner(&self, log: &Log) -> bool {
+        self.tenure.is_some() && !self.is_fenced() && log.applied >= log.opened_at
+    }
+
+    pub fn tenure(&mut self) -> Option<&mut Tenure> {
+        self.tenure.as_mut()
+    }
+
+    pub fn unapplied(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
+        self.tenure.iter().flat_map(Tenure::unapplied)
+    }
+
+    /// `None` if this member is not the owner.
+    pub fn decide(
+        &mut self,
+        out: &mut impl Outlet,
+        log: &Log,
+        payload: Bytes,
+        now: Instant,
+    ) -> Option<Result<Verdict, SendError>> {
+        let is_owner = self.is_owner(log);
+        Some(self.tenure.as_mut().filter(|_| is_owner)?.decide(out, log, payload, now))
+    }
+
+    /// Call it once the log has taken the broadcast in. Returns whether a new term has begun.
+    pub fn handle_broadcast(&mut self, log: &Log, from: usize, header: Header, now: Instant) -> bool {
+        let me = self.seat.me;
+        match header {
+            Header::Entry(term, _) if term == self.term => {
+                self.watch.iter_mut().for_each(Watch::hear_from_owner);
+            }
+            Header::Fence(term) if from != me && term.number >= self.fenced_below => {
+                let panel = Panel::of(term, self.seat.members, self.seat.settle_at);
+                if panel.owner == me || panel.has_deputy(me) {
+                    self.fenced_below = term.number.saturating_add(1);
+                    // The owner's decisions all go ahead of its reply, so its length does not matter.
+                    let length = if log.term == term.number { log.len() } else { 0 };
+                    self.reply = Some((Header::Fenced(term, length), Once::default()));
+                }
+            }
+            Header::Fenced(term, _) if from == me => {
+                self.reply.take_if(|_| term.number.saturating_add(1) == self.fenced_below);
+            }
+            Header::Fenced(term, length) if term == self.term => {
+                if let Some(takeover) = &mut self.takeover {
+                    takeover.length = Some(takeover.length.map_or(length, |it| it.min(length)));
+                }
+            }
+            _ => {}
+        }
+        let is_new = log.term != self.term.number;
+        if is_new {
+            let next = Partition::new(self.seat, Term { number: log.term, ..self.term }, log, now);
+            *self = Partition { fenced_below: self.fenced_below, reply: self.reply.take(), ..next };
+        }
+        is_new
+    }
+
+    pub fn handle_note(
+        &mut self,
+        out: &mut impl Outlet,
+        from: usize,
+        (term, note): (Term, Note),
+        now: Instant,
+    ) {
+        match note {
+            Note::Ping => out.tell(from, term, Note::Pong),
+            _ if term != self.term => {}
+            Note::Pong => {
+                if self.watch.as_mut().is_some_and(|watch| watch.handle_pong(from, now)) {
+                    self.take_over();
+                }
+            }
+            Note::Confirm(length) => {
+                if let Some(tenure) = &mut self.tenure {
+                    tenure.handle_confirm(from, self.panel.has_deputy(from), length);
+                }
+            }
+        }
+    }
+
+    pub fn suspect(&mut self, out: &mut impl Outlet, now: Instant) {
+        self.watch.iter_mut().for_each(|watch| watch.suspect(out, now));
+    }
+
+    /// Does nothing unless this member is the successor.
+    pub fn take_over(&mut self) {
+        if self.watch.take().is_some() {
+            self.fenced_below = self.fenced_below.max(self.term.number.saturating_add(1));
+            self.takeover = Some(Takeover::default());
+        }
+    }
+
+    /// Sends whatever is due, and settles what it can. Returns when to call it again.
+    pub fn poll(
+        &mut self,
+        cx: &Context<'_>,
+        out: &mut impl Outlet,
+        log: &mut Log,
+        now: Instant,
+    ) -> Option<Instant> {
+        self.confirm(out, log);
+        let is_fenced = self.is_fenced();
+        let remind_at = self.tenure.as_mut().and_then(|tenure| {
+            tenure.settle(cx, log);
+            if is_fenced { None } else { tenure.remind(out, log, now) }
+        });
+        let watch_at = self.watch.as_mut().and_then(|watch| watch.poll(out, now));
+        let has_replied = self.reply.as_mut().is_none_or(|(header, once)| once.send(out, *header));
+        let is_sent = self.advance_takeover(out, log) && has_replied;
+        [remind_at, watch_at, (!is_sent).then(|| now + RETRY_AFTER)].into_iter().flatten().min()
+    }
+
+    /// Deputies confirm every decision, and everyone confirms a term's opening.
+    fn confirm(&mut self, out: &mut impl Outlet, log: &Log) {
+        let is_asked = self.panel.has_deputy(self.seat.me) || log.settled < log.opened_at;
+        if is_asked && self.tenure.is_none() && !self.is_fenced() && self.confirmed < log.len() {
+            self.confirmed = log.len();
+            out.tell(self.panel.owner, self.term, Note::Confirm(log.len()));
+        }
+    }
+
+    /// Returns whether all that is due has been sent.
+    fn advance_takeover(&mut self, out: &mut impl Outlet, log: &Log) -> bool {
+        let Some(takeover) = &mut self.takeover else { return true };
+        // With a shorter log than the witness's, it would drop decisions that have been answered.
+        if takeover.length.is_none_or(|length| log.len() < length) {
+            return takeover.fence.send(out, Header::Fence(self.term));
+        }
+        let next = Term { number: self.term.number.saturating_add(1), ..self.term };
+        let place = Place { index: log.len() + 1, settled: 0, opens: true };
+        takeover.opening.send(out, Header::Entry(next, place))
+    }
+}
