@@ -19,8 +19,10 @@ async fn main() -> anyhow::Result<()> {
         .group("seats", ["a", "b", "c"])
         .build()?;
     let server = Server::start(fleet, &std::env::args().nth(1).unwrap_or_default()).await?;
-    let (mut owners, (channel, mut claims)) = (Owners::join(&server, "seats")?, server.channel("claims"));
-    let (mut sold, mut ticks) = (HashMap::<Vec<u8>, Bytes>::new(), tokio::time::interval(Duration::from_millis(300)));
+    let (mut owners, (channel, mut claims)) =
+        (Owners::join(&server, "seats")?, server.channel("claims"));
+    let (mut sold, mut ticks) =
+        (HashMap::<Vec<u8>, Bytes>::new(), tokio::time::interval(Duration::from_millis(300)));
     loop {
         tokio::select! {
             // As a buyer: take the claim to the seat's owner. If there is no answer, it is safe to ask again.

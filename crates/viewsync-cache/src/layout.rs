@@ -1,4 +1,4 @@
-//! Which group holds a key, and which member owns it.
+//! Which group holds a key.
 //!
 //! The fleet file gives each group a prefix. From all of those comes each group's [`Share`] of the
 //! keys, which is written into the group's configuration when it first starts and never changes.
@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use viewsync::owners::Stage;
 use viewsync::{Configuration, GroupSpec, Name, toml};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -18,6 +19,7 @@ pub struct GroupSettings {
     pub prefix: String,
     pub max_memory_mib: usize,
     pub on_loss: OnLoss,
+    pub answer_at: Stage,
     /// Not for operators to write: [`crate::plan`] fills it in.
     pub share: Share,
 }
@@ -32,8 +34,8 @@ pub enum OnLoss {
 
 impl Default for GroupSettings {
     fn default() -> GroupSettings {
-        let (prefix, share) = Default::default();
-        GroupSettings { prefix, max_memory_mib: 1024, on_loss: OnLoss::Halt, share }
+        let (prefix, answer_at, share) = Default::default();
+        GroupSettings { prefix, max_memory_mib: 1024, on_loss: OnLoss::Halt, answer_at, share }
     }
 }
 
@@ -102,12 +104,6 @@ impl Share {
     fn parts(&self) -> usize {
         self.before + 1 + self.after
     }
-}
-
-/// The rank of the key's owner. Every member holds every key, so it costs nothing that most keys
-/// change hands whenever the view does.
-pub fn owner_of(key: &[u8], members: usize) -> usize {
-    hash(key, b"owner") % members
 }
 
 /// The same on every machine, and unrelated for different purposes.

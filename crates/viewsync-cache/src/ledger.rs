@@ -1,16 +1,17 @@
 //! What became of recent batches, so that a write outlives its connection, and its owner.
 //!
-//! A batch is tied to one view. While that lasts, its owner knows whether it has seen the batch, and
-//! can refuse it if it turns up later. Every member that moves on from the view has delivered the
-//! same updates in it, so afterwards any of them can say for certain whether the batch happened. The
+//! A batch is tied to one term of one view. While that lasts, its owner knows whether it has seen the
+//! batch, and can refuse it if it turns up later. Every member that moves on from the term has applied
+//! the same updates of it, so afterwards any of them can say for certain whether the batch happened. The
 //! records go into snapshots too, since a move can replace every member in a few milliseconds.
 //!
-//! A server has one batch under way to each owner, so only the latest needs to be remembered.
+//! An origin has one batch under way for each partition, so only the latest needs to be remembered.
 
 use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Outcome, Receipt, ViewId};
+use viewsync::owners::Decision;
+use viewsync::{Uncommitted, ViewId};
 
 use crate::op::{Replies, Reply};
 
@@ -19,12 +20,17 @@ const MAX_RECORDS: usize = 1 << 16;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct BatchId {
-    /// Random for each queue of each process.
+    /// Random for each queue of each process, which takes another while a batch is in doubt.
     pub origin: u64,
-    /// The rank of the member that it was sent to.
-    pub owner: usize,
+    pub partition: u8,
     /// Higher for each batch from an origin.
     pub number: u64,
+}
+
+impl BatchId {
+    fn lane(&self) -> (u64, u8) {
+        (self.origin, self.partition)
+    }
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -49,11 +55,11 @@ pub enum Page {
 pub struct Ledger {
     /// The first view that the records cover from its start, and the current one.
     views: Option<(ViewId, ViewId)>,
-    /// By origin and owner: the latest batch delivered, and its replies unless they were dropped.
-    applied: HashMap<(u64, usize), (u64, Option<Replies>)>,
+    /// By origin and partition: the latest batch delivered, and its replies unless they were dropped.
+    applied: HashMap<(u64, u8), (u64, Option<Replies>)>,
     reply_bytes: usize,
-    /// By origin, as an owner in this view: the highest number seen, and the latest update sent.
-    seen: HashMap<u64, (u64, Option<Receipt>)>,
+    /// Likewise, as an owner in this term: the highest number seen, and the latest update sent.
+    seen: HashMap<(u64, u8), (u64, Option<Decision>)>,
 }
 
 fn size(replies: &Option<Replies>) -> usize {
@@ -70,18 +76,22 @@ impl Ledger {
         self.views = Some((self.views.map_or(view, |(first, _)| first), view));
     }
 
+    pub fn end_term(&mut self, partition: u8) {
+        self.seen.retain(|&(_, its), _| its != partition);
+    }
+
     /// Whether an owner may act on this batch: not if its sender has since given up on it.
     pub fn admit(&mut self, id: BatchId) -> bool {
         // To make room would let in a batch that was called not applied. No real fleet has this many.
-        if self.seen.len() >= MAX_RECORDS && !self.seen.contains_key(&id.origin) {
+        if self.seen.len() >= MAX_RECORDS && !self.seen.contains_key(&id.lane()) {
             return false;
         }
-        let (highest, _) = self.seen.entry(id.origin).or_default();
+        let (highest, _) = self.seen.entry(id.lane()).or_default();
         std::mem::replace(highest, id.number.max(*highest)) < id.number
     }
 
-    pub fn note_sent(&mut self, id: BatchId, receipt: Receipt) {
-        self.seen.entry(id.origin).or_default().1 = Some(receipt);
+    pub fn note_sent(&mut self, id: BatchId, decision: Decision) {
+        self.seen.entry(id.lane()).or_default().1 = Some(decision);
     }
 
     pub fn record(&mut self, id: BatchId, replies: Replies) {
@@ -89,8 +99,8 @@ impl Ledger {
     }
 
     pub fn pages(&self) -> Vec<Page> {
-        let records = self.applied.iter().map(|(&(origin, owner), (number, replies))| {
-            Page::Record(BatchId { origin, owner, number: *number }, replies.clone())
+        let records = self.applied.iter().map(|(&(origin, partition), (number, replies))| {
+            Page::Record(BatchId { origin, partition, number: *number }, replies.clone())
         });
         records.chain([Page::Views(self.views)]).collect()
     }
@@ -104,7 +114,7 @@ impl Ledger {
 
     fn insert(&mut self, id: BatchId, replies: Option<Replies>) {
         self.reply_bytes += size(&replies);
-        let old = self.applied.insert((id.origin, id.owner), (id.number, replies));
+        let old = self.applied.insert(id.lane(), (id.number, replies));
         self.reply_bytes -= old.map_or(0, |(_, replies)| size(&replies));
         while self.reply_bytes > MAX_REPLY_BYTES
             && let Some((_, largest)) = self.applied.values_mut().max_by_key(|(_, it)| size(it))
@@ -113,13 +123,13 @@ impl Ledger {
         }
     }
 
-    /// For a batch that was sent to this member in the current view.
+    /// For a batch that was sent to this member in the current term.
     pub fn fate_at_owner(&mut self, id: BatchId) -> Fate {
         // It may still be on its way, in a connection that only its sender knows to be broken.
         self.admit(id);
-        match self.seen.get(&id.origin).and_then(|(_, sent)| sent.as_ref()).map(Receipt::peek) {
-            None | Some(Some(Outcome::Stable | Outcome::Refused(_))) => self.look_up(id),
-            Some(None | Some(Outcome::InDoubt)) => Fate::Unknown,
+        match self.seen.get(&id.lane()).and_then(|(_, sent)| sent.as_ref()).map(Decision::peek) {
+            None | Some(Some(Ok(()) | Err(Uncommitted::Refused(_)))) => self.look_up(id),
+            Some(None | Some(Err(Uncommitted::InDoubt))) => Fate::Unknown,
         }
     }
 
@@ -128,8 +138,9 @@ impl Ledger {
         if saw_it_all { self.look_up(id) } else { Fate::Unknown }
     }
 
-    fn look_up(&self, id: BatchId) -> Fate {
-        match self.applied.get(&(id.origin, id.owner)) {
+    /// For a batch whose term is over.
+    pub fn look_up(&self, id: BatchId) -> Fate {
+        match self.applied.get(&id.lane()) {
             Some((number, Some(replies))) if *number == id.number => Fate::Applied(replies.clone()),
             Some((number, _)) if *number >= id.number => Fate::Forgotten,
             _ => Fate::NotApplied,
@@ -146,7 +157,7 @@ mod tests {
     }
 
     fn id(origin: u64, number: u64) -> BatchId {
-        BatchId { origin, owner: 0, number }
+        BatchId { origin, partition: 0, number }
     }
 
     fn ok() -> Replies {
@@ -198,7 +209,7 @@ mod tests {
         assert!(ledger.admit(id(7, 2)));
     }
 
-    /// Any client can send `PEER`, and make up an origin each time.
+    /// A faulty server might make up an origin each time.
     #[test]
     fn made_up_origins_take_bounded_memory_and_displace_no_real_one() {
         let mut ledger = Ledger::default();

@@ -14,7 +14,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
-use viewsync::{Name, View};
+use viewsync::Name;
+use viewsync::owners::Assignment;
 
 use crate::peers::Peers;
 use crate::shard::POLL_EVERY;
@@ -33,7 +34,7 @@ pub type LastMiss = tokio::sync::Mutex<Option<Instant>>;
 pub struct Lead {
     pub group: Name,
     /// Only a member gives this, so that an old view is not passed from server to server.
-    pub view: Option<Arc<View>>,
+    pub assignment: Option<Arc<Assignment>>,
     /// Those that it would ask itself, with their `client` addresses.
     pub servers: Vec<(Name, String)>,
 }
@@ -45,7 +46,7 @@ pub async fn locate(
     group: Option<&Name>,
     key: &Bytes,
     likely: Vec<Name>,
-) -> Option<(Name, Arc<View>)> {
+) -> Option<(Name, Arc<Assignment>)> {
     let (fleet, me) = (peers.server.fleet(), peers.server.name());
     let (before, after) =
         fleet.servers().split_at(fleet.servers().partition_point(|it| it.name <= *me));
@@ -61,13 +62,13 @@ pub async fn locate(
             );
         }
         let Ok(answer) = timeout(POLL_EVERY, asking.next()).await else { continue };
-        let Answer::Lead(Lead { group, view, servers }) = answer? else { continue };
+        let Answer::Lead(Lead { group, assignment, servers }) = answer? else { continue };
         for (server, address) in servers {
             to_ask.push_front(server.clone());
             peers.dialback.learn_address(server, address);
         }
-        if let Some(view) = view {
-            return Some((group, view));
+        if let Some(assignment) = assignment {
+            return Some((group, assignment));
         }
     }
 }

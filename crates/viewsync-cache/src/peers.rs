@@ -57,7 +57,7 @@ impl Peers {
         let (asker, answer) = oneshot::channel();
         match self.link(peer).send(Call(group.cloned(), question, asker)).await {
             Ok(()) => answer.await.unwrap_or(Answer::Lost),
-            Err(_) => Answer::Retry,
+            Err(_) => Answer::Unreachable,
         }
     }
 
@@ -124,7 +124,7 @@ impl Peers {
             }
             calls.close();
             while let Some(Call(.., asker)) = calls.recv().await {
-                let _ = asker.send(Answer::Retry);
+                let _ = asker.send(Answer::Unreachable);
             }
         });
         link

@@ -1,25 +1,29 @@
-//! Gathers this server's requests for one group into batches, with one under way to each owner.
+//! Gathers this server's requests for one group into batches, with one under way for each partition.
 //!
 //! Whatever arrives meanwhile makes up the next. So the further behind a server is, the less each
 //! request costs it, and requests for one key keep their order without waiting for each other.
+//!
+//! A batch whose fate is in doubt is set aside. Only later requests for its own keys wait for it.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
-use viewsync::{View, ViewId};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use viewsync::ViewId;
+use viewsync::owners::{Assignment, Term};
 
-use crate::layout::owner_of;
+use crate::forwarding::Trip;
 use crate::ledger::BatchId;
 use crate::op::{Replies, Reply, error};
-use crate::shard::{POLL_EVERY, Shard};
+use crate::shard::{Shard, longer};
 use crate::unread::Account;
-use crate::wire::{BATCH_BYTES, Batch, PATIENCE, Request, Route};
+use crate::wire::{BATCH_BYTES, Batch, PATIENCE, ROUTE_WAIT, Request, Route};
 
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);
 /// A request with less time left than this is refused. Sent, it might be under way at its deadline,
@@ -61,7 +65,7 @@ impl Job {
     }
 }
 
-/// The requests for one owner.
+/// The requests for one partition.
 #[derive(Default)]
 struct Lane {
     waiting: VecDeque<Job>,
@@ -71,39 +75,47 @@ struct Lane {
     pause: Duration,
 }
 
+/// How a lane's batch, or its pause, has ended.
+struct Arrival {
+    assignment: Arc<Assignment>,
+    term: Term,
+    replies: Result<Replies, BatchId>,
+}
+
 struct Queue<'a> {
     shard: &'a Shard,
-    /// The view whose members the lanes lead to.
+    /// The view whose partitions the lanes stand for.
     view: Option<ViewId>,
     lanes: Vec<Lane>,
     unsorted: Vec<Job>,
     /// One for each busy lane.
-    under_way: FuturesUnordered<BoxFuture<'a, (usize, Option<Replies>)>>,
-    origin: u64,
+    under_way: FuturesUnordered<BoxFuture<'a, Arrival>>,
+    /// The batches in doubt, the search for each one's fate, and their keys.
+    set_aside: Vec<(BatchId, Vec<Job>)>,
+    searches: FuturesUnordered<BoxFuture<'a, (BatchId, Option<Replies>)>>,
+    keys_in_doubt: HashSet<Bytes>,
+    /// Later requests for those keys.
+    held: Vec<Job>,
+    first_origin: u64,
     batches: u64,
 }
 
 /// Answers each job: carried out exactly once, or not at all, or in doubt.
 pub async fn run(shard: &Shard, mut inbox: mpsc::UnboundedReceiver<Job>) {
-    let (view, lanes, unsorted, under_way, batches) = Default::default();
-    let origin = fastrand::u64(..);
-    let mut queue = Queue { shard, view, lanes, unsorted, under_way, origin, batches };
+    let mut queue = Queue::new(shard);
     let mut expiries = interval(EXPIRE_EVERY);
     expiries.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let route = shard.route();
         queue.advance(&route);
         let holding = !queue.unsorted.is_empty();
+        let is_busy = holding || !queue.under_way.is_empty() || !queue.searches.is_empty();
         tokio::select! {
             biased;
-            _ = expiries.tick(), if holding || !queue.under_way.is_empty() => {
-                let now = Instant::now();
-                queue.fail_waiting(|job| job.deadline <= now);
-                let sent = queue.lanes.iter_mut().flat_map(|lane| &mut lane.sent);
-                sent.filter(|job| job.deadline <= now).for_each(|job| job.abandon(shard));
-            }
-            Some((owner, replies)) = queue.under_way.next() => queue.finish(owner, replies),
-            _ = shard.view(), if holding && matches!(route, Route::Loading) => {}
+            _ = expiries.tick(), if is_busy => queue.expire(&route),
+            Some(arrival) = queue.under_way.next() => queue.finish(arrival),
+            Some((id, replies)) = queue.searches.next() => queue.resolve(id, replies),
+            _ = shard.assignment(), if holding && matches!(route, Route::Loading) => {}
             jobs = inbox.recv_many(&mut queue.unsorted, usize::MAX) => if jobs == 0 {
                 return;
             },
@@ -111,36 +123,64 @@ pub async fn run(shard: &Shard, mut inbox: mpsc::UnboundedReceiver<Job>) {
     }
 }
 
-impl Queue<'_> {
+impl<'a> Queue<'a> {
+    fn new(shard: &'a Shard) -> Queue<'a> {
+        let (view, lanes, unsorted, under_way, batches) = Default::default();
+        let (set_aside, searches, keys_in_doubt, held) = Default::default();
+        let first_origin = fastrand::u64(..);
+        Queue {
+            shard,
+            view,
+            lanes,
+            unsorted,
+            under_way,
+            set_aside,
+            searches,
+            keys_in_doubt,
+            held,
+            first_origin,
+            batches,
+        }
+    }
+
     fn advance(&mut self, route: &Route) {
-        // Keys change lanes with the view, so the last view's batches must be settled first.
-        if self.view != route.view_id() && self.under_way.is_empty() {
-            self.unsorted.splice(..0, self.lanes.drain(..).flat_map(|lane| lane.waiting));
-            self.view = route.view_id();
+        // Keys change lanes with the view. The last view's batches end with it, or are set aside.
+        let view = route.assignment().map(|it| it.view().id);
+        if self.view != view && self.under_way.is_empty() {
+            self.unsort(Vec::new());
+            (self.view, self.lanes) = (view, Vec::new());
         }
         match route {
-            Route::Minority => self.fail_waiting(|_| true),
-            Route::Primary(view) if self.view == Some(view.id) => {
-                self.lanes.resize_with(view.members.len(), Lane::default);
+            Route::Minority | Route::CutOff => self.fail_waiting(|_| true),
+            Route::Primary(assignment) if self.view == view => {
+                self.lanes.resize_with(assignment.terms().len(), Lane::default);
                 for job in self.unsorted.drain(..) {
-                    let owner = owner_of(&job.request.key, view.members.len());
-                    self.lanes[owner].waiting.push_back(job);
+                    let partition = assignment.term_of(&job.request.key).partition;
+                    self.lanes[usize::from(partition)].waiting.push_back(job);
                 }
-                (0..self.lanes.len()).for_each(|owner| self.send(view, owner));
+                assignment.terms().for_each(|term| self.send(assignment, term));
             }
             Route::Primary(_) | Route::Loading => {}
         }
     }
 
-    fn send(&mut self, view: &Arc<View>, owner: usize) {
-        let (lane, mut bytes) = (&mut self.lanes[owner], 0);
-        if lane.busy {
+    /// Has all that wait sorted afresh, behind these. Each key's requests stay in their order.
+    fn unsort(&mut self, first: Vec<Job>) {
+        let waiting = self.lanes.iter_mut().flat_map(|lane| lane.waiting.drain(..));
+        self.unsorted.splice(..0, first.into_iter().chain(self.held.drain(..)).chain(waiting));
+    }
+
+    fn send(&mut self, assignment: &Arc<Assignment>, term: Term) {
+        let (lane, mut bytes) = (&mut self.lanes[usize::from(term.partition)], 0);
+        if lane.busy || lane.waiting.is_empty() {
             return;
         }
         let too_late = Instant::now() + TOO_LATE_TO_SEND;
         while let Some(mut job) = lane.waiting.pop_front() {
             if job.deadline <= too_late {
                 job.answer(self.shard.unavailable());
+            } else if self.keys_in_doubt.contains(&job.request.key) {
+                self.held.push(job);
             } else if bytes + job.request.size() > BATCH_BYTES {
                 lane.waiting.push_front(job);
                 break;
@@ -152,40 +192,77 @@ impl Queue<'_> {
         if lane.sent.is_empty() {
             return;
         }
-        (lane.busy, self.batches) = (true, self.batches + 1);
+        lane.busy = true;
         let requests: Vec<_> = lane.sent.iter().map(|job| job.request.clone()).collect();
-        let id = BatchId { origin: self.origin, owner, number: self.batches };
-        let id = requests.iter().any(|request| !request.op.is_read()).then_some(id);
-        let (shard, view, batch) = (self.shard, view.clone(), Batch { id, requests });
-        self.under_way
-            .push(Box::pin(async move { (owner, shard.carry(&view, owner, batch).await) }));
+        let has_writes = requests.iter().any(|request| !request.op.is_read());
+        let batch = Batch { id: has_writes.then(|| self.next_id(term.partition)), requests };
+        let (shard, assignment) = (self.shard, assignment.clone());
+        self.under_way.push(Box::pin(async move {
+            let replies = Trip { shard, assignment: &assignment, term }.carry(batch).await;
+            Arrival { assignment, term, replies }
+        }));
     }
 
-    /// `None` if nobody knows what became of the batch.
-    fn finish(&mut self, owner: usize, replies: Option<Replies>) {
-        let lane = &mut self.lanes[owner];
+    /// A ledger keeps only an origin's latest batch, so one that is in doubt keeps its origin to itself.
+    fn next_id(&mut self, partition: u8) -> BatchId {
+        let mut origin = self.first_origin;
+        while self.set_aside.iter().any(|(id, _)| (id.origin, id.partition) == (origin, partition))
+        {
+            origin = origin.wrapping_add(1);
+        }
+        self.batches += 1;
+        BatchId { origin, partition, number: self.batches }
+    }
+
+    fn finish(&mut self, Arrival { assignment, term, replies }: Arrival) {
+        let (shard, lane) = (self.shard, &mut self.lanes[usize::from(term.partition)]);
         lane.busy = false;
-        let Some(mut replies) = replies else {
-            return lane.sent.drain(..).for_each(|mut job| job.abandon(self.shard));
+        let replies = match replies {
+            Ok(replies) => replies,
+            Err(id) => {
+                self.keys_in_doubt.extend(lane.sent.iter().map(|job| job.request.key.clone()));
+                self.set_aside.push((id, std::mem::take(&mut lane.sent)));
+                return self.searches.push(Box::pin(async move {
+                    let fate = Trip { shard, assignment: &assignment, term }.fate(id);
+                    (id, timeout(PATIENCE, fate).await.ok().flatten())
+                }));
+            }
         };
         if replies.iter().any(Option::is_some) {
             lane.pause = Duration::ZERO;
         } else if !lane.sent.is_empty() {
-            lane.pause = (lane.pause * 2).clamp(Duration::from_millis(1), POLL_EVERY);
-            lane.busy = true;
-            let pause = sleep(lane.pause);
+            (lane.busy, lane.pause) = (true, longer(lane.pause));
+            let pause = lane.pause;
             self.under_way.push(Box::pin(async move {
-                pause.await;
-                (owner, Some(Replies::new()))
+                Trip { shard, assignment: &assignment, term }.wait(pause).await;
+                Arrival { assignment, term, replies: Ok(Replies::new()) }
             }));
         }
-        replies.resize(lane.sent.len(), None);
-        for (mut job, reply) in lane.sent.drain(..).zip(replies).rev() {
-            match reply {
-                Some(reply) => job.answer(reply),
-                None => lane.waiting.push_front(job),
-            }
+        let unanswered = answer_all(lane.sent.drain(..), replies);
+        unanswered.into_iter().rev().for_each(|job| lane.waiting.push_front(job));
+    }
+
+    /// `None` if nobody knows what became of the batch.
+    fn resolve(&mut self, id: BatchId, replies: Option<Replies>) {
+        let place = self.set_aside.iter().position(|(it, _)| it.number == id.number);
+        let (_, mut jobs) = self.set_aside.swap_remove(place.expect("each search has its batch"));
+        for job in &jobs {
+            self.keys_in_doubt.remove(&job.request.key);
         }
+        if replies.is_none() {
+            jobs.drain(..).for_each(|mut job| job.abandon(self.shard));
+        }
+        self.unsort(answer_all(jobs, replies.unwrap_or_default()));
+    }
+
+    fn expire(&mut self, route: &Route) {
+        let now = Instant::now();
+        let cut_short =
+            if let Route::Loading = route { PATIENCE - ROUTE_WAIT } else { Duration::ZERO };
+        self.fail_waiting(|job| job.deadline <= now + cut_short);
+        let in_doubt = self.set_aside.iter_mut().flat_map(|(_, jobs)| jobs);
+        let sent = self.lanes.iter_mut().flat_map(|lane| &mut lane.sent).chain(in_doubt);
+        sent.filter(|job| job.deadline <= now + cut_short).for_each(|job| job.abandon(self.shard));
     }
 
     fn fail_waiting(&mut self, fails: impl Fn(&Job) -> bool) {
@@ -196,6 +273,20 @@ impl Queue<'_> {
             job.is_awaited()
         };
         self.unsorted.retain_mut(stays);
+        self.held.retain_mut(stays);
         self.lanes.iter_mut().for_each(|lane| lane.waiting.retain_mut(stays));
     }
+}
+
+/// Returns those that have no reply, and are to be sent again.
+fn answer_all(jobs: impl IntoIterator<Item = Job>, replies: Replies) -> Vec<Job> {
+    let mut replies = replies.into_iter();
+    let answer = |mut job: Job| match replies.next().flatten() {
+        Some(reply) => {
+            job.answer(reply);
+            None
+        }
+        None => Some(job),
+    };
+    jobs.into_iter().filter_map(answer).collect()
 }

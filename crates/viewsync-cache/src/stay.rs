@@ -1,12 +1,16 @@
-//! This server's part in a group, for as long as a roster lists it: feeds the replica its events, and
+//! This server's part in a group, for as long as a roster lists it: feeds the replica its updates, and
 //! tells operators how it is doing.
 
+use std::future::poll_fn;
 use std::sync::Mutex;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::time::{MissedTickBehavior, interval};
-use viewsync::{AppState, Event, Events, Group};
+use viewsync::AppState;
+use viewsync::owners::Update;
 
+use crate::finding;
 use crate::health;
 use crate::metrics::Metrics;
 use crate::replica::Replica;
@@ -19,7 +23,6 @@ const SWEEP_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 struct Stay<'a> {
     shard: &'a Shard,
-    group: Group,
     /// What operators were last told.
     reported: Mutex<AppState>,
 }
@@ -34,14 +37,13 @@ pub async fn run(shard: &Shard, metrics: &Metrics) -> anyhow::Result<()> {
             fleets.changed().await?;
             continue;
         }
-        let (group, events) = match server.join(&shard.name) {
+        *shard.replica() = match Replica::join(server, &shard.name) {
             Err(viewsync::Error::Stopped) => return Ok(()),
-            joined => joined?,
+            joined => Some(joined?),
         };
-        *shard.replica() = Some(Replica::new(group.clone()));
         tokio::select! {
-            ended = Stay { shard, group, reported: Mutex::default() }.follow(events, metrics) => ended?,
-            never = shard.learn_what_the_file_lacks() => match never {},
+            ended = Stay { shard, reported: Mutex::default() }.follow(metrics) => ended?,
+            never = finding::learn_what_the_file_lacks(shard) => match never {},
         }
         shard.replica().take().into_iter().for_each(|mut replica| replica.state.reset());
     }
@@ -49,16 +51,13 @@ pub async fn run(shard: &Shard, metrics: &Metrics) -> anyhow::Result<()> {
 
 impl Stay<'_> {
     /// Returns when the server has left the group.
-    async fn follow(self, mut events: Events, metrics: &Metrics) -> anyhow::Result<()> {
+    async fn follow(self, metrics: &Metrics) -> anyhow::Result<()> {
         let gauges = metrics.group(&self.shard.name);
         let mut sweeps = interval(SWEEP_EVERY);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                event = events.next() => match event {
-                    Some(event) => self.with_replica(|replica| self.handle(replica, event))?,
-                    None => return Ok(()),
-                },
+                ended = poll_fn(|cx| self.with_replica(|replica| self.poll(cx, replica))) => return ended,
                 _ = sweeps.tick() => self.with_replica(|replica| {
                     if replica.sweep() {
                         sweeps.reset_after(SWEEP_AGAIN_AFTER);
@@ -70,11 +69,22 @@ impl Stay<'_> {
         }
     }
 
-    fn handle(&self, replica: &mut Replica, event: Event<'_>) -> anyhow::Result<()> {
+    fn poll(&self, cx: &mut Context<'_>, replica: &mut Replica) -> Poll<anyhow::Result<()>> {
+        while let Some(update) = ready!(replica.poll_next(cx)) {
+            self.handle(replica, update)?;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn handle(&self, replica: &mut Replica, update: Update) -> anyhow::Result<()> {
         let was_halted = replica.state.halted;
-        let is_view = matches!(event, Event::View { .. });
-        let moves = is_view || matches!(event, Event::Minority | Event::Primary | Event::Excluded);
-        replica.handle(event)?;
+        let is_view = matches!(update, Update::View(_));
+        let moves = is_view
+            || matches!(
+                update,
+                Update::Moved(_) | Update::Minority | Update::Primary | Update::Excluded
+            );
+        replica.handle(update)?;
         if moves {
             self.shard.set_route(match replica.route() {
                 Route::Minority if self.is_shrinking_to_one(replica) => Route::Loading,
@@ -96,7 +106,7 @@ impl Stay<'_> {
         let now = health::of(&self.shard.name, view.id.epoch, &replica.state, &replica.settings);
         let mut reported = self.reported.lock().expect("nothing panics while holding this lock");
         if *reported != now {
-            self.group.report(now.clone());
+            replica.group().report(now.clone());
             *reported = now;
         }
     }

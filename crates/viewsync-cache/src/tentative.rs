@@ -1,51 +1,51 @@
-//! An owner's decisions that are not yet stable.
+//! An owner's decisions that it has not yet applied.
 //!
 //! Later decisions build on them, so batches from different servers do not wait for each other. They
-//! are kept apart from the store because they may yet be refused.
+//! are kept apart from the store because they may yet come to nothing.
 
 use std::collections::{HashMap, VecDeque};
 
 use bytes::Bytes;
-use viewsync::{Outcome, Receipt};
+use viewsync::Uncommitted;
+use viewsync::owners::Decision;
 
 use crate::op::Entry;
 
-pub struct Decision {
+pub struct Change {
     pub entry: Option<Entry>,
-    pub receipt: Receipt,
+    pub decision: Decision,
     /// Unsettled decisions about this key, this one included.
     depth: usize,
 }
 
 #[derive(Default)]
 pub struct Tentative {
-    latest: HashMap<Bytes, Decision>,
-    in_order: VecDeque<(Bytes, Receipt, usize)>,
+    latest: HashMap<Bytes, Change>,
+    in_order: VecDeque<(Bytes, Decision, usize)>,
     growth_bytes: usize,
 }
 
 impl Tentative {
-    pub fn get(&self, key: &[u8]) -> Option<&Decision> {
+    pub fn get(&self, key: &[u8]) -> Option<&Change> {
         self.latest.get(key)
     }
 
-    /// At most how much the store will grow by once all of these are delivered.
+    /// At most how much the store will grow by once all of these are applied.
     pub fn growth_bytes(&self) -> usize {
         self.growth_bytes
     }
 
-    pub fn push(&mut self, key: Bytes, entry: Option<Entry>, receipt: Receipt, growth: usize) {
+    pub fn push(&mut self, key: Bytes, entry: Option<Entry>, decision: Decision, growth: usize) {
         let depth = self.get(&key).map_or(0, |earlier| earlier.depth) + 1;
         self.growth_bytes += growth;
-        self.in_order.push_back((key.clone(), receipt.clone(), growth));
-        self.latest.insert(key, Decision { entry, receipt, depth });
+        self.in_order.push_back((key.clone(), decision.clone(), growth));
+        self.latest.insert(key, Change { entry, decision, depth });
     }
 
-    /// Drops the oldest decisions, for as long as they are in the store (stable means that this
-    /// member has delivered them too) or never will be.
+    /// Drops the oldest decisions, for as long as they are in the store or never will be.
     pub fn settle(&mut self) {
-        while let Some((key, receipt, growth)) = self.in_order.front()
-            && matches!(receipt.peek(), Some(Outcome::Stable | Outcome::Refused(_)))
+        while let Some((key, decision, growth)) = self.in_order.front()
+            && matches!(decision.peek(), Some(Ok(()) | Err(Uncommitted::Refused(_))))
         {
             match self.latest.get_mut(key) {
                 Some(latest) if latest.depth > 1 => latest.depth -= 1,

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use viewsync::{MAX_MESSAGE_BYTES, Name, View, ViewId};
+use viewsync::owners::{Assignment, Term};
+use viewsync::{MAX_MESSAGE_BYTES, Name, ViewId};
 
 use crate::ledger::{BatchId, Fate};
 use crate::lookup::Lead;
@@ -13,6 +14,9 @@ use crate::op::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Op, Replies};
 
 /// How long a request is held before it gets an error: twice what a view change may take.
 pub const PATIENCE: Duration = Duration::from_secs(10);
+
+/// How long it is held for a group that has no view, and may be about to start or to form anew.
+pub const ROUTE_WAIT: Duration = Duration::from_secs(3);
 
 /// The most that a batch's requests come to, and likewise its changes and replies together.
 pub const BATCH_BYTES: usize = MAX_MESSAGE_BYTES - 1024;
@@ -48,11 +52,15 @@ pub struct Batch {
 
 #[derive(Serialize, Deserialize)]
 pub enum Question {
-    /// Carry this out as its keys' owner, in this view or not at all.
-    Execute(ViewId, Batch),
+    /// Carry this out as its keys' owner, in this term or not at all.
+    Execute(Term, Batch),
     /// Say what became of this batch, and if nothing has, see that nothing does.
-    Fate(ViewId, BatchId),
+    Fate(Term, BatchId),
     Route,
+    /// As `Route`, from a server whose batch this term's owner has kept waiting.
+    Overdue(Term),
+    /// Let the group serve again, if this view is still current.
+    Resume(ViewId),
     /// Say where the group is. If the question names none, it is the one that holds this key.
     Locate(Bytes),
     /// Ask that server this encoded question, since the path to it from here is dead.
@@ -67,23 +75,35 @@ pub enum Answer {
     Lead(Lead),
     /// Nothing was done, and nothing will be.
     Retry,
+    /// Likewise, but because the question could not be delivered.
+    Unreachable,
     /// The connection broke, or the owner itself does not know how its update ended.
     Lost,
 }
 
 /// Where a server sends a group's requests.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub enum Route {
     /// Nowhere yet: they wait.
     #[default]
     Loading,
     /// Nowhere: they fail.
     Minority,
-    Primary(Arc<View>),
+    /// Likewise, since none of the group's servers can be reached at all.
+    CutOff,
+    Primary(Arc<Assignment>),
 }
 
 impl Route {
-    pub fn view_id(&self) -> Option<ViewId> {
-        if let Route::Primary(view) = self { Some(view.id) } else { None }
+    pub fn refuses(&self) -> bool {
+        matches!(self, Route::Minority | Route::CutOff)
+    }
+
+    pub fn assignment(&self) -> Option<&Arc<Assignment>> {
+        if let Route::Primary(assignment) = self { Some(assignment) } else { None }
+    }
+
+    pub fn has(&self, term: Term) -> bool {
+        self.assignment().is_some_and(|it| it.latest(term) == Some(term))
     }
 }

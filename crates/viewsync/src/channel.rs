@@ -78,9 +78,10 @@ impl Channel {
             return Err(AskError::TooLarge);
         }
         let (on, mut reply) = loop {
-            let placed = self.server.lock().map(|mut state| {
-                state.ask(self.server.now(), &self.me, to, self.key, &payload)
-            });
+            let placed = self
+                .server
+                .lock()
+                .map(|mut state| state.ask(self.server.now(), &self.me, to, self.key, &payload));
             match placed {
                 Some(Placed::Sent { on, reply }) => break (on, reply),
                 Some(Placed::Dialling(ended)) => drop(timeout(CHECK_EVERY, ended).await),

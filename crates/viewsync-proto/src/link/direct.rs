@@ -64,7 +64,13 @@ impl Links {
         }
     }
 
-    pub fn send_direct(&mut self, now: Time, id: ConnectionId, envelope: Envelope, payload: &Bytes) {
+    pub fn send_direct(
+        &mut self,
+        now: Time,
+        id: ConnectionId,
+        envelope: Envelope,
+        payload: &Bytes,
+    ) {
         let mut frame = Frame::new(&Head::Direct(envelope));
         frame.push(0, 0, payload);
         if self.is_open(id) && self.write(id, |output| output.push_direct(frame)) == Some(false) {

@@ -7,6 +7,7 @@ mod message;
 mod recovery;
 
 pub(crate) use data::{Ack, Agreed, Data, News, Progress, Route, ShareRequest, Stamps, Via};
+pub use frame::Envelope;
 pub(crate) use frame::{
     Congestion, Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Piece, Pieces,
     digest, parse,
@@ -15,4 +16,3 @@ pub(crate) use hello::{Hello, MAX_HELLO_BYTES};
 pub(crate) use message::*;
 pub use recovery::Standing;
 pub(crate) use recovery::*;
-pub use frame::Envelope;

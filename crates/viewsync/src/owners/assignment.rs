@@ -55,7 +55,8 @@ impl TryFrom<Unchecked> for Assignment {
     type Error = &'static str;
 
     fn try_from(Unchecked(view, settle_at, terms): Unchecked) -> Result<Assignment, Self::Error> {
-        let fits = [view.members.len(), terms.len()].iter().all(|it| (1..=MAX_MEMBERS).contains(it));
+        let fits =
+            [view.members.len(), terms.len()].iter().all(|it| (1..=MAX_MEMBERS).contains(it));
         fits.then_some(Assignment { view, settle_at, terms }).ok_or("an impossible assignment")
     }
 }

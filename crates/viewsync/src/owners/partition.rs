@@ -114,7 +114,13 @@ impl Partition {
     }
 
     /// Call it once the log has taken the broadcast in. Returns whether a new term has begun.
-    pub fn handle_broadcast(&mut self, log: &Log, from: usize, header: Header, now: Instant) -> bool {
+    pub fn handle_broadcast(
+        &mut self,
+        log: &Log,
+        from: usize,
+        header: Header,
+        now: Instant,
+    ) -> bool {
         let me = self.seat.me;
         match header {
             Header::Entry(term, _) if term == self.term => {

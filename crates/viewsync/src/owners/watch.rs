@@ -28,7 +28,9 @@ pub(super) struct Watch {
 #[derive(PartialEq)]
 enum Suspicion {
     None,
-    AskedOwner { until: Instant },
+    AskedOwner {
+        until: Instant,
+    },
     /// If the witness answers first, then it is the owner that has stalled, and not this member.
     AskedWitness,
 }
@@ -42,7 +44,8 @@ struct Probation {
 impl Watch {
     pub fn new(term: Term, owner: usize, witness: usize, now: Instant) -> Watch {
         let is_home = term.number % 2 == 1;
-        let probation = is_home.then_some(Probation { well_since: now, heard_at: now, ping_at: now });
+        let probation =
+            is_home.then_some(Probation { well_since: now, heard_at: now, ping_at: now });
         Watch { term, owner, witness, suspicion: Suspicion::None, probation }
     }
 

@@ -42,7 +42,10 @@ pub(crate) struct Arrival {
 
 /// What came of trying to send a request.
 pub(crate) enum Placed {
-    Sent { on: Option<ConnectionId>, reply: oneshot::Receiver<Result<Bytes, AskError>> },
+    Sent {
+        on: Option<ConnectionId>,
+        reply: oneshot::Receiver<Result<Bytes, AskError>>,
+    },
     /// This ends when the dial does, either way.
     Dialling(oneshot::Receiver<()>),
     Unreachable,
@@ -93,7 +96,9 @@ impl State {
         }
         while let Some(Direct { from, connection, envelope, payload }) = self.node.poll_direct() {
             match envelope {
-                Envelope::OneWay(channel) => drop(self.channels.deliver(channel, from, payload, None)),
+                Envelope::OneWay(channel) => {
+                    self.channels.deliver(channel, from, payload, None);
+                }
                 Envelope::Request(channel, number) => {
                     let reply_to = Some((Some(connection), number));
                     if self.channels.deliver(channel, from, payload, reply_to).is_none() {
@@ -117,7 +122,14 @@ impl State {
         }
     }
 
-    pub fn ask(&mut self, now: Time, me: &Name, to: &Name, channel: u64, payload: &Bytes) -> Placed {
+    pub fn ask(
+        &mut self,
+        now: Time,
+        me: &Name,
+        to: &Name,
+        channel: u64,
+        payload: &Bytes,
+    ) -> Placed {
         self.channels.last_request += 1;
         let (number, (asker, reply)) = (self.channels.last_request, oneshot::channel());
         if to == me {
@@ -150,7 +162,13 @@ impl State {
         Placed::Sent { on: Some(id), reply }
     }
 
-    pub fn reply(&mut self, now: Time, on: Option<ConnectionId>, envelope: Envelope, payload: Bytes) {
+    pub fn reply(
+        &mut self,
+        now: Time,
+        on: Option<ConnectionId>,
+        envelope: Envelope,
+        payload: Bytes,
+    ) {
         match on {
             Some(id) => self.node.send_direct(now, id, envelope, &payload),
             None => self.channels.own.conclude(envelope, payload),

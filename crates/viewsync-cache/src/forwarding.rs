@@ -1,0 +1,113 @@
+//! Sees one batch through to its owner, and through broken connections and changes of owner.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use viewsync::Origin;
+use viewsync::owners::{Assignment, Term};
+
+use crate::ledger::{BatchId, Fate};
+use crate::op::Replies;
+use crate::shard::{POLL_EVERY, Shard};
+use crate::wire::{Answer, Batch, PATIENCE, Question, Route};
+
+/// A batch that has waited this long is reported to its owner's successor, and then again ever less often.
+const OVERDUE_AFTER: Duration = Duration::from_millis(10);
+const LONGEST_BETWEEN_REPORTS: Duration = Duration::from_millis(100);
+
+/// Where a batch goes.
+#[derive(Clone, Copy)]
+pub struct Trip<'a> {
+    pub shard: &'a Shard,
+    pub assignment: &'a Assignment,
+    pub term: Term,
+}
+
+impl Trip<'_> {
+    /// Hands a batch to its owner, once. If it has writes that may or may not have happened, the error
+    /// is its id.
+    pub async fn carry(self, batch: Batch) -> Result<Replies, BatchId> {
+        let (id, owner) = (batch.id, &self.assignment.owner(self.term).server);
+        let answer = tokio::select! {
+            biased;
+            answer = self.shard.ask(owner, Question::Execute(self.term, batch)) => answer,
+            () = self.wait(PATIENCE) => Answer::Lost,
+        };
+        if let Answer::Replies(replies) = answer {
+            return Ok(replies);
+        }
+        self.shard.doubt.notify_one();
+        match id {
+            Some(id) if !matches!(answer, Answer::Retry | Answer::Unreachable) => Err(id),
+            _ => Ok(Replies::new()),
+        }
+    }
+
+    /// Waits for so long, unless the term ends first.
+    pub async fn wait(self, longest: Duration) {
+        let mut routes = self.shard.route.subscribe();
+        tokio::select! {
+            biased;
+            _ = routes.wait_for(|route| !route.has(self.term)) => {}
+            () = sleep(longest) => {}
+            never = self.report_overdue() => match never {},
+        }
+    }
+
+    /// The successor takes the keys over if the owner has stalled, and tells an outsider when it has.
+    async fn report_overdue(self) -> Infallible {
+        let began = Instant::now();
+        loop {
+            sleep((began.elapsed() / 4).clamp(OVERDUE_AFTER, LONGEST_BETWEEN_REPORTS)).await;
+            if began.elapsed() >= POLL_EVERY {
+                self.shard.doubt.notify_one();
+            }
+            if let Some(successor) = self.assignment.successor(self.term) {
+                let asked = self.shard.ask(&successor.server, Question::Overdue(self.term));
+                if let Ok(Answer::Route(Route::Primary(heard))) =
+                    timeout(LONGEST_BETWEEN_REPORTS, asked).await
+                {
+                    self.shard.hear(&heard);
+                }
+            }
+        }
+    }
+
+    /// Finds out what became of writes that their owner did not answer. While the term lasts only
+    /// the owner can say, and afterwards any member can. `None` if there is no telling.
+    pub async fn fate(self, id: BatchId) -> Option<Replies> {
+        let Trip { shard, term, .. } = self;
+        let accept = |_: &_, answer| match answer {
+            Answer::Fate(Fate::Applied(replies)) => Some(Some(replies)),
+            Answer::Fate(Fate::NotApplied) => Some(Some(Replies::new())),
+            Answer::Fate(Fate::Forgotten) => Some(None),
+            _ => None,
+        };
+        let mut routes = shard.route.subscribe();
+        loop {
+            let route = routes.borrow_and_update().clone();
+            let latest = match &route {
+                Route::Loading => self.assignment,
+                Route::Primary(now)
+                    if now.view().id.epoch == term.view.epoch
+                        || now.view().origin == Origin::NothingLost =>
+                {
+                    now
+                }
+                Route::Primary(_) | Route::Minority | Route::CutOff => return None,
+            };
+            // Within a view, the partition's present owner is the first to know.
+            let first =
+                latest.latest(term).map_or(shard.server.name(), |now| &latest.owner(now).server);
+            let mut witnesses =
+                Vec::from_iter(latest.view().members.iter().map(|it| it.server.clone()));
+            witnesses.sort_by_key(|witness| (witness != first, witness != shard.server.name()));
+            tokio::select! {
+                replies = shard.canvass(&witnesses, || Question::Fate(term, id), accept) => return replies,
+                _ = routes.changed() => {}
+                never = self.report_overdue(), if route.has(term) => match never {},
+            }
+        }
+    }
+}
