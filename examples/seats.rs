@@ -37,7 +37,7 @@ async fn main() -> anyhow::Result<()> {
                 let seat = seat_of(&claim.payload);
                 let Some(term) = owners.assignment().map(|it| it.term_of(seat)) else { continue };
                 let unapplied = owners.unapplied(term).find(|sale| seat_of(sale) == seat);
-                let earlier = unapplied.map(Bytes::copy_from_slice).or(sold.get(seat).cloned());
+                let earlier = unapplied.or(sold.get(seat)).cloned();
                 let change = if earlier.is_some() { Bytes::new() } else { claim.payload.clone() };
                 let Ok(decision) = owners.decide(term, change) else { continue };
                 let sale = earlier.unwrap_or(claim.payload.clone());

@@ -1,11 +1,10 @@
-//! One connection to the client port, from a client or from another cache server.
+//! One connection to the client port.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::sync::oneshot;
 use viewsync_resp::{Command, CommandSpec, Reply, Session, Value};
 
 use crate::cache::Cache;
@@ -13,9 +12,8 @@ use crate::command::{self, COMMANDS};
 use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::pipeline::{KEYS_IN_FLIGHT, Pipeline};
 use crate::resume;
-use crate::state::encode;
 use crate::unread::Account;
-use crate::wire::{Answer, PATIENCE, Question, Request};
+use crate::wire::Request;
 
 const MAX_MGET_BYTES: usize = KEYS_IN_FLIGHT * MAX_VALUE_BYTES;
 
@@ -23,37 +21,18 @@ pub struct Client {
     cache: Arc<Cache>,
     pipeline: Pipeline,
     account: Arc<Account>,
-    /// Holds the answers to `PEER`, which only a server may send.
-    server_account: Arc<Account>,
-    is_server: bool,
-    answered: mpsc::UnboundedSender<Bytes>,
-    answers: Arc<Mutex<mpsc::UnboundedReceiver<Bytes>>>,
 }
 
 impl Session for Client {
     const COMMANDS: &[CommandSpec] = COMMANDS;
 
     fn dismissal(&self) -> impl Future<Output = ()> + Send + use<> {
-        let (as_client, as_server) = (self.account.clone(), self.server_account.clone());
-        async {
-            tokio::select! {
-                () = as_client.closed() => {}
-                () = as_server.closed() => {}
-            }
-        }
-    }
-
-    fn is_server(&self) -> bool {
-        self.is_server
+        self.account.clone().closed()
     }
 
     async fn call(&mut self, Command { name, args, by_operator }: Command) -> Reply {
         self.cache.metrics.count_command(name);
         match (name, &args[..]) {
-            ("peer", [question]) if self.is_server => self.answer_peer(question),
-            ("peer", _) => Value::error("NOPERM PEER is for the cache's own servers").into(),
-            ("peerauth", [name, key]) => self.authenticate_server(name, key).await.into(),
-            ("peerhash", [name]) => Value::bulk(self.cache.peers.dialback.hash_for(name)).into(),
             ("info", _) => Value::bulk(self.cache.info()).into(),
             ("config", [verb, names @ ..]) => config(verb, names).into(),
             ("resume", args) => self.resume(args, by_operator).await.into(),
@@ -73,12 +52,8 @@ impl Drop for Client {
 
 impl Client {
     pub fn new(cache: Arc<Cache>) -> Client {
-        let (answered, answers) = mpsc::unbounded_channel();
-        let answers = Arc::new(Mutex::new(answers));
-        let (account, server_account) = (cache.unread.open(), cache.unread_by_servers.open());
-        let pipeline = Pipeline::new();
         cache.metrics.connections.inc();
-        Client { cache, pipeline, account, server_account, is_server: false, answered, answers }
+        Client { account: cache.unread.open(), pipeline: Pipeline::new(), cache }
     }
 
     /// Pipelined commands run side by side, except that those for one key keep their order.
@@ -103,31 +78,6 @@ impl Client {
             metrics.observe_latency(name, began.elapsed());
             value
         })
-    }
-
-    async fn authenticate_server(&mut self, name: &[u8], key: &[u8]) -> Value {
-        let verified = self.cache.peers.dialback.verify(name, key).await;
-        self.is_server |= verified.is_ok();
-        verified.map_or_else(|error| Value::error(format!("NOPERM {error}")), |()| Value::OK)
-    }
-
-    fn answer_peer(&self, question: &[u8]) -> Reply {
-        let Ok((tag, group, question)) =
-            postcard::from_bytes::<(u64, Option<&str>, Question)>(question)
-        else {
-            return Value::error("ERR not a question that this version understands").into();
-        };
-        let (pending, answered) = (self.cache.answer(group, question), self.answered.clone());
-        let account = self.server_account.clone();
-        tokio::spawn(async move {
-            let answer = timeout(PATIENCE, pending).await.unwrap_or(Answer::Lost);
-            account.hold(encode(&(tag, answer)).into()).map(|body| answered.send(body));
-        });
-        // Every question gets one reply, which carries whichever answer is ready first.
-        let answers = self.answers.clone();
-        Reply::later(
-            async move { answers.lock().await.recv().await.map_or(Value::Null, Value::Bulk) },
-        )
     }
 
     /// Waits for the connection's earlier commands, or the end of a refill would race with buyers.

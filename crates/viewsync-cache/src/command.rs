@@ -45,11 +45,6 @@ pub const COMMANDS: &[CommandSpec] = &[
         "group [operator-token] [EPOCH epoch]",
         "Lets a halted group serve again",
     ),
-    CommandSpec::new("peer", 2, "question", "Carries requests between servers"),
-    CommandSpec::new("peerauth", 3, "server key", "Proves that the caller is a server")
-        .before_admission(),
-    CommandSpec::new("peerhash", 2, "server", "Returns the hash of the key for a server")
-        .before_admission(),
 ];
 
 /// The keys of a command in [`COMMANDS`], and what to do to each; or the error to answer with.

@@ -16,6 +16,8 @@ use crate::wire::{Answer, Question, Route};
 
 /// A server with no view may just have been quicker to answer than those that have one.
 const BELIEVE_NO_VIEW_AFTER: Duration = Duration::from_secs(1);
+/// Long enough for every connection to have been given up on, and made afresh.
+const BELIEVE_CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 const IDLE_AFTER: Duration = Duration::from_secs(3);
 /// How long the servers that should have the view get, before others are asked where the group is.
 const LOOK_UP_AFTER: Duration = Duration::from_millis(100);
@@ -70,7 +72,9 @@ async fn find(shard: &Shard, turn: usize) -> Option<Arc<Assignment>> {
             if count(Route::Minority) > 0 {
                 shard.set_route(Route::Minority);
             } else if count(Route::CutOff) == servers.len() {
-                shard.set_route(Route::CutOff);
+                if began.elapsed() > BELIEVE_CUT_OFF_AFTER {
+                    shard.set_route(Route::CutOff);
+                }
             } else if latest.len() == servers.len() {
                 shard.set_route(Route::Loading);
             }
@@ -110,7 +114,7 @@ async fn forget_refusal_when_idle(shard: &Shard) {
 /// with the group: a member needs the addresses of the others, and a newcomer is admitted only if
 /// it asks for the group's share.
 pub async fn learn_what_the_file_lacks(shard: &Shard) -> Infallible {
-    let has_no_address = |server: &Name| shard.peers.dialback.address_of(server).is_none();
+    let has_no_address = |server: &Name| shard.server.address_of(server).is_none();
     loop {
         let agreed = shard.replica().as_ref().and_then(|it| Some(it.view()?.configuration.clone()));
         if let Some(agreed) = agreed {

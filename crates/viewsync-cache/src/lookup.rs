@@ -35,7 +35,7 @@ pub struct Lead {
     pub group: Name,
     /// Only a member gives this, so that an old view is not passed from server to server.
     pub assignment: Option<Arc<Assignment>>,
-    /// Those that it would ask itself, with their `client` addresses.
+    /// Those that it would ask itself, with their addresses.
     pub servers: Vec<(Name, String)>,
 }
 
@@ -58,14 +58,14 @@ pub async fn locate(
         if let Some(server) = to_ask.pop_front() {
             asked.insert(server.clone());
             asking.push(
-                async move { peers.ask(&server, group, Question::Locate(key.clone())).await },
+                async move { peers.ask(&server, group, &Question::Locate(key.clone())).await },
             );
         }
         let Ok(answer) = timeout(POLL_EVERY, asking.next()).await else { continue };
         let Answer::Lead(Lead { group, assignment, servers }) = answer? else { continue };
         for (server, address) in servers {
             to_ask.push_front(server.clone());
-            peers.dialback.learn_address(server, address);
+            peers.server.introduce(server, address);
         }
         if let Some(assignment) = assignment {
             return Some((group, assignment));

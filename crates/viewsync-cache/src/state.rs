@@ -20,6 +20,8 @@ const OVERHEAD_BYTES: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub enum Message {
     Update {
+        /// By how much the store will grow or shrink. It comes first, for [`growth_of`].
+        growth: isize,
         changes: Vec<(Bytes, Option<Entry>)>,
         answers: Option<(BatchId, Replies)>,
     },
@@ -66,7 +68,7 @@ impl State {
 
     pub fn apply(&mut self, message: Message) {
         match message {
-            Message::Update { changes, answers } => {
+            Message::Update { changes, answers, .. } => {
                 changes.iter().for_each(|(key, entry)| self.store.put(key, entry.as_ref()));
                 answers.into_iter().for_each(|(id, replies)| self.ledger.record(id, replies));
             }
@@ -121,6 +123,11 @@ impl State {
 /// Freeing a large store on this thread would silence the server for long enough to be evicted.
 fn free_elsewhere(large: impl Send + 'static) {
     tokio::task::spawn_blocking(move || drop(large));
+}
+
+/// Reads no more of an encoded [`Message::Update`] than that.
+pub fn growth_of(update: &[u8]) -> isize {
+    postcard::from_bytes::<(u8, isize)>(update).map_or(0, |(_, growth)| growth)
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

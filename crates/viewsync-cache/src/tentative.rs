@@ -21,8 +21,7 @@ pub struct Change {
 #[derive(Default)]
 pub struct Tentative {
     latest: HashMap<Bytes, Change>,
-    in_order: VecDeque<(Bytes, Decision, usize)>,
-    growth_bytes: usize,
+    in_order: VecDeque<(Bytes, Decision)>,
 }
 
 impl Tentative {
@@ -30,28 +29,21 @@ impl Tentative {
         self.latest.get(key)
     }
 
-    /// At most how much the store will grow by once all of these are applied.
-    pub fn growth_bytes(&self) -> usize {
-        self.growth_bytes
-    }
-
-    pub fn push(&mut self, key: Bytes, entry: Option<Entry>, decision: Decision, growth: usize) {
+    pub fn push(&mut self, key: Bytes, entry: Option<Entry>, decision: Decision) {
         let depth = self.get(&key).map_or(0, |earlier| earlier.depth) + 1;
-        self.growth_bytes += growth;
-        self.in_order.push_back((key.clone(), decision.clone(), growth));
+        self.in_order.push_back((key.clone(), decision.clone()));
         self.latest.insert(key, Change { entry, decision, depth });
     }
 
     /// Drops the oldest decisions, for as long as they are in the store or never will be.
     pub fn settle(&mut self) {
-        while let Some((key, decision, growth)) = self.in_order.front()
+        while let Some((key, decision)) = self.in_order.front()
             && matches!(decision.peek(), Some(Ok(()) | Err(Uncommitted::Refused(_))))
         {
             match self.latest.get_mut(key) {
                 Some(latest) if latest.depth > 1 => latest.depth -= 1,
                 _ => drop(self.latest.remove(key)),
             }
-            self.growth_bytes -= growth;
             self.in_order.pop_front();
         }
     }

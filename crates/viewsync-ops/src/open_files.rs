@@ -6,8 +6,8 @@ use viewsync::Fleet;
 /// Callers that have yet to authenticate at the peer and client ports (256 each), the operator port
 /// (128 in and 128 out), both ends of the 256 connections that a server may relay, and files.
 const FIXED_NEEDS: u64 = 256 + 256 + 256 + 512 + 32;
-/// A link and the dial that may replace it, and the cache's forwarding in each direction.
-const NEEDS_PER_SERVER: u64 = 4;
+/// A link and the dial that may replace it.
+const NEEDS_PER_SERVER: u64 = 2;
 
 /// The usual soft limit of 1,024 is there for programs that use `select`, and any process may raise it.
 pub(crate) fn raise_limit() {

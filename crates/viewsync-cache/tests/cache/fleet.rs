@@ -36,7 +36,7 @@ impl Fleet {
         Fleet::stopped(servers, 0, toml).start_all()
     }
 
-    /// Servers forward to each other through [`Fleet::relays`]. Clients do not.
+    /// Servers call each other through [`Fleet::relays`]. Clients do not.
     pub fn start_relayed(servers: u16, toml: &str) -> Fleet {
         Fleet::stopped(servers, servers, toml).start_all()
     }
@@ -49,7 +49,7 @@ impl Fleet {
     pub fn stopped(servers: u16, relays: u16, toml: &str) -> Fleet {
         let first_port = viewsync_ops::free_ports(4 * servers).unwrap();
         let ports = (0..relays).map(|server| first_port + 4 * server);
-        let relays = ports.map(|port| Relay::start(port + 2, port)).collect();
+        let relays = ports.map(|port| Relay::start(port + 2, port + 1)).collect();
         let processes = (0..servers).map(|_| None).collect();
         let (dir, listed) = (TempDir::new().unwrap(), servers.into());
         let fleet = Fleet { dir, relays, ulimit: None, listed, first_port, processes };
@@ -63,10 +63,11 @@ impl Fleet {
         let mut text =
             format!("cluster = 'test'\nauth.client_token_file = 'client.token'\n{toml}\n");
         for server in 0..self.listed {
-            let peer_port = self.port(server) + 1;
-            let port = self.port(server) + if self.relays.is_empty() { 0 } else { 2 };
+            let (port, peer_port) = (self.port(server), self.port(server) + 1);
+            let called_at = peer_port + u16::from(!self.relays.is_empty());
             writeln!(text, "servers.s{server}.client = '127.0.0.1:{port}'").unwrap();
-            writeln!(text, "servers.s{server}.address = '127.0.0.1:{peer_port}'").unwrap();
+            writeln!(text, "servers.s{server}.address = '127.0.0.1:{called_at}'").unwrap();
+            writeln!(text, "servers.s{server}.listen = '127.0.0.1:{peer_port}'").unwrap();
             writeln!(text, "servers.s{server}.http = '127.0.0.1:{}'", self.port(server) + 3)
                 .unwrap();
         }
@@ -89,9 +90,6 @@ impl Fleet {
         command.args(["-c", &format!("{limit} exec \"$@\""), "sh"]);
         command.arg(env!("CARGO_BIN_EXE_viewsync-cache"));
         command.args(["serve", "--name", &format!("s{server}")]).current_dir(&self.dir);
-        if !self.relays.is_empty() {
-            command.args(["--client-listen", &format!("127.0.0.1:{}", self.port(server))]);
-        }
         let log = self.dir.path().join(format!("s{server}.log"));
         let log = std::fs::File::options().create(true).append(true).open(log).unwrap();
         command.stderr(log);
@@ -130,13 +128,13 @@ impl Fleet {
         kib.unwrap().parse::<u64>().unwrap() >> 10
     }
 
-    /// The connections that this server has made or accepted at any server's client port.
-    pub fn client_port_connections(&self, server: usize) -> usize {
+    /// The connections that this server has made or accepted at the port for peers or for clients.
+    pub fn connections(&self, server: usize) -> usize {
         let id = self.processes[server].as_ref().unwrap().id();
         let files = std::fs::read_dir(format!("/proc/{id}/fd")).unwrap().flatten();
         let own: Vec<_> = files.filter_map(|file| std::fs::read_link(file.path()).ok()).collect();
-        let ports: Vec<_> =
-            (0..self.processes.len()).map(|it| format!(":{:04X}", self.port(it))).collect();
+        let ports = (0..self.processes.len()).flat_map(|it| [self.port(it), self.port(it) + 1]);
+        let ports: Vec<_> = ports.map(|port| format!(":{port:04X}")).collect();
         let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
         let counts = |row: &Vec<&str>| {
             let (ends, is_established, inode) = (&row[1..3], row[3] == "01", row[9]);

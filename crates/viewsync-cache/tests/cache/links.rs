@@ -1,4 +1,4 @@
-//! What clients see when a forwarding connection fails, and the view goes on.
+//! What clients see when a connection between servers fails, and the view goes on.
 
 use std::time::{Duration, Instant};
 
@@ -84,11 +84,11 @@ fn a_silent_link_is_replaced_and_what_was_stuck_in_it_never_happens() {
 #[test]
 fn a_dead_path_to_an_owner_is_gone_around() {
     let mut fleet = three_of_four();
-    // For a member and for an outsider, nothing listens at the client address of s1.
+    // For a member and for an outsider, nothing listens at the address of s1.
     let file = fleet.dir.path().join("fleet.toml");
     let text = std::fs::read_to_string(&file).unwrap();
-    let line = text.lines().find(|line| line.starts_with("servers.s1.client")).unwrap();
-    std::fs::write(file, text.replace(line, "servers.s1.client = '127.0.0.1:1'")).unwrap();
+    let line = text.lines().find(|line| line.starts_with("servers.s1.address")).unwrap();
+    std::fs::write(file, text.replace(line, "servers.s1.address = '127.0.0.1:1'")).unwrap();
     for (count, server) in [(1, 0), (2, 3)] {
         fleet.restart(server);
         fleet.until(0..3, "members=3");

@@ -1,4 +1,4 @@
-//! Clients and servers share the client port, and clients must not be able to use that.
+//! Clients must not be able to pose as servers, or to crowd them out.
 
 use crate::fleet::Fleet;
 
@@ -14,24 +14,9 @@ fn a_client_cannot_speak_as_a_server() {
     for tls in ["", "tls.dir = 'certs'"] {
         let fleet = Fleet::start(3, &format!("{THREE}\n{tls}"));
         fleet.until(0..3, "members=3");
-        // All that s1 will tell a client of the key that it presents to s0.
-        let hash: Vec<u8> = redis::cmd("PEERHASH").arg("s0").query(&mut fleet.client(1).0).unwrap();
-        let mut client = fleet.client(0);
-        let mut pose = || {
-            let replay = redis::cmd("PEERAUTH").arg("s1").arg(&hash).exec(&mut client.0);
-            assert_eq!(replay.unwrap_err().code(), Some("NOPERM"));
-            client.transcript(
-                "
-                PEERAUTH s1 guess => NOPERM the server at the `client` address of s1 did not...
-                PEERAUTH s0 guess => NOPERM...
-                PEERAUTH nobody guess => NOPERM...
-                PEER question => NOPERM PEER is for the cache's own servers
-                ",
-            );
-        };
-        pose();
         assert_eq!(fleet.client(1).pipeline(claims()), ["OK"; 30]);
-        pose();
+        // Servers say nothing to each other at the client port.
+        fleet.client(0).transcript("PEER question => ERR unknown command...");
     }
 }
 

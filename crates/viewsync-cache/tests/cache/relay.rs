@@ -1,4 +1,4 @@
-//! Stands between a server and the peers that forward to it, and breaks only those connections.
+//! Stands between a server and the peers that call it, and breaks those connections.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};

@@ -47,17 +47,22 @@ impl Links {
         if !self.peers.contains_key(server) {
             self.peers.insert(server.clone(), Peer::new(now, true));
         }
+        let is_quiet = now - self.peers[server].heard_at >= self.timing.beat;
+        let silent_for = if is_quiet { self.watch(now, server) } else { Duration::ZERO };
+        let is_silent = silent_for >= CALL_UNANSWERED.max(self.timing.evict_after);
         let peer = self.peers.get_mut(server).expect("it has just been added");
         peer.called_at = Some(now);
-        if peer.is_guest && peer.current.or(peer.dial).is_none() && now >= peer.call_again_at {
+        // After a cut, TCP can take far longer to recover than a new connection takes to make.
+        if let Some(id) = peer.current.filter(|_| peer.is_guest && is_silent) {
+            self.close(now, id);
+        } else if peer.is_guest && peer.current.or(peer.dial).is_none() && now >= peer.call_again_at
+        {
             peer.call_again_at = now + CALL_AGAIN_AFTER;
             self.dial(now, server, CONNECT_TIMEOUT, None);
         }
-        let is_quiet = now - self.peers[server].heard_at >= self.timing.beat;
-        let silent_for = if is_quiet { self.watch(now, server) } else { Duration::ZERO };
         let peer = &self.peers[server];
         match (peer.current, peer.detour.or(peer.dial)) {
-            _ if silent_for >= CALL_UNANSWERED.max(self.timing.evict_after) => Reach::Unreachable,
+            _ if is_silent => Reach::Unreachable,
             (Some(open), _) => Reach::Open(open),
             (None, Some(dial)) => Reach::Dialling(dial),
             (None, None) => Reach::Unreachable,

@@ -29,6 +29,10 @@ impl Log {
         self.applied + self.entries.len() as u64
     }
 
+    pub fn unapplied(&self) -> impl DoubleEndedIterator<Item = &Bytes> {
+        self.entries.iter()
+    }
+
     pub fn insert(&mut self, term: u32, place: Place, payload: Bytes) {
         self.append_or_keep(term, place, payload);
         while let Some(&(term, opening, _)) = self.early.iter().find(|(term, place, _)| {

@@ -97,8 +97,9 @@ impl Partition {
         self.tenure.as_mut()
     }
 
-    pub fn unapplied(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
-        self.tenure.iter().flat_map(Tenure::unapplied)
+    pub fn unapplied<'a>(&'a self, log: &'a Log) -> impl DoubleEndedIterator<Item = &'a Bytes> {
+        let own = self.tenure.iter().flat_map(|tenure| tenure.beyond(log.len()));
+        log.unapplied().chain(own).filter(|entry| !entry.is_empty())
     }
 
     /// `None` if this member is not the owner.
