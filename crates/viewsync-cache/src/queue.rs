@@ -100,6 +100,12 @@ struct Queue<'a> {
     batches: u64,
 }
 
+/// Two queues with one origin would each be told the fate of the other's batches. A generator that
+/// is seeded from the clock will not do, since servers are often started together.
+fn new_origin() -> u64 {
+    getrandom::u64().expect("the operating system has randomness")
+}
+
 /// Answers each job: carried out exactly once, or not at all, or in doubt.
 pub async fn run(shard: &Shard, mut inbox: mpsc::UnboundedReceiver<Job>) {
     let mut queue = Queue::new(shard);
@@ -127,7 +133,7 @@ impl<'a> Queue<'a> {
     fn new(shard: &'a Shard) -> Queue<'a> {
         let (view, lanes, unsorted, under_way, batches) = Default::default();
         let (set_aside, searches, keys_in_doubt, held) = Default::default();
-        let first_origin = fastrand::u64(..);
+        let first_origin = new_origin();
         Queue {
             shard,
             view,
@@ -289,4 +295,18 @@ fn answer_all(jobs: impl IntoIterator<Item = Job>, replies: Replies) -> Vec<Job>
         None => Some(job),
     };
     jobs.into_iter().filter_map(answer).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn processes_that_start_at_the_same_instant_draw_different_origins() {
+        let first_origin = || {
+            fastrand::seed(1);
+            new_origin()
+        };
+        assert_ne!(first_origin(), first_origin());
+    }
 }
