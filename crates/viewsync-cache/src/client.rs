@@ -10,12 +10,12 @@ use viewsync_resp::{Command, CommandSpec, Reply, Session, Value};
 use crate::cache::Cache;
 use crate::command::{self, COMMANDS};
 use crate::op::{self, MAX_VALUE_BYTES, Op};
-use crate::pipeline::{KEYS_IN_FLIGHT, Pipeline};
+use crate::pipeline::Pipeline;
 use crate::resume;
 use crate::unread::Account;
 use crate::wire::Request;
 
-const MAX_MGET_BYTES: usize = KEYS_IN_FLIGHT * MAX_VALUE_BYTES;
+const MAX_MGET_BYTES: usize = 128 * MAX_VALUE_BYTES;
 
 pub struct Client {
     cache: Arc<Cache>,

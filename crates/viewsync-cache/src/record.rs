@@ -1,8 +1,6 @@
-//! A key, its expiry and its value in one allocation, which is also how a snapshot carries them.
+//! A key, its expiry and its value in one allocation, which is also how updates and snapshots carry them.
 
-use std::borrow::Borrow;
 use std::cmp::Ordering;
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,7 +14,7 @@ const NEVER: i64 = i64::MAX;
 
 const _: () = assert!(MAX_KEY_BYTES <= u16::MAX as usize);
 
-/// Records compare and hash as their keys do, so a set of them is a map.
+/// Records compare as their keys do.
 #[derive(Clone)]
 pub struct Record(Arc<[u8]>);
 
@@ -62,18 +60,6 @@ impl<'de> Deserialize<'de> for Record {
         let record = Record(<&[u8]>::deserialize(deserializer)?.into());
         let is_whole = record.0.len() >= HEADER_BYTES && record.0.len() >= record.start_of_value();
         if is_whole { Ok(record) } else { Err(de::Error::custom("a record is cut short")) }
-    }
-}
-
-impl Borrow<[u8]> for Record {
-    fn borrow(&self) -> &[u8] {
-        self.key()
-    }
-}
-
-impl Hash for Record {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.key().hash(state);
     }
 }
 

@@ -7,7 +7,7 @@ use viewsync::{Epoch, Origin, SnapshotWriter, View};
 
 use crate::layout::{GroupSettings, OnLoss, Share};
 use crate::ledger::{BatchId, Ledger, Page};
-use crate::op::{Entry, Replies};
+use crate::op::Replies;
 use crate::record::Record;
 use crate::store::Store;
 
@@ -22,7 +22,8 @@ pub enum Message {
     Update {
         /// By how much the store will grow or shrink. It comes first, for [`growth_of`].
         growth: isize,
-        changes: Vec<(Bytes, Option<Entry>)>,
+        written: Vec<Record>,
+        removed: Vec<Bytes>,
         answers: Option<(BatchId, Replies)>,
     },
     Resume,
@@ -68,8 +69,9 @@ impl State {
 
     pub fn apply(&mut self, message: Message) {
         match message {
-            Message::Update { changes, answers, .. } => {
-                changes.iter().for_each(|(key, entry)| self.store.put(key, entry.as_ref()));
+            Message::Update { written, removed, answers, .. } => {
+                written.into_iter().for_each(|record| self.store.insert(record));
+                removed.iter().for_each(|key| self.store.remove(key));
                 answers.into_iter().for_each(|(id, replies)| self.ledger.record(id, replies));
             }
             Message::Resume => self.halted = false,

@@ -4,8 +4,11 @@
 //! costs nothing up front and can be sent at leisure, and a write meanwhile copies at most one branch
 //! and one small bucket, of pointers. A key is in the same bucket on every member, for good.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
+
+use hashbrown::{HashTable, hash_table};
 
 use crate::layout::hash;
 use crate::op::{Entry, MAX_KEY_BYTES, MAX_VALUE_BYTES};
@@ -22,11 +25,14 @@ const ENTRY_OVERHEAD_BYTES: usize = 200;
 /// A group with less room than this refuses some writes.
 pub const LARGEST_COST: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES + ENTRY_OVERHEAD_BYTES;
 
-type Bucket = Arc<HashSet<Record>>;
+/// Each record is beside its hash. Buckets fill evenly, so they all grow at about the same time, and
+/// to fetch every key from memory for that would take a ninth of a busy server's time.
+type Bucket = Arc<HashTable<(u64, Record)>>;
 type Branch = Arc<[Bucket]>;
 
 pub struct Store {
     root: Vec<Branch>,
+    hasher: RandomState,
     by_expiry: BTreeSet<(i64, Record)>,
     keys: usize,
     bytes: usize,
@@ -46,37 +52,46 @@ fn place_of(key: &[u8]) -> (usize, usize) {
 impl Default for Store {
     fn default() -> Store {
         let root = vec![Branch::from(vec![Bucket::default(); FAN_OUT]); FAN_OUT];
-        Store { root, by_expiry: BTreeSet::new(), keys: 0, bytes: 0 }
+        Store { root, hasher: RandomState::new(), by_expiry: BTreeSet::new(), keys: 0, bytes: 0 }
     }
 }
 
 impl Store {
     pub fn get(&self, key: &[u8]) -> Option<Entry> {
         let (branch, bucket) = place_of(key);
-        self.root[branch][bucket].get(key).map(Record::entry)
+        let found =
+            self.root[branch][bucket].find(self.hasher.hash_one(key), |(_, it)| it.key() == key);
+        found.map(|(_, record)| record.entry())
     }
 
-    pub fn put(&mut self, key: &[u8], entry: Option<&Entry>) {
-        match entry {
-            Some(entry) => self.insert(Record::new(key, entry)),
-            None => {
-                let old = self.bucket_mut(key).take(key);
-                self.forget(old);
-            }
-        }
+    pub fn remove(&mut self, key: &[u8]) {
+        let hash = self.hasher.hash_one(key);
+        let old = self.bucket_mut(key).find_entry(hash, |(_, it)| it.key() == key);
+        let old = old.ok().map(|slot| slot.remove().0.1);
+        self.forget(old);
     }
 
     pub fn insert(&mut self, record: Record) {
         let expiry = record.expires_ms().map(|at| (at, record.clone()));
         (self.keys, self.bytes) =
             (self.keys + 1, self.bytes + record.size() + ENTRY_OVERHEAD_BYTES);
-        let old = self.bucket_mut(record.key()).replace(record);
+        let (key, hash) = (record.key(), self.hasher.hash_one(record.key()));
+        let is_same = |(its, it): &(u64, Record)| *its == hash && it.key() == key;
+        let old = match self.bucket_mut(key).entry(hash, is_same, |(hash, _)| *hash) {
+            hash_table::Entry::Occupied(slot) => {
+                Some(std::mem::replace(&mut slot.into_mut().1, record))
+            }
+            hash_table::Entry::Vacant(slot) => {
+                slot.insert((hash, record));
+                None
+            }
+        };
         // In this order, since the old record may have had the same expiry.
         self.forget(old);
         self.by_expiry.extend(expiry);
     }
 
-    fn bucket_mut(&mut self, key: &[u8]) -> &mut HashSet<Record> {
+    fn bucket_mut(&mut self, key: &[u8]) -> &mut HashTable<(u64, Record)> {
         let (branch, bucket) = place_of(key);
         Arc::make_mut(&mut Arc::make_mut(&mut self.root[branch])[bucket])
     }
@@ -97,7 +112,7 @@ impl Store {
     /// Everything held now, unaffected by later changes. It lets go of each bucket as it passes it.
     pub fn snapshot(&self) -> impl Iterator<Item = Record> + use<> {
         let buckets = self.root.clone().into_iter().flat_map(|branch| Vec::from(&*branch));
-        buckets.flat_map(Arc::unwrap_or_clone)
+        buckets.flat_map(Arc::unwrap_or_clone).map(|(_, record)| record)
     }
 
     pub fn keys(&self) -> usize {
@@ -126,7 +141,10 @@ mod tests {
             let value = vec![step as u8; random.usize(..9)].into();
             let entry = Entry { value, expires_ms: random.bool().then(|| random.i64(0..3)) };
             let entry = Some(entry).filter(|_| random.u8(..4) > 0);
-            store.put(&key, entry.as_ref());
+            match &entry {
+                Some(entry) => store.insert(Record::new(&key, entry)),
+                None => store.remove(&key),
+            }
             model.remove(&key);
             model.extend(entry.map(|entry| (key, entry)));
             if step % 10_000 == 0 {

@@ -3,9 +3,10 @@
 //! Later decisions build on them, so batches from different servers do not wait for each other. They
 //! are kept apart from the store because they may yet come to nothing.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
+use hashbrown::HashMap;
 use viewsync::Uncommitted;
 use viewsync::owners::Decision;
 
