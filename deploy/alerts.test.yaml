@@ -103,6 +103,19 @@ tests:
         exp_samples: [{ labels: '{alertname="ViewsyncFailing"}', value: 1 }]
       - { expr: *firing, eval_time: 11m }
 
+  - name: one server's requests do not reach another that is up, nor one that is down
+    interval: 1m
+    input_series:
+      - { series: 'viewsync_server_info{instance="b", server="b"}', values: 1x20 }
+      - { series: 'viewsync_peer_undeliverable{instance="a", peer="b"}', values: 0x4 1x5 0x10 }
+      - { series: 'viewsync_peer_undeliverable{instance="a", peer="c"}', values: 1x20 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 6m }
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: [{ labels: '{alertname="ViewsyncPathFailing"}', value: 1 }]
+      - { expr: *firing, eval_time: 14m }
+
   - name: a forced epoch serves beside the old one, until they meet; an epoch that has ended does not count
     interval: 1m
     input_series:

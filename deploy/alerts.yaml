@@ -99,6 +99,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped"
 
+      - alert: ViewsyncPathFailing
+        # A peer that is down has an alert of its own, and no server_info.
+        expr: |
+          max_over_time(viewsync_peer_undeliverable[1m]) == 1
+          and on (peer) label_replace(viewsync_server_info, "peer", "$1", "server", "(.*)")
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot get requests to {{ $labels.peer }}. Run: viewsync status"
+
       - alert: ViewsyncReloadRefused
         expr: viewsync_reload_refused == 1
         for: 5m

@@ -29,6 +29,9 @@ pub struct Overview {
     pub unreachable: BTreeMap<Name, String>,
     /// For each server, the peers that it cannot talk to directly, and why.
     pub peer_problems: BTreeMap<Name, BTreeMap<Name, String>>,
+    /// For each server, the peers that are up, but that its application's messages do not reach.
+    #[serde(default)]
+    pub failing_paths: BTreeMap<Name, BTreeSet<Name>>,
     /// For each server that is less protected than `[tls]` suggests, what it allows.
     pub warnings: BTreeMap<Name, String>,
     /// The names under which some server has seen two processes running at once.
@@ -45,12 +48,14 @@ impl Overview {
         Overview::of_groups(fleet, survey, names)
     }
 
-    /// Whether every group serves. If not, `viewsync status` fails.
+    /// Whether every group serves, and every path that is needed works. If not, `viewsync status` fails.
     pub fn is_well(&self) -> bool {
         let serves = |group: &GroupOverview| {
             group.has_primary && group.health > Health::Failing && group.hung_founder.is_none()
         };
-        self.groups.iter().all(serves) && self.duplicated.is_empty()
+        self.groups.iter().all(serves)
+            && self.duplicated.is_empty()
+            && self.failing_paths.is_empty()
     }
 
     /// Of these groups alone.
@@ -87,11 +92,24 @@ impl Overview {
             servers: survey.answers.len() + unreachable.len(),
             unreachable,
             peer_problems,
+            failing_paths: failing_paths(survey),
             warnings,
             duplicated: peers.filter(|it| it.duplicated).map(|it| it.server.clone()).collect(),
             groups,
         }
     }
+}
+
+/// A failing path to a server that is down is no news.
+fn failing_paths(survey: &Survey) -> BTreeMap<Name, BTreeSet<Name>> {
+    let mut paths = BTreeMap::<_, BTreeSet<_>>::new();
+    for (server, status) in &survey.answers {
+        let failing = status.peers.iter().filter(|peer| peer.undeliverable);
+        for peer in failing.filter(|peer| survey.answers.contains_key(&peer.server)) {
+            paths.entry(server.clone()).or_default().insert(peer.server.clone());
+        }
+    }
+    paths
 }
 
 fn tls_warning(fleet: &Fleet, status: &ServerStatus) -> Option<&'static str> {

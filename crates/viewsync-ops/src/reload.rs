@@ -59,7 +59,8 @@ pub(crate) struct Reloader {
     application: Arc<dyn Application>,
     file: Option<PathBuf>,
     port: Option<SocketAddr>,
-    port_is_from_fleet: bool,
+    /// Its `http` in the first fleet, if the port came from there. A later fleet may lack this server.
+    http_at_start: Option<Option<String>>,
     token: Option<Token>,
     refused: bool,
 }
@@ -164,9 +165,8 @@ impl Reloader {
     }
 
     fn check(&self, wanted: &Fleet) -> Result<(), Error> {
-        let http = |fleet: &Fleet| fleet.server(self.server.name()).map(|spec| spec.http.clone());
-        let moved = http(wanted).is_some_and(|new| Some(new) != http(&self.server.fleet()));
-        if moved && self.port_is_from_fleet {
+        let http = wanted.server(self.server.name()).map(|spec| &spec.http);
+        if http.zip(self.http_at_start.as_ref()).is_some_and(|(new, bound)| new != bound) {
             return Err(Error::PortMoved);
         }
         self.server.check_reload(wanted)?;

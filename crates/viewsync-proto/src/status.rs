@@ -191,6 +191,9 @@ pub struct PeerStatus {
     pub via: Option<Name>,
     /// What went wrong last, if it is not connected.
     pub problem: Option<String>,
+    /// Whether the application has messages for it now, and they have not got through for a second.
+    #[serde(default)]
+    pub undeliverable: bool,
     /// Whether two processes have run under its name at once in the last ten seconds. No promise
     /// holds while they do.
     #[serde(default)]

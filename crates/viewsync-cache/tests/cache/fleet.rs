@@ -128,18 +128,18 @@ impl Fleet {
         kib.unwrap().parse::<u64>().unwrap() >> 10
     }
 
-    /// The connections that this server has made or accepted at the port for peers or for clients.
-    pub fn connections(&self, server: usize) -> usize {
+    /// The connections that this server has made to those others, at the port for peers or for clients.
+    pub fn connections(&self, server: usize, to: impl Iterator<Item = usize>) -> usize {
         let id = self.processes[server].as_ref().unwrap().id();
         let files = std::fs::read_dir(format!("/proc/{id}/fd")).unwrap().flatten();
         let own: Vec<_> = files.filter_map(|file| std::fs::read_link(file.path()).ok()).collect();
-        let ports = (0..self.processes.len()).flat_map(|it| [self.port(it), self.port(it) + 1]);
+        let ports = to.flat_map(|it| [self.port(it), self.port(it) + 1]);
         let ports: Vec<_> = ports.map(|port| format!(":{port:04X}")).collect();
         let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
         let counts = |row: &Vec<&str>| {
-            let (ends, is_established, inode) = (&row[1..3], row[3] == "01", row[9]);
+            let (far_end, is_established, inode) = (row[2], row[3] == "01", row[9]);
             is_established
-                && ends.iter().any(|end| ports.iter().any(|port| end.ends_with(port)))
+                && ports.iter().any(|port| far_end.ends_with(port))
                 && own.contains(&format!("socket:[{inode}]").into())
         };
         table.lines().skip(1).map(|row| row.split_whitespace().collect()).filter(counts).count()

@@ -16,13 +16,11 @@ fn serving(groups: usize) -> Fleet {
     fleet
 }
 
-/// Each keeps one connection to each of the two others in its group, if those are up, and no more.
+/// To servers of other groups.
 #[track_caller]
 fn assert_stays_unconnected(fleet: &Fleet, servers: std::ops::Range<usize>) {
     let spare = |server: usize| {
-        let group = server / 3 * 3..server / 3 * 3 + 3;
-        let peers = group.filter(|it| *it != server && servers.contains(it));
-        fleet.connections(server).saturating_sub(peers.count())
+        fleet.connections(server, (0..fleet.listed).filter(|it| it / 3 != server / 3))
     };
     let total = || servers.clone().map(spare).sum::<usize>();
     eventually("connections to close", || total() == 0);
@@ -44,7 +42,7 @@ fn an_idle_server_holds_no_more_connections_in_a_large_fleet_than_in_a_small_one
 
     let mut client = large.client(0);
     assert_eq!(client.pipeline((0..20).map(|it| format!("SET 7:{it} ann"))), ["OK"; 20]);
-    assert!(large.connections(0) >= 2 + 3);
+    assert!(large.connections(0, 21..24) >= 3);
     drop(client);
     assert_stays_unconnected(&large, 0..24);
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, eventually};
 use crate::relay::State;
 
 /// s3 is in no group. A busy test machine must not end the view, which would settle everything.
@@ -96,4 +96,10 @@ fn a_dead_path_to_an_owner_is_gone_around() {
         assert_eq!(client.pipeline(each_key("INCR KEY")), vec![format!(":{count}"); 30]);
         assert_eq!(client.pipeline(each_key("GET KEY")), vec![count.to_string(); 30]);
     }
+    // The members' connection works, since s1 has dialled it. The outsider's failing path is reported.
+    let mut outsider = fleet.client(3);
+    eventually("the path to be named", || {
+        assert_eq!(outsider.pipeline(each_key("GET KEY")), ["2"; 30]);
+        fleet.get(3, "/metrics").contains(r#"viewsync_peer_undeliverable{peer="s1"} 1"#)
+    });
 }

@@ -14,4 +14,5 @@ mod overload;
 mod ports;
 mod refill;
 mod relay;
+mod stalls;
 mod turning_tls_on;

@@ -77,6 +77,18 @@ fn a_relayed_path_is_named_though_its_peer_is_connected() {
 }
 
 #[test]
+fn a_failing_path_to_a_server_that_is_up_is_trouble() {
+    let fleet = Fleet::builder("c").server("a", "a:1").group("g", ["a"]).build().unwrap();
+    for (peer, is_up) in [("b", true), ("z", false)] {
+        let mut survey = survey(&[("abc", status(Phase::Primary, 2, "abc", &[]))]);
+        let peers = json!([{ "server": peer, "connected": false, "undeliverable": true }]);
+        survey.answers.get_mut("a").unwrap().peers = serde_json::from_value(peers).unwrap();
+        let overview = Overview::of(&fleet, &survey);
+        assert_eq!((overview.failing_paths.contains_key("a"), overview.is_well()), (is_up, !is_up));
+    }
+}
+
+#[test]
 fn two_epochs_are_two_primaries_only_if_each_has_a_majority() {
     let mut forced = status(Phase::Primary, 2, "ab", &[]);
     forced.view.as_mut().unwrap().id.epoch.round = 2;

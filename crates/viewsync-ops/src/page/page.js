@@ -125,6 +125,8 @@ function drawVerdict() {
     const n = groups.filter((group) => group.health === health).length;
     return n ? [`${count(n, "group")} ${text}`] : [];
   });
+  const failingPaths = Object.entries(overview.failing_paths ?? {});
+  headline.push(...failingPaths.slice(0, 2).map(([server, peers]) => `${server} cannot get requests to ${peers.join(", ")}`));
   headline.unshift(...overview.duplicated.map((server) => `Two processes are running as ${server}`));
   const blamed = culprits();
   const lines = blamed.slice(0, 4).map(({ server, why, groups }) => [

@@ -14,7 +14,9 @@ use super::peer::Peer;
 use crate::action::ConnectionId;
 use crate::name::Name;
 use crate::time::Time;
-use crate::timing::{CALL_AGAIN_AFTER, CALL_LASTS, CALL_UNANSWERED, CONNECT_TIMEOUT};
+use crate::timing::{
+    CALL_AGAIN_AFTER, CALL_LASTS, CALL_UNANSWERED, CONNECT_TIMEOUT, REDIAL_UNANSWERED,
+};
 use crate::wire::{Envelope, Frame, Head, Malformed, Pieces};
 
 /// Whether a direct message could be sent to a server now.
@@ -39,6 +41,13 @@ pub struct Direct {
     pub envelope: Envelope,
     /// The application's bytes.
     pub payload: Bytes,
+}
+
+impl Peer {
+    pub(super) fn is_undeliverable(&self, now: Time) -> bool {
+        self.called_at.is_some_and(|at| now - at < CALL_UNANSWERED)
+            && self.silent_for(now) >= REDIAL_UNANSWERED
+    }
 }
 
 impl Links {

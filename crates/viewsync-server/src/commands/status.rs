@@ -171,6 +171,13 @@ fn say_summary(overview: &Overview) {
     say("");
     say_problems("no status from", &overview.unreachable);
     say_problems("warning at", &overview.warnings);
+    let paths = overview.failing_paths.iter();
+    say_problems(
+        "failing path at",
+        paths.map(|(server, peers)| {
+            (server, format!("its requests do not reach {}", few(peers, 6)))
+        }),
+    );
     say_disk_problems(overview);
     say_moves(overview);
     say_app_troubles(overview);

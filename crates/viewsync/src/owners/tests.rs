@@ -1,1 +1,279 @@
+//! One partition through one view, under every interleaving that the broadcast allows.
+//!
+//! The owner counts. Streams reach each member in order but at any pace, notes are lost and reordered,
+//! sends are refused, successors take over at random, and the view ends with any cut that a flush might choose.
 
+use std::collections::VecDeque;
+
+use viewsync_proto::Outcome;
+
+use super::assignment::Panel;
+use super::*;
+use crate::answer::Answer;
+
+type Message = (Header, Bytes, Receipt);
+
+#[derive(Default)]
+struct Network {
+    waiting: VecDeque<Message>,
+    sealed: Vec<Message>,
+    notes: Vec<(usize, Term, Note)>,
+}
+
+impl Outlet for Network {
+    fn broadcast(&mut self, header: Header, payload: &[u8]) -> Result<Receipt, SendError> {
+        assert!(encode(&header, &[]).len() <= HEADER_BYTES);
+        let receipt = Receipt(Answer::new());
+        self.waiting.push_back((header, Bytes::copy_from_slice(payload), receipt.clone()));
+        Ok(receipt)
+    }
+
+    fn tell(&mut self, rank: usize, term: Term, note: Note) {
+        // Takeovers come from the dice here, and not from the watch.
+        if let Note::Confirm(_) = note {
+            self.notes.push((rank, term, note));
+        }
+    }
+
+    fn distance(&self, _: usize) -> Duration {
+        Duration::ZERO
+    }
+}
+
+struct Member {
+    partition: Partition,
+    log: Log,
+    applied: Vec<Bytes>,
+    out: Network,
+    /// How much of each member's stream.
+    held: Vec<usize>,
+    delivered: Vec<usize>,
+}
+
+struct Request {
+    /// Empty for a read.
+    write: Bytes,
+    count: usize,
+    /// The highest count that had been answered when it was made.
+    at_least: usize,
+    verdict: Verdict,
+}
+
+struct World {
+    members: Vec<Member>,
+    requests: Vec<Request>,
+    dice: fastrand::Rng,
+    now: Instant,
+}
+
+impl World {
+    fn new(seed: u64, size: usize) -> World {
+        let (now, term) =
+            (Instant::now(), Term { view: ViewId::default(), partition: 0, number: 0 });
+        let member = |me| {
+            let (seat, log) =
+                (Seat { me, members: size, settle_at: Stage::Committed }, Log::default());
+            let (partition, applied, out) =
+                (Partition::new(seat, term, &log, now), vec![], Network::default());
+            Member { partition, log, applied, out, held: vec![0; size], delivered: vec![0; size] }
+        };
+        let members = (0..size).map(member).collect();
+        World { members, requests: Vec::new(), dice: fastrand::Rng::with_seed(seed), now }
+    }
+
+    fn answered(&self) -> impl Iterator<Item = &Request> {
+        self.requests.iter().filter(|it| it.verdict.latest() == Some(Ok(())))
+    }
+
+    fn request(&mut self, at: usize, is_write: bool) -> Option<Verdict> {
+        let at_least = self.answered().map(|it| it.count).max().unwrap_or(0);
+        let Member { partition, log, applied, out, .. } = &mut self.members[at];
+        let count = applied.len() + partition.unapplied(log).count() + usize::from(is_write);
+        let write = Bytes::from(if is_write {
+            format!("{count} {}", self.requests.len())
+        } else {
+            String::new()
+        });
+        let verdict = partition.decide(out, log, write.clone(), self.now)?.unwrap();
+        self.requests.push(Request { write, count, at_least, verdict: verdict.clone() });
+        Some(verdict)
+    }
+
+    fn seal(&mut self, at: usize) {
+        let Member { out, held, .. } = &mut self.members[at];
+        out.sealed.extend(out.waiting.pop_front());
+        held[at] = out.sealed.len();
+    }
+
+    fn hold(&mut self, at: usize, from: usize) {
+        let sealed = self.members[from].out.sealed.len();
+        self.members[at].held[from] = sealed.min(self.members[at].held[from] + 1);
+    }
+
+    fn commit(&mut self, from: usize) {
+        for (index, (.., receipt)) in self.members[from].out.sealed.iter().enumerate() {
+            if self.members.iter().filter(|it| it.held[from] > index).count()
+                > self.members.len() / 2
+            {
+                receipt.0.pass_milestone();
+            }
+        }
+    }
+
+    fn deliver(&mut self, at: usize, from: usize) {
+        let next = self.members[at].delivered[from];
+        if next < self.members[at].held[from] {
+            let (header, payload, _) = self.members[from].out.sealed[next].clone();
+            let Member { partition, log, delivered, .. } = &mut self.members[at];
+            delivered[from] += 1;
+            if let Header::Entry(term, place) = header {
+                log.insert(term.number, place, payload);
+            }
+            partition.handle_broadcast(log, from, header, self.now);
+        }
+    }
+
+    fn pass_note(&mut self, from: usize, is_lost: bool) {
+        let notes = &mut self.members[from].out.notes;
+        if !notes.is_empty() {
+            let (to, term, note) = notes.swap_remove(self.dice.usize(..notes.len()));
+            let Member { partition, out, .. } = &mut self.members[to];
+            (!is_lost).then(|| partition.handle_note(out, from, (term, note), self.now));
+        }
+    }
+
+    fn poll(&mut self, at: usize) {
+        let Member { partition, log, applied, out, .. } = &mut self.members[at];
+        partition.poll(&Context::from_waker(Waker::noop()), out, log, self.now);
+        while let Some(entry) = log.take_settled() {
+            partition.tenure().into_iter().for_each(|tenure| tenure.handle_applied(log.applied));
+            applied.extend(Some(entry).filter(|it| !it.is_empty()));
+        }
+    }
+
+    /// Some members and paths are much slower than others for a while.
+    fn run_wild(&mut self) {
+        let size = self.members.len();
+        let pace: Vec<u8> =
+            (0..size * size).map(|_| [0, 30, 255, 255][self.dice.usize(..4)]).collect();
+        for _ in 0..60 * size {
+            let (at, from) = (self.dice.usize(..size), self.dice.usize(..size));
+            let is_open = at == from || self.dice.u8(..) < pace[at * size + from];
+            match self.dice.u8(..64) {
+                0 => self.members[at].partition.take_over(),
+                1 => {
+                    let refused = Outcome::Refused(Refusal::Minority);
+                    self.members[at].out.waiting.drain(..).for_each(|it| it.2.0.settle(refused));
+                }
+                2 => self.pass_note(from, true),
+                3 => self.now += Duration::from_millis(60),
+                roll @ 4..12 => drop(self.request(at, roll > 6)),
+                12..20 => self.seal(at),
+                20..24 => self.commit(at),
+                24..32 => self.pass_note(from, false),
+                32..42 => self.poll(at),
+                42..46 if is_open => self.hold(at, from),
+                _ if is_open => {
+                    self.hold(at, from);
+                    self.deliver(at, from);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Whatever has gone before, some member comes to own the partition, and its next write is settled.
+    fn run_calm(&mut self) -> bool {
+        let (size, mut verdict) = (self.members.len(), None);
+        (0..500).any(|_| {
+            self.now += Duration::from_millis(20);
+            for at in 0..size {
+                self.poll(at);
+                self.seal(at);
+                self.commit(at);
+                for from in 0..size {
+                    self.hold(at, from);
+                    self.deliver(at, from);
+                    self.pass_note(from, false);
+                }
+                verdict.take_if(|it: &mut Verdict| matches!(it.latest(), Some(Err(_))));
+                verdict = verdict.take().or_else(|| self.request(at, true));
+            }
+            verdict.as_ref().is_some_and(|it| it.latest() == Some(Ok(())))
+        })
+    }
+
+    /// Returns what the survivors have applied, which is the same for all.
+    fn end_view(&mut self) -> Vec<Bytes> {
+        let size = self.members.len();
+        let mut survivors = Vec::from_iter(0..size);
+        self.dice.shuffle(&mut survivors);
+        survivors.truncate(size / 2 + 1);
+        let most = |from: usize| survivors.iter().map(|&it| self.members[it].held[from]).max();
+        let cut: Vec<_> = (0..size).filter_map(most).collect();
+        let states = survivors.iter().map(|&at| {
+            self.members[at].held = cut.clone();
+            while self.members[at].delivered != cut {
+                let from = self.dice.usize(..size);
+                self.deliver(at, from);
+            }
+            let rest = std::mem::take(&mut self.members[at].log).into_rest();
+            let all = self.members[at].applied.iter().cloned().chain(rest);
+            all.filter(|it| !it.is_empty()).collect()
+        });
+        let states: Vec<Vec<Bytes>> = states.collect();
+        assert!(states.iter().all(|it| *it == states[0]), "survivors differ: {states:?}");
+        states[0].clone()
+    }
+
+    fn judge(&self, state: &[Bytes]) {
+        for (count, write) in (1..).zip(state) {
+            assert!(write.starts_with(format!("{count} ").as_bytes()), "miscounted: {state:?}");
+        }
+        assert!(self.members.iter().all(|it| state.starts_with(&it.applied)), "a write was undone");
+        for Request { write, count, at_least, .. } in self.answered() {
+            assert!(*count >= at_least + usize::from(!write.is_empty()), "answered from the past");
+            assert!(*count <= state.len(), "an answer rests on a write that was lost");
+            assert!(write.is_empty() || state[count - 1] == write, "an answered write was lost");
+        }
+        for Request { write, verdict, .. } in &self.requests {
+            let is_refused = matches!(verdict.latest(), Some(Err(Uncommitted::Refused(_))));
+            assert!(!is_refused || !state.contains(write), "a refused write was applied");
+        }
+    }
+}
+
+#[test]
+fn no_interleaving_loses_an_answered_write_or_answers_from_the_past() {
+    let (mut terms, mut answers) = (0, 0);
+    for seed in 0..12_000 {
+        let mut world = World::new(seed, [3, 4, 5][seed as usize % 3]);
+        (0..1 + seed % 7).for_each(|_| world.run_wild());
+        assert!(seed % 5 > 0 || world.run_calm(), "seed {seed} is stuck");
+        terms += world.members.iter().map(|it| it.log.term).max().unwrap();
+        answers += world.answered().count();
+        let state = world.end_view();
+        world.judge(&state);
+    }
+    assert!(terms > 6000 && answers > 12_000, "only {terms} takeovers and {answers} answers");
+}
+
+#[test]
+fn a_partition_has_three_different_keepers_and_each_owner_is_the_last_ones_successor() {
+    for (members, partition) in (3..8).flat_map(|it| (0..10).map(move |partition| (it, partition)))
+    {
+        let panel = |number| {
+            Panel::of(
+                Term { view: ViewId::default(), partition, number },
+                members,
+                Stage::Committed,
+            )
+        };
+        for number in 0..4 {
+            let (owner, (successor, witness)) =
+                (panel(number).owner, panel(number).deputies.unwrap());
+            assert!(owner != successor && successor != witness && witness != owner);
+            assert_eq!(panel(number + 1).owner, successor);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! What clients see when a member stalls and is not evicted.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use crate::failures::StopOnDrop;
+use crate::fleet::{Fleet, eventually};
+
+/// No test waits for as long as this group does.
+const PATIENT: &str = "groups.g.roster = ['s0', 's1', 's2']\nsettings.evict_after_ms = 600000";
+
+#[test]
+fn a_stalled_owner_loses_its_keys_but_not_its_place_and_has_them_back_when_it_is_well() {
+    let fleet = Fleet::start(4, PATIENT);
+    fleet.until(0..3, "members=3");
+    let view = || {
+        fleet.client(0).say("INFO").split(',').find(|it| it.starts_with("view=")).map(String::from)
+    };
+    let first_view = view();
+    let (stop, rounds) = (&AtomicBool::new(false), &[0; 3].map(AtomicU64::new));
+    std::thread::scope(|scope| {
+        let _stop = StopOnDrop(stop);
+        // Through a member, through a server that is not in the group, and through one that stalls.
+        for (server, rounds) in [0, 3, 1].into_iter().zip(rounds) {
+            let mut client = fleet.client(server);
+            scope.spawn(move || {
+                while !stop.load(Relaxed) {
+                    let replies =
+                        client.pipeline((0..30).map(|key| format!("INCR {server}:{key}")));
+                    assert_eq!(replies, vec![format!(":{}", rounds.load(Relaxed) + 1); 30]);
+                    rounds.fetch_add(1, Relaxed);
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            });
+        }
+        for victim in [1, 2, 1, 2, 1, 2, 1] {
+            fleet.signal(victim, "STOP");
+            for rounds in &rounds[..2] {
+                let before = rounds.load(Relaxed);
+                eventually("writes to go on", || rounds.load(Relaxed) > before + 2);
+            }
+            fleet.signal(victim, "CONT");
+        }
+    });
+    fleet.until([1], "owns=0");
+    fleet.until(0..3, "owns=1");
+    assert_eq!(view(), first_view);
+}
+
+#[test]
+fn a_group_that_answers_at_stable_waits_for_every_member() {
+    let fleet = Fleet::start(3, &format!("{PATIENT}\ngroups.g.app.answer_at = 'stable'"));
+    fleet.until(0..3, "members=3");
+    assert_eq!(fleet.sell(0, "ann"), ["nil"]);
+    fleet.signal(1, "STOP");
+    std::thread::scope(|scope| {
+        let claims = Vec::from_iter((0..12).map(|seat| {
+            let mut client = fleet.client(0);
+            scope.spawn(move || client.say(&format!("SET other:{seat} ann NX")))
+        }));
+        std::thread::sleep(Duration::from_secs(1));
+        let is_any_answered = claims.iter().any(|claim| claim.is_finished());
+        fleet.signal(1, "CONT");
+        assert!(!is_any_answered);
+        claims.into_iter().for_each(|claim| assert_eq!(claim.join().unwrap(), "OK"));
+    });
+}
+
+/// Nobody can say what became of writes from two epochs ago, nor that nobody can.
+#[test]
+fn writes_in_doubt_hold_up_no_other_key() {
+    let mut fleet =
+        Fleet::start(4, "groups.g = { roster = ['s0', 's1', 's2'], app.on_loss = 'carry_on' }");
+    fleet.until(0..3, "members=3");
+    let mut outsider = fleet.client(3);
+    assert_eq!(fleet.sell(3, "ann"), ["nil"]);
+    (0..3).for_each(|server| fleet.signal(server, "STOP"));
+    let lost =
+        std::thread::spawn(move || outsider.pipeline((0..30).map(|key| format!("INCR {key}"))));
+    std::thread::sleep(Duration::from_millis(200));
+    fleet.signal(3, "STOP");
+    (0..3).for_each(|server| fleet.kill(server));
+    (0..3).for_each(|server| fleet.restart(server));
+    fleet.until(0..3, "members=3");
+    fleet.kill(2);
+    fleet.until([0], "members=2");
+    (1..3).for_each(|server| fleet.restart(server));
+    fleet.until(0..3, "members=3");
+
+    fleet.signal(3, "CONT");
+    let began = Instant::now();
+    assert_eq!(fleet.sell(3, "bob"), ["nil"]);
+    assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
+    assert!(lost.join().unwrap().iter().any(|reply| reply.starts_with("INDOUBT")));
+}

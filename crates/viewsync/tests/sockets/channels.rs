@@ -1,0 +1,104 @@
+//! Messages to one server.
+
+use viewsync::{AskError, Bytes, Inbox, MAX_MESSAGE_BYTES, Name, Server};
+
+use crate::harness::*;
+
+/// Servers that have joined no group, and so have no connection to begin with.
+async fn strangers(cluster: &mut Cluster) -> [Server; 2] {
+    let a = cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
+    [a, cluster.boot("b", cluster.fleet_of("b")).await.unwrap()]
+}
+
+fn name(server: &str) -> Name {
+    server.parse().unwrap()
+}
+
+/// Replies with who asked, and what.
+fn echo(mut inbox: Inbox) {
+    tokio::spawn(async move {
+        while let Some(request) = inbox.next().await {
+            let reply = [request.from.as_bytes(), &request.payload[..request.payload.len().min(9)]];
+            let reply = reply.concat();
+            request.reply(reply);
+        }
+    });
+}
+
+#[tokio::test]
+async fn a_request_reaches_the_channel_of_its_name_at_any_server_and_is_answered() {
+    let mut cluster = Cluster::of(&["a", "b"]).with_tls();
+    let [a, b] = strangers(&mut cluster).await;
+    let (channel, own) = a.channel("x");
+    echo(own);
+    echo(b.channel("x").1);
+    for to in ["b", "a"].map(name) {
+        assert_eq!(soon(channel.ask(&to, "?")).await, Ok(Bytes::from("a?")));
+        assert!(soon(channel.ask(&to, vec![0; MAX_MESSAGE_BYTES])).await.is_ok());
+        let too_large = channel.ask(&to, vec![0; MAX_MESSAGE_BYTES + 1]).await;
+        assert_eq!(too_large, Err(AskError::TooLarge));
+    }
+    let elsewhere = soon(a.channel("y").0.ask(&name("b"), "?")).await;
+    assert_eq!(elsewhere, Err(AskError::NotDelivered));
+}
+
+#[tokio::test]
+async fn only_a_request_that_cannot_have_been_seen_is_called_not_delivered() {
+    let mut cluster = Cluster::of(&["a", "b"]);
+    let [a, b] = strangers(&mut cluster).await;
+    let ((channel, _), (_, mut inbox), to) = (a.channel("x"), b.channel("x"), name("b"));
+    let dropped = async { drop(inbox.next().await) };
+    assert_eq!(
+        soon(async { tokio::join!(channel.ask(&to, ""), dropped).0 }).await,
+        Err(AskError::NoReply)
+    );
+
+    let crashed = async {
+        let request = inbox.next().await;
+        cluster.crash("b");
+        request
+    };
+    assert_eq!(
+        soon(async { tokio::join!(channel.ask(&to, ""), crashed).0 }).await,
+        Err(AskError::NoReply)
+    );
+    assert_eq!(soon(channel.ask(&to, "")).await, Err(AskError::NotDelivered));
+}
+
+#[tokio::test]
+async fn an_inbox_that_is_not_read_holds_only_so_much() {
+    let mut cluster = Cluster::of(&["a", "b"]);
+    let [_a, b] = strangers(&mut cluster).await;
+    let (channel, _unread) = b.channel("x");
+    (0..200).for_each(|_| channel.send(b.name(), vec![0; MAX_MESSAGE_BYTES]));
+    let declined = soon(channel.ask(b.name(), vec![0; MAX_MESSAGE_BYTES])).await;
+    assert_eq!(declined, Err(AskError::NotDelivered));
+}
+
+#[tokio::test]
+async fn a_dead_path_ends_a_request_shows_in_the_status_and_is_used_again_once_mended() {
+    let mut cluster = Cluster::of(&["a", "b"]).with_proxies();
+    let [a, b] = strangers(&mut cluster).await;
+    let ((channel, _), to) = (a.channel("x"), name("b"));
+    echo(b.channel("x").1);
+    soon(channel.ask(&to, "")).await.unwrap();
+    assert_eq!(a.status().peers, []);
+
+    cluster.cut_path("a", "b");
+    let pause = || tokio::time::sleep(std::time::Duration::from_millis(20));
+    soon(async {
+        while !a.status().peers.iter().any(|peer| peer.server == to && peer.undeliverable) {
+            assert!(channel.ask(&to, "").await.is_err());
+            pause().await;
+        }
+    })
+    .await;
+    cluster.heal();
+    soon(async {
+        while channel.ask(&to, "").await.is_err() {
+            pause().await;
+        }
+    })
+    .await;
+    assert_eq!(a.status().peers, []);
+}
