@@ -74,6 +74,7 @@ impl Reloader {
         port: Option<SocketAddr>,
         port_is_from_fleet: bool,
     ) -> Result<Reloader, Error> {
+        let http = server.fleet().server(server.name()).and_then(|spec| spec.http.clone());
         Ok(Reloader {
             token: operator_token(&server.fleet(), port)?,
             server: server.clone(),
@@ -81,7 +82,7 @@ impl Reloader {
             application,
             file,
             port,
-            port_is_from_fleet,
+            http_at_start: port_is_from_fleet.then_some(http),
             refused: false,
         })
     }
