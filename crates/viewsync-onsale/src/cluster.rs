@@ -49,11 +49,12 @@ impl Cluster {
     pub async fn start(
         system: System,
         cache_program: PathBuf,
+        answer_at: &str,
         dir: PathBuf,
     ) -> anyhow::Result<Cluster> {
         network::build().await?;
         match system {
-            System::Cache => fs::write(dir.join("fleet.toml"), fleet_file()?)?,
+            System::Cache => fs::write(dir.join("fleet.toml"), fleet_file(answer_at)?)?,
             System::Redis => fs::write(dir.join("redis.conf"), REDIS_CONF)?,
         }
         let probe = FrontEnd::new(Duration::from_secs(1));
@@ -163,7 +164,7 @@ impl Cluster {
     }
 }
 
-fn fleet_file() -> Result<String, std::fmt::Error> {
+fn fleet_file(answer_at: &str) -> Result<String, std::fmt::Error> {
     let mut text = String::from("cluster = 'onsale'\ninsecure = true\nauto_init = true\n");
     for host in 0..HOSTS {
         let at = address(host);
@@ -172,6 +173,7 @@ fn fleet_file() -> Result<String, std::fmt::Error> {
     for (group, roster) in ROSTERS.iter().enumerate() {
         let names: Vec<_> = roster.iter().map(|host| format!("s{host}")).collect();
         writeln!(text, "groups.g{group}.roster = {names:?}")?;
+        writeln!(text, "groups.g{group}.app.answer_at = '{answer_at}'")?;
     }
     Ok(text)
 }

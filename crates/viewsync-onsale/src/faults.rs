@@ -34,6 +34,14 @@ const ROUND: [Fault; 9] = {
 const HOLD_MS: std::ops::Range<u64> = 200..2500;
 const STRANDED_FOR: Duration = Duration::from_millis(300);
 
+/// These last long enough for an owner to lose its keys, and seldom long enough for it to be evicted.
+const BRIEF_ROUND: [Fault; 5] = {
+    use Fault::*;
+    [Pause, Strand, Pause, Deafen, Mute]
+};
+const BRIEF_HOLD_MS: std::ops::Range<u64> = 20..120;
+const BRIEFLY_STRANDED_FOR: Duration = Duration::from_millis(30);
+
 /// Which server is being harmed, or was last.
 #[derive(Clone, Default)]
 pub struct Victim(Arc<AtomicUsize>);
@@ -47,18 +55,23 @@ impl Victim {
 pub async fn inflict(
     cluster: &mut Cluster,
     faults: usize,
+    brief: bool,
     seed: u64,
     aim: &Victim,
 ) -> anyhow::Result<()> {
     let mut random = fastrand::Rng::with_seed(seed);
     let began = Instant::now();
-    for (number, fault) in (1..=faults).zip(ROUND.iter().cycle()) {
+    let (round, hold_ms, stranded_for) = match brief {
+        true => (&BRIEF_ROUND[..], BRIEF_HOLD_MS, BRIEFLY_STRANDED_FOR),
+        false => (&ROUND[..], HOLD_MS, STRANDED_FOR),
+    };
+    for (number, fault) in (1..=faults).zip(round.iter().cycle()) {
         sleep(Duration::from_millis(random.u64(100..500))).await;
         let owners = cluster.owners().await;
         let victim = owners.get(random.u32(..) as usize % owners.len().max(1));
         let victim = *victim.context("no server owns any keys")?;
         let others: Vec<usize> = (0..HOSTS).filter(|&host| host != victim).collect();
-        let hold = Duration::from_millis(random.u64(HOLD_MS));
+        let hold = Duration::from_millis(random.u64(hold_ms.clone()));
         aim.0.store(victim, Ordering::Relaxed);
 
         let at = began.elapsed().as_secs_f64();
@@ -80,7 +93,7 @@ pub async fn inflict(
             Fault::Cut | Fault::Deafen | Fault::Mute => network::heal().await?,
             Fault::Strand => {
                 cluster.signal(victim, "CONT").await?;
-                sleep(STRANDED_FOR).await;
+                sleep(stranded_for).await;
                 network::heal().await?;
             }
         }

@@ -40,6 +40,12 @@ struct Args {
     /// The cache to test [default: viewsync-cache beside this program]
     #[arg(long)]
     program: Option<PathBuf>,
+    /// When the cache's groups answer a write
+    #[arg(long, default_value = "committed", value_parser = ["committed", "stable"])]
+    answer_at: String,
+    /// Make every fault too brief for an eviction, so that keys change owner inside a view
+    #[arg(long)]
+    brief: bool,
     /// Go on until there have been this many faults...
     #[arg(long, default_value_t = 100)]
     faults: usize,
@@ -69,10 +75,11 @@ async fn run(args: Args, clients: &Handle) -> anyhow::Result<()> {
     let program = std::path::absolute(args.program.unwrap_or(beside))?;
     std::fs::create_dir(&args.dir)
         .with_context(|| format!("cannot make {}", args.dir.display()))?;
-    let mut cluster = Cluster::start(args.system, program, args.dir.clone()).await?;
+    let mut cluster =
+        Cluster::start(args.system, program, &args.answer_at, args.dir.clone()).await?;
 
     let victim = Victim::default();
-    let faults = faults::inflict(&mut cluster, args.faults, args.seed, &victim);
+    let faults = faults::inflict(&mut cluster, args.faults, args.brief, args.seed, &victim);
     let load = |front_ends, patience| Load {
         threads: clients.clone(),
         rate: args.flat_out.is_none().then_some(args.rate),
