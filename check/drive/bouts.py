@@ -207,7 +207,14 @@ class Bouts:
 
     def break_forwarding(self) -> None:
         """The owner lives and the view goes on, but requests to it, or their replies, are lost."""
-        self._alone(self.rng.choice(list(FORWARDING)), direction=self.rng.choice(("both", "in", "out")))
+        kind, direction = self.rng.choice(list(FORWARDING)), self.rng.choice(("both", "in", "out"))
+        near, roster = self.pick(kind=kind), self.group.roster
+        # Silence on every path would only be a cut. It spares just enough members for the view to go on.
+        spared = [server for server in roster if server not in near][(len(roster) - 1) // 2 :]
+        spared *= kind == "silence-forwarding"
+        far = [server for server in self.fleet.plan.servers if server not in near + spared]
+        self.inject(kind, near, far=far, direction=direction, alone=True)
+        self.hold()
 
     def isolate(self) -> None:
         self.inject("cut", self.pick(1), alone=True)

@@ -7,14 +7,12 @@ each other and never from their clients.
 import subprocess
 from pathlib import Path
 
-from ..clients.connection import PORT
 from .delay import DEVICE, DelayLine
 
-# Rules that spare the groups' own links, and hit only the requests that cache servers pass to each other.
-_FORWARDED = f"tcp sport . tcp dport {{ {PORT} . 32768-65535, 32768-65535 . {PORT} }}"
+# Cache servers pass requests to each other on the groups' own links, so these rules hit those too.
 FORWARDING = {
-    "silence-forwarding": f"{_FORWARDED} drop",
-    "reset-forwarding": f"{_FORWARDED} numgen random mod 20 == 0 reject with tcp reset",
+    "silence-forwarding": "drop",
+    "reset-forwarding": "meta l4proto tcp numgen random mod 20 == 0 reject with tcp reset",
 }
 # Makes round trips long enough for the traffic to count as heavy, however idle the machine is.
 NARROW = "tbf rate 250mbit burst 10k limit 8m"
