@@ -15,7 +15,8 @@ for patch in "$here"/sabotage/*.patch; do
   cp -r Cargo.toml Cargo.lock crates examples "$scratch"
   patch -s -d "$scratch" -p1 <"$patch"
   (cd "$scratch" && cargo build -q --release -p viewsync-cache --target-dir target)
-  target/release/viewsync-onsale history "$scratch/$name" --faults 18 --operations 0 \
+  read -ra faults < <(sed -n 's/^Faults: //p' "$patch")
+  target/release/viewsync-onsale history "$scratch/$name" "${faults[@]}" --operations 0 \
     --program "$scratch/target/release/viewsync-cache"
   status=0
   "$scratch/porcupine" "$scratch/$name/history.jsonl" || status=$?
