@@ -9,8 +9,13 @@ use crate::fleet::{Fleet, eventually};
 /// No test waits for as long as this group does.
 const PATIENT: &str = "groups.g.roster = ['s0', 's1', 's2']\nsettings.evict_after_ms = 600000";
 
+fn owned_by(fleet: &Fleet, server: usize) -> usize {
+    let info = fleet.client(server).say("INFO");
+    info.split_once("owns=").unwrap().1.trim().parse().unwrap()
+}
+
 #[test]
-fn a_stalled_owner_loses_its_keys_but_not_its_place_and_has_them_back_when_it_is_well() {
+fn a_stalled_owner_loses_its_keys_but_not_its_place() {
     let fleet = Fleet::start(4, PATIENT);
     fleet.until(0..3, "members=3");
     let view = || {
@@ -39,11 +44,11 @@ fn a_stalled_owner_loses_its_keys_but_not_its_place_and_has_them_back_when_it_is
                 let before = rounds.load(Relaxed);
                 eventually("writes to go on", || rounds.load(Relaxed) > before + 2);
             }
+            let owned = |server| owned_by(&fleet, server);
+            eventually("the others to own every key", || owned(0) + owned(3 - victim) == 3);
             fleet.signal(victim, "CONT");
         }
     });
-    fleet.until([1], "owns=0");
-    fleet.until(0..3, "owns=1");
     assert_eq!(view(), first_view);
 }
 

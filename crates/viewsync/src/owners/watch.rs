@@ -98,3 +98,76 @@ impl Watch {
         ping_at
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use viewsync_proto::{SendError, ViewId};
+
+    use super::super::wire::Header;
+    use super::*;
+    use crate::receipt::Receipt;
+
+    const OWNER: usize = 0;
+    const WITNESS: usize = 2;
+    const DISTANCE: Duration = Duration::from_millis(7);
+    const MOMENT: Duration = Duration::from_millis(1);
+
+    /// Whom it has pinged.
+    #[derive(Default)]
+    struct Pings(Vec<usize>);
+
+    impl Outlet for Pings {
+        fn broadcast(&mut self, _: Header, _: &[u8]) -> Result<Receipt, SendError> {
+            unreachable!("a watch only pings")
+        }
+
+        fn tell(&mut self, rank: usize, _: Term, _: Note) {
+            self.0.push(rank);
+        }
+
+        fn distance(&self, _: usize) -> Duration {
+            DISTANCE
+        }
+    }
+
+    fn watch(number: u32) -> (Watch, Pings, Instant) {
+        let (term, now) = (Term { view: ViewId::default(), partition: 0, number }, Instant::now());
+        (Watch::new(term, OWNER, WITNESS, now), Pings::default(), now)
+    }
+
+    #[test]
+    fn an_owner_is_replaced_only_if_it_is_late_and_the_witness_answers_first() {
+        for is_owner_first in [false, true] {
+            let (mut watch, mut pings, now) = watch(2);
+            assert_eq!(watch.poll(&mut pings, now), None);
+            watch.suspect(&mut pings, now);
+            let due = now + STALLED_AFTER + DISTANCE;
+            watch.suspect(&mut pings, now + MOMENT);
+            assert_eq!(watch.poll(&mut pings, due - MOMENT), Some(due));
+            assert!(!watch.handle_pong(WITNESS, due - MOMENT));
+
+            assert_eq!(watch.poll(&mut pings, due), None);
+            watch.suspect(&mut pings, due);
+            assert_eq!(pings.0, [OWNER, OWNER, WITNESS, OWNER, WITNESS]);
+            assert!(!(is_owner_first && watch.handle_pong(OWNER, due)));
+            assert_eq!(watch.handle_pong(WITNESS, due), !is_owner_first);
+        }
+    }
+
+    #[test]
+    fn a_member_takes_its_keys_back_after_a_probation_that_each_gap_begins_again() {
+        let (mut watch, mut pings, began) = watch(1);
+        let stalled_at = began + PROBATION / 2;
+        let mut now = began;
+        loop {
+            assert_eq!(watch.poll(&mut pings, now), Some(now + PING_EVERY));
+            watch.poll(&mut pings, now + PING_EVERY - MOMENT);
+            assert_eq!(std::mem::take(&mut pings.0), [OWNER]);
+            if watch.handle_pong(OWNER, now) || now > began + 2 * PROBATION {
+                break;
+            }
+            now += if now == stalled_at { LONGEST_GAP } else { PING_EVERY };
+        }
+        assert_eq!(now, stalled_at + LONGEST_GAP + PROBATION);
+    }
+}

@@ -1,0 +1,238 @@
+//! Ownership of keys. A member's application runs only while a test steps it, so any of them can be stalled.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use viewsync::owners::{Decision, MAX_DECISION_BYTES, Owners, Policy, Stage, Term, Update};
+use viewsync::{Bytes, Origin, Refusal, SendError, SnapshotWriter, Uncommitted, View};
+
+use crate::harness::*;
+
+/// No test lasts until an eviction.
+const PATIENT_MS: u64 = 600_000;
+
+/// Its state is every decision that it has applied. There is one partition, so their order is fixed.
+struct App {
+    name: &'static str,
+    owners: Owners,
+    applied: Vec<Bytes>,
+    is_in_minority: bool,
+    withholds_snapshots: bool,
+    snapshots: Vec<(SnapshotWriter, Vec<Bytes>)>,
+}
+
+fn committed(_: &View) -> Policy {
+    Policy { settle_at: Stage::Committed, partitions: Some(1) }
+}
+
+fn stable(_: &View) -> Policy {
+    Policy { settle_at: Stage::Stable, partitions: Some(1) }
+}
+
+impl App {
+    async fn start(cluster: &mut Cluster, name: &'static str, policy: fn(&View) -> Policy) -> App {
+        let server = cluster.boot(name, cluster.fleet_of(name)).await.unwrap();
+        let owners = Owners::join_with(&server, GROUP, policy).unwrap();
+        let (applied, is_in_minority, withholds_snapshots, snapshots) = Default::default();
+        App { name, owners, applied, is_in_minority, withholds_snapshots, snapshots }
+    }
+
+    /// Takes every update that there is.
+    async fn step(&mut self) {
+        while let Ok(update) = timeout(Duration::from_millis(1), self.owners.next()).await {
+            match update.unwrap() {
+                Update::Apply(it) | Update::SnapshotPart(it) => self.applied.push(it),
+                Update::Reset => self.applied.clear(),
+                Update::SnapshotWanted(it) => self.snapshots.push((it, self.applied.clone())),
+                Update::Minority => self.is_in_minority = true,
+                Update::View(_) | Update::Primary | Update::Excluded => self.is_in_minority = false,
+                Update::Moved(term) => assert_eq!(self.term(), Some(term)),
+            }
+        }
+        if !self.withholds_snapshots {
+            self.snapshots.drain(..).for_each(|(writer, state)| writer.send(state));
+        }
+    }
+
+    fn view(&self) -> Option<&View> {
+        self.owners.assignment().map(|it| &**it.view())
+    }
+
+    fn term(&self) -> Option<Term> {
+        self.owners.assignment().map(|it| it.term_of(b"seat"))
+    }
+
+    fn is_owner(&self) -> bool {
+        self.term().is_some_and(|term| self.owners.owns(term))
+    }
+
+    fn decide(&mut self, decision: &str) -> Decision {
+        self.owners.decide(self.term().unwrap(), decision.to_owned()).unwrap()
+    }
+}
+
+#[track_caller]
+fn run_until(
+    apps: &mut [App],
+    mut holds: impl FnMut(&mut [App]) -> bool,
+) -> impl Future<Output = ()> {
+    soon(async move {
+        while !holds(apps) {
+            for app in &mut *apps {
+                app.step().await;
+            }
+        }
+    })
+}
+
+fn share_a_view(apps: &[App]) -> bool {
+    apps[0].view().is_some_and(|view| view.members.len() == apps.len())
+        && apps.iter().all(|it| it.view() == apps[0].view())
+}
+
+/// In order of rank, so the owner is first, its successor second and the witness third.
+async fn form(
+    cluster: &mut Cluster,
+    names: &[&'static str],
+    policy: fn(&View) -> Policy,
+) -> Vec<App> {
+    let mut apps = Vec::new();
+    for name in names {
+        apps.push(App::start(cluster, name, policy).await);
+    }
+    run_until(&mut apps, |apps| share_a_view(apps)).await;
+    apps.sort_by_key(|app| {
+        app.view().unwrap().members.iter().position(|it| &*it.server == app.name)
+    });
+    apps
+}
+
+async fn outcome(apps: &mut [App], decision: Decision) -> Result<(), Uncommitted> {
+    run_until(apps, |_| decision.peek().is_some()).await;
+    decision.await
+}
+
+#[tokio::test]
+async fn a_stalled_owner_is_replaced_inside_the_view_and_settles_nothing_when_it_wakes() {
+    let names = ["a", "b", "c"];
+    let mut cluster = Cluster::of(&names).with_settings(PATIENT_MS, 64);
+    let mut apps = form(&mut cluster, &names, committed).await;
+    let old = apps[0].term().unwrap();
+    let refused = Err(Uncommitted::Refused(Refusal::ViewEnded));
+    assert_eq!(apps[1].decide("not the owner").await, refused);
+    let too_large = apps[0].owners.decide(old, vec![0; MAX_DECISION_BYTES + 1]);
+    assert!(matches!(too_large, Err(SendError::TooLarge { .. })));
+
+    // The successor has not run, so it has yet to hear of a decision that has been answered.
+    let first = apps[0].decide("1");
+    assert!(apps[0].owners.unapplied(old).eq(["1"]));
+    apps.swap(1, 2);
+    assert_eq!(outcome(&mut apps[..2], first).await, Ok(()));
+    assert_eq!(apps[0].applied, ["1"]);
+    apps.swap(1, 2);
+
+    run_until(&mut apps[1..], |awake| {
+        assert_eq!(awake[0].owners.has_outlived(old), awake[0].is_owner());
+        awake[0].owners.suspect(old);
+        awake[0].is_owner()
+    })
+    .await;
+    let new = apps[1].term().unwrap();
+    assert_eq!((new, &apps[1].applied[..]), (Term { number: 1, ..old }, &["1".into()][..]));
+    assert!(!apps[1].owners.has_outlived(new) && !apps[1].owners.owns(old));
+    let second = apps[1].decide("2");
+    assert_eq!(outcome(&mut apps[1..], second).await, Ok(()));
+
+    assert!(apps[0].is_owner(), "it cannot know yet");
+    for stale in [apps[0].decide(""), apps[0].decide("stale")] {
+        assert_eq!(outcome(&mut apps, stale).await, Err(Uncommitted::InDoubt));
+    }
+    run_until(&mut apps, |apps| apps.iter().all(|it| it.applied == ["1", "2"])).await;
+    assert!(apps.iter().all(|it| it.term().unwrap().view == old.view));
+}
+
+#[tokio::test]
+async fn at_stable_a_decision_waits_for_everyone_and_a_read_only_for_a_majority() {
+    let names = ["a", "b", "c"];
+    let mut cluster = Cluster::of(&names).with_settings(PATIENT_MS, 64);
+    let mut apps = form(&mut cluster, &names, stable).await;
+    let largest = apps[0].decide(&"x".repeat(MAX_DECISION_BYTES));
+    assert_eq!(outcome(&mut apps, largest).await, Ok(()));
+    let read = apps[0].decide("");
+    assert_eq!(outcome(&mut apps[..2], read).await, Ok(()));
+    let write = apps[0].decide("1");
+    assert!(still_pending(outcome(&mut apps[..2], write.clone())).await);
+    assert_eq!(outcome(&mut apps, write).await, Ok(()));
+}
+
+#[tokio::test]
+async fn an_owner_that_is_cut_off_leaves_its_decision_in_doubt_and_refuses_the_next() {
+    let names = ["a", "b", "c"];
+    let mut cluster = Cluster::of(&names).with_proxies();
+    let mut apps = form(&mut cluster, &names, committed).await;
+    cluster.cut_off(apps[0].name);
+    let decision = apps[0].decide("1");
+    run_until(&mut apps, |apps| apps[0].is_in_minority).await;
+    assert!(matches!(decision.peek(), Some(Err(_))));
+    assert_eq!(apps[0].decide("2").await, Err(Uncommitted::Refused(Refusal::Minority)));
+    assert!(apps[0].applied.is_empty());
+}
+
+/// The owner decides the next number at every step, so that each member always has some still to apply.
+fn count_on(apps: &mut [App]) {
+    for app in apps.iter_mut().filter(|it| it.is_owner()) {
+        let next = app.applied.len() + app.owners.unapplied(app.term().unwrap()).count();
+        drop(app.decide(&next.to_string()));
+    }
+}
+
+#[tokio::test]
+async fn a_joiner_misses_nothing_that_its_donor_had_yet_to_apply_nor_a_view_that_passed_meanwhile()
+{
+    let names = ["a", "b", "c", "d", "e"];
+    let mut cluster = Cluster::of(&names).with_settings(PATIENT_MS, 64);
+    let mut apps = form(&mut cluster, &names, committed).await;
+    let joiner = apps.pop().unwrap().name;
+    cluster.crash(joiner);
+    run_until(&mut apps, |apps| share_a_view(apps)).await;
+
+    apps.iter_mut().for_each(|it| it.withholds_snapshots = true);
+    apps.push(App::start(&mut cluster, joiner, committed).await);
+    run_until(&mut apps, |apps| {
+        count_on(apps);
+        apps.iter().any(|it| !it.snapshots.is_empty())
+    })
+    .await;
+    let victim = apps.remove((1..4).find(|&at| apps[at].snapshots.is_empty()).unwrap());
+    cluster.crash(victim.name);
+    let mut counted_to = None;
+    run_until(&mut apps, |apps| {
+        count_on(apps);
+        let now = apps[0].applied.len();
+        share_a_view(&apps[..3]) && now > *counted_to.get_or_insert(now) + 5
+    })
+    .await;
+
+    apps.iter_mut().for_each(|it| it.withholds_snapshots = false);
+    run_until(&mut apps, |apps| share_a_view(apps)).await;
+    let expected = Vec::from_iter((0..apps[0].applied.len()).map(|it| it.to_string()));
+    apps.iter().for_each(|it| assert_eq!(it.applied, expected, "at {}", it.name));
+}
+
+#[tokio::test]
+async fn an_epoch_that_has_lost_nothing_has_a_decision_that_only_its_dead_owner_had_applied() {
+    let names = ["a", "b"];
+    let mut cluster = Cluster::of(&names).with_settings(PATIENT_MS, 64);
+    let mut apps = form(&mut cluster, &names, committed).await;
+    let epoch = apps[0].view().unwrap().id.epoch;
+    let decision = apps[0].decide("1");
+    assert_eq!(outcome(&mut apps[..1], decision).await, Ok(()));
+
+    let owner = apps[0].name;
+    cluster.crash(owner);
+    apps[0] = App::start(&mut cluster, owner, committed).await;
+    run_until(&mut apps, |apps| share_a_view(apps) && apps[0].view().unwrap().id.epoch > epoch)
+        .await;
+    assert_eq!(apps[0].view().unwrap().origin, Origin::NothingLost);
+    apps.iter().for_each(|it| assert_eq!(it.applied, ["1"]));
+}
