@@ -23,7 +23,7 @@ use crate::ledger::BatchId;
 use crate::op::{Replies, Reply, error};
 use crate::shard::{Shard, longer};
 use crate::unread::Account;
-use crate::wire::{BATCH_BYTES, Batch, PATIENCE, ROUTE_WAIT, Request, Route};
+use crate::wire::{BATCH_BYTES, Batch, PATIENCE, Request, Route};
 
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);
 /// A request with less time left than this is refused. Sent, it might be under way at its deadline,
@@ -157,7 +157,7 @@ impl<'a> Queue<'a> {
             (self.view, self.lanes) = (view, Vec::new());
         }
         match route {
-            Route::Minority | Route::CutOff => self.fail_waiting(|_| true),
+            Route::Minority => self.fail_waiting(|_| true),
             Route::Primary(assignment) if self.view == view => {
                 self.lanes.resize_with(assignment.terms().len(), Lane::default);
                 for job in self.unsorted.drain(..) {
@@ -166,7 +166,7 @@ impl<'a> Queue<'a> {
                 }
                 assignment.terms().for_each(|term| self.send(assignment, term));
             }
-            Route::Primary(_) | Route::Loading => {}
+            Route::Primary(_) | Route::Loading | Route::CutOff => {}
         }
     }
 
@@ -263,8 +263,7 @@ impl<'a> Queue<'a> {
 
     fn expire(&mut self, route: &Route) {
         let now = Instant::now();
-        let cut_short =
-            if let Route::Loading = route { PATIENCE - ROUTE_WAIT } else { Duration::ZERO };
+        let cut_short = PATIENCE - route.holds_for();
         self.fail_waiting(|job| job.deadline <= now + cut_short);
         let in_doubt = self.set_aside.iter_mut().flat_map(|(_, jobs)| jobs);
         let sent = self.lanes.iter_mut().flat_map(|lane| &mut lane.sent).chain(in_doubt);

@@ -18,6 +18,10 @@ pub const PATIENCE: Duration = Duration::from_secs(10);
 /// How long it is held for a group that has no view, and may be about to start or to form anew.
 pub const ROUTE_WAIT: Duration = Duration::from_secs(3);
 
+/// How long it is held for a group whose servers are all out of reach. A dial is repeated only once a
+/// second, so until then the path may have been mended without this server knowing.
+const CUT_OFF_WAIT: Duration = Duration::from_millis(1500);
+
 /// The most that a batch's requests come to, and likewise its changes and replies together.
 pub const BATCH_BYTES: usize = MAX_MESSAGE_BYTES - 1024;
 /// Covers the encoding of a request, or of its change and its reply.
@@ -89,7 +93,7 @@ pub enum Route {
     Loading,
     /// Nowhere: they fail.
     Minority,
-    /// Likewise, since none of the group's servers can be reached at all.
+    /// None of the group's servers can be reached at all: they fail, unless that ends at once.
     CutOff,
     Primary(Arc<Assignment>),
 }
@@ -97,6 +101,15 @@ pub enum Route {
 impl Route {
     pub fn refuses(&self) -> bool {
         matches!(self, Route::Minority | Route::CutOff)
+    }
+
+    /// How long after its arrival a request is given up on.
+    pub fn holds_for(&self) -> Duration {
+        match self {
+            Route::Loading => ROUTE_WAIT,
+            Route::CutOff => CUT_OFF_WAIT,
+            Route::Minority | Route::Primary(_) => PATIENCE,
+        }
     }
 
     pub fn assignment(&self) -> Option<&Arc<Assignment>> {
