@@ -143,7 +143,6 @@ pub(crate) struct Admission {
     pub places: Arc<Semaphore>,
     /// A permit for each byte of [`Limits::shared_bytes`].
     pub client_memory: Arc<Semaphore>,
-    pub server_memory: Arc<Semaphore>,
     pub on_error: OnceLock<ErrorObserver>,
     /// By connection id, so oldest first. Dropping the sender closes the connection.
     strangers: Mutex<BTreeMap<u64, (Source, oneshot::Sender<()>)>>,
@@ -161,7 +160,6 @@ impl Admission {
         Admission {
             places: Arc::new(Semaphore::new(limits.clients)),
             client_memory: Arc::new(Semaphore::new(limits.shared_bytes)),
-            server_memory: Arc::new(Semaphore::new(limits.shared_bytes)),
             on_error: OnceLock::new(),
             strangers: Mutex::default(),
             limits,
@@ -174,7 +172,7 @@ impl Admission {
         let mut strangers = lock(&self.strangers);
         strangers.insert(id, (source, keep));
         if strangers.len() > self.limits.strangers {
-            // A storm of clients then displaces itself, and not a server that is proving who it is.
+            // A storm from one address then displaces itself, and not a caller from another.
             let mut counts = HashMap::<Source, usize>::new();
             strangers.values().for_each(|(source, _)| *counts.entry(*source).or_default() += 1);
             let most = counts.values().max();

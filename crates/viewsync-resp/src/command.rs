@@ -26,7 +26,6 @@ pub struct CommandSpec {
     flags: &'static [&'static str],
     keys: [i64; 3],
     refusable: bool,
-    before_admission: bool,
 }
 
 impl CommandSpec {
@@ -38,16 +37,7 @@ impl CommandSpec {
         syntax: &'static str,
         summary: &'static str,
     ) -> CommandSpec {
-        CommandSpec {
-            name,
-            arity,
-            syntax,
-            summary,
-            flags: &[],
-            keys: [0; 3],
-            refusable: false,
-            before_admission: false,
-        }
+        CommandSpec { name, arity, syntax, summary, flags: &[], keys: [0; 3], refusable: false }
     }
 
     /// Sets Redis's flags, such as `readonly` and `write`.
@@ -64,12 +54,6 @@ impl CommandSpec {
     /// waited a quarter of a second on a connection that the session has long been too slow for.
     pub const fn refusable(self) -> CommandSpec {
         CommandSpec { refusable: true, ..self }
-    }
-
-    /// Lets anybody send the command: before `AUTH`, and when there is no room for another client.
-    /// It is for servers to prove who they are: see [`Session::is_server`](crate::Session::is_server).
-    pub const fn before_admission(self) -> CommandSpec {
-        CommandSpec { before_admission: true, ..self }
     }
 
     pub(crate) fn is_refusable_as(&self, name: &[u8]) -> bool {
@@ -107,10 +91,6 @@ impl Table {
 
     fn find(self, name: &[u8]) -> Option<&'static CommandSpec> {
         self.all().find(|spec| name.eq_ignore_ascii_case(spec.name.as_bytes()))
-    }
-
-    pub fn is_allowed_before_admission(self, name: &[u8]) -> bool {
-        self.find(name).is_some_and(|spec| spec.before_admission)
     }
 
     /// Makes a command of one or more words, or gives the error to answer with.

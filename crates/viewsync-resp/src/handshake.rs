@@ -44,7 +44,7 @@ enum Standing {
     Client {
         _place: OwnedSemaphorePermit,
     },
-    /// A server, or an operator with the token. Neither takes a place among the clients.
+    /// An operator with the token, who takes no place among the clients.
     Trusted,
 }
 
@@ -92,7 +92,7 @@ impl Handshake {
     }
 
     /// Gives up any place among the clients.
-    pub fn admit_trusted(&mut self) {
+    fn admit_trusted(&mut self) {
         self.standing = Standing::Trusted;
         self.on_admitted.take().map(|admitted| admitted.send(()));
     }
@@ -118,9 +118,7 @@ impl Handshake {
         if [&b"post"[..], b"host:"].iter().any(|http| words[0].eq_ignore_ascii_case(http)) {
             return Step::AnswerAndClose(Value::error("ERR this port speaks RESP, not HTTP"));
         }
-        let needs_admission =
-            !self.is_admitted() && !self.table.is_allowed_before_admission(&words[0]);
-        if needs_admission && let Err(no_room) = self.admit_if_open() {
+        if let Err(no_room) = self.admit_if_open() {
             return Step::AnswerAndClose(no_room);
         }
         let command = match self.table.resolve(words) {
@@ -146,7 +144,7 @@ impl Handshake {
                     Err(step) => return step,
                 }
             }
-            _ if needs_admission && !self.is_admitted() => Value::error(NO_AUTH),
+            _ if !self.is_admitted() => Value::error(NO_AUTH),
             ("ping", []) => Value::simple("PONG"),
             ("ping" | "echo", [message]) => Value::Bulk(message.clone()),
             ("ping" | "auth", _) => wrong_arity(command.name),

@@ -14,8 +14,7 @@ pub(crate) const STRANGER_COMMAND_BYTES: usize = 4 << 10;
 
 /// Bounds on the memory, time and number of clients.
 ///
-/// Memory is at most `shared_bytes` for clients and the same again for
-/// [servers](crate::Session::is_server), plus about 100 KiB for each connection (and TLS's buffers).
+/// Memory is at most `shared_bytes`, plus about 100 KiB for each connection (and TLS's buffers).
 #[derive(Debug, Clone)]
 pub struct Limits {
     /// Authenticated clients. One more is told so at its first command, and closed.

@@ -23,15 +23,7 @@ pub trait Session: Send + 'static {
         std::future::pending()
     }
 
-    /// Whether the other end has proved to be one of the service's own servers. From then on it
-    /// needs no token, and shares none of the clients' [`Limits`](crate::Limits), so that they
-    /// cannot crowd it out.
-    fn is_server(&self) -> bool {
-        false
-    }
-
-    /// Starts a command of an authenticated client or server, or one that is allowed
-    /// [before admission](CommandSpec::before_admission).
+    /// Starts a command of an authenticated client.
     ///
     /// Commands start in order, and the next does not start until this returns (earlier replies
     /// still go out meanwhile). So wait here to push back on the client or to keep an order, and

@@ -24,7 +24,6 @@ struct Counts {
 
 struct Probe {
     counts: Arc<Counts>,
-    is_server: bool,
 }
 
 impl Session for Probe {
@@ -32,22 +31,13 @@ impl Session for Probe {
         CommandSpec::new("slow", 2, "key", "Answers later").keys(1, 1, 1),
         CommandSpec::new("never", -1, "", "Never answers"),
         CommandSpec::new("table", 1, "", "Answers at length"),
-        CommandSpec::new("server", 1, "", "Believes that this is a server").before_admission(),
     ];
-
-    fn is_server(&self) -> bool {
-        self.is_server
-    }
 
     async fn call(&mut self, mut command: Command) -> Reply {
         self.counts.started.fetch_add(1, Ordering::SeqCst);
         match command.name {
             "never" => return Reply::later(std::future::pending()),
             "table" => return Value::Array(vec![Value::Null; 10_000]).into(),
-            "server" => {
-                self.is_server = true;
-                return Value::OK.into();
-            }
             _ => {}
         }
         Reply::later(async move {
@@ -68,7 +58,7 @@ async fn serve(limits: Limits, token: Option<&str>) -> (SocketAddr, Arc<Counts>,
     let address = listener.bind_tcp("127.0.0.1:0").await.unwrap();
     let (counts, gate) = (Arc::<Counts>::default(), listener.gate());
     let shared = counts.clone();
-    tokio::spawn(listener.serve(move || Probe { counts: shared.clone(), is_server: false }));
+    tokio::spawn(listener.serve(move || Probe { counts: shared.clone() }));
     (address, counts, gate)
 }
 
@@ -263,29 +253,6 @@ async fn hogs_are_held_to_the_shared_budget_and_small_commands_go_on() {
         assert_eq!(modest.call("PING").await, Value::simple("PONG"));
     }
     assert!(counts.started.load(Ordering::SeqCst) <= 20);
-}
-
-#[tokio::test]
-async fn clients_that_hold_every_place_and_all_the_memory_do_not_hold_up_a_server() {
-    for token in [None, Some("secret")] {
-        let limits = Limits {
-            clients: 1,
-            shared_bytes: 700 << 10,
-            stall: 2 * PATIENCE,
-            ..Limits::default()
-        };
-        let (address, counts, _) = serve(limits, token).await;
-        let (hello, large) = ("HELLO 2 AUTH me secret", "x".repeat(300_000));
-        let mut hog = Client::connect(address).await;
-        assert!(matches!(hog.call(hello).await, Value::Array(_)));
-        hog.write(command(&["never", &large]).repeat(2)).await;
-        until(&counts.started, 2).await;
-        assert_error(Client::connect(address).await.call(hello).await, "ERR max number of clients");
-
-        let mut server = Client::connect(address).await;
-        assert_eq!(server.call("server").await, Value::OK);
-        assert!(server.call(&format!("ECHO {large}")).await == Value::bulk(large));
-    }
 }
 
 #[tokio::test]
