@@ -162,8 +162,7 @@ impl Collector for Scrape {
 
         let rows = self.status.peers.iter().map(|peer| ([("peer", &*peer.server)], peer.connected));
         family(out, "peer_connected", Gauge, "1 if there is a connection to this peer", rows)?;
-        let failing = self.status.peers.iter().filter(|peer| peer.undeliverable);
-        let rows = failing.map(|peer| ([("peer", &*peer.server)], true));
+        let rows = self.status.peers.iter().map(|it| ([("peer", &*it.server)], it.undeliverable));
         let help = "1 if the application's messages to this peer do not get through";
         family(out, "peer_undeliverable", Gauge, help, rows)?;
 

@@ -50,12 +50,15 @@ impl Overview {
 
     /// Whether every group serves, and every path that is needed works. If not, `viewsync status` fails.
     pub fn is_well(&self) -> bool {
+        self.is_well_but_for_paths() && self.failing_paths.is_empty()
+    }
+
+    /// The same, whatever [`Overview::failing_paths`] has.
+    pub fn is_well_but_for_paths(&self) -> bool {
         let serves = |group: &GroupOverview| {
             group.has_primary && group.health > Health::Failing && group.hung_founder.is_none()
         };
-        self.groups.iter().all(serves)
-            && self.duplicated.is_empty()
-            && self.failing_paths.is_empty()
+        self.groups.iter().all(serves) && self.duplicated.is_empty()
     }
 
     /// Of these groups alone.

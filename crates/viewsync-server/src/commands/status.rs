@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use viewsync::{AppState, Name, Origin, Phase};
 use viewsync_ops::{GroupOverview, Health, Move, Overview, Role, ServerInGroup, word};
@@ -12,6 +13,9 @@ use super::text::{Table, count, duration, few, say, say_problems, waits};
 /// With no more groups than this, there is room for every member.
 const FEW_GROUPS: usize = 3;
 const FEW_REMEDIES: usize = 5;
+
+/// A path that has just been mended goes on failing until it is next dialled, so it gets a second look.
+const REDIALLED_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -28,7 +32,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let overview = target::overview(&args.target.client()?, &args.groups).await?;
+    let client = args.target.client()?;
+    let mut overview = target::overview(&client, &args.groups).await?;
+    if !overview.failing_paths.is_empty() && overview.is_well_but_for_paths() {
+        tokio::time::sleep(REDIALLED_WITHIN).await;
+        overview = target::overview(&client, &args.groups).await?;
+    }
     if args.json {
         say(serde_json::to_string_pretty(&overview)?);
     } else {

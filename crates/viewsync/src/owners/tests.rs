@@ -203,6 +203,20 @@ impl World {
         })
     }
 
+    /// These members do all that they can, and the rest do nothing.
+    fn run_among(&mut self, awake: &[usize]) {
+        for &at in awake.iter().cycle().take(20 * awake.len()) {
+            self.poll(at);
+            self.seal(at);
+            self.commit(at);
+            for &from in awake {
+                self.hold(at, from);
+                self.deliver(at, from);
+                self.pass_note(from, false);
+            }
+        }
+    }
+
     /// Returns what the survivors have applied, which is the same for all.
     fn end_view(&mut self) -> Vec<Bytes> {
         let size = self.members.len();
@@ -275,5 +289,33 @@ fn a_partition_has_three_different_keepers_and_each_owner_is_the_last_ones_succe
             assert!(owner != successor && successor != witness && witness != owner);
             assert_eq!(panel(number + 1).owner, successor);
         }
+    }
+}
+
+#[test]
+fn a_successor_decides_once_a_majority_has_its_opening_and_no_sooner() {
+    let mut world = World::new(0, 5);
+    world.members[1].partition.take_over();
+    world.run_among(&[1, 2]);
+    assert_eq!(world.members[1].log.term, 1);
+    assert!(world.request(1, true).is_none());
+    world.run_among(&[1, 2, 4]);
+    let write = world.request(1, true).unwrap();
+    world.run_among(&[1, 2, 4]);
+    assert_eq!(write.latest(), Some(Ok(())));
+}
+
+/// A member owns every other term, and a note may be late by any amount.
+#[test]
+fn only_a_deputys_confirmation_of_this_very_term_settles_a_decision() {
+    let mut world = World::new(0, 5);
+    let write = world.request(0, true).unwrap();
+    world.run_among(&[0, 3, 4]);
+    for (from, number, expected) in [(3, 0, None), (1, 2, None), (1, 0, Some(Ok(())))] {
+        let Member { partition, out, .. } = &mut world.members[0];
+        let term = Term { number, ..partition.term() };
+        partition.handle_note(out, from, (term, Note::Confirm(1)), world.now);
+        world.poll(0);
+        assert_eq!(write.latest(), expected);
     }
 }

@@ -143,6 +143,12 @@ async fn a_stalled_owner_is_replaced_inside_the_view_and_settles_nothing_when_it
     let second = apps[1].decide("2");
     assert_eq!(outcome(&mut apps[1..], second).await, Ok(()));
 
+    let [before, after] = [0, 1].map(|at| apps[at].owners.assignment().unwrap().clone());
+    assert_eq!(before.successor(old), Some(after.owner(new)));
+    let mut heard = before.clone();
+    assert!(heard.merge(&after) && !heard.merge(&before) && !heard.merge(&after));
+    assert_eq!(heard.latest(old), Some(new));
+
     assert!(apps[0].is_owner(), "it cannot know yet");
     for stale in [apps[0].decide(""), apps[0].decide("stale")] {
         assert_eq!(outcome(&mut apps, stale).await, Err(Uncommitted::InDoubt));
@@ -192,9 +198,13 @@ async fn a_joiner_misses_nothing_that_its_donor_had_yet_to_apply_nor_a_view_that
     let names = ["a", "b", "c", "d", "e"];
     let mut cluster = Cluster::of(&names).with_settings(PATIENT_MS, 64);
     let mut apps = form(&mut cluster, &names, committed).await;
+    let (old, before) = (apps[0].term().unwrap(), apps[0].owners.assignment().unwrap().clone());
     let joiner = apps.pop().unwrap().name;
     cluster.crash(joiner);
     run_until(&mut apps, |apps| share_a_view(apps)).await;
+    let mut heard = before.clone();
+    assert!(heard.merge(apps[0].owners.assignment().unwrap()) && !heard.merge(&before));
+    assert_eq!((heard.latest(old), apps[0].owners.owns(old)), (None, false));
 
     apps.iter_mut().for_each(|it| it.withholds_snapshots = true);
     apps.push(App::start(&mut cluster, joiner, committed).await);
