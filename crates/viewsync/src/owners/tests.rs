@@ -64,6 +64,7 @@ struct World {
     requests: Vec<Request>,
     dice: fastrand::Rng,
     now: Instant,
+    loses_notes: bool,
 }
 
 impl World {
@@ -78,7 +79,13 @@ impl World {
             Member { partition, log, applied, out, held: vec![0; size], delivered: vec![0; size] }
         };
         let members = (0..size).map(member).collect();
-        World { members, requests: Vec::new(), dice: fastrand::Rng::with_seed(seed), now }
+        World {
+            members,
+            requests: Vec::new(),
+            dice: fastrand::Rng::with_seed(seed),
+            now,
+            loses_notes: false,
+        }
     }
 
     fn answered(&self) -> impl Iterator<Item = &Request> {
@@ -212,7 +219,7 @@ impl World {
             for &from in awake {
                 self.hold(at, from);
                 self.deliver(at, from);
-                self.pass_note(from, false);
+                self.pass_note(from, self.loses_notes);
             }
         }
     }
@@ -318,4 +325,27 @@ fn only_a_deputys_confirmation_of_this_very_term_settles_a_decision() {
         world.poll(0);
         assert_eq!(write.latest(), expected);
     }
+}
+
+#[test]
+fn an_idle_owner_makes_up_for_lost_notes_has_everyone_apply_and_then_falls_silent() {
+    let mut world = World::new(0, 3);
+    let run = |world: &mut World, loses_notes| {
+        (world.now, world.loses_notes) = (world.now + Duration::from_secs(1), loses_notes);
+        world.run_among(&[0, 1, 2]);
+        world.members.iter().map(|it| it.out.sealed.len()).sum::<usize>()
+    };
+    world.members[1].partition.take_over();
+    run(&mut world, true);
+    assert!(world.request(1, true).is_none());
+    (0..2).for_each(|_| _ = run(&mut world, false));
+
+    let write = world.request(1, true).unwrap();
+    run(&mut world, true);
+    assert_eq!(write.latest(), None);
+    run(&mut world, false);
+    assert_eq!(write.latest(), Some(Ok(())));
+    let broadcasts = run(&mut world, false);
+    assert!(world.members.iter().all(|it| it.applied.len() == 1));
+    assert_eq!(run(&mut world, false), broadcasts);
 }
