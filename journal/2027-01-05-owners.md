@@ -20,37 +20,54 @@ Its keys have to move, while it says nothing, and with no help from a clock.
 
 ## The design
 
-In each view the keys are divided by hash into **partitions**. Three members look after each: its *home*, the next in rank, and a *witness*, the one after that. The home owns the
-partition in even **terms** and the next member in odd ones, so each term has one possible **successor**, and there are no elections. A view begins in term 0.
+[The protocol](../docs/protocol.md#owning-keys) has the steps and the argument. Two choices in it are not obvious.
 
-1. The owner broadcasts each **decision**, tied to the view, with its term and its index in the partition's log. A read is an empty decision.
-2. Members append it to their logs, and do not apply it yet. The successor and the witness **confirm** it, in a direct message.
-3. It is **settled** when it is committed and *one* of those two has confirmed it. Then the owner applies it and answers. Its next decision tells the others to apply it.
-4. To take over, the successor stops confirming and broadcasts a **fence**. The witness stops confirming too, and says how long its log is. The owner, if it is awake, stops deciding and says so.
-5. With either reply, and a log as long as the witness's, the successor appends the **opening** of the next term. A member that has the log up to there drops whatever else the old owner sent.
-6. The opening is settled when a *majority of the view* has confirmed it. The successor applies its whole log, and only then decides anything.
-7. When the view ends, every log is applied to its end.
-
-## Why a seat is not sold twice
-
-There is no total order of broadcasts. The argument uses only that each sender's messages arrive in order, that survivors deliver the same ones, and that a committed one is among them.
-
-- **Everyone builds the same log.** A term has one sender, and one opening follows it, which names the index where it ends. A member keeps a later term's messages aside until its log reaches that index.
-  So the log is a function of the *set* of messages delivered, and not of their interleaving. The set is the same at all survivors, and so is the state when the view ends.
-- **A settled decision is in every later term.** Its confirmer had it, and had not yet been fenced. If that was the successor, the decision is in the successor's log. If it was the witness, then the successor either waited for the witness's length,
-  or had the owner's own reply, which follows all the owner's decisions.
-- **A settled decision outlives the view.** It is committed, so it is in the cut, and so is everything before it in its term. What it inherited from earlier terms was delivered by a majority before the opening was settled, and a cut is the most that any of a majority holds.
-  This is why step 6 asks a majority and not just the witness. The old owner's last decisions may be held by two members of five. If both died, the cut could have the new owner's `INCR` without the one that it built on.
-- **Only settled decisions are applied before the view ends**, so nothing is ever undone.
-- **A read is current.** Its empty decision was sent after it read. That was committed, so no later view had been decided when it read. It was confirmed, so no later term had been opened. Everything that it read is earlier in the log, and so is settled too.
-- **A refusal leaves no hole.** A minority can refuse a decision while the view goes on. Members ignore any decision whose index is not the next, and the owner reuses the index.
-- **A write happens once.** A forwarded batch is tied to a term as well as a view. Once a later term's opening has been applied, or a later view has begun, the ledger says for certain whether the batch happened.
-
-Timeouts only choose *when* to take over. Taking over from a healthy owner is safe, and is how a member gets its keys back.
-
-Three members are enough for the fence because durability comes from the commit. So a decision costs two direct messages in a view of any size. The price is that if two of the three stall together, the partition waits for an eviction.
+- **A term's opening waits for a majority of the view, and not just for the witness.** The old owner's last decisions may be held by two members of five. If both died, the cut could have the new owner's `INCR` without the one that it built on.
+- **Only three members take part in a fence,** because durability comes from the commit. So a decision costs two direct messages in a view of any size. The price is that if two of the three stall together, the partition waits for an eviction.
 
 ## Several keys at once
 
 A decision is opaque, and is applied whole or not at all, so it is atomic for any keys of one partition. The application chooses the number of partitions. With one, any keys of the group can be decided together.
 With more, keys that must go together have to hash together.
+
+## What it gained
+
+One run of the comparison's limits at e8b35fc, on a quiet 32-core machine. Times are in ms, for the clients of the unharmed servers.
+
+| three servers unless said | before | now | limit |
+| --- | --- | --- | --- |
+| a member pauses for 120 ms each second: p99 | 118 | 1.3 | 20 |
+| a member freezes for 3 s: p99, longest | 356 | 1.4, 30 | 20, 400 |
+| a member is killed: p99 | | 1.5 | 10 |
+| 200,000 claims a second: p99 | failed at 120,000 | 2.9 | 20 |
+| 350,000 mixed requests a second: p99 | failed above 240,000 | 7.9 | 20 |
+| five servers, one restarts with a million keys: p99.9 | | 5.6 | 30 |
+
+Five servers gave the same within 0.2 ms for the first three rows. Claims alone had been slow because a connection could have only 128 keys in flight, and a claim takes longer than a read.
+
+Forwarding moved onto the library's connections (4da82ce) because that removes a second network, with its own addresses, proof of identity and failures. It was not timed against separate connections with everything else equal.
+
+## What the outside check found
+
+- **An outsider refused requests for 0.4 s after its cut had healed** (fixed in e8b35fc). It had learned to refuse at once when it reached none of a group, but its evidence was a dial from before the request came, and TCP repeats a dial only once a second.
+  It now holds such a request for 1.5 s. For the same reason `status` looks a second time before it fails for a path alone.
+- **With 1,024 keys in flight the check could no longer overload a server,** so `busy-had-no-effect` had no case. That was a fault of the cache and not of the check: what has been let in can no longer be refused when it goes stale.
+  A connection now goes back to 128 while its answers take more than 50 ms, and the same bout gives 61,478 cases.
+
+## Tests that were replaced
+
+| test | why, and what stands in its place |
+| --- | --- |
+| The check's `break_forwarding` (f962264) | It dropped or reset packets between servers at the client port, where there now are none, so it did nothing. It now resets one packet in twenty on every link of its victims, or silences their links to every server outside the group and to as many members as leaves a majority. It makes the same random draws, and the judges are the same |
+| The check's full group | It left `tiny` full and later expected `status` to succeed, which a full group now forbids. It demands that `status` fails, deletes one value of the ten, and demands that it succeeds |
+| The planted mistakes `no-barrier` and `no-view-tie` | The code that they patched is gone. `unconfirmed-reads` is the first again. An untied decision now does no harm, since members ignore one from another view, so three others attack the change of owner |
+| `a_client_cannot_speak_as_a_server`, and the client port's test that clients do not hold up a server | `PEER` and its dial-back are gone, so the first shows that it is an unknown command, and the second went with the code that it tested. The cache's own test that clients cannot crowd servers out is unchanged |
+| The cache's tests of broken links and idle connections | They break and count connections at the port for peers, which is where requests now travel. The idle test counts only those to other groups' servers, since a group's own are always open |
+| `a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_it` | That is now promised only at stable, so it sets `answer_at = "stable"` |
+
+| planted mistake | faults | keys that are not linearizable |
+| --- | --- | --- |
+| a new owner serves before it has applied what was committed | 100 brief | 8 of 3,962 |
+| a view begins before the last one's logs are applied | 18 | 80 of 3,108 |
+| an owner answers with no deputy's confirmation | 100 brief | 42 of 3,956 |
+| reads are not confirmed | 18 | 223 of 3,083 |
