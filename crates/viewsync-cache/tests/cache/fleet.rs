@@ -72,7 +72,9 @@ impl Fleet {
                 .unwrap();
         }
         let path = self.dir.path().join("fleet.toml");
-        std::fs::write(&path, text).unwrap();
+        // A server that is starting must not read half a file.
+        std::fs::write(path.with_extension("new"), text).unwrap();
+        std::fs::rename(path.with_extension("new"), &path).unwrap();
         let fleet = viewsync::Fleet::load(&path).unwrap();
         if let Some(dir) = fleet.tls_dir() {
             viewsync::tls::issue_missing(&fleet, dir, 100 * GENEROUS).unwrap();
