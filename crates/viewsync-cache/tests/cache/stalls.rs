@@ -82,6 +82,8 @@ fn writes_in_doubt_hold_up_no_other_key() {
     (0..3).for_each(|server| fleet.signal(server, "STOP"));
     let lost =
         std::thread::spawn(move || outsider.pipeline((0..30).map(|key| format!("INCR {key}"))));
+    let started = r#"commands_total{command="incr"} 30"#;
+    eventually("the writes to start", || fleet.get(3, "/metrics").contains(started));
     std::thread::sleep(Duration::from_millis(200));
     fleet.signal(3, "STOP");
     (0..3).for_each(|server| fleet.kill(server));
