@@ -45,6 +45,8 @@ One run of the comparison's limits at e8b35fc, on a quiet 32-core machine. Times
 
 Five servers gave the same within 0.2 ms for the first three rows. Claims alone had been slow because a connection could have only 128 keys in flight, and a claim takes longer than a read.
 
+A second run, at f0f4a11, gave the same but for the two rows of throughput: 5.9 ms for claims, and **40 ms at 350,000 mixed, which misses the limit**. That commit has the rule below that lets fewer keys in.
+
 Forwarding moved onto the library's connections (4da82ce) because that removes a second network, with its own addresses, proof of identity and failures. It was not timed against separate connections with everything else equal.
 
 ## What the outside check found
@@ -71,3 +73,6 @@ Forwarding moved onto the library's connections (4da82ce) because that removes a
 | a view begins before the last one's logs are applied | 18 | 80 of 3,108 |
 | an owner answers with no deputy's confirmation | 100 brief | 42 of 3,956 |
 | reads are not confirmed | 18 | 223 of 3,083 |
+
+Mechanical mutants of `log.rs`, `partition.rs`, `tenure.rs` and `watch.rs`, against the unit tests alone: 137 were caught and 37 were not. One survivor was unsafe, since it let a confirmation from another term count, and four touch the wait for stable, which only tests over sockets reach.
+The rest change when a takeover, a confirmation or a reminder is sent. Tests were then added for the first, for the majority of an opening and for reminders. The mutants have not been run again, nor on the module's other files.
