@@ -46,6 +46,7 @@ One run of the comparison's limits at e8b35fc, on a quiet 32-core machine. Times
 Five servers gave the same within 0.2 ms for the first three rows. Claims alone had been slow because a connection could have only 128 keys in flight, and a claim takes longer than a read.
 
 A second run, at f0f4a11, gave the same but for the two rows of throughput: 5.9 ms for claims, and **40 ms at 350,000 mixed, which misses the limit**. That commit has the rule below that lets fewer keys in.
+Four more runs of that row gave 10 to 57 ms (median 38) without the rule, and 38 to 88 ms (median 64) with it. So the first run was a lucky one, the limit is not held, and the rule may cost something there.
 
 Forwarding moved onto the library's connections (4da82ce) because that removes a second network, with its own addresses, proof of identity and failures. It was not timed against separate connections with everything else equal.
 
@@ -55,6 +56,8 @@ Forwarding moved onto the library's connections (4da82ce) because that removes a
   It now holds such a request for 1.5 s. For the same reason `status` looks a second time before it fails for a path alone.
 - **With 1,024 keys in flight the check could no longer overload a server,** so `busy-had-no-effect` had no case. That was a fault of the cache and not of the check: what has been let in can no longer be refused when it goes stale.
   A connection now goes back to 128 while its answers take more than 50 ms, and the same bout gives 61,478 cases.
+
+The cache's own tests, on two busy cores, found one more. **A `SET` got `OOM` just after a `DEL` had made room,** because the `DEL` was committed and had yet to reach the other key's owner. A group that is nearly full now waits for every member before it answers such a write.
 
 ## Tests that were replaced
 
