@@ -96,6 +96,8 @@ fn writes_in_doubt_hold_up_no_other_key() {
 
     fleet.signal(3, "CONT");
     let began = Instant::now();
+    // A read first, since a write might go out on a dead connection and be in doubt itself.
+    fleet.client(3).transcript("GET seat:0 => nil");
     assert_eq!(fleet.sell(3, "bob"), ["nil"]);
     assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
     assert!(lost.join().unwrap().iter().any(|reply| reply.starts_with("INDOUBT")));
