@@ -1,25 +1,30 @@
-//! This server's part in a group, for as long as a roster lists it: feeds the replica its events, and
+//! This server's part in a group, for as long as a roster lists it: feeds the replica its updates, and
 //! tells operators how it is doing.
 
+use std::future::poll_fn;
+use std::sync::Mutex;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::time::{MissedTickBehavior, interval};
-use viewsync::{AppState, Event, Events, Group};
+use viewsync::AppState;
+use viewsync::owners::Update;
 
+use crate::finding;
+use crate::health;
 use crate::metrics::Metrics;
 use crate::replica::Replica;
 use crate::shard::Shard;
 use crate::wire::Route;
 
-const WHY_HALTED: &str = "data may have been lost, so its keys are refused until RESUME";
-const WHY_DEGRADED: &str = "its settings give it other keys than those that it holds and serves";
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 /// While keys are expiring. An idle server is not woken so often.
 const SWEEP_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 struct Stay<'a> {
     shard: &'a Shard,
-    group: Group,
+    /// What operators were last told.
+    reported: Mutex<AppState>,
 }
 
 /// Joins the group whenever the agreed roster or the wanted one lists this server.
@@ -32,14 +37,13 @@ pub async fn run(shard: &Shard, metrics: &Metrics) -> anyhow::Result<()> {
             fleets.changed().await?;
             continue;
         }
-        let (group, events) = match server.join(&shard.name) {
+        *shard.replica() = match Replica::join(server, &shard.name) {
             Err(viewsync::Error::Stopped) => return Ok(()),
-            joined => joined?,
+            joined => Some(joined?),
         };
-        *shard.replica() = Some(Replica::new(group.clone()));
         tokio::select! {
-            ended = Stay { shard, group }.follow(events, metrics) => ended?,
-            never = shard.learn_what_the_file_lacks() => match never {},
+            ended = Stay { shard, reported: Mutex::default() }.follow(metrics) => ended?,
+            never = finding::learn_what_the_file_lacks(shard) => match never {},
         }
         shard.replica().take().into_iter().for_each(|mut replica| replica.state.reset());
     }
@@ -47,31 +51,40 @@ pub async fn run(shard: &Shard, metrics: &Metrics) -> anyhow::Result<()> {
 
 impl Stay<'_> {
     /// Returns when the server has left the group.
-    async fn follow(self, mut events: Events, metrics: &Metrics) -> anyhow::Result<()> {
+    async fn follow(self, metrics: &Metrics) -> anyhow::Result<()> {
         let gauges = metrics.group(&self.shard.name);
         let mut sweeps = interval(SWEEP_EVERY);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                event = events.next() => match event {
-                    Some(event) => self.with_replica(|replica| self.handle(replica, event))?,
-                    None => return Ok(()),
-                },
+                ended = poll_fn(|cx| self.with_replica(|replica| self.poll(cx, replica))) => return ended,
                 _ = sweeps.tick() => self.with_replica(|replica| {
                     if replica.sweep() {
                         sweeps.reset_after(SWEEP_AGAIN_AFTER);
                     }
                     gauges.measure(&replica.state.store, replica.settings.max_memory_mib);
+                    self.report(replica);
                 }),
             }
         }
     }
 
-    fn handle(&self, replica: &mut Replica, event: Event<'_>) -> anyhow::Result<()> {
+    fn poll(&self, cx: &mut Context<'_>, replica: &mut Replica) -> Poll<anyhow::Result<()>> {
+        while let Some(update) = ready!(replica.poll_next(cx)) {
+            self.handle(replica, update)?;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn handle(&self, replica: &mut Replica, update: Update) -> anyhow::Result<()> {
         let was_halted = replica.state.halted;
-        let is_view = matches!(event, Event::View { .. });
-        let moves = is_view || matches!(event, Event::Minority | Event::Primary | Event::Excluded);
-        replica.handle(event)?;
+        let is_view = matches!(update, Update::View(_));
+        let moves = is_view
+            || matches!(
+                update,
+                Update::Moved(_) | Update::Minority | Update::Primary | Update::Excluded
+            );
+        replica.handle(update)?;
         if moves {
             self.shard.set_route(match replica.route() {
                 Route::Minority if self.is_shrinking_to_one(replica) => Route::Loading,
@@ -79,18 +92,23 @@ impl Stay<'_> {
             });
         }
         if replica.state.halted && !was_halted {
-            tracing::error!(group = %self.shard.name, "data may have been lost: halted until RESUME");
+            tracing::error!(group = %self.shard.name, "data may have been lost: halted until refilled and resumed");
         }
         if is_view || replica.state.halted != was_halted {
-            self.group.report(match &replica.state.share {
-                _ if replica.state.halted => AppState::Halted(WHY_HALTED.into()),
-                Some(held) if *held != replica.settings.share => {
-                    AppState::Degraded(WHY_DEGRADED.into())
-                }
-                _ => AppState::Serving,
-            });
+            self.report(replica);
         }
         Ok(())
+    }
+
+    /// Reporting wakes the protocol's driver, so an idle server must not do it at every sweep.
+    fn report(&self, replica: &Replica) {
+        let Some(view) = replica.view() else { return };
+        let now = health::of(&self.shard.name, view.id.epoch, &replica.state, &replica.settings);
+        let mut reported = self.reported.lock().expect("nothing panics while holding this lock");
+        if *reported != now {
+            replica.group().report(now.clone());
+            *reported = now;
+        }
     }
 
     /// A group of two shrinks to one by forming anew. The minority on the way is expected, and over

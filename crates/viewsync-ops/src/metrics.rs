@@ -141,6 +141,8 @@ impl Collector for Scrape {
         };
         let rows = apps().map(|(labels, app)| (labels, matches!(app, Some(AppState::Halted(_)))));
         family(out, "group_halted", Gauge, "1 if the application refuses to serve", rows)?;
+        let rows = apps().map(|(labels, app)| (labels, matches!(app, Some(AppState::Failing(_)))));
+        family(out, "group_app_failing", Gauge, "1 if the application fails some requests", rows)?;
         let rows = apps().map(|(labels, app)| (labels, matches!(app, Some(AppState::Degraded(_)))));
         family(
             out,
@@ -160,6 +162,9 @@ impl Collector for Scrape {
 
         let rows = self.status.peers.iter().map(|peer| ([("peer", &*peer.server)], peer.connected));
         family(out, "peer_connected", Gauge, "1 if there is a connection to this peer", rows)?;
+        let rows = self.status.peers.iter().map(|it| ([("peer", &*it.server)], it.undeliverable));
+        let help = "1 if the application's messages to this peer do not get through";
+        family(out, "peer_undeliverable", Gauge, help, rows)?;
 
         let (cluster, server) = (&*self.status.cluster, &*self.status.server);
         let labels =

@@ -59,7 +59,8 @@ pub(crate) struct Reloader {
     application: Arc<dyn Application>,
     file: Option<PathBuf>,
     port: Option<SocketAddr>,
-    port_is_from_fleet: bool,
+    /// Its `http` in the first fleet, if the port came from there. A later fleet may lack this server.
+    http_at_start: Option<Option<String>>,
     token: Option<Token>,
     refused: bool,
 }
@@ -73,6 +74,7 @@ impl Reloader {
         port: Option<SocketAddr>,
         port_is_from_fleet: bool,
     ) -> Result<Reloader, Error> {
+        let http = server.fleet().server(server.name()).and_then(|spec| spec.http.clone());
         Ok(Reloader {
             token: operator_token(&server.fleet(), port)?,
             server: server.clone(),
@@ -80,7 +82,7 @@ impl Reloader {
             application,
             file,
             port,
-            port_is_from_fleet,
+            http_at_start: port_is_from_fleet.then_some(http),
             refused: false,
         })
     }
@@ -164,9 +166,8 @@ impl Reloader {
     }
 
     fn check(&self, wanted: &Fleet) -> Result<(), Error> {
-        let http = |fleet: &Fleet| fleet.server(self.server.name()).map(|spec| spec.http.clone());
-        let moved = http(wanted).is_some_and(|new| Some(new) != http(&self.server.fleet()));
-        if moved && self.port_is_from_fleet {
+        let http = wanted.server(self.server.name()).map(|spec| &spec.http);
+        if http.zip(self.http_at_start.as_ref()).is_some_and(|(new, bound)| new != bound) {
             return Err(Error::PortMoved);
         }
         self.server.check_reload(wanted)?;

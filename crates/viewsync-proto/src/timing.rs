@@ -49,6 +49,14 @@ pub(crate) const REDIAL_UNANSWERED: Duration = Duration::from_secs(1);
 pub(crate) const UNHEARD_IN_USE: Duration = Duration::from_millis(500);
 /// Peers that no group watches are pinged this often, so that a flush finds the path to them warm.
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(8);
+
+/// A connection that was made for direct messages is closed this long after the last.
+pub(crate) const CALL_LASTS: Duration = Duration::from_secs(5);
+/// The least time between two dials for them.
+pub(crate) const CALL_AGAIN_AFTER: Duration = Duration::from_millis(25);
+/// They are not sent to a server that has been silent for this long, or for `evict_after_ms` if that is more.
+pub(crate) const CALL_UNANSWERED: Duration = Duration::from_millis(500);
+
 /// How long a relay honours a pass: longer than a seeker takes to settle on an offer and connect.
 pub(crate) const PASS_LASTS: Duration = Duration::from_secs(5);
 /// How long two processes with one name are reported after they last met. They take each other's

@@ -11,6 +11,8 @@ pub struct Command {
     pub name: &'static str,
     /// What followed the name.
     pub args: Vec<Bytes>,
+    /// Whether the connection has authenticated as the [operator](crate::Operator).
+    pub by_operator: bool,
 }
 
 /// One entry of a table of commands. Clients read it with `COMMAND`: cluster clients to find the
@@ -24,7 +26,6 @@ pub struct CommandSpec {
     flags: &'static [&'static str],
     keys: [i64; 3],
     refusable: bool,
-    before_admission: bool,
 }
 
 impl CommandSpec {
@@ -36,16 +37,7 @@ impl CommandSpec {
         syntax: &'static str,
         summary: &'static str,
     ) -> CommandSpec {
-        CommandSpec {
-            name,
-            arity,
-            syntax,
-            summary,
-            flags: &[],
-            keys: [0; 3],
-            refusable: false,
-            before_admission: false,
-        }
+        CommandSpec { name, arity, syntax, summary, flags: &[], keys: [0; 3], refusable: false }
     }
 
     /// Sets Redis's flags, such as `readonly` and `write`.
@@ -62,12 +54,6 @@ impl CommandSpec {
     /// waited a quarter of a second on a connection that the session has long been too slow for.
     pub const fn refusable(self) -> CommandSpec {
         CommandSpec { refusable: true, ..self }
-    }
-
-    /// Lets anybody send the command: before `AUTH`, and when there is no room for another client.
-    /// It is for servers to prove who they are: see [`Session::is_server`](crate::Session::is_server).
-    pub const fn before_admission(self) -> CommandSpec {
-        CommandSpec { before_admission: true, ..self }
     }
 
     pub(crate) fn is_refusable_as(&self, name: &[u8]) -> bool {
@@ -107,17 +93,13 @@ impl Table {
         self.all().find(|spec| name.eq_ignore_ascii_case(spec.name.as_bytes()))
     }
 
-    pub fn is_allowed_before_admission(self, name: &[u8]) -> bool {
-        self.find(name).is_some_and(|spec| spec.before_admission)
-    }
-
     /// Makes a command of one or more words, or gives the error to answer with.
     pub fn resolve(self, mut words: Vec<Bytes>) -> Result<Command, Value> {
         let count = words.len() as i64;
         let name = words.remove(0);
         let spec = self.find(&name).ok_or_else(|| unknown("command", &name))?;
         if count == spec.arity || (spec.arity < 0 && count >= -spec.arity) {
-            Ok(Command { name: spec.name, args: words })
+            Ok(Command { name: spec.name, args: words, by_operator: false })
         } else {
             Err(wrong_arity(spec.name))
         }

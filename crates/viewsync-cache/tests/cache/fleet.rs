@@ -36,7 +36,7 @@ impl Fleet {
         Fleet::stopped(servers, 0, toml).start_all()
     }
 
-    /// Servers forward to each other through [`Fleet::relays`]. Clients do not.
+    /// Servers call each other through [`Fleet::relays`]. Clients do not.
     pub fn start_relayed(servers: u16, toml: &str) -> Fleet {
         Fleet::stopped(servers, servers, toml).start_all()
     }
@@ -49,7 +49,7 @@ impl Fleet {
     pub fn stopped(servers: u16, relays: u16, toml: &str) -> Fleet {
         let first_port = viewsync_ops::free_ports(4 * servers).unwrap();
         let ports = (0..relays).map(|server| first_port + 4 * server);
-        let relays = ports.map(|port| Relay::start(port + 2, port)).collect();
+        let relays = ports.map(|port| Relay::start(port + 2, port + 1)).collect();
         let processes = (0..servers).map(|_| None).collect();
         let (dir, listed) = (TempDir::new().unwrap(), servers.into());
         let fleet = Fleet { dir, relays, ulimit: None, listed, first_port, processes };
@@ -63,15 +63,18 @@ impl Fleet {
         let mut text =
             format!("cluster = 'test'\nauth.client_token_file = 'client.token'\n{toml}\n");
         for server in 0..self.listed {
-            let peer_port = self.port(server) + 1;
-            let port = self.port(server) + if self.relays.is_empty() { 0 } else { 2 };
+            let (port, peer_port) = (self.port(server), self.port(server) + 1);
+            let called_at = peer_port + u16::from(!self.relays.is_empty());
             writeln!(text, "servers.s{server}.client = '127.0.0.1:{port}'").unwrap();
-            writeln!(text, "servers.s{server}.address = '127.0.0.1:{peer_port}'").unwrap();
+            writeln!(text, "servers.s{server}.address = '127.0.0.1:{called_at}'").unwrap();
+            writeln!(text, "servers.s{server}.listen = '127.0.0.1:{peer_port}'").unwrap();
             writeln!(text, "servers.s{server}.http = '127.0.0.1:{}'", self.port(server) + 3)
                 .unwrap();
         }
         let path = self.dir.path().join("fleet.toml");
-        std::fs::write(&path, text).unwrap();
+        // A server that is starting must not read half a file.
+        std::fs::write(path.with_extension("new"), text).unwrap();
+        std::fs::rename(path.with_extension("new"), &path).unwrap();
         let fleet = viewsync::Fleet::load(&path).unwrap();
         if let Some(dir) = fleet.tls_dir() {
             viewsync::tls::issue_missing(&fleet, dir, 100 * GENEROUS).unwrap();
@@ -89,9 +92,6 @@ impl Fleet {
         command.args(["-c", &format!("{limit} exec \"$@\""), "sh"]);
         command.arg(env!("CARGO_BIN_EXE_viewsync-cache"));
         command.args(["serve", "--name", &format!("s{server}")]).current_dir(&self.dir);
-        if !self.relays.is_empty() {
-            command.args(["--client-listen", &format!("127.0.0.1:{}", self.port(server))]);
-        }
         let log = self.dir.path().join(format!("s{server}.log"));
         let log = std::fs::File::options().create(true).append(true).open(log).unwrap();
         command.stderr(log);
@@ -130,18 +130,18 @@ impl Fleet {
         kib.unwrap().parse::<u64>().unwrap() >> 10
     }
 
-    /// The connections that this server has made or accepted at any server's client port.
-    pub fn client_port_connections(&self, server: usize) -> usize {
+    /// The connections that this server has made to those others, at the port for peers or for clients.
+    pub fn connections(&self, server: usize, to: impl Iterator<Item = usize>) -> usize {
         let id = self.processes[server].as_ref().unwrap().id();
         let files = std::fs::read_dir(format!("/proc/{id}/fd")).unwrap().flatten();
         let own: Vec<_> = files.filter_map(|file| std::fs::read_link(file.path()).ok()).collect();
-        let ports: Vec<_> =
-            (0..self.processes.len()).map(|it| format!(":{:04X}", self.port(it))).collect();
+        let ports = to.flat_map(|it| [self.port(it), self.port(it) + 1]);
+        let ports: Vec<_> = ports.map(|port| format!(":{port:04X}")).collect();
         let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
         let counts = |row: &Vec<&str>| {
-            let (ends, is_established, inode) = (&row[1..3], row[3] == "01", row[9]);
+            let (far_end, is_established, inode) = (row[2], row[3] == "01", row[9]);
             is_established
-                && ends.iter().any(|end| ports.iter().any(|port| end.ends_with(port)))
+                && ports.iter().any(|port| far_end.ends_with(port))
                 && own.contains(&format!("socket:[{inode}]").into())
         };
         table.lines().skip(1).map(|row| row.split_whitespace().collect()).filter(counts).count()
@@ -192,6 +192,14 @@ impl Fleet {
     pub fn post(&self, server: usize, path: &str, json: &str) -> String {
         let headers = format!("Content-Type: application/json\r\nContent-Length: {}", json.len());
         self.request(server, &format!("POST {path} HTTP/1.1\r\n{headers}\r\n\r\n{json}"))
+    }
+
+    /// What `viewsync status` would show, given the current file.
+    pub fn status(&self) -> viewsync_ops::Overview {
+        let fleet = viewsync::Fleet::load(self.dir.path().join("fleet.toml")).unwrap();
+        let client = viewsync_ops::Client::new(fleet, Duration::from_secs(3)).unwrap();
+        let survey = tokio::runtime::Runtime::new().unwrap().block_on(client.survey());
+        viewsync_ops::Overview::of(client.fleet(), &survey)
     }
 
     /// Does what `viewsync force` would.

@@ -1,8 +1,8 @@
-//! What clients see when a forwarding connection fails, and the view goes on.
+//! What clients see when a connection between servers fails, and the view goes on.
 
 use std::time::{Duration, Instant};
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, eventually};
 use crate::relay::State;
 
 /// s3 is in no group. A busy test machine must not end the view, which would settle everything.
@@ -84,11 +84,11 @@ fn a_silent_link_is_replaced_and_what_was_stuck_in_it_never_happens() {
 #[test]
 fn a_dead_path_to_an_owner_is_gone_around() {
     let mut fleet = three_of_four();
-    // For a member and for an outsider, nothing listens at the client address of s1.
+    // For a member and for an outsider, nothing listens at the address of s1.
     let file = fleet.dir.path().join("fleet.toml");
     let text = std::fs::read_to_string(&file).unwrap();
-    let line = text.lines().find(|line| line.starts_with("servers.s1.client")).unwrap();
-    std::fs::write(file, text.replace(line, "servers.s1.client = '127.0.0.1:1'")).unwrap();
+    let line = text.lines().find(|line| line.starts_with("servers.s1.address")).unwrap();
+    std::fs::write(file, text.replace(line, "servers.s1.address = '127.0.0.1:1'")).unwrap();
     for (count, server) in [(1, 0), (2, 3)] {
         fleet.restart(server);
         fleet.until(0..3, "members=3");
@@ -96,4 +96,10 @@ fn a_dead_path_to_an_owner_is_gone_around() {
         assert_eq!(client.pipeline(each_key("INCR KEY")), vec![format!(":{count}"); 30]);
         assert_eq!(client.pipeline(each_key("GET KEY")), vec![count.to_string(); 30]);
     }
+    // The members' connection works, since s1 has dialled it. The outsider's failing path is reported.
+    let mut outsider = fleet.client(3);
+    eventually("the path to be named", || {
+        assert_eq!(outsider.pipeline(each_key("GET KEY")), ["2"; 30]);
+        fleet.get(3, "/metrics").contains(r#"viewsync_peer_undeliverable{peer="s1"} 1"#)
+    });
 }

@@ -12,5 +12,7 @@ mod moving;
 mod operator_port;
 mod overload;
 mod ports;
+mod refill;
 mod relay;
+mod stalls;
 mod turning_tls_on;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use viewsync::{AppState, Name, Origin, Phase};
 use viewsync_ops::{GroupOverview, Health, Move, Overview, Role, ServerInGroup, word};
@@ -12,6 +13,9 @@ use super::text::{Table, count, duration, few, say, say_problems, waits};
 /// With no more groups than this, there is room for every member.
 const FEW_GROUPS: usize = 3;
 const FEW_REMEDIES: usize = 5;
+
+/// A path that has just been mended goes on failing until it is next dialled, so it gets a second look.
+const REDIALLED_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -28,7 +32,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let overview = target::overview(&args.target.client()?, &args.groups).await?;
+    let client = args.target.client()?;
+    let mut overview = target::overview(&client, &args.groups).await?;
+    if !overview.failing_paths.is_empty() && overview.is_well_but_for_paths() {
+        tokio::time::sleep(REDIALLED_WITHIN).await;
+        overview = target::overview(&client, &args.groups).await?;
+    }
     if args.json {
         say(serde_json::to_string_pretty(&overview)?);
     } else {
@@ -40,11 +49,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         say_remedies(&overview, &args.target.file);
         say_summary(&overview);
     }
-    let serves = |group: &GroupOverview| {
-        group.has_primary && group.health > Health::Halted && group.hung_founder.is_none()
-    };
-    let is_well = overview.groups.iter().all(serves) && overview.duplicated.is_empty();
-    Ok(if is_well { ExitCode::SUCCESS } else { TROUBLE.into() })
+    Ok(if overview.is_well() { ExitCode::SUCCESS } else { TROUBLE.into() })
 }
 
 fn groups_table(overview: &Overview) -> Table<6> {
@@ -94,6 +99,7 @@ fn notes(overview: &Overview, group: &GroupOverview, server: &ServerInGroup) -> 
     match &server.app {
         AppState::Serving => {}
         AppState::Degraded(reason) => notes.push(format!("degraded: {reason}")),
+        AppState::Failing(reason) => notes.push(format!("failing: {reason}")),
         AppState::Halted(reason) => notes.push(format!("halted: {reason}")),
     }
     if !server.waiting_for.is_empty() {
@@ -163,24 +169,27 @@ fn say_disk_problems(overview: &Overview) {
     say_problems("disk problem at", problems.collect::<BTreeMap<_, _>>());
 }
 
-fn say_halts(overview: &Overview) {
-    let halted = overview.groups.iter().filter(|group| group.health == Health::Halted);
-    let reasons = halted.filter_map(|group| {
-        group.servers.iter().find_map(|server| match &server.app {
-            AppState::Halted(reason) if server.in_view => Some((&group.group, reason)),
-            _ => None,
-        })
-    });
-    say_problems("halted", reasons);
+fn say_app_troubles(overview: &Overview) {
+    for health in [Health::Halted, Health::Failing] {
+        let groups = overview.groups.iter().filter(|group| group.health == health);
+        say_problems(&word(health), groups.filter_map(|it| Some((&it.group, it.app_trouble()?))));
+    }
 }
 
 fn say_summary(overview: &Overview) {
     say("");
     say_problems("no status from", &overview.unreachable);
     say_problems("warning at", &overview.warnings);
+    let paths = overview.failing_paths.iter();
+    say_problems(
+        "failing path at",
+        paths.map(|(server, peers)| {
+            (server, format!("its requests do not reach {}", few(peers, 6)))
+        }),
+    );
     say_disk_problems(overview);
     say_moves(overview);
-    say_halts(overview);
+    say_app_troubles(overview);
     let split = overview.groups.iter().filter(|group| group.health == Health::TwoPrimaries);
     say_problems(
         "TWO PRIMARIES in",

@@ -1,0 +1,173 @@
+//! When a successor should take a partition over: because its owner has stalled, or to have it back.
+//!
+//! This is the only part that reads a clock. A wrong choice here moves some keys, and does no harm.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::assignment::Term;
+use super::wire::{Note, Outlet};
+
+/// How long a suspected owner has to answer, beyond what the path to it needs.
+const STALLED_AFTER: Duration = Duration::from_millis(15);
+/// A member that has lost its keys pings their owner this often, to find out whether it is well itself.
+const PING_EVERY: Duration = Duration::from_millis(25);
+/// It takes them back when it has gone so long without a gap in the pongs that is as long as this.
+const PROBATION: Duration = Duration::from_secs(5);
+const LONGEST_GAP: Duration = Duration::from_millis(60);
+
+pub(super) struct Watch {
+    term: Term,
+    owner: usize,
+    witness: usize,
+    suspicion: Suspicion,
+    probation: Option<Probation>,
+}
+
+#[derive(PartialEq)]
+enum Suspicion {
+    None,
+    AskedOwner {
+        until: Instant,
+    },
+    /// If the witness answers first, then it is the owner that has stalled, and not this member.
+    AskedWitness,
+}
+
+struct Probation {
+    well_since: Instant,
+    heard_at: Instant,
+    ping_at: Instant,
+}
+
+impl Watch {
+    pub fn new(term: Term, owner: usize, witness: usize, now: Instant) -> Watch {
+        let is_home = term.number % 2 == 1;
+        let probation =
+            is_home.then_some(Probation { well_since: now, heard_at: now, ping_at: now });
+        Watch { term, owner, witness, suspicion: Suspicion::None, probation }
+    }
+
+    pub fn suspect(&mut self, out: &mut impl Outlet, now: Instant) {
+        out.tell(self.owner, self.term, Note::Ping);
+        match self.suspicion {
+            Suspicion::None => {
+                let until = now + STALLED_AFTER + out.distance(self.owner);
+                self.suspicion = Suspicion::AskedOwner { until };
+            }
+            Suspicion::AskedOwner { .. } => {}
+            Suspicion::AskedWitness => out.tell(self.witness, self.term, Note::Ping),
+        }
+    }
+
+    pub fn hear_from_owner(&mut self) {
+        self.suspicion = Suspicion::None;
+    }
+
+    /// Returns whether to take over.
+    pub fn handle_pong(&mut self, from: usize, now: Instant) -> bool {
+        if from != self.owner {
+            return self.suspicion == Suspicion::AskedWitness;
+        }
+        self.hear_from_owner();
+        let Some(probation) = &mut self.probation else { return false };
+        if now - std::mem::replace(&mut probation.heard_at, now) >= LONGEST_GAP {
+            probation.well_since = now;
+        }
+        now - probation.well_since >= PROBATION
+    }
+
+    /// Returns when to call it again.
+    pub fn poll(&mut self, out: &mut impl Outlet, now: Instant) -> Option<Instant> {
+        if let Some(probation) = self.probation.as_mut().filter(|it| now >= it.ping_at) {
+            probation.ping_at = now + PING_EVERY;
+            out.tell(self.owner, self.term, Note::Ping);
+        }
+        let ping_at = self.probation.as_ref().map(|it| it.ping_at);
+        match self.suspicion {
+            Suspicion::AskedOwner { until } if now < until => {
+                return Some(ping_at.map_or(until, |at| at.min(until)));
+            }
+            Suspicion::AskedOwner { .. } => {
+                self.suspicion = Suspicion::AskedWitness;
+                out.tell(self.witness, self.term, Note::Ping);
+            }
+            Suspicion::None | Suspicion::AskedWitness => {}
+        }
+        ping_at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use viewsync_proto::{SendError, ViewId};
+
+    use super::super::wire::Header;
+    use super::*;
+    use crate::receipt::Receipt;
+
+    const OWNER: usize = 0;
+    const WITNESS: usize = 2;
+    const DISTANCE: Duration = Duration::from_millis(7);
+    const MOMENT: Duration = Duration::from_millis(1);
+
+    /// Whom it has pinged.
+    #[derive(Default)]
+    struct Pings(Vec<usize>);
+
+    impl Outlet for Pings {
+        fn broadcast(&mut self, _: Header, _: &[u8]) -> Result<Receipt, SendError> {
+            unreachable!("a watch only pings")
+        }
+
+        fn tell(&mut self, rank: usize, _: Term, _: Note) {
+            self.0.push(rank);
+        }
+
+        fn distance(&self, _: usize) -> Duration {
+            DISTANCE
+        }
+    }
+
+    fn watch(number: u32) -> (Watch, Pings, Instant) {
+        let (term, now) = (Term { view: ViewId::default(), partition: 0, number }, Instant::now());
+        (Watch::new(term, OWNER, WITNESS, now), Pings::default(), now)
+    }
+
+    #[test]
+    fn an_owner_is_replaced_only_if_it_is_late_and_the_witness_answers_first() {
+        for is_owner_first in [false, true] {
+            let (mut watch, mut pings, now) = watch(2);
+            assert_eq!(watch.poll(&mut pings, now), None);
+            watch.suspect(&mut pings, now);
+            let due = now + STALLED_AFTER + DISTANCE;
+            watch.suspect(&mut pings, now + MOMENT);
+            assert_eq!(watch.poll(&mut pings, due - MOMENT), Some(due));
+            assert!(!watch.handle_pong(WITNESS, due - MOMENT));
+
+            assert_eq!(watch.poll(&mut pings, due), None);
+            watch.suspect(&mut pings, due);
+            assert_eq!(pings.0, [OWNER, OWNER, WITNESS, OWNER, WITNESS]);
+            assert!(!(is_owner_first && watch.handle_pong(OWNER, due)));
+            assert_eq!(watch.handle_pong(WITNESS, due), !is_owner_first);
+        }
+    }
+
+    #[test]
+    fn a_member_takes_its_keys_back_after_a_probation_that_each_gap_begins_again() {
+        let (mut watch, mut pings, began) = watch(1);
+        let stalled_at = began + PROBATION / 2;
+        let mut now = began;
+        loop {
+            assert_eq!(watch.poll(&mut pings, now), Some(now + PING_EVERY));
+            watch.poll(&mut pings, now + PING_EVERY - MOMENT);
+            assert_eq!(std::mem::take(&mut pings.0), [OWNER]);
+            if watch.handle_pong(OWNER, now) || now > began + 2 * PROBATION {
+                break;
+            }
+            now += if now == stalled_at { LONGEST_GAP } else { PING_EVERY };
+        }
+        assert_eq!(now, stalled_at + LONGEST_GAP + PROBATION);
+    }
+}
