@@ -5,6 +5,7 @@
 
 mod cluster;
 mod faults;
+mod fleet;
 mod front_end;
 mod history;
 mod load;
@@ -14,25 +15,27 @@ mod sale;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use clap::{Parser, ValueEnum};
+use clap::Parser;
 use tokio::runtime::{Builder, Handle};
 
 use crate::cluster::{Cluster, System};
 use crate::faults::Victim;
 use crate::load::Load;
 
-#[derive(Clone, Copy, ValueEnum)]
-enum Test {
-    /// Race buyers for seats, and check that none is sold twice or lost
-    Sale,
-    /// Record mixed reads and writes in DIR/history.jsonl, for Porcupine
-    History,
-}
-
 /// Test viewsync-cache or Redis Cluster under kills, pauses and cuts, in a private network
 #[derive(Parser)]
+enum Test {
+    /// Race buyers for seats, and check that none is sold twice or lost
+    Sale(Args),
+    /// Record mixed reads and writes in DIR/history.jsonl, for Porcupine
+    History(Args),
+    /// The on-sale on hundreds of cache servers, on one machine or many
+    #[command(subcommand)]
+    Fleet(fleet::Command),
+}
+
+#[derive(clap::Args)]
 struct Args {
-    test: Test,
     /// A new directory for the servers' logs and data
     dir: PathBuf,
     #[arg(long, value_enum, default_value_t = System::Cache)]
@@ -58,13 +61,21 @@ struct Args {
 }
 
 fn main() -> anyhow::Result<()> {
-    let args = Args::parse();
+    let (args, is_sale) = match Test::parse() {
+        Test::Sale(args) => (args, true),
+        Test::History(args) => (args, false),
+        Test::Fleet(command) => return command.run(),
+    };
     network::enter_namespaces()?;
     let clients = Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-    Builder::new_current_thread().enable_all().build()?.block_on(run(args, clients.handle()))
+    Builder::new_current_thread().enable_all().build()?.block_on(run(
+        args,
+        is_sale,
+        clients.handle(),
+    ))
 }
 
-async fn run(args: Args, clients: &Handle) -> anyhow::Result<()> {
+async fn run(args: Args, is_sale: bool, clients: &Handle) -> anyhow::Result<()> {
     let beside = std::env::current_exe()?.with_file_name("viewsync-cache");
     let program = std::path::absolute(args.program.unwrap_or(beside))?;
     std::fs::create_dir(&args.dir)
@@ -82,15 +93,12 @@ async fn run(args: Args, clients: &Handle) -> anyhow::Result<()> {
         patience,
     };
     println!("{:?}, {} faults, seed {}", args.system, args.faults, args.seed);
-    match args.test {
-        Test::Sale => {
-            sale::run(&load(sale::FRONT_ENDS, sale::PATIENCE), args.seed, &victim, faults).await?
-        }
-        Test::History => {
-            let path = args.dir.join("history.jsonl");
-            history::run(&load(history::FRONT_ENDS, history::PATIENCE), args.seed, &path, faults)
-                .await?;
-        }
+    if is_sale {
+        sale::run(&load(sale::FRONT_ENDS, sale::PATIENCE), args.seed, &victim, faults).await?;
+    } else {
+        let path = args.dir.join("history.jsonl");
+        history::run(&load(history::FRONT_ENDS, history::PATIENCE), args.seed, &path, faults)
+            .await?;
     }
     cluster.until_whole().await
 }

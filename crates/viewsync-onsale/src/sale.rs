@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::faults::Victim;
@@ -16,11 +17,11 @@ use crate::load::Load;
 pub const FRONT_ENDS: usize = 8;
 /// How long a buyer waits before trying another server.
 pub const PATIENCE: Duration = Duration::from_secs(1);
-const RETRY_AFTER: Duration = Duration::from_millis(50);
-const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+pub const RETRY_AFTER: Duration = Duration::from_millis(50);
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
 
 type Seat = u64;
-type Buyer = u64;
+pub type Buyer = u64;
 
 struct Claim {
     seat: Seat,
@@ -33,27 +34,39 @@ struct Claim {
 }
 
 /// What the buyers of one seat were told.
-#[derive(Default)]
-struct Told {
-    winners: Vec<Buyer>,
-    losers: Vec<Buyer>,
+#[derive(Default, Serialize, Deserialize)]
+pub struct Told {
+    pub winners: Vec<Buyer>,
+    pub losers: Vec<Buyer>,
+    /// Those who were named as its holder.
+    pub seen: Vec<Buyer>,
 }
 
 #[derive(Debug, Default, PartialEq)]
-struct Verdict {
+pub struct Verdict {
     sold_twice: usize,
     /// Confirmed sales that the seat map does not show.
     lost: usize,
     /// Seats that ended up empty, or held by a buyer who was refused, after refusing somebody.
     wrongly_refused: usize,
+    /// Answers that named a holder whom the seat map does not show.
+    misread: usize,
 }
 
 impl Verdict {
-    fn judge(&mut self, told: &Told, holder: Option<Buyer>) {
+    pub fn judge(&mut self, told: &Told, holder: Option<Buyer>) {
         self.sold_twice += usize::from(told.winners.len() > 1);
         self.lost += told.winners.iter().filter(|&&winner| Some(winner) != holder).count();
         let wrong = holder.map_or(!told.losers.is_empty(), |holder| told.losers.contains(&holder));
         self.wrongly_refused += usize::from(wrong);
+        self.misread += told.seen.iter().filter(|&&seen| Some(seen) != holder).count();
+    }
+
+    pub fn print(&self) {
+        println!("seats with two or more winners: {}", self.sold_twice);
+        println!("confirmed sales lost: {}", self.lost);
+        println!("seats wrongly refused: {}", self.wrongly_refused);
+        println!("answers that named the wrong holder: {}", self.misread);
     }
 }
 
@@ -154,9 +167,7 @@ pub async fn run(
     println!("failed attempts at the harmed server: {:?}", failures[1]);
     println!("failed attempts at other servers: {:?}", failures[0]);
     println!("seats: {}; confirmed sales: {sales}; never answered: {unanswered}", seats.len());
-    println!("seats with two or more winners: {}", verdict.sold_twice);
-    println!("confirmed sales lost: {}", verdict.lost);
-    println!("seats wrongly refused: {}", verdict.wrongly_refused);
+    verdict.print();
     ensure!(verdict == Verdict::default() && unanswered == 0, "the on-sale went wrong");
     Ok(())
 }
@@ -167,7 +178,10 @@ mod tests {
 
     fn judge(winners: &[Buyer], losers: &[Buyer], holder: Option<Buyer>) -> [usize; 3] {
         let mut verdict = Verdict::default();
-        verdict.judge(&Told { winners: winners.into(), losers: losers.into() }, holder);
+        verdict.judge(
+            &Told { winners: winners.into(), losers: losers.into(), seen: Vec::new() },
+            holder,
+        );
         [verdict.sold_twice, verdict.lost, verdict.wrongly_refused]
     }
 
@@ -178,5 +192,8 @@ mod tests {
         assert_eq!(judge(&[1], &[], None), [0, 1, 0]);
         assert_eq!(judge(&[], &[1], Some(1)), [0, 0, 1]);
         assert_eq!(judge(&[], &[1], None), [0, 0, 1]);
+        let mut verdict = Verdict::default();
+        verdict.judge(&Told { seen: vec![1, 2], ..Told::default() }, Some(1));
+        assert_eq!(verdict, Verdict { misread: 1, ..Verdict::default() });
     }
 }

@@ -1,0 +1,198 @@
+//! One machine's servers: starts them, harms them as planned, and measures what they use.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::time::Instant;
+
+use anyhow::{Context, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
+
+use super::clock::Clock;
+use super::plan::{Harm, Plan};
+use super::program;
+
+/// Time for every machine to have the edited file, before the first tells the fleet to read it.
+const RELOAD_AFTER_S: f64 = 0.5;
+
+/// What some servers used over some time.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub cores: f64,
+    /// At the end, for each server that was running.
+    pub open_files: Vec<usize>,
+    pub resident_mib: Vec<usize>,
+}
+
+enum Step {
+    EndPhase(usize),
+    Harm(usize, Harm),
+    Undo(usize, Harm),
+    CopyEdit,
+    Reload,
+}
+
+pub struct Machine<'a> {
+    plan: &'a Plan,
+    dir: PathBuf,
+    index: usize,
+    /// By server. `None` for one that is down, or on another machine.
+    processes: Vec<Option<Child>>,
+    /// Of the processes that have been killed.
+    ended_cpu_s: f64,
+    /// When usage was last taken, and all the CPU time until then.
+    last_reading: (Instant, f64),
+}
+
+impl<'a> Machine<'a> {
+    pub fn start(plan: &'a Plan, dir: &Path, index: usize) -> anyhow::Result<Machine<'a>> {
+        ensure!(index < plan.options.hosts.len(), "there is no machine {index}");
+        let processes = (0..plan.servers()).map(|_| None).collect();
+        let (dir, last_reading) = (dir.to_owned(), (Instant::now(), 0.0));
+        let mut machine = Machine { plan, dir, index, processes, ended_cpu_s: 0.0, last_reading };
+        let mut own = (0..plan.servers()).filter(|server| plan.machine_of(*server) == index);
+        own.try_for_each(|server| machine.spawn(server))?;
+        Ok(machine)
+    }
+
+    fn spawn(&mut self, server: usize) -> anyhow::Result<()> {
+        let mut command = Command::new(program("viewsync-cache")?);
+        command.args(["serve", "--name", &format!("s{server}")]).current_dir(&self.dir);
+        let child = command.stderr(self.append_to(&format!("logs/s{server}.log"))?).spawn();
+        self.processes[server] = Some(child.context("cannot run viewsync-cache")?);
+        Ok(())
+    }
+
+    fn append_to(&self, path: &str) -> std::io::Result<File> {
+        File::options().create(true).append(true).open(self.dir.join(path))
+    }
+
+    /// Does this machine's part of the plan, leaving out what was due before it started.
+    pub fn follow_plan(&mut self, clock: Clock) -> anyhow::Result<()> {
+        let (began_s, mut reload) = (clock.now_s(), None);
+        clock.sleep_until(0.0);
+        self.usage();
+        for (at_s, step) in self.steps() {
+            clock.sleep_until(at_s);
+            match step {
+                Step::CopyEdit => {
+                    fs::copy(self.dir.join("edited.toml"), self.dir.join("fleet.new"))?;
+                    fs::rename(self.dir.join("fleet.new"), self.dir.join("fleet.toml"))?;
+                }
+                _ if at_s < began_s => {}
+                Step::EndPhase(phase) => {
+                    let line = serde_json::to_string(&(phase, self.usage()))?;
+                    writeln!(
+                        self.append_to(&format!("records/machine-{}", self.index))?,
+                        "{line}"
+                    )?;
+                }
+                Step::Harm(server, Harm::Kill) => self.kill(server)?,
+                Step::Harm(server, Harm::Freeze) => self.signal(server, Signal::STOP)?,
+                Step::Undo(server, Harm::Freeze) => self.signal(server, Signal::CONT)?,
+                Step::Undo(server, Harm::Kill) if self.processes[server].is_none() => {
+                    self.spawn(server)?
+                }
+                Step::Undo(..) => {}
+                Step::Reload => {
+                    let log = self.append_to("logs/reload.log")?;
+                    let mut command = Command::new(program("viewsync")?);
+                    command.arg("reload").current_dir(&self.dir);
+                    reload = Some(command.stdout(log.try_clone()?).stderr(log).spawn()?);
+                }
+            }
+        }
+        if let Some(status) = reload.map(|mut reload| reload.wait()).transpose()? {
+            ensure!(status.success(), "`viewsync reload` failed ({status}): see logs/reload.log");
+        }
+        self.check_alive()
+    }
+
+    fn steps(&self) -> Vec<(f64, Step)> {
+        let phases = self.plan.phases.iter().enumerate();
+        let mut steps: Vec<_> = phases.map(|(n, it)| (it.span.end, Step::EndPhase(n))).collect();
+        for fault in &self.plan.faults {
+            if self.plan.machine_of(fault.server) == self.index {
+                steps.push((fault.span.start, Step::Harm(fault.server, fault.harm)));
+                steps.push((fault.span.end, Step::Undo(fault.server, fault.harm)));
+            }
+        }
+        if let Some(edit) = self.plan.edit() {
+            steps.push((edit.start, Step::CopyEdit));
+            steps.extend((self.index == 0).then_some((edit.start + RELOAD_AFTER_S, Step::Reload)));
+        }
+        steps.sort_by(|one, other| one.0.total_cmp(&other.0));
+        steps
+    }
+
+    fn kill(&mut self, server: usize) -> anyhow::Result<()> {
+        self.check_alive()?;
+        let mut process = self.processes[server].take().context("the server is down already")?;
+        self.ended_cpu_s += Stat::of(&process).cpu_s;
+        process.kill()?;
+        Ok(process.wait().map(drop)?)
+    }
+
+    fn signal(&self, server: usize, signal: Signal) -> anyhow::Result<()> {
+        let process = self.processes[server].as_ref().context("the server is down")?;
+        Ok(kill_process(Pid::from_child(process), signal)?)
+    }
+
+    pub fn check_alive(&mut self) -> anyhow::Result<()> {
+        for (server, process) in self.processes.iter_mut().enumerate() {
+            if let Some(status) = process.as_mut().map(Child::try_wait).transpose()?.flatten() {
+                bail!("s{server} ended by itself ({status}): see logs/s{server}.log");
+            }
+        }
+        Ok(())
+    }
+
+    /// Since the last call.
+    pub fn usage(&mut self) -> Usage {
+        let running = || self.processes.iter().flatten();
+        let stats: Vec<_> = running().map(Stat::of).collect();
+        let cpu_s = self.ended_cpu_s + stats.iter().map(|stat| stat.cpu_s).sum::<f64>();
+        let (then, cpu_then_s) = std::mem::replace(&mut self.last_reading, (Instant::now(), cpu_s));
+        Usage {
+            cores: (cpu_s - cpu_then_s) / then.elapsed().as_secs_f64(),
+            open_files: running().map(open_files).collect(),
+            resident_mib: stats.iter().map(|stat| stat.resident_bytes >> 20).collect(),
+        }
+    }
+}
+
+impl Drop for Machine<'_> {
+    fn drop(&mut self) {
+        self.processes.iter_mut().flatten().for_each(|process| drop(process.kill()));
+        self.processes.iter_mut().flatten().for_each(|process| drop(process.wait()));
+    }
+}
+
+struct Stat {
+    cpu_s: f64,
+    resident_bytes: usize,
+}
+
+impl Stat {
+    fn of(process: &Child) -> Stat {
+        let text = fs::read_to_string(format!("/proc/{}/stat", process.id())).unwrap_or_default();
+        // proc(5) numbers the fields from 1, and the program's name has no space in it.
+        let field = |number: usize| text.split(' ').nth(number - 1)?.parse::<usize>().ok();
+        let [user, system, pages] = [14, 15, 24].map(|number| field(number).unwrap_or(0));
+        Stat {
+            cpu_s: (user + system) as f64 / rustix::param::clock_ticks_per_second() as f64,
+            resident_bytes: pages * rustix::param::page_size(),
+        }
+    }
+}
+
+/// Since Linux 6.2 the directory's size is the count, which saves listing it.
+fn open_files(process: &Child) -> usize {
+    let path = format!("/proc/{}/fd", process.id());
+    match fs::metadata(&path).map_or(0, |it| it.len()) {
+        0 => fs::read_dir(path).map_or(0, Iterator::count),
+        count => count as usize,
+    }
+}
