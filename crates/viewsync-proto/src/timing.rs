@@ -372,6 +372,10 @@ impl Timing {
         5 * self.beat
     }
 
+    /// How many times longer those two are while a new group waits for `init` (10 s and 25 s). Each
+    /// inquiry is answered by the whole roster, which at the usual pace cost ten times an idle group.
+    pub const SLOWER_BEFORE_INIT: u32 = 50;
+
     /// How long a server that starts a group by itself gives its neighbours to answer first (300 ms).
     pub fn listen_before_starting(self) -> Duration {
         3 * self.beat

@@ -163,6 +163,35 @@ fn init_needs_the_absent_named_and_a_majority_even_then() {
 }
 
 #[test]
+fn a_group_that_waits_for_init_does_no_more_work_than_an_idle_one() {
+    let mut stage = Stage::unstarted(12);
+    let steps_at_rest = |stage: &mut Stage| {
+        stage.wait(SECOND);
+        let before = stage.steps();
+        stage.wait(60 * SECOND);
+        stage.steps() - before
+    };
+    let waiting = steps_at_rest(&mut stage);
+    assert_eq!(stage.status(0, 0).unwrap().needs, Some(Need::Init));
+    assert!(stage.init(0, &[]));
+    stage.until_view_of(&Vec::from_iter(0..12));
+    let idle = steps_at_rest(&mut stage);
+    assert!(waiting <= idle, "{waiting} steps while waiting, and {idle} while idle");
+}
+
+#[test]
+fn a_server_that_waits_for_init_soon_joins_a_group_that_started_without_it() {
+    let (mut stage, [a, b, c]) = (Stage::unstarted(3), [0, 1, 2]);
+    stage.wait(SECOND);
+    stage.pause(c, true);
+    assert!(stage.init(0, &[c]));
+    stage.until_view_of(&[a, b]);
+    stage.resume(c);
+    stage.wait(2 * SECOND);
+    assert_eq!(stage.view().members.len(), 3);
+}
+
+#[test]
 fn one_order_starts_a_group_once_whichever_majorities_form() {
     let (mut stage, [a, b, c, d, e]) = (Stage::unstarted(5), [0, 1, 2, 3, 4]);
     stage.set_paths(&[a, b, c], &[d, e], Path::Cut);
