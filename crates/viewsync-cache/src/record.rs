@@ -3,65 +3,87 @@
 use std::borrow::Borrow;
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use triomphe::ThinArc;
 
-use crate::op::{Entry, MAX_KEY_BYTES};
+use crate::op::Entry;
 
-/// The expiry, and then the length of the key. The key and the value follow.
-const HEADER_BYTES: usize = 10;
+/// Spares the header the eight bytes of an `Option`.
 const NEVER: i64 = i64::MAX;
 
-const _: () = assert!(MAX_KEY_BYTES <= u16::MAX as usize);
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Header {
+    expires_ms: i64,
+    key_bytes: usize,
+}
 
-/// Records compare and hash as their keys do, so a set of them is a map.
+/// One pointer, to a header, the key and then the value. Records compare and hash as their keys do,
+/// so a set of them is a map.
 #[derive(Clone)]
-pub struct Record(Arc<[u8]>);
+pub struct Record(ThinArc<Header, u8>);
+
+/// Lends a record's value to a [`Bytes`].
+struct ValueOf(Record);
 
 impl Record {
     pub fn new(key: &[u8], entry: &Entry) -> Record {
-        let expires_ms = entry.expires_ms.unwrap_or(NEVER).to_le_bytes();
-        let key_bytes = u16::try_from(key.len()).expect("owners refuse long keys").to_le_bytes();
-        Record([&expires_ms[..], &key_bytes, key, &entry.value].concat().into())
+        let header = Header { expires_ms: entry.expires_ms.unwrap_or(NEVER), key_bytes: key.len() };
+        Record(ThinArc::from_header_and_slice(header, &[key, &entry.value].concat()))
     }
 
     pub fn key(&self) -> &[u8] {
-        &self.0[HEADER_BYTES..self.start_of_value()]
+        &self.0.slice[..self.header().key_bytes]
     }
 
     pub fn expires_ms(&self) -> Option<i64> {
-        self.0.first_chunk().map(|at| i64::from_le_bytes(*at)).filter(|at| *at != NEVER)
+        Some(self.header().expires_ms).filter(|at| *at != NEVER)
     }
 
     /// Its value shares this record's memory.
     pub fn entry(&self) -> Entry {
-        let value = Bytes::from_owner(self.0.clone()).slice(self.start_of_value()..);
-        Entry { value, expires_ms: self.expires_ms() }
+        Entry { value: Bytes::from_owner(ValueOf(self.clone())), expires_ms: self.expires_ms() }
     }
 
     /// The bytes of its key and its value.
     pub fn size(&self) -> usize {
-        self.0.len() - HEADER_BYTES
+        self.0.slice.len()
     }
 
-    fn start_of_value(&self) -> usize {
-        HEADER_BYTES + usize::from(u16::from_le_bytes([self.0[8], self.0[9]]))
+    fn header(&self) -> Header {
+        self.0.header.header
+    }
+}
+
+impl AsRef<[u8]> for ValueOf {
+    fn as_ref(&self) -> &[u8] {
+        &self.0.0.slice[self.0.header().key_bytes..]
+    }
+}
+
+/// Without this, serde would take a slice one byte at a time.
+struct Raw<'a>(&'a [u8]);
+
+impl Serialize for Raw<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
     }
 }
 
 impl Serialize for Record {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
+        (self.header(), Raw(&self.0.slice)).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Record {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Record, D::Error> {
-        let record = Record(<&[u8]>::deserialize(deserializer)?.into());
-        let is_whole = record.0.len() >= HEADER_BYTES && record.0.len() >= record.start_of_value();
-        if is_whole { Ok(record) } else { Err(de::Error::custom("a record is cut short")) }
+        let (header, bytes) = <(Header, &[u8])>::deserialize(deserializer)?;
+        if header.key_bytes > bytes.len() {
+            return Err(de::Error::custom("a record is shorter than its key"));
+        }
+        Ok(Record(ThinArc::from_header_and_slice(header, bytes)))
     }
 }
 
@@ -108,9 +130,7 @@ mod tests {
         let record = Record::new(b"seat", &entry);
         let copy: Record = postcard::from_bytes(&encode(&record)).unwrap();
         assert_eq!((copy.key(), copy.entry()), (&b"seat"[..], entry));
-        for length in 0..HEADER_BYTES + b"seat".len() {
-            let cut = encode(&Bytes::copy_from_slice(&record.0[..length]));
-            assert!(postcard::from_bytes::<Record>(&cut).is_err());
-        }
+        let cut = encode(&(record.header(), Raw(b"sea")));
+        assert!(postcard::from_bytes::<Record>(&cut).is_err());
     }
 }
