@@ -1,8 +1,6 @@
-//! A key, its expiry and its value in one allocation, which is also how a snapshot carries them.
+//! A key, its expiry and its value in one allocation, which is also how updates and snapshots carry them.
 
-use std::borrow::Borrow;
 use std::cmp::Ordering;
-use std::hash::{Hash, Hasher};
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -19,8 +17,7 @@ struct Header {
     key_bytes: usize,
 }
 
-/// One pointer, to a header, the key and then the value. Records compare and hash as their keys do,
-/// so a set of them is a map.
+/// One pointer, to a header, the key and then the value. Records compare as their keys do.
 #[derive(Clone)]
 pub struct Record(ThinArc<Header, u8>);
 
@@ -84,18 +81,6 @@ impl<'de> Deserialize<'de> for Record {
             return Err(de::Error::custom("a record is shorter than its key"));
         }
         Ok(Record(ThinArc::from_header_and_slice(header, bytes)))
-    }
-}
-
-impl Borrow<[u8]> for Record {
-    fn borrow(&self) -> &[u8] {
-        self.key()
-    }
-}
-
-impl Hash for Record {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.key().hash(state);
     }
 }
 

@@ -7,7 +7,7 @@ use viewsync::{Epoch, Origin, SnapshotWriter, View};
 
 use crate::layout::{GroupSettings, OnLoss, Share};
 use crate::ledger::{BatchId, Ledger, Page};
-use crate::op::{Entry, Replies};
+use crate::op::Replies;
 use crate::record::Record;
 use crate::store::Store;
 
@@ -20,7 +20,10 @@ const OVERHEAD_BYTES: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub enum Message {
     Update {
-        changes: Vec<(Bytes, Option<Entry>)>,
+        /// By how much the store will grow or shrink. It comes first, for [`growth_of`].
+        growth: isize,
+        written: Vec<Record>,
+        removed: Vec<Bytes>,
         answers: Option<(BatchId, Replies)>,
     },
     Resume,
@@ -66,8 +69,9 @@ impl State {
 
     pub fn apply(&mut self, message: Message) {
         match message {
-            Message::Update { changes, answers } => {
-                changes.iter().for_each(|(key, entry)| self.store.put(key, entry.as_ref()));
+            Message::Update { written, removed, answers, .. } => {
+                written.into_iter().for_each(|record| self.store.insert(record));
+                removed.iter().for_each(|key| self.store.remove(key));
                 answers.into_iter().for_each(|(id, replies)| self.ledger.record(id, replies));
             }
             Message::Resume => self.halted = false,
@@ -121,6 +125,11 @@ impl State {
 /// Freeing a large store on this thread would silence the server for long enough to be evicted.
 fn free_elsewhere(large: impl Send + 'static) {
     tokio::task::spawn_blocking(move || drop(large));
+}
+
+/// Reads no more of an encoded [`Message::Update`] than that.
+pub fn growth_of(update: &[u8]) -> isize {
+    postcard::from_bytes::<(u8, isize)>(update).map_or(0, |(_, growth)| growth)
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
