@@ -395,7 +395,7 @@ impl Timing {
     }
 
     /// How many times longer those two are while a new group waits for `init` (10 s and 25 s). Each
-    /// inquiry is answered by the whole roster, which at the usual pace cost ten times an idle group.
+    /// server asks the whole roster, so at the usual pace a waiting group costs far more than an idle one.
     pub const SLOWER_BEFORE_INIT: u32 = 50;
 
     /// How long a server that starts a group by itself gives its neighbours to answer first (300 ms).
