@@ -437,3 +437,19 @@ fn a_group_in_which_every_server_hardly_runs_still_admits_one() {
     (0..2).for_each(|_| stutter(&mut stage, a, &everyone, 210 * MS, 20 * MS));
     assert_eq!(stage.views().last().map(Vec::len), Some(3));
 }
+
+/// One that is evicted for its application's lag must have become twice as quick. This one cannot.
+#[test]
+fn an_application_is_not_blamed_for_a_server_that_hardly_ran() {
+    let (mut stage, everyone @ [a, b, c]) = Stage::of();
+    for borne in [150, 230].map(|it| it * MS) {
+        [a, b].into_iter().for_each(|sender| _ = stage.send(sender));
+        pause_for(&mut stage, c, borne);
+        stage.wait(SECOND);
+    }
+    stage.set_pace(c, 0, MS);
+    stutter(&mut stage, a, &[c], 210 * MS, 20 * MS);
+    assert_eq!(stage.views()[1..], [[a, b]]);
+    stage.set_load(Some(Load { gap: 50 * MS, ..BUSY }));
+    stage.until_view_of(&everyone);
+}

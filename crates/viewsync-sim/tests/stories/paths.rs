@@ -399,3 +399,51 @@ fn a_path_that_dies_just_after_a_long_cut_is_gone_around_as_soon() {
         assert_eq!(stage.relay_between(a, b), Some(c), "the {phase}th");
     }
 }
+
+#[test]
+fn the_alarm_has_a_mended_path_tried_at_once() {
+    for phase in 0..20 {
+        let (mut stage, [a, b, c]) = just_mended(phase);
+        stage.pause(c, false);
+        [a, b].into_iter().for_each(|sender| _ = stage.send(sender));
+        stage.until_anyone("raised the alarm");
+        stage.wait(130 * MS);
+        assert_eq!(stage.relay_between(a, b), None, "the {phase}th");
+    }
+}
+
+#[test]
+fn a_lasting_alarm_has_a_dead_path_tried_only_ten_times_a_second_from_each_end() {
+    let (mut stage, [a, b, c]) = just_mended(0);
+    stage.set_paths(&[a], &[b], Path::Cut);
+    stage.leave(c, 0);
+    stage.wait(2 * SECOND);
+    let dials = stage.dials();
+    stage.wait(SECOND);
+    assert!((10..=22).contains(&(stage.dials() - dials)), "{}", stage.dials() - dials);
+}
+
+/// Of two members neither can drop the other, so each has to notice by itself.
+#[test]
+fn a_majority_that_needs_an_outsider_is_given_half_a_second_and_one_that_has_crashed_no_time() {
+    let mut layout = Layout::plain(3, Delivery::OnReceipt);
+    layout.groups[0].0 = (0..2).collect();
+    layout.groups.push(((0..3).collect(), Delivery::OnReceipt));
+    let (mut stage, [a, b]) = Stage::from(layout);
+    stage.set_paths(&[a], &[b], Path::Cut);
+    stage.send(a);
+    stage.until(|stage| stage.relay_between(a, b).is_some());
+    stage.chatter(&[a], 490 * MS);
+    stage.wait(20 * MS);
+    for _ in 0..100 {
+        assert!(stage.try_send(a, false).is_err());
+        stage.wait(20 * MS);
+    }
+
+    stage.heal();
+    stage.wait(SECOND);
+    stage.send_until_stable(a);
+    stage.crash(b);
+    stage.wait(20 * MS);
+    assert!(stage.try_send(a, false).is_err());
+}
