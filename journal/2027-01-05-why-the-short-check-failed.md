@@ -5,7 +5,7 @@ Three commits followed (b17fba9, e197863, cdd3a33), and nobody knew whether they
 
 ## A server that hardly runs kept its place
 
-The replay of that seed broke `cache-keeps-going`, and so did two of the next eleven runs. It was also the unexplained failure of the last two full runs. Each time the bout was `stall`,
+The replay of that seed broke `cache-keeps-going`, and so did two of the thirteen other runs of that build. It probably explains that judge's failures in the last two full runs too. Each time here the bout was `stall`,
 in which a server runs for 2 ms in every 200 or 400. Its stalls made the others patient, so it answered in time. Its application was never behind, since the work was waiting in its sockets.
 So it stayed in the view, or was readmitted, and requests waited until the bout ended, for over 6 s.
 
@@ -33,3 +33,29 @@ A client read that view 1 to 2 ms after the driver had begun the restart, and ov
 
 It now lets pass only a view that the old client of a server in that restart reads before the restart is over. The driver ends that client before it starts the server, so it can never speak for a blank one.
 The bouts and their timing are unchanged, both records now hold, and a doctored record shows each case that must still fail.
+
+## Every run
+
+Each had two cores to itself, or shared six with other runs. All seeds but the replay were new.
+
+| build | short runs | failed | how |
+| --- | --- | --- | --- |
+| 156e906 | 14 | 4 | `cache-keeps-going` three times, `slow-links` once |
+| with the first fix | 9 | 1 | `paths-evict-nobody` |
+| with both | 15 | 2 | the judge above |
+| with that judge replaced (1e1ac80) | 55 | 2 | `slow-links`; `refusals` and the audit's `refused-for-cause` |
+
+The fleets `tight`, `small`, `quiet` and `patient` of the full form held for ten minutes at 156e906 and again at 1e1ac80. `heavy` and `heavy-safe` held for five minutes of slow links, partial cuts and kills. No whole full run was made.
+
+**Four failures stand, and their judges are unchanged.** Each came while the cores were saturated, which is the likely cause and is not proved.
+
+- `slow-links` (seeds 537652679 and 3181672942). The paths were relayed within 0.8 s. Later every member was slow for about a second, while servers waited over 200 ms for a CPU.
+- `paths-evict-nobody` (1674618829). A flush kept everyone. A client was still behind with the flood of the bout before, so it was probably found lagging and then pardoned. Servers waited 95 ms for a CPU, and 100 would have excused it.
+- `refusals` (1948673093). The driver took 50 ms over three kills. A server truly lost its majority and refused two sends. Its client then read a view that was already on its way, and the server was killed before it could deliver `minority`.
+
+A cut of 140 to 175 ms can still, rarely, [cost a member its place](2027-01-05-relays.md). No promise or judge forbids that.
+
+## Mutants
+
+Of 122 mutants of these changes, 23 survived the stories of paths, eviction and minorities, and new tests catch seven of those, among them both in the test for a minority. Sixteen are left. They change when a relay is sought,
+the alarm is raised or a learner is admitted, and no promise of safety rests on that. One shows that no story needs a learner that hardly runs to say so: in the simulator it stays out regardless.
