@@ -62,11 +62,13 @@ impl Sources {
             .collect()
     }
 
-    /// The view has taken another route.
+    /// The view has taken another route. A source that was chosen on the old one is given up too. It may
+    /// now take the stream from this member, and acknowledgements would go round between the two.
     pub fn set_usual(&mut self, sender: Rank, usual: Rank) {
         let source = &mut self.sources[sender];
-        if std::mem::replace(&mut source.usual, usual) != usual {
-            (source.present, source.starved_since) = (usual, None);
+        source.usual = usual;
+        if std::mem::replace(&mut source.present, usual) != usual {
+            source.starved_since = None;
             self.moved.insert(sender);
         }
     }

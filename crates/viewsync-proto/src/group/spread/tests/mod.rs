@@ -471,6 +471,18 @@ fn a_relay_serves_and_acknowledges_along_the_route_that_was_called_for_last() {
     assert_eq!((chunks_in(&sent), acks_in(&sent)), (vec![], vec![(B, 4, 5)]));
 }
 
+/// The hub B is the root's usual source of its own stream on either route.
+#[test]
+fn a_change_of_route_takes_every_stream_back_to_its_usual_source() {
+    let mut scene = Scene::on_the_rows(12, A);
+    scene.hear(C, news(B, 2), &[]).unwrap();
+    [0, 10].into_iter().for_each(|millis| _ = scene.poll_after(millis));
+    scene.hear(C, rig::data(), &[(B, 2)]).unwrap();
+    assert_eq!(scene.spread.sources.of(B), C);
+    scene.hear(B, calling(B, 2, None), &[]).unwrap();
+    assert_eq!(scene.spread.sources.of(B), B);
+}
+
 #[test]
 fn busy_passes_are_a_little_under_a_round_trip_apart_and_nothing_is_read_in_between() {
     let mut scene = Scene::on_the_rows(12, A);
