@@ -65,7 +65,9 @@ fn a_sender_that_falls_quiet_keeps_the_share_that_its_unstable_chunks_fill() {
     stage.pause(paused, false);
     offer(&mut stage, &[sender], SECOND / 2);
     // This is long enough for the sender to stop counting as busy, and too short for an eviction.
+    let requests = stage.count("asked for another share of the window");
     stage.wait(8 * SECOND);
+    assert_eq!(stage.count("asked for another share of the window"), requests);
     stage.resume(paused);
     stage.wait(SECOND);
     stage.send_until_stable(sender);

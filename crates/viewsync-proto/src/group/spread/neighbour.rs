@@ -13,6 +13,8 @@ use crate::wire::{Data, Frame, Stamps};
 
 /// This much is worth a write of its own, whether or not a pass is due.
 const WORTH_A_WRITE_BYTES: usize = 64 << 10;
+/// So little is sent to a neighbour that may have it already, since that is quicker than to ask.
+const NOT_WORTH_ASKING_BYTES: usize = 4 << 10;
 
 pub(super) struct Neighbour {
     pub rank: Rank,
@@ -28,6 +30,8 @@ pub(super) struct Neighbour {
     /// The streams with chunks that it has not been sent, and roughly how much those hold.
     unsent: Ranks,
     unsent_bytes: usize,
+    /// The streams that join those with its next frame, which says how much of them it has had elsewhere.
+    unsure: Ranks,
     /// The stream that goes first in the next frame, so that none is starved when frames fill up.
     next_sender: Rank,
     /// The streams whose latest news it has not had. That goes with the next frame, but causes none.
@@ -74,6 +78,7 @@ impl Neighbour {
             sent: vec![Streams::VIEW_CHUNK; size],
             unsent: Ranks::NONE,
             unsent_bytes: 0,
+            unsure: Ranks::NONE,
             next_sender: 0,
             untold: Ranks::NONE,
             repeat_acks: Ranks::NONE,
@@ -96,9 +101,15 @@ impl Neighbour {
     }
 
     /// The view has taken a route in which this member is, or is not, its usual source of this stream.
-    pub fn set_usual(&mut self, sender: Rank, is_usual: bool) {
-        if is_usual && !self.served().contains(sender) {
+    /// Most of the stream's `unstable_bytes` have probably reached it the old way, without a word to this member.
+    pub fn set_usual(&mut self, sender: Rank, is_usual: bool, unstable_bytes: usize) {
+        let is_new = is_usual && !self.served().contains(sender);
+        if is_new && unstable_bytes <= NOT_WORTH_ASKING_BYTES {
             self.unsent.insert(sender);
+        } else if is_new {
+            // A greeting is always answered.
+            self.unsure.insert(sender);
+            self.must_greet = true;
         }
         let only = Ranks::only(sender);
         self.usual = if is_usual { self.usual | only } else { self.usual - only };
@@ -133,7 +144,8 @@ impl Neighbour {
             let held = &mut self.held[usize::from(news.sender)];
             *held = news.held.max(*held);
         }
-        self.unsent = (self.unsent | (data.wanted - self.asked)) & (self.usual | data.wanted);
+        let more = (data.wanted - self.asked) | std::mem::take(&mut self.unsure);
+        self.unsent = (self.unsent | more) & (self.usual | data.wanted);
         (self.asked, self.is_heard, self.stamp) = (data.wanted, true, Some((data.stamps.now, now)));
         if let Some((stamp, kept_micros)) = data.stamps.echo {
             let written_at = Time::from_micros(stamp).min(now);

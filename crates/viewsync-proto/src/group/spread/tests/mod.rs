@@ -471,6 +471,19 @@ fn a_relay_serves_and_acknowledges_along_the_route_that_was_called_for_last() {
     assert_eq!((chunks_in(&sent), acks_in(&sent)), (vec![], vec![(B, 4, 5)]));
 }
 
+#[test]
+fn a_new_source_with_much_to_give_first_asks_what_its_neighbour_has() {
+    let mut scene = Scene::of(12, 5);
+    (0..2).for_each(|_| _ = scene.streams.push(4, chunk(8 << 10)));
+    scene.poll();
+    scene.hear(4, calling(4, 1, Some(Reason::Stall)), &[]).unwrap();
+    let sent = scene.poll();
+    assert!(chunks_in(&sent).is_empty());
+    assert!(sent.iter().any(|it| it.to == 9 && said(it).is_greeting));
+    scene.hear(9, news(4, 2), &[]).unwrap();
+    assert_eq!(chunks_in(&scene.poll_after(10)), [(9, 4, 3)]);
+}
+
 /// The hub B is the root's usual source of its own stream on either route.
 #[test]
 fn a_change_of_route_takes_every_stream_back_to_its_usual_source() {
