@@ -11,7 +11,8 @@ use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
 use crate::wire::{Data, Frame, Stamps};
 
-/// This much is worth a write of its own, whether or not a pass is due.
+/// This much is worth a write of its own, whether or not a pass is due. It also fills a frame. Nothing can be taken
+/// back from a frame, so on a thin path a larger one would hold up acknowledgements with chunks that have gone another way.
 const WORTH_A_WRITE_BYTES: usize = 64 << 10;
 /// So little is sent to a neighbour that may have it already, since that is quicker than to ask.
 const NOT_WORTH_ASKING_BYTES: usize = 4 << 10;
@@ -203,12 +204,13 @@ impl Neighbour {
     /// Adds the chunks that it lacks, until the frame is full.
     pub fn fill(&mut self, now: Time, frame: &mut Frame, streams: &Streams) {
         frame.reserve(std::mem::take(&mut self.unsent_bytes).min(WORTH_A_WRITE_BYTES));
+        let is_full = |frame: &Frame| frame.len() >= WORTH_A_WRITE_BYTES;
         let early = self.unsent & Ranks::all(self.next_sender);
         for sender in (self.unsent - early).iter().chain(early.iter()) {
             let sent = &mut self.sent[sender];
             // It may have had some from another source, and those may be long gone from here.
             *sent = self.held[sender].max(streams.agreed(sender).stable).max(*sent);
-            while !frame.is_full()
+            while !is_full(frame)
                 && let Some(chunk) = streams.get(sender, sent.saturating_add(1)).map(Chunk::bytes)
             {
                 *sent += 1;
@@ -217,7 +219,7 @@ impl Neighbour {
                 let oldest = self.unanswered.map_or(now, |it| it.oldest);
                 self.unanswered = Some(Unanswered { oldest, latest: now });
             }
-            if !frame.is_full() || *sent >= streams.held(sender) {
+            if !is_full(frame) || *sent >= streams.held(sender) {
                 self.unsent.remove(sender);
             }
         }

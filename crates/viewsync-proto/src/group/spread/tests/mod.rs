@@ -314,6 +314,14 @@ fn much_data_goes_without_a_pass_in_full_frames_that_starve_no_stream() {
 }
 
 #[test]
+fn a_frame_takes_no_more_chunks_once_it_is_worth_a_write() {
+    let mut scene = Scene::of(2, A);
+    (0..4).for_each(|_| _ = scene.streams.push(A, chunk(40 << 10)));
+    let frames: Vec<_> = scene.poll().into_iter().map(|it| it.chunks.len()).collect();
+    assert_eq!(frames, [2, 2]);
+}
+
+#[test]
 fn a_neighbour_gets_another_senders_chunks_for_as_long_as_it_asks() {
     let mut scene = Scene::of(4, A);
     scene.hear(C, rig::data(), &[(C, 2), (C, 3)]).unwrap();
