@@ -3,6 +3,8 @@
 //! The owner counts. Streams reach each member in order but at any pace, notes are lost and reordered,
 //! sends are refused, successors take over at random, and the view ends with any cut that a flush might choose.
 
+mod following;
+
 use std::collections::VecDeque;
 
 use viewsync_proto::Outcome;
@@ -69,11 +71,15 @@ struct World {
 
 impl World {
     fn new(seed: u64, size: usize) -> World {
+        World::settling_at(Stage::Committed, seed, size)
+    }
+
+    fn settling_at(settle_at: Stage, seed: u64, size: usize) -> World {
         let (now, term) =
             (Instant::now(), Term { view: ViewId::default(), partition: 0, number: 0 });
         let member = |me| {
             let (seat, log) =
-                (Seat { me, members: size, settle_at: Stage::Committed }, Log::default());
+                (Seat { me, members: size, settle_at }, Log::default());
             let (partition, applied, out) =
                 (Partition::new(seat, term, &log, now), vec![], Network::default());
             Member { partition, log, applied, out, held: vec![0; size], delivered: vec![0; size] }
@@ -123,6 +129,9 @@ impl World {
                 > self.members.len() / 2
             {
                 receipt.0.pass_milestone();
+            }
+            if self.members.iter().all(|it| it.delivered[from] > index) {
+                receipt.0.settle(Outcome::Stable);
             }
         }
     }
@@ -226,10 +235,15 @@ impl World {
 
     /// Returns what the survivors have applied, which is the same for all.
     fn end_view(&mut self) -> Vec<Bytes> {
+        self.end_view_among(self.members.len() / 2 + 1).0
+    }
+
+    /// Also returns the cut.
+    fn end_view_among(&mut self, count: usize) -> (Vec<Bytes>, Vec<usize>) {
         let size = self.members.len();
         let mut survivors = Vec::from_iter(0..size);
         self.dice.shuffle(&mut survivors);
-        survivors.truncate(size / 2 + 1);
+        survivors.truncate(count);
         let most = |from: usize| survivors.iter().map(|&it| self.members[it].held[from]).max();
         let cut: Vec<_> = (0..size).filter_map(most).collect();
         let states = survivors.iter().map(|&at| {
@@ -244,7 +258,7 @@ impl World {
         });
         let states: Vec<Vec<Bytes>> = states.collect();
         assert!(states.iter().all(|it| *it == states[0]), "survivors differ: {states:?}");
-        states[0].clone()
+        (states[0].clone(), cut)
     }
 
     fn judge(&self, state: &[Bytes]) {
@@ -277,6 +291,27 @@ fn no_interleaving_loses_an_answered_write_or_answers_from_the_past() {
         world.judge(&state);
     }
     assert!(terms > 6000 && answers > 12_000, "only {terms} takeovers and {answers} answers");
+}
+
+/// An epoch that says that nothing was lost begins from what only half of the last view holds.
+#[test]
+fn half_of_any_view_has_every_answered_write_and_at_stable_every_member_has() {
+    let mut answers = [[0; 5]; 2];
+    for seed in 0..6000 {
+        let (size, is_stable) = (1 + seed as usize % 5, seed % 4 == 0);
+        let settle_at = if is_stable { Stage::Stable } else { Stage::Committed };
+        let mut world = World::settling_at(settle_at, seed, size);
+        (0..1 + seed % 7).for_each(|_| world.run_wild());
+        assert!(seed % 3 > 0 || world.run_calm(), "seed {seed} is stuck");
+        for Member { log, applied, .. } in world.members.iter().filter(|_| is_stable) {
+            let known = applied.len() + log.unapplied().filter(|it| !it.is_empty()).count();
+            assert!(world.answered().all(|it| it.count <= known), "seed {seed}: not stable");
+        }
+        answers[usize::from(is_stable)][size - 1] += world.answered().count();
+        let (state, _) = world.end_view_among(size.div_ceil(2));
+        world.judge(&state);
+    }
+    assert!(answers.as_flattened().iter().all(|&it| it > 300), "only {answers:?} answers");
 }
 
 #[test]

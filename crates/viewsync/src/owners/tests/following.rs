@@ -1,0 +1,244 @@
+//! Several views of several partitions, as a member, a joiner and the founder of an epoch each come to know them.
+//!
+//! A [`World`] makes each partition's broadcasts. They are then handed to an [`Owners`] in any order that the
+//! library allows, with a snapshot or an exclusion at any point. All must end with the same state.
+
+use std::collections::HashMap;
+
+use viewsync_proto::Epoch;
+
+use super::*;
+use crate::Fleet;
+
+const PARTITIONS: u8 = 2;
+
+/// The decisions that have been applied for each partition, in order.
+type State = [Vec<Bytes>; PARTITIONS as usize];
+
+#[derive(Clone)]
+enum Step {
+    View(Arc<View>),
+    Message(viewsync_proto::Member, Bytes),
+}
+
+/// Each view, and each of its members' streams up to the cut.
+struct History {
+    views: Vec<(Arc<View>, Vec<Vec<Bytes>>)>,
+    /// The state with which each view begins, and then the state that the last one leaves.
+    states: Vec<State>,
+}
+
+impl History {
+    fn new(dice: &mut fastrand::Rng, template: &View) -> History {
+        let mut history = History { views: Vec::new(), states: vec![State::default()] };
+        for number in 1..=3 {
+            let size = dice.usize(2..=5);
+            let view = view_like(template, ViewId { number, ..ViewId::default() }, size);
+            let mut state = history.states.last().unwrap().clone();
+            let mut streams = vec![Vec::new(); size];
+            for partition in 0..PARTITIONS {
+                let mut world = World::new(dice.u64(..), size);
+                // Sometimes a view passes with no message at all.
+                (0..dice.usize(..5)).for_each(|_| world.run_wild());
+                let (writes, cut) = world.end_view_among(size / 2 + 1);
+                let label = |write: &Bytes| match write.is_empty() {
+                    true => Bytes::new(),
+                    false => [&[partition, number as u8], &write[..]].concat().into(),
+                };
+                state[usize::from(partition)].extend(writes.iter().map(label));
+                let place = |term| Term { view: view.id, partition, ..term };
+                for (rank, member) in world.members.iter().enumerate() {
+                    let stream = &mut streams[(rank + usize::from(partition)) % size];
+                    for (header, payload, _) in &member.out.sealed[..cut[rank]] {
+                        let header = match *header {
+                            Header::Entry(term, at) => Header::Entry(place(term), at),
+                            Header::Fence(term) => Header::Fence(place(term)),
+                            Header::Fenced(term, length) => Header::Fenced(place(term), length),
+                            Header::Announcement => unreachable!("a partition announces nothing"),
+                        };
+                        stream.push(encode(&header, &label(payload)));
+                    }
+                }
+            }
+            history.views.push((view, streams));
+            history.states.push(state);
+        }
+        history
+    }
+
+    /// As one member might be given it.
+    fn interleave(&self, dice: &mut fastrand::Rng) -> Vec<Step> {
+        let mut steps = Vec::new();
+        for (view, streams) in &self.views {
+            steps.push(Step::View(view.clone()));
+            let mut rest = Vec::from_iter(view.members.iter().zip(streams.iter().map(|it| it.iter())));
+            while !rest.is_empty() {
+                let at = dice.usize(..rest.len());
+                let (from, stream) = &mut rest[at];
+                let burst = stream.take(dice.usize(1..20));
+                steps.extend(burst.map(|it| Step::Message((*from).clone(), it.clone())));
+                rest.retain(|(_, stream)| stream.len() > 0);
+            }
+        }
+        steps
+    }
+}
+
+pub(super) fn view_like(template: &View, id: ViewId, size: usize) -> Arc<View> {
+    let member = |rank| viewsync_proto::Member {
+        server: format!("s{rank}").parse().unwrap(),
+        ..template.members[0].clone()
+    };
+    let mut view = template.clone();
+    (view.id, view.members) = (id, (0..size).map(member).collect());
+    Arc::new(view)
+}
+
+/// Its events come from the test. The server is there only because an `Owners` cannot be made without one.
+pub(super) struct Follower {
+    pub owners: Owners,
+    state: State,
+    /// For each term that it has said it has outlived, how many decisions of that partition it had applied.
+    outlived: HashMap<Term, usize>,
+}
+
+impl Follower {
+    /// Also returns a view, since only the library can make one.
+    pub async fn start() -> (Follower, Arc<View>) {
+        let fleet = Fleet::builder("test").server("a", "127.0.0.1:1").listen("a", "127.0.0.1:0");
+        let server = Server::start(fleet.group("g", ["a"]).build().unwrap(), "a").await.unwrap();
+        let policy = |_: &View| Policy { partitions: Some(PARTITIONS), ..Policy::default() };
+        let mut owners = Owners::join_with(&server, "g", policy).unwrap();
+        loop {
+            if let Update::View(view) = owners.next().await.unwrap() {
+                let (state, outlived) = Default::default();
+                return (Follower { owners, state, outlived }, view);
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event<'_>) {
+        let core = &mut self.owners.core;
+        let update = core.handle(event);
+        core.ready.extend(update);
+        while let Some(update) =
+            core.ready.pop_front().or_else(|| core.take_settled().map(Update::Apply))
+        {
+            match update {
+                Update::Apply(it) | Update::SnapshotPart(it) => {
+                    self.state[usize::from(it[0])].push(it);
+                }
+                Update::Reset => (self.state, self.outlived) = Default::default(),
+                _ => {}
+            }
+        }
+        let terms = self.owners.assignment().into_iter().flat_map(|it| it.terms());
+        for term in terms.flat_map(|it| (0..=it.number).map(move |number| Term { number, ..it })) {
+            if self.owners.has_outlived(term) {
+                self.outlived.entry(term).or_insert(self.state[usize::from(term.partition)].len());
+            }
+        }
+    }
+
+    fn enter(&mut self, view: &Arc<View>) {
+        self.handle(Event::View { view, me: view.members.last().unwrap() });
+    }
+
+    fn follow(&mut self, steps: &[Step], history: &History) {
+        for step in steps {
+            match step {
+                Step::View(view) => {
+                    self.enter(view);
+                    assert_eq!(self.state, history.states[view.id.number as usize - 1]);
+                }
+                Step::Message(from, payload) => self.handle(Event::Message { from, payload }),
+            }
+        }
+    }
+
+    /// Nobody is told of the views among replays.
+    fn replay(&mut self, steps: &[Step]) {
+        assert!(self.owners.assignment().is_none());
+        for step in steps {
+            if let Step::Message(from, payload) = step {
+                self.handle(Event::Replay { from, payload });
+            }
+        }
+    }
+
+    /// Only the library can make a [`SnapshotWriter`], so the tests over sockets cover the donor's side.
+    fn donate(&self) -> Vec<Bytes> {
+        let logs = encode(&self.owners.core.logs, &[]);
+        let preface = logs.chunks(50).map(|part| logs.slice_ref(part)).chain([Bytes::new()]);
+        preface.chain(self.state.concat()).collect()
+    }
+
+    fn restore(&mut self, parts: &[Bytes]) {
+        self.handle(Event::Reset);
+        parts.iter().for_each(|part| self.handle(Event::SnapshotPart(part)));
+    }
+
+    fn unapplied(&self) -> usize {
+        self.owners.core.logs.by_partition.iter().map(|log| log.unapplied().count()).sum()
+    }
+}
+
+/// The term in which each write was decided.
+fn terms_of(steps: &[Step]) -> HashMap<&[u8], Term> {
+    let entries = steps.iter().filter_map(|step| match step {
+        Step::Message(_, message) => match postcard::take_from_bytes(message).unwrap() {
+            (Header::Entry(term, _), write) => Some((write, term)),
+            _ => None,
+        },
+        Step::View(_) => None,
+    });
+    entries.collect()
+}
+
+#[tokio::test]
+async fn a_member_a_joiner_and_a_founder_all_come_to_the_same_state() {
+    let (mut it, template) = Follower::start().await;
+    let next_view = view_like(&template, ViewId { number: 4, ..ViewId::default() }, 3);
+    let next_epoch = view_like(&template, ViewId { epoch: Epoch { round: 1, nonce: 0 }, number: 1 }, 1);
+    let (mut outlived, mut carried) = (0, 0);
+    for seed in 0..600 {
+        let dice = &mut fastrand::Rng::with_seed(seed);
+        let history = History::new(dice, &template);
+        let (steps, expected) = (history.interleave(dice), history.states.last().unwrap());
+
+        let (before, after) = steps.split_at(dice.usize(1..=steps.len()));
+        it.restore(&[]);
+        it.follow(before, &history);
+        let snapshot = it.donate();
+        carried += it.unapplied();
+        it.follow(after, &history);
+        it.enter(&next_view);
+        assert_eq!(it.state, *expected, "seed {seed}: a member");
+        let terms = terms_of(&steps);
+        for (term, &applied) in &it.outlived {
+            let later = &it.state[usize::from(term.partition)][applied..];
+            assert!(later.iter().all(|write| terms[&write[..]] != *term), "seed {seed}: {term:?}");
+            outlived += 1;
+        }
+
+        // Its first donor is lost partway.
+        it.restore(&snapshot[..dice.usize(..=snapshot.len())]);
+        it.restore(&snapshot);
+        it.handle(Event::SnapshotEnd);
+        it.replay(after);
+        it.enter(&next_view);
+        assert_eq!(it.state, *expected, "seed {seed}: a joiner");
+
+        // A founder has taken all that came before the last view, though perhaps not that view itself.
+        let steps = history.interleave(dice);
+        let last_view = steps.iter().rposition(|it| matches!(it, Step::View(_))).unwrap();
+        let (before, after) = steps.split_at(dice.usize(last_view..=steps.len()));
+        it.restore(&[]);
+        it.follow(before, &history);
+        it.handle(Event::Excluded);
+        it.replay(after);
+        it.enter(&next_epoch);
+        assert_eq!(it.state, *expected, "seed {seed}: a founder");
+    }
+    assert!(outlived > 100 && carried > 1000, "only {outlived} terms and {carried} decisions");
+}
