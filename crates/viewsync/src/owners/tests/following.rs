@@ -71,7 +71,8 @@ impl History {
         let mut steps = Vec::new();
         for (view, streams) in &self.views {
             steps.push(Step::View(view.clone()));
-            let mut rest = Vec::from_iter(view.members.iter().zip(streams.iter().map(|it| it.iter())));
+            let mut rest =
+                Vec::from_iter(view.members.iter().zip(streams.iter().map(|it| it.iter())));
             while !rest.is_empty() {
                 let at = dice.usize(..rest.len());
                 let (from, stream) = &mut rest[at];
@@ -199,7 +200,8 @@ fn terms_of(steps: &[Step]) -> HashMap<&[u8], Term> {
 async fn a_member_a_joiner_and_a_founder_all_come_to_the_same_state() {
     let (mut it, template) = Follower::start().await;
     let next_view = view_like(&template, ViewId { number: 4, ..ViewId::default() }, 3);
-    let next_epoch = view_like(&template, ViewId { epoch: Epoch { round: 1, nonce: 0 }, number: 1 }, 1);
+    let next_epoch =
+        view_like(&template, ViewId { epoch: Epoch { round: 1, nonce: 0 }, number: 1 }, 1);
     let (mut outlived, mut carried) = (0, 0);
     for seed in 0..600 {
         let dice = &mut fastrand::Rng::with_seed(seed);

@@ -4,6 +4,7 @@
 //! sends are refused, successors take over at random, and the view ends with any cut that a flush might choose.
 
 mod following;
+mod stories;
 
 use std::collections::VecDeque;
 
@@ -20,11 +21,15 @@ struct Network {
     waiting: VecDeque<Message>,
     sealed: Vec<Message>,
     notes: Vec<(usize, Term, Note)>,
+    is_full: bool,
 }
 
 impl Outlet for Network {
     fn broadcast(&mut self, header: Header, payload: &[u8]) -> Result<Receipt, SendError> {
         assert!(encode(&header, &[]).len() <= HEADER_BYTES);
+        if self.is_full {
+            return Err(SendError::Full);
+        }
         let receipt = Receipt(Answer::new());
         self.waiting.push_back((header, Bytes::copy_from_slice(payload), receipt.clone()));
         Ok(receipt)
@@ -78,8 +83,7 @@ impl World {
         let (now, term) =
             (Instant::now(), Term { view: ViewId::default(), partition: 0, number: 0 });
         let member = |me| {
-            let (seat, log) =
-                (Seat { me, members: size, settle_at }, Log::default());
+            let (seat, log) = (Seat { me, members: size, settle_at }, Log::default());
             let (partition, applied, out) =
                 (Partition::new(seat, term, &log, now), vec![], Network::default());
             Member { partition, log, applied, out, held: vec![0; size], delivered: vec![0; size] }
@@ -158,13 +162,15 @@ impl World {
         }
     }
 
-    fn poll(&mut self, at: usize) {
+    /// Returns when the member asks to be polled again.
+    fn poll(&mut self, at: usize) -> Option<Instant> {
         let Member { partition, log, applied, out, .. } = &mut self.members[at];
-        partition.poll(&Context::from_waker(Waker::noop()), out, log, self.now);
+        let again_at = partition.poll(&Context::from_waker(Waker::noop()), out, log, self.now);
         while let Some(entry) = log.take_settled() {
             partition.tenure().into_iter().for_each(|tenure| tenure.handle_applied(log.applied));
             applied.extend(Some(entry).filter(|it| !it.is_empty()));
         }
+        again_at
     }
 
     /// Some members and paths are much slower than others for a while.
@@ -187,7 +193,7 @@ impl World {
                 12..20 => self.seal(at),
                 20..24 => self.commit(at),
                 24..32 => self.pass_note(from, false),
-                32..42 => self.poll(at),
+                32..42 => _ = self.poll(at),
                 42..46 if is_open => self.hold(at, from),
                 _ if is_open => {
                     self.hold(at, from);

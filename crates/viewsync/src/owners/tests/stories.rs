@@ -1,0 +1,156 @@
+//! Orders of events that the dice seldom find, and what a partition sends and when.
+//!
+//! Member 0 owns the even terms and member 1 the odd ones. Member 2 is the witness.
+
+use super::*;
+
+const WITNESS: usize = 2;
+
+impl World {
+    /// Delivers all that one member has sent so far to another, which is not polled.
+    fn catch_up(&mut self, at: usize, from: usize) {
+        while !self.members[from].out.waiting.is_empty() {
+            self.seal(from);
+        }
+        while self.members[at].delivered[from] < self.members[from].out.sealed.len() {
+            self.hold(at, from);
+            self.deliver(at, from);
+        }
+    }
+
+    fn waiting(&self, at: usize) -> Vec<Header> {
+        self.members[at].out.waiting.iter().map(|(header, ..)| *header).collect()
+    }
+
+    /// Term 1 has opened and been fenced in its turn, and the witness has heard nothing of either.
+    fn with_two_fences() -> World {
+        let mut world = World::new(0, 3);
+        world.members[1].partition.take_over();
+        world.run_among(&[0, 1]);
+        world.members[0].partition.take_over();
+        world.poll(0);
+        world
+    }
+}
+
+/// The two fences have different senders, so they may come in either order.
+#[test]
+fn a_late_fence_of_an_earlier_term_does_not_lift_a_later_one() {
+    let mut world = World::with_two_fences();
+    let write = world.request(1, true).unwrap();
+    world.catch_up(WITNESS, 0);
+    world.catch_up(WITNESS, 1);
+    world.poll(WITNESS);
+    assert!(matches!(world.waiting(WITNESS)[..], [Header::Fenced(Term { number: 1, .. }, 0)]));
+
+    world.run_among(&[1, WITNESS]);
+    assert_eq!((world.members[WITNESS].log.len(), write.latest()), (2, None));
+}
+
+#[test]
+fn a_reply_that_was_refused_is_sent_again_although_an_earlier_one_has_come_back() {
+    let mut world = World::with_two_fences();
+    world.catch_up(WITNESS, 1);
+    world.poll(WITNESS);
+    world.seal(WITNESS);
+    world.catch_up(WITNESS, 0);
+    world.poll(WITNESS);
+    let (.., receipt) = world.members[WITNESS].out.waiting.pop_front().unwrap();
+    receipt.0.settle(Outcome::Refused(Refusal::Minority));
+
+    world.catch_up(WITNESS, WITNESS);
+    world.poll(WITNESS);
+    assert!(matches!(world.waiting(WITNESS)[..], [Header::Fenced(Term { number: 1, .. }, 1)]));
+}
+
+#[test]
+fn a_fence_or_a_reply_that_finds_no_room_is_tried_again_soon() {
+    let mut world = World::new(0, 3);
+    world.members[1].partition.take_over();
+    for at in [1, WITNESS] {
+        world.catch_up(at, 1);
+        world.members[at].out.is_full = true;
+        assert!(world.poll(at).is_some_and(|again_at| again_at > world.now));
+        world.members[at].out.is_full = false;
+        assert_eq!((world.poll(at), world.waiting(at).len()), (None, 1));
+    }
+}
+
+#[test]
+fn only_a_decision_of_the_present_term_clears_its_owner_of_suspicion() {
+    for (heard_from, takes_over) in [(0, true), (1, false)] {
+        let mut world = World::new(0, 3);
+        world.members[1].partition.take_over();
+        world.run_among(&[1, WITNESS]);
+        assert!(world.request(0, true).is_some());
+        world.catch_up(0, 1);
+        assert!(world.request(1, true).is_some());
+
+        let Member { partition, out, .. } = &mut world.members[0];
+        partition.suspect(out, world.now);
+        world.now += Duration::from_secs(1);
+        world.poll(0);
+        world.catch_up(0, heard_from);
+        let Member { partition, out, .. } = &mut world.members[0];
+        partition.handle_note(out, WITNESS, (partition.term(), Note::Pong), world.now);
+        world.poll(0);
+        assert_eq!(matches!(world.waiting(0).last(), Some(Header::Fence(_))), takes_over);
+    }
+}
+
+#[test]
+fn a_decision_costs_one_note_from_each_deputy_and_needs_only_one_of_them() {
+    let mut world = World::new(0, 5);
+    let write = world.request(0, true).unwrap();
+    for at in (0..5).chain(0..5) {
+        world.catch_up(at, 0);
+        world.poll(at);
+    }
+    assert!(world.members.iter().map(|it| it.out.notes.len()).eq([0, 1, 1, 0, 0]));
+    world.commit(0);
+    world.pass_note(WITNESS, false);
+    world.poll(0);
+    assert_eq!(write.latest(), Some(Ok(())));
+}
+
+/// Until then some member may not have applied the views before, on which the answer rests.
+#[test]
+fn at_stable_a_views_first_read_waits_for_everyone_and_later_ones_for_a_majority() {
+    let mut world = World::settling_at(Stage::Stable, 0, 3);
+    for (is_write, with_two) in [(false, None), (false, Some(Ok(()))), (true, None)] {
+        let verdict = world.request(0, is_write).unwrap();
+        world.run_among(&[0, 1]);
+        assert_eq!(verdict.latest(), with_two);
+        world.run_among(&[0, 1, 2]);
+        assert_eq!(verdict.latest(), Some(Ok(())));
+    }
+}
+
+#[test]
+fn an_owner_reminds_only_after_a_pause_and_only_of_what_is_unconfirmed() {
+    let mut world = World::new(0, 5);
+    assert_eq!(world.poll(0), None);
+    world.request(0, false).unwrap();
+    world.loses_notes = true;
+    world.run_among(&[0, 1, 2]);
+    assert_eq!(world.members[0].out.sealed.len(), 1);
+    world.now = world.poll(0).filter(|&due| due > world.now).unwrap();
+    world.poll(0);
+    assert_eq!(world.waiting(0).len(), 1);
+
+    // Confirmed, though not yet committed.
+    world.catch_up(1, 0);
+    world.poll(1);
+    world.pass_note(1, false);
+    assert_eq!(world.poll(0), None);
+}
+
+#[test]
+fn a_decision_that_a_minority_left_in_doubt_is_still_settled_if_the_majority_returns() {
+    let mut world = World::new(0, 3);
+    let write = world.request(0, true).unwrap();
+    world.members[0].partition.tenure().unwrap().doubt();
+    assert_eq!(write.latest(), Some(Err(Uncommitted::InDoubt)));
+    world.run_among(&[0, 1]);
+    assert_eq!(write.latest(), Some(Ok(())));
+}
