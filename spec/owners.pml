@@ -26,7 +26,7 @@
 
 mtype = {
     settle_needs_confirmation, only_deputies_confirm, confirmation_names_term, settle_needs_commit,
-    successor_stops_confirming, witness_stops_confirming, owner_stops_deciding, fence_outlasts_term,
+    successor_stops_confirming, witness_stops_confirming, owner_stops_deciding, fence_outlasts_term, fence_never_falls,
     successor_needs_reply, successor_catches_up, reply_follows_decisions, opening_needs_majority,
     opening_waits_for_log, opening_drops_the_rest, early_entries_wait, index_must_be_next
 };
@@ -68,7 +68,7 @@ byte opened;                /* the highest term whose opening has been sent */
 byte decisions, refusals;
 byte chosen[LONGEST + 1];   /* what anybody has applied at each index */
 
-hidden byte id, k, m, n, t, count, cut[2], built[LONGEST + 1], built_length;
+hidden byte id, k, m, n, t, count, built_from[2], built[LONGEST + 1], built_length;
 
 inline broadcast(its_kind, its_term) {
     sealed[me]++;
@@ -148,12 +148,12 @@ inline open_terms() {
     skip
 }
 
-/* The log as docs/protocol.md defines it, from nothing but which messages are in `cut`. */
+/* The log as docs/protocol.md defines it, from nothing but which messages are in `built_from`. */
 inline build() {
     built_length = 0;
     t = 0;
     do
-    :: for (n : 1 .. cut[OWNER(t)]) {
+    :: for (n : 1 .. built_from[OWNER(t)]) {
             id = ID(OWNER(t), n);
             if
             :: sent[id].kind <= OPENING && sent[id].term == t && sent[id].index == built_length + 1 ->
@@ -163,7 +163,7 @@ inline build() {
             fi
         }
         t++;
-        find_opening(cut[OWNER(t)]);
+        find_opening(built_from[OWNER(t)]);
         if
         :: k > 0 && sent[ID(OWNER(t), k)].index <= built_length + 1 -> built_length = sent[ID(OWNER(t), k)].index - 1
         :: else -> break
@@ -184,7 +184,8 @@ inline deliver(s) {
     MY.taken[s]++;
     m = ID(s, MY.taken[s]);
     if
-    :: sent[m].kind == FENCE && me != s && me <= WITNESS && sent[m].term >= MY.fenced_below -> handle_fence(sent[m].term)
+    :: sent[m].kind == FENCE && me != s && me <= WITNESS && (sent[m].term >= MY.fenced_below || !RULE(fence_never_falls)) ->
+        handle_fence(sent[m].term)
     :: sent[m].kind == FENCED && me == 1 - s -> reply(sent[m].term, 0)
     :: sent[m].kind <= OPENING -> append(m); open_terms()
     :: else
@@ -195,7 +196,7 @@ inline deliver(s) {
         MY.confirmed[MY.term] = MY.length
     :: else
     fi;
-    cut[0] = MY.taken[0]; cut[1] = MY.taken[1];
+    built_from[0] = MY.taken[0]; built_from[1] = MY.taken[1];
     build();
     CHECK(same_log, built_length == MY.length);
     for (n : 1 .. built_length) { CHECK(same_log, built[n] == MY.entry[n]) }
@@ -281,7 +282,7 @@ inline check_every_cut() {
             for (m : 0 .. SERVERS - 1) { count = count + (at[m].taken[0] <= first && at[m].taken[1] <= second -> 1 : 0) }
             if
             :: 2 * count >= SERVERS ->
-                cut[0] = first; cut[1] = second;
+                built_from[0] = first; built_from[1] = second;
                 build();
                 for (n : 1 .. LONGEST) { CHECK(settled_survives, !chosen[n] || n <= built_length && built[n] == chosen[n]) }
             :: else

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 
 use viewsync_proto::Epoch;
 
+use super::super::wire::Place;
 use super::*;
 use crate::Fleet;
 
@@ -97,7 +98,7 @@ pub(super) fn view_like(template: &View, id: ViewId, size: usize) -> Arc<View> {
 
 /// Its events come from the test. The server is there only because an `Owners` cannot be made without one.
 pub(super) struct Follower {
-    pub owners: Owners,
+    owners: Owners,
     state: State,
     /// For each term that it has said it has outlived, how many decisions of that partition it had applied.
     outlived: HashMap<Term, usize>,
@@ -243,4 +244,45 @@ async fn a_member_a_joiner_and_a_founder_all_come_to_the_same_state() {
         assert_eq!(it.state, *expected, "seed {seed}: a founder");
     }
     assert!(outlived > 100 && carried > 1000, "only {outlived} terms and {carried} decisions");
+}
+
+fn entry(view: &View, number: u32, index: u64, settled: u64, write: &[u8]) -> Bytes {
+    let place = Place { index, settled, opens: number > 0 && write.is_empty() };
+    encode(&Header::Entry(Term { view: view.id, partition: 0, number }, place), write)
+}
+
+/// An opening may yet be left out of the cut, and the old owner's later decisions then stand.
+#[tokio::test]
+async fn a_term_is_outlived_only_once_the_next_ones_opening_is_settled_and_only_in_its_view() {
+    let (mut it, template) = Follower::start().await;
+    let view = view_like(&template, ViewId::default(), 3);
+    let old = Term { view: view.id, partition: 0, number: 0 };
+    it.enter(&view);
+    for (message, has_outlived) in
+        [(entry(&view, 1, 1, 0, b""), false), (entry(&view, 1, 2, 1, b"\0write"), true)]
+    {
+        it.handle(Event::Message { from: &view.members[1], payload: &message });
+        assert_eq!(it.owners.has_outlived(old), has_outlived);
+    }
+    assert!(it.owners.unapplied(Term { number: 1, ..old }).eq(["\0write"]));
+    assert!(!it.owners.has_outlived(Term { number: 1, ..old }));
+    assert!(!it.owners.has_outlived(Term { view: template.id, ..old }));
+}
+
+#[tokio::test]
+async fn nobody_owns_anything_in_a_view_until_the_last_ones_decisions_have_been_handed_out() {
+    let (mut it, template) = Follower::start().await;
+    let [first, second] =
+        [1, 2].map(|number| view_like(&template, ViewId { number, ..ViewId::default() }, 1));
+    let (term, me) = (Term { view: second.id, partition: 0, number: 0 }, &first.members[0]);
+    it.enter(&first);
+    it.handle(Event::Message { from: me, payload: &entry(&first, 0, 1, 0, b"\0write") });
+    it.owners.core.handle(Event::View { view: &second, me });
+    assert!(!it.owners.owns(term) && it.owners.assignment().is_none());
+    assert!(matches!(it.owners.next().await, Some(Update::Apply(write)) if write == "\0write"));
+    assert!(it.owners.owns(term) && !it.owners.owns(Term { view: first.id, ..term }));
+
+    // Decisions are tied to their view. One that was not would be ignored.
+    it.handle(Event::Message { from: me, payload: &entry(&first, 0, 1, 0, b"\0late") });
+    assert!(it.owners.owns(term) && it.unapplied() == 0);
 }

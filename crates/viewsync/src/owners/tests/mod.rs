@@ -3,6 +3,7 @@
 //! The owner counts. Streams reach each member in order but at any pace, notes are lost and reordered,
 //! sends are refused, successors take over at random, and the view ends with any cut that a flush might choose.
 
+mod assignments;
 mod following;
 mod stories;
 

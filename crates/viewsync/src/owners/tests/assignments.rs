@@ -1,0 +1,70 @@
+//! What a server outside the group works out from the assignments that it hears of.
+
+use viewsync_proto::{Epoch, MAX_MEMBERS};
+
+use super::following::{Follower, view_like};
+use super::*;
+
+fn id(round: u64, number: u64) -> ViewId {
+    ViewId { epoch: Epoch { round, nonce: 0 }, number }
+}
+
+fn numbers(assignment: &Assignment) -> Vec<u32> {
+    assignment.terms().map(|term| term.number).collect()
+}
+
+#[tokio::test]
+async fn a_later_term_a_later_view_and_any_other_epoch_are_news() {
+    let (_, template) = Follower::start().await;
+    let assignment = |view, terms: [u32; 3]| {
+        let mut it = Assignment::new(view_like(&template, view, 3), Policy::default());
+        (0..).zip(terms).for_each(|(partition, number)| it.set(Term { view, partition, number }));
+        it
+    };
+    let known = assignment(id(2, 2), [1, 2, 0]);
+    for (view, terms, expected) in [
+        (id(2, 2), [1, 1, 0], None),
+        (id(2, 1), [5, 5, 5], None),
+        (id(2, 2), [3, 0, 0], Some([3, 2, 0])),
+        (id(2, 3), [0, 0, 0], Some([0, 0, 0])),
+        (id(1, 1), [0, 0, 1], Some([0, 0, 1])),
+    ] {
+        let mut merged = known.clone();
+        assert_eq!(merged.merge(&assignment(view, terms)), expected.is_some());
+        assert_eq!(merged, expected.map_or(known.clone(), |terms| assignment(view, terms)));
+    }
+    let term = Term { view: id(2, 2), partition: 1, number: 0 };
+    assert_eq!(known.latest(term), Some(Term { number: 2, ..term }));
+    assert_eq!(known.latest(Term { view: id(2, 1), ..term }), None);
+}
+
+/// Servers that disagreed about this would send a key to a member that turns it back for ever.
+#[tokio::test]
+async fn keys_and_partitions_are_dealt_out_in_a_way_that_never_changes() {
+    let (_, template) = Follower::start().await;
+    let assignment = Assignment::new(view_like(&template, id(1, 1), 3), Policy::default());
+    let partitions = ["a", "b", "c", "d", "e", "f"].map(|key| assignment.term_of(key.as_bytes()));
+    assert_eq!(partitions.map(|term| term.partition), [1, 2, 2, 1, 0, 1]);
+    let keepers = assignment.terms().map(|term| {
+        format!("{} {}", assignment.owner(term).server, assignment.successor(term).unwrap().server)
+    });
+    assert_eq!(Vec::from_iter(keepers), ["s0 s1", "s1 s2", "s2 s0"]);
+
+    for (size, settle_at) in [(2, Stage::Committed), (3, Stage::Stable)] {
+        let policy = Policy { settle_at, partitions: Some(1) };
+        let fixed = Assignment::new(view_like(&template, id(1, 1), size), policy);
+        assert_eq!((fixed.settle_at(), numbers(&fixed)), (settle_at, vec![0]));
+        assert_eq!(fixed.successor(fixed.term_of(b"a")), None);
+    }
+}
+
+#[tokio::test]
+async fn an_assignment_from_another_server_has_some_members_and_some_partitions() {
+    let (_, template) = Follower::start().await;
+    for (size, partitions, is_possible) in
+        [(3, 3, true), (0, 3, false), (3, 0, false), (3, MAX_MEMBERS + 1, false)]
+    {
+        let sent = (view_like(&template, id(1, 1), size), Stage::Committed, vec![0u32; partitions]);
+        assert_eq!(postcard::from_bytes::<Assignment>(&encode(&sent, &[])).is_ok(), is_possible);
+    }
+}
