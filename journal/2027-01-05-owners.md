@@ -77,5 +77,29 @@ The cache's own tests, on two busy cores, found one more. **A `SET` got `OOM` ju
 | an owner answers with no deputy's confirmation | 100 brief | 42 of 3,956 |
 | reads are not confirmed | 18 | 223 of 3,083 |
 
-Mechanical mutants of `log.rs`, `partition.rs`, `tenure.rs` and `watch.rs`, against the unit tests alone: 137 were caught and 37 were not. One survivor was unsafe, since it let a confirmation from another term count, and four touch the wait for stable, which only tests over sockets reach.
-The rest change when a takeover, a confirmation or a reminder is sent. Tests were then added for the first, for the majority of an opening and for reminders. The mutants have not been run again, nor on the module's other files.
+## A second reader, a model and mutants
+
+Somebody who had not written the layer then tried to break it, by reading it and the cache's use of it, and found no wrong answer. Three things now hold it beside the outside check.
+
+- **[A Spin model](../spec/owners.pml)** of one partition, which tries every cut in every state. It finds no violation with up to five members, three takeovers or four decisions, though not all at once ([the sizes](../spec/README.md#results)).
+  Each of its 17 rules has a search that fails without it. One guess was wrong: a deputy's confirmation from an earlier term cannot settle a wrong *decision*, since whatever it confirmed is below the next opening. It does its harm by counting towards the majority for an *opening*.
+- **Seeded tests of the code** in views of one to five, at committed and at stable, which end with only half of the members, as a new epoch may.
+- **Seeded tests of joiners and founders** through three views of two partitions, with a snapshot or an exclusion at any point.
+
+The cache's `replica.rs`, `queue.rs`, `ledger.rs` and `tentative.rs` are in none of these, and the layer is still not in the simulator.
+
+Mechanical mutants were first run on four files, where 37 of 174 survived the unit tests. One of those was unsafe, since it let a confirmation from another term count.
+A second run found **another unsafe survivor, which 12,000 seeds had missed**: a late fence of an earlier term could lift a later one, so that the witness confirmed again. The code was right, but no test said so. A story and a rule of the model now do.
+
+```text
+cargo mutants -p viewsync -f 'crates/viewsync/src/owners/*.rs' -C --lib --timeout 15 -- owners
+```
+
+That now makes 264 mutants that compile. The unit tests catch 248, and the tests over sockets another 12 (`-C --test=sockets`). Of those 260, twelve are caught by running out of time. None of the four that survive can change an answer:
+
+| survivor | what it changes |
+| --- | --- |
+| `MAX_DECISION_BYTES` divides instead of subtracting | The largest decision is smaller |
+| `poll_timer` also moves the timer for an equal deadline | Nothing |
+| `distance` is always zero | A far owner is replaced sooner, which is safe |
+| A reply to a fence is kept after it has been delivered | Nothing, since only one that was refused is sent again |

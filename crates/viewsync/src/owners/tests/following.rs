@@ -286,3 +286,15 @@ async fn nobody_owns_anything_in_a_view_until_the_last_ones_decisions_have_been_
     it.handle(Event::Message { from: me, payload: &entry(&first, 0, 1, 0, b"\0late") });
     assert!(it.owners.owns(term) && it.unapplied() == 0);
 }
+
+/// Otherwise a takeover would wait for some other partition's reminder.
+#[tokio::test]
+async fn the_timer_is_brought_forward_and_never_put_back() {
+    let (mut it, _) = Follower::start().await;
+    let (cx, now) = (&mut Context::from_waker(Waker::noop()), Instant::now());
+    let in_hours = |hours: u64| now + Duration::from_secs(3600 * hours);
+    for (asked, expected) in [(2, 2), (3, 2), (1, 1)] {
+        assert!(it.owners.poll_timer(cx, Some(in_hours(asked))).is_pending());
+        assert_eq!(it.owners.timer.as_ref().unwrap().deadline(), in_hours(expected));
+    }
+}
