@@ -122,7 +122,7 @@ class Bouts:
 
     @contextmanager
     def _watched(self, kind: str, servers: list[str], **how) -> Iterator[dict]:
-        """A fault that must cost nobody their place, either while it lasts or as it ends."""
+        """A fault during which, and as it ends, only a starved machine excuses a bystander's eviction."""
         began, notes = now(), {"group": self.group.name}
         with Starvation(self.fleet) as seen:
             fault = self.inject(kind, servers, **how)
@@ -213,8 +213,8 @@ class Bouts:
         spared = [server for server in roster if server not in near][(len(roster) - 1) // 2 :]
         spared *= kind == "silence-forwarding"
         far = [server for server in self.fleet.plan.servers if server not in near + spared]
-        self.inject(kind, near, far=far, direction=direction, alone=True)
-        self.hold()
+        with self._watched(kind, near, far=far, direction=direction, alone=True):
+            self.hold()
 
     def isolate(self) -> None:
         self.inject("cut", self.pick(1), alone=True)

@@ -3,6 +3,7 @@
 from collections import defaultdict
 
 from ..record import NEVER, SECOND
+from .paths import PATIENCE
 from .requests import Request, Requests
 from .timeline import Timeline
 from .verdict import Verdict
@@ -29,15 +30,26 @@ def minority_errs(requests: Requests, verdict: Verdict):
                     verdict.expect(request.error, "answered while cut off: %s", request)
 
 
+def _must_evict_no_bystander(timeline: Timeline, fault: dict, t: float) -> bool:
+    """Whether the driver was then watching this fault, and saw no server starved."""
+    return any(
+        watch["id"] == fault["id"] and t < watch["t"] and watch["server_waited"] <= PATIENCE / 2
+        for watch in timeline.lines["watch"]
+    )
+
+
 def view_changes_only_delay(requests: Requests, verdict: Verdict):
     """While a lone fault holds a minority of a group, the other servers fail none of its requests."""
     for group in requests.plan.groups:
         for fault, end in requests.timeline.lone_faults(group):
             hit = fault["servers"]
-            if any(
-                fault["began"] <= t <= end and server not in hit and troubled == group.name
+            upsets = [
+                t
                 for t, server, troubled in requests.warnings
-            ):  # a starved machine evicts others too, which is allowed
+                if fault["began"] <= t <= end and server not in hit and troubled == group.name
+            ]
+            # A starved machine evicts others too, which is allowed.
+            if upsets and not _must_evict_no_bystander(requests.timeline, fault, min(upsets)):
                 verdict.figures["left out for another eviction"] += 1
                 continue
             for request in requests.begun(fault["began"] - SECOND // 5, end):

@@ -115,9 +115,8 @@ def cache_record() -> dict[str, list[dict]]:
 
 
 def judge_cache(record):
-    return rule(
-        keys.JUDGES + errors.JUDGES, Requests(PLAN, Timeline(record["faults"]), record["requests"], [])
-    )
+    requests = Requests(PLAN, Timeline(record["faults"]), record["requests"], record.get("warnings", []))
+    return rule(keys.JUDGES + errors.JUDGES, requests)
 
 
 def servers_record() -> dict[str, list[dict]]:
@@ -331,6 +330,17 @@ class Doctored(Trial):
 
     def test_cache(self):
         self.hold(cache_record, judge_cache, CACHE_CASES)
+
+    def test_a_watched_fault_excuses_a_bystanders_errors_only_on_a_starved_machine(self):
+        def is_broken(*waits):
+            record = cache_record() | {"warnings": [(20.4 * SECOND, "a", "g")]}
+            change("requests", 21, error="INDOUBT")(record)
+            record["faults"] += [line(25, "watch", id=2, server_waited=wait) for wait in waits]
+            return bool(judge_cache(record)["view-changes-only-delay"].broken)
+
+        self.assertFalse(is_broken())
+        self.assertFalse(is_broken(SECOND // 5))
+        self.assertTrue(is_broken(SECOND // 20))
 
     def test_servers(self):
         self.hold(servers_record, judge_servers, SERVER_CASES)
