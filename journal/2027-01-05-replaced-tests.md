@@ -143,3 +143,30 @@ cargo-mutants, and compiled into one binary to save time. These are left.
 | `<=` for `<` twice in `Router::poll`, `>=` for `>` in `Sources::handle_held`, and the moment at which `StallWatch::poll` puts off a stall | They change nothing, or one instant, or cost one more wake-up |
 | The cap on the first round trip in `Passes::learn` | It only tunes the first few passes |
 | Four in `Waves`: a parent's frame without chunks taken for a wave, an owed answer that does not go with the next wave (two), and which neighbours show that a wave has gone | They change how frames are batched. A hub's second pass, or its timer, still sends all that is due |
+
+## A fifth review: owners of keys
+
+A fifth reviewer, who wrote none of the product, read the tests that changed with [the owners of keys](2027-01-05-owners.md), and not the code that they test.
+
+### Weaker than before
+
+| change | verdict |
+| --- | --- |
+| `writes_in_doubt_hold_up_no_other_key` makes a read first (d0648be) | **Weaker, and the failure was the system's.** With the read taken out, it failed in 1 run of 12, four at a time on two cores. A server outside the group woke after the group had formed anew, and claims that *began after that* got `INDOUBT`, in a test that then took 11 s. The answer is safe, and the table of errors allows it, so the old test asked for a little more than is promised. But the group was healthy, a buyer sends no read first, and the read steers round the case. It is not mended. Either a server that has been stalled should confirm the term before it forwards a write, or the documents should state this cost |
+| The check's `break_forwarding` (f962264) | The old one was obsolete, since nothing is forwarded at the client port. **The new one was weaker, and has been tightened.** It hits the groups' own links, so it can itself evict a bystander, and the judge then left the whole bout out. That excuse now needs the kernel's word that a server was starved. The bout watches for one second more, and a doctored record holds the rule. This change has had no second reader |
+| The dead owner's write is tested only at stable (b3296f0) | As strict at stable, and rightly not demanded at committed. **But the default has no test in its place** with a slow survivor and a second crash, which is the story of an earlier quiet double sale. The interleavings in `owners/tests.rs` end with one view, and the outside check cannot slow a cache's application |
+| `a_dead_path_to_an_owner_is_gone_around` (4da82ce, b991203) | Stricter for the outsider, whose path must now be named. **Its member no longer meets a dead path**, because the owner dials it. The check's `break_forwarding` has that case, but does not forbid the owner's eviction |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| The check's full group (182e3a4) | Stricter. The old one contradicted the new exit code. Both the failure and the recovery are demanded, and the probe of the limit is unchanged |
+| A killed server's last view is not taken for a blank one's (1e1ac80) | The old judge was wrong. The excuse covers only a client that began before that restart, and the driver ends it before its server starts, so it cannot have heard a blank server |
+| The same test waits for its writes to start (f0f4a11) | The old test was wrong: a sleep of 200 ms did not ensure that there was anything to be in doubt about. The sleep and every assertion are kept |
+| Four planted mistakes for two (e69aec2) | Obsolete with their code. The unconfirmed read keeps its 18 faults, and the other three are new. All four apply, but were not run for this review. That an untied decision is harmless rests on the argument alone |
+| Reset, stale and silent links (4da82ce) | As strict. The assertions are the same, and the faults now hit the group's traffic too |
+| The idle test counts connections to other groups (4da82ce, b991203) | As strict. Both ports are counted, and open files are still compared with those of a fleet of one group |
+| Posing as a server, and holding one up at the client port (4da82ce, 77e6866) | Obsolete with `PEER`. A server that is full of clients must still take forwarded requests, and clients must not crowd out the operator |
+| The test fleet's file is replaced in one step (3abe660) | The old harness was wrong. The outside check has a bout for a file that is cut short |
+| The fourth reviewer's changes to the tests of spreading (8aa2939) | Stricter in each case. The one test that was replaced could not fail, and its successor demands both outcomes over a second |
