@@ -60,6 +60,22 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | dcec508 | 795962255 | short, on two cores, 3 minutes | 201 | **failed**: `refusals`, [once](2027-01-05-checking-recovery.md#what-it-found) |
 | dcec508 | 958457000 | `undo_edit` and `replace_all` on three fleets and two cores, 3 minutes | | **failed**: `reloads-take-effect`, once. `refusals` held |
 | ecafa40 | 3460683607 | full, fourteen fleets, 30 minutes, with committed sends, relays and the 200 ms timeout | 9,763 | **failed**: [four judges of progress](#the-first-full-run-with-relays). Every judge of safety held, and so did the audit. It was run once |
+| before 695aced | 2881488865 | `break_forwarding` alone, tightened, on two cache fleets, 45 s | 33 | held |
+| 695aced | 3609744852 | full, fourteen fleets, 30 minutes, with waves and the owners of keys | 9,473, and 348 in `heavy` | **failed**: [the driver of `heavy` crashed](#a-driver-that-read-half-a-line) after 18 minutes. In the other thirteen fleets every judge held, and so did the audit. It was run once |
+
+## A driver that read half a line
+
+The driver of a heavy fleet follows the servers' logs to learn their route. It skipped a last line that had no end yet, but read on, so the rest of that line could come as a line of its own, which is not JSON.
+That fits the error, every line in the logs is whole, and the same loop does it on a scratch file. The fault is the check's. The fleet's servers and clients died with the driver, just after a bout had mended.
+
+The run then stopped without judging. Its `run.json` was written by hand, and the other thirteen fleets were judged from their record with the judges unchanged. They meet every demand on a full run's size, and theirs are the published figures.
+The four judges that broke in the run before all held, on a machine whose load was 40 to 85.
+
+A copy of the record of `heavy` was judged too, with an end added at the crash. **Eight judges break on it**: `protocol`, `same-messages`, `every-send-answered` and `committed-is-delivered`, and the audit's `final-deliveries`,
+`committed`, `no-lost-sends` and `no-crash`. Every case that they print is a client that stops at the crash, or a message of the last view, which was cut off under load. They print all their cases but for `no-crash`, which prints 8 of 35.
+The three unanswered sends were made in the last 50 ms. No other judge broke. That is no pass for this fleet, and **no full run of all fourteen has yet held on this design.**
+
+The cache gave `LOADING` 28,717 times, against 406 in the run before, and 26,889 of those were in `cache-operated`. No judge forbids it there, and the cause has not been looked for.
 
 ## The first full run with relays
 
