@@ -3,6 +3,7 @@
 import json
 from collections import Counter, defaultdict
 from datetime import datetime
+from itertools import takewhile
 from pathlib import Path
 
 from .plans import Group
@@ -26,7 +27,8 @@ class Routes:
         for log in self._folder.glob("logs/*.log"):
             with log.open("rb") as file:
                 file.seek(self._read[log])
-                for text in (text for text in file if text.endswith(b"\n")):
+                # A line with no end is still being written, and its rest would come as a line of its own.
+                for text in takewhile(lambda text: text.endswith(b"\n"), file):
                     self._read[log] += len(text)
                     if change := next((MARKS[mark] for mark in MARKS if mark in text), None):
                         line = json.loads(text)
