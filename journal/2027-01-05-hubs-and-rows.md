@@ -41,7 +41,7 @@ One tick of seven eighths of a round trip serves both. It lies between the two b
 ## What we guessed wrong
 
 - **That the prototype's figures would carry over.** It suggested rows alone at 1.2 times the floor's CPU. We got 2.3 times.
-- **That the fleet had not suffered.** On a loaded machine `fleet-peak` looked no worse than before, at 30 cores for both. Timed in turn on a quiet one at a078e93, it takes 30.6 cores against 27.5, and its p99 is 65 ms against 18. That is not mended.
+- **That the fleet had not suffered.** On a loaded machine `fleet-peak` looked no worse than before, at 30 cores for both. Timed in turn on a quiet one at a078e93, it takes 30.6 cores against 27.5, and its p99 is 65 ms against 18. [Waves](2027-01-05-waves.md) were the answer to that.
 - **That everyone should tick.** A member that relays nothing gains nothing by it, and its tick is paid twice on the way to stable. Clocking those by answers, as small views always were, is what brought hubs under both limits.
 - **That a sender's patience could be learnt from its own waits.** It was four times the usual wait for stability. Each stall then taught it to wait longer, so pausing the hubs in turn delayed commits by 44, 59, 76, 101 and then over 130 ms in the simulator.
   It is now seven median round trips, which a stall does not move. Safe delivery takes two trips to become stable, so "everyone holds more" also counts as progress. That nearly halved the alarms on 40 machines.

@@ -152,7 +152,7 @@ A fifth reviewer, who wrote none of the product, read the tests that changed wit
 
 | change | verdict |
 | --- | --- |
-| `writes_in_doubt_hold_up_no_other_key` makes a read first (d0648be) | **Weaker, and the failure was the system's.** With the read taken out, it failed in 1 run of 12, four at a time on two cores. A server outside the group woke after the group had formed anew, and claims that *began after that* got `INDOUBT`, in a test that then took 11 s. The answer is safe, and the table of errors allows it, so the old test asked for a little more than is promised. But the group was healthy, a buyer sends no read first, and the read steers round the case. It is not mended. Either a server that has been stalled should confirm the term before it forwards a write, or the documents should state this cost |
+| `writes_in_doubt_hold_up_no_other_key` makes a read first (d0648be) | **Weaker, and the failure was the system's.** With the read taken out, it failed in 1 run of 12, four at a time on two cores. A server outside the group woke after the group had formed anew, and claims that *began after that* got `INDOUBT`, in a test that then took 11 s. The answer is safe, and the table of errors allows it, so the old test asked for a little more than is promised. But the group was healthy, a buyer sends no read first, and the read steers round the case. It is not mended. Either a server that has been stalled should confirm the term before it forwards a write, or the documents should state this cost. Since this review the test without the read is back, marked as ignored so that it can be run by hand, and `cache.md` names the fault |
 | The check's `break_forwarding` (f962264) | The old one was obsolete, since nothing is forwarded at the client port. **The new one was weaker, and has been tightened.** It hits the groups' own links, so it can itself evict a bystander, and the judge then left the whole bout out. That excuse now needs the kernel's word that a server was starved. The bout watches for one second more, and a doctored record holds the rule. This change has had no second reader |
 | The dead owner's write is tested only at stable (b3296f0) | As strict at stable, and rightly not demanded at committed. **But the default has no test in its place** with a slow survivor and a second crash, which is the story of an earlier quiet double sale. The interleavings in `owners/tests.rs` end with one view, and the outside check cannot slow a cache's application |
 | `a_dead_path_to_an_owner_is_gone_around` (4da82ce, b991203) | Stricter for the outsider, whose path must now be named. **Its member no longer meets a dead path**, because the owner dials it. The check's `break_forwarding` has that case, but does not forbid the owner's eviction |

@@ -58,3 +58,16 @@ At the same commit, 1,016 of seeds 0 to 999,999 are excused and eight fail, all 
 - In 473650 (3 servers), one member was still changing sources and raising alarms until just before the send, and had not had the message when the check ended.
 
 Both look like seed 91190: after a surge, a connection is still full of chunks that a second source has already brought. That is a guess. If it is right, the cure is to stop sending a stream to a neighbour that takes it from elsewhere, and not to make the check wait.
+
+With [waves](2027-01-05-waves.md) and without the repeats for each greeting (2af17bc), those eight pass. The million was then run four times. Each failure was traced and the protocol was changed, and the check never was.
+
+| commit | failed | cause, and cure |
+| --- | --- | --- |
+| 62c0c97 | 129596 | After a change of route the root still took a stream from a hub that now took it from the root, and an acknowledgement went round between them. A change of route now takes every stream back to its usual source. That exposed a root that learnt from the same late answer in every pass, so each sample now counts once |
+| 0dd415e | 364591 | At each change of route a new source sent 300 KB that its neighbour had already, over a window of 5 KB. It now asks first, unless there is little |
+| ee75f74 | 263875 | One frame of 280 KB held a thin connection long after its chunks were stable by another way. A frame of chunks is now full at 64 KiB. Three runs each of `max-3` gave 6.3 to 7.6 M msg/s before, and 6.4 to 7.6 after |
+| 6807531 | none | 1,083 were excused |
+
+All three failures were of `prompt`. The last two cures make a backlog smaller and rarer, and do not rule one out, so other seeds may still find one.
+
+At 6807531, `mistakes/run --first` caught all 105 planted mistakes. In the runs before it one patch no longer compiled, and two stories had stopped catching theirs because the timing had moved. Both now assert the rule itself.

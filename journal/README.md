@@ -1,7 +1,7 @@
 # Journal
 
 One file for each key decision: the problem, the options with their numbers and commits, and what was guessed wrong.
-Each speaks of the code as it was then. Trees, waves, the grid's rounds, eviction for a broken link and the 500 ms default are gone.
+Each speaks of the code as it was then. Lock-step trees, the grid's rounds, eviction for a broken link and the 500 ms default are gone.
 
 - **The protocol:** [chunks and streams](chunks-and-streams.md), [links](links.md), [joining](joining.md),
   [what the models found](model-counterexamples.md), [what the simulator found](simulator-findings.md),
@@ -24,7 +24,7 @@ Each speaks of the code as it was then. Trees, waves, the grid's rounds, evictio
   [keeping them apart without polling](2027-01-05-cache-without-polling.md),
   [the operator's commands](2027-01-04-operator-commands.md), [checking the operator from outside](2027-01-04-checking-the-operator.md),
   [turning TLS on](2027-01-04-turning-tls-on.md)
-- **Nobody waits for the slowest member:** [hubs and rows](2027-01-05-hubs-and-rows.md), [naps between passes](2027-01-05-naps.md), [shares, and a learner that cannot keep up](2027-01-05-shares.md),
+- **Nobody waits for the slowest member:** [hubs and rows](2027-01-05-hubs-and-rows.md), [waves by the hubs](2027-01-05-waves.md), [naps between passes](2027-01-05-naps.md), [shares, and a learner that cannot keep up](2027-01-05-shares.md),
   [timeouts and timers](2027-01-05-timing.md)
 - **Paths and silence:** [relays](2027-01-05-relays.md), [a detector with one question](2027-01-05-one-question.md), [the 200 ms default](2027-01-05-patience.md), [three faults around relays](2027-01-05-attacking-relays.md), [why the short check failed](2027-01-05-why-the-short-check-failed.md)
 - **Committed sends:** [what a sender is told](2027-01-05-committed-sends.md), [keeping them when a group forms anew](2027-01-05-committed-through-forming-anew.md), [checking them, and dead paths, from outside](2027-01-05-checking-committed-and-paths.md)

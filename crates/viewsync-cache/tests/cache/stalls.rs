@@ -71,9 +71,19 @@ fn a_group_that_answers_at_stable_waits_for_every_member() {
     });
 }
 
-/// Nobody can say what became of writes from two epochs ago, nor that nobody can.
 #[test]
+fn writes_in_doubt_hold_up_no_other_key_once_their_server_has_found_the_group() {
+    wake_two_epochs_later(|fleet| fleet.client(3).transcript("GET seat:0 => nil"));
+}
+
+#[test]
+#[ignore = "a known fault, in about one run of twelve: see \"After a loss\" in docs/cache.md"]
 fn writes_in_doubt_hold_up_no_other_key() {
+    wake_two_epochs_later(|_| {});
+}
+
+/// Nobody can say what became of writes from two epochs ago, nor that nobody can.
+fn wake_two_epochs_later(first: impl FnOnce(&Fleet)) {
     let mut fleet =
         Fleet::start(4, "groups.g = { roster = ['s0', 's1', 's2'], app.on_loss = 'carry_on' }");
     fleet.until(0..3, "members=3");
@@ -96,8 +106,7 @@ fn writes_in_doubt_hold_up_no_other_key() {
 
     fleet.signal(3, "CONT");
     let began = Instant::now();
-    // A read first, since a write might go out on a dead connection and be in doubt itself.
-    fleet.client(3).transcript("GET seat:0 => nil");
+    first(&fleet);
     assert_eq!(fleet.sell(3, "bob"), ["nil"]);
     assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
     assert!(lost.join().unwrap().iter().any(|reply| reply.starts_with("INDOUBT")));
