@@ -62,6 +62,22 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | ecafa40 | 3460683607 | full, fourteen fleets, 30 minutes, with committed sends, relays and the 200 ms timeout | 9,763 | **failed**: [four judges of progress](#the-first-full-run-with-relays). Every judge of safety held, and so did the audit. It was run once |
 | before 695aced | 2881488865 | `break_forwarding` alone, tightened, on two cache fleets, 45 s | 33 | held |
 | 695aced | 3609744852 | full, fourteen fleets, 30 minutes, with waves and the owners of keys | 9,473, and 348 in `heavy` | **failed**: [the driver of `heavy` crashed](#a-driver-that-read-half-a-line) after 18 minutes. In the other thirteen fleets every judge held, and so did the audit. It was run once |
+| 8fbac23 | 4161466445 | full, fourteen fleets, 30 minutes, with the driver mended | 10,009 | **failed**: `slow-links`, [once in 306](#all-fourteen-fleets-with-owners-of-keys). Every other judge held, and so did the audit. It was run once |
+
+## All fourteen fleets, with owners of keys
+
+**The failure is open.** In `heavy`, s07's links to s04, s06 and s11 were slowed to 450 ms, and nobody was dropped. Of the 75 sends in the fifth second, 37 took 450 ms or more to become stable, and the slowest took 2.7 s.
+Fewer than one in ten may. The fault began 1.4 s after a `stuck_group` flood had ended, and 0.6 s after a brief three-way split. Sends from the second *before* it took 5.2 s at the median, and the longest wait fell with each second.
+So the group was still working through a backlog, as it was [once before](#a-slow-link-behind-a-flood). The record cannot show how much the slow links added, and that time there was a second cause in the servers.
+The machine's load was 50 to 73 on 32 cores, and a server waited 102 ms for a CPU during the fault. No answer was wrong.
+
+**Two changes to the check were reviewed**, by someone who wrote neither. 25d05a2 is right: on a scratch file the old loop yields the rest of a half-written line, and the new one stops before it. No judge changes.
+The tightening of `break_forwarding` (805fe07) only takes an excuse away, so it is stricter. It leaves three gaps. A bystander's eviction fails nothing unless a request also fails, an eviction that comes after the watch is still excused,
+and bouts that this judge leaves out do not count towards the limit of a tenth. It left none out in this run or the one before.
+
+**The cache says `LOADING` more often because it now gives up after 3 s, where it waited 10 s.** All 26,889 in `cache-operated` at 695aced came before `init`, or in twelve kinds of bout that take a group down for several seconds.
+`routine_init` had 10,095 and `retired_state` 5,170. Only 111 came within a second after another request for that group had been served or told `HALTED`: 109 within 170 ms of the group's return, and two at a server whose cut had just healed,
+as half of that group restarted. Neither the cache's promises nor the library's forbid any of this. But 117 said "has not caught up" after only 1.5 to 3 s, which is sooner than [the table of errors](../docs/cache.md#commands) says. This run had 29,054 in all.
 
 ## A driver that read half a line
 
@@ -75,7 +91,7 @@ A copy of the record of `heavy` was judged too, with an end added at the crash. 
 `committed`, `no-lost-sends` and `no-crash`. Every case that they print is a client that stops at the crash, or a message of the last view, which was cut off under load. They print all their cases but for `no-crash`, which prints 8 of 35.
 The three unanswered sends were made in the last 50 ms. No other judge broke. That is no pass for this fleet, and **no full run of all fourteen has yet held on this design.**
 
-The cache gave `LOADING` 28,717 times, against 406 in the run before, and 26,889 of those were in `cache-operated`. No judge forbids it there, and the cause has not been looked for.
+The cache gave `LOADING` 28,717 times, against 406 in the run before, and 26,889 of those were in `cache-operated`. No judge forbids it there, and [the cause is a shorter wait](#all-fourteen-fleets-with-owners-of-keys).
 
 ## The first full run with relays
 
