@@ -171,3 +171,39 @@ All of `works` holds. Every audit passed, no healthy member was evicted, and the
 - **`fleet-idle` misses by 5%.** The earlier design took 1.33 cores on one machine, and 2.1 to 2.5 on another.
 - **`patient` missed twice**, and once before with 12.8 ms. The likely cause is the paused member's own sends while it catches up, but that is not proved.
 - **`max-3` and `max-40` pass against low floors**, of 5.4 M and 0.31 M msg/s. On a quieter host the floors made 14.5 M and 2.4 M, and the earlier design 6.2 M and 1.45 M.
+
+## On 40 machines
+
+`hot-churn` ran three times at each of two commits, on one set of one-core machines. Times are p50 / p99 / p99.9 in ms.
+
+| commit | stable | committed | the floor's p99 to all, and p99.9 to a majority |
+| --- | --- | --- | --- |
+| 62c0c97 | 26 / **156** / 352 | 15 / 30 / **133** | 57, 34 |
+| | 25 / 94 / 154 | 14 / 28 / 66 | 69, 51 |
+| | 29 / 80 / 133 | 17 / 33 / 56 | not read: it had not ended when the records were gathered |
+| 6807531 | 30 / 92 / 133 | 18 / 32 / 61 | 93, 45 |
+| | 28 / 103 / 160 | 16 / 28 / 58 | 57, 39 |
+| | 26 / 90 / 150 | 16 / 27 / 54 | 73, 55 |
+
+That is much as it was with hubs on ticks. The first run missed both limits. A million seeds were running on other machines of the same set meanwhile, but we cannot show that they were the cause.
+
+**The first three runs all broke the lab's `stable-not-early`,** by 104 to 106 ms, and the worst case of each was between the same two machines. We had not set the clocks. `viewsync-lab paths` then measured those two as 113 ms apart, and the lab allows 100.
+That clock was set, which left 78 ms between the furthest two, and the check was not changed. The next three runs broke nothing.
+
+## The fleet is not mended
+
+We chose the constants on `fleet-peak` without its faults, and that was a mistake. With them its p99 is 56 to 78 ms, on 30 cores, where the old tree has 15 to 29 ms on 27 to 28. So the waves made `hot-churn` and `hiccups` cheaper, and left the fleet as it was with hubs on ticks.
+
+These are single runs of the scenario's first 25 s, faults included, with the constants of 6807531 scaled by temporary switches that were not kept. The host withheld 9 to 37 s of CPU in each, and the most in the first.
+
+| change | stable p50 / p99 / p99.9, ms | cores |
+| --- | --- | --- |
+| None | 18 / 121 / 217 | 30.1 |
+| `LONGEST_BATCH` four times as long, for answers | 15 / 92 / 215 | 30.2 |
+| Ten times the patience for a stall, and no traffic is heavy | 12 / 74 / 127 | 30.2 |
+| A rest of six round trips that no wave pays off | 13 / 74 / 129 | 29.1 |
+| A rest of six round trips, up to 12 ms, and three times `LONGEST_BATCH` for answers | 13 / **44** / 80 | **27.6** |
+| The last three together | 24 / 50 / 84 | 28.1 |
+
+The tail is high in every second, and not only at the faults. So the machine is simply full, and turning to the rows is not the main cause. What helped was to let the rest grow past 6 ms, as the old tree's lock-step did by itself when CPU was short.
+The next thing to try is to take the fixed caps off the rest and the batch, and let both follow the round trip. That has to be run on `hiccups`, on long paths and on 40 machines too.
