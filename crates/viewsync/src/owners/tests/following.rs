@@ -1,9 +1,12 @@
 //! Several views of several partitions, as a member, a joiner and the founder of an epoch each come to know them.
 //!
 //! A [`World`] makes each partition's broadcasts. They are then handed to an [`Owners`] in any order that the
-//! library allows, with a snapshot or an exclusion at any point. All must end with the same state.
+//! library allows, with a snapshot or an exclusion at any point. The application takes its updates from
+//! [`Owners::poll_next`], and may be any way behind. All must end with the same state.
 
 use std::collections::HashMap;
+use std::sync::Mutex;
+use std::sync::mpsc::{Receiver, Sender, channel};
 
 use viewsync_proto::Epoch;
 
@@ -20,6 +23,35 @@ type State = [Vec<Bytes>; PARTITIONS as usize];
 enum Step {
     View(Arc<View>),
     Message(viewsync_proto::Member, Bytes),
+    Replay(viewsync_proto::Member, Bytes),
+    Excluded,
+    SnapshotWanted,
+    Reset,
+    SnapshotPart(Bytes),
+    SnapshotEnd,
+}
+
+struct Script {
+    steps: Mutex<Receiver<Step>>,
+    current: Step,
+}
+
+impl Source for Script {
+    fn poll_next(&mut self, _: &mut Context<'_>) -> Poll<Option<Event<'_>>> {
+        let Ok(step) = self.steps.get_mut().unwrap().try_recv() else { return Poll::Pending };
+        self.current = step;
+        Poll::Ready(Some(match &self.current {
+            Step::View(view) => Event::View { view, me: view.members.last().unwrap() },
+            Step::Message(from, payload) => Event::Message { from, payload },
+            Step::Replay(from, payload) => Event::Replay { from, payload },
+            Step::Excluded => Event::Excluded,
+            // Only a real request has a writer. This event too is passed straight on to the application.
+            Step::SnapshotWanted => Event::Primary,
+            Step::Reset => Event::Reset,
+            Step::SnapshotPart(part) => Event::SnapshotPart(part),
+            Step::SnapshotEnd => Event::SnapshotEnd,
+        }))
+    }
 }
 
 /// Each view, and each of its members' streams up to the cut.
@@ -99,9 +131,15 @@ pub(super) fn view_like(template: &View, id: ViewId, size: usize) -> Arc<View> {
 /// Its events come from the test. The server is there only because an `Owners` cannot be made without one.
 pub(super) struct Follower {
     owners: Owners,
+    script: Sender<Step>,
+    /// Dropping them would leave the group.
+    _real_events: Box<dyn Source>,
     state: State,
     /// For each term that it has said it has outlived, how many decisions of that partition it had applied.
     outlived: HashMap<Term, usize>,
+    snapshot: Vec<Bytes>,
+    /// How many of its snapshots have held a decision that was settled and not yet applied.
+    snapshots_behind: usize,
 }
 
 impl Follower {
@@ -111,29 +149,45 @@ impl Follower {
         let server = Server::start(fleet.group("g", ["a"]).build().unwrap(), "a").await.unwrap();
         let policy = |_: &View| Policy { partitions: Some(PARTITIONS), ..Policy::default() };
         let mut owners = Owners::join_with(&server, "g", policy).unwrap();
-        loop {
+        let view = loop {
             if let Update::View(view) = owners.next().await.unwrap() {
-                let (state, outlived) = Default::default();
-                return (Follower { owners, state, outlived }, view);
+                break view;
             }
-        }
+        };
+        let (script, steps) = channel();
+        let scripted = Box::new(Script { steps: Mutex::new(steps), current: Step::Reset });
+        let _real_events = std::mem::replace(&mut owners.events, scripted);
+        let (state, outlived, snapshot, snapshots_behind) = Default::default();
+        let it =
+            Follower { owners, script, _real_events, state, outlived, snapshot, snapshots_behind };
+        (it, view)
     }
 
-    fn handle(&mut self, event: Event<'_>) {
-        let core = &mut self.owners.core;
-        let update = core.handle(event);
-        core.ready.extend(update);
-        while let Some(update) =
-            core.ready.pop_front().or_else(|| core.take_settled().map(Update::Apply))
-        {
-            match update {
+    fn poll(&mut self) -> Poll<Option<Update>> {
+        self.owners.poll_next(&mut Context::from_waker(Waker::noop()))
+    }
+
+    /// The application was busy while all of these arrived, and now takes every update that there is.
+    fn catch_up(&mut self, steps: &[Step], history: Option<&History>) {
+        steps.iter().for_each(|step| self.script.send(step.clone()).unwrap());
+        while let Poll::Ready(update) = self.poll() {
+            match update.unwrap() {
                 Update::Apply(it) | Update::SnapshotPart(it) => {
                     self.state[usize::from(it[0])].push(it);
                 }
                 Update::Reset => (self.state, self.outlived) = Default::default(),
+                Update::View(view) => history.iter().for_each(|history| {
+                    assert_eq!(self.state, history.states[view.id.number as usize - 1]);
+                }),
+                Update::Primary => self.donate(),
                 _ => {}
             }
+            self.note_outlived();
         }
+        self.note_outlived();
+    }
+
+    fn note_outlived(&mut self) {
         let terms = self.owners.assignment().into_iter().flat_map(|it| it.terms());
         for term in terms.flat_map(|it| (0..=it.number).map(move |number| Term { number, ..it })) {
             if self.owners.has_outlived(term) {
@@ -142,42 +196,45 @@ impl Follower {
         }
     }
 
-    fn enter(&mut self, view: &Arc<View>) {
-        self.handle(Event::View { view, me: view.members.last().unwrap() });
+    /// As an application that sometimes keeps up, and sometimes falls far behind.
+    fn follow(&mut self, dice: &mut fastrand::Rng, mut steps: &[Step], history: Option<&History>) {
+        while !steps.is_empty() {
+            let most = if dice.bool() { 1 } else { steps.len() };
+            let backlog = steps.split_off(..dice.usize(1..=most)).unwrap();
+            self.catch_up(backlog, history);
+        }
     }
 
-    fn follow(&mut self, steps: &[Step], history: &History) {
-        for step in steps {
-            match step {
-                Step::View(view) => {
-                    self.enter(view);
-                    assert_eq!(self.state, history.states[view.id.number as usize - 1]);
-                }
-                Step::Message(from, payload) => self.handle(Event::Message { from, payload }),
-            }
-        }
+    fn handle(&mut self, step: Step) {
+        self.catch_up(&[step], None);
+    }
+
+    fn enter(&mut self, view: &Arc<View>) {
+        self.handle(Step::View(view.clone()));
     }
 
     /// Nobody is told of the views among replays.
-    fn replay(&mut self, steps: &[Step]) {
+    fn replay(&mut self, dice: &mut fastrand::Rng, steps: &[Step]) {
         assert!(self.owners.assignment().is_none());
-        for step in steps {
-            if let Step::Message(from, payload) = step {
-                self.handle(Event::Replay { from, payload });
-            }
-        }
+        let replays = steps.iter().filter_map(|step| match step.clone() {
+            Step::Message(from, payload) => Some(Step::Replay(from, payload)),
+            _ => None,
+        });
+        self.follow(dice, &Vec::from_iter(replays), None);
     }
 
-    /// Only the library can make a [`SnapshotWriter`], so the tests over sockets cover the donor's side.
-    fn donate(&self) -> Vec<Bytes> {
-        let logs = encode(&self.owners.core.logs, &[]);
+    fn donate(&mut self) {
+        let logs = &self.owners.core.logs;
+        let is_behind = logs.by_partition.iter().any(|log| log.settled > log.applied);
+        self.snapshots_behind += usize::from(is_behind);
+        let logs = encode(logs, &[]);
         let preface = logs.chunks(50).map(|part| logs.slice_ref(part)).chain([Bytes::new()]);
-        preface.chain(self.state.concat()).collect()
+        self.snapshot = preface.chain(self.state.concat()).collect();
     }
 
-    fn restore(&mut self, parts: &[Bytes]) {
-        self.handle(Event::Reset);
-        parts.iter().for_each(|part| self.handle(Event::SnapshotPart(part)));
+    fn restore(&mut self, dice: &mut fastrand::Rng, parts: &[Bytes]) {
+        self.handle(Step::Reset);
+        self.follow(dice, &Vec::from_iter(parts.iter().cloned().map(Step::SnapshotPart)), None);
     }
 
     fn unapplied(&self) -> usize {
@@ -192,7 +249,7 @@ fn terms_of(steps: &[Step]) -> HashMap<&[u8], Term> {
             (Header::Entry(term, _), write) => Some((write, term)),
             _ => None,
         },
-        Step::View(_) => None,
+        _ => None,
     });
     entries.collect()
 }
@@ -210,11 +267,11 @@ async fn a_member_a_joiner_and_a_founder_all_come_to_the_same_state() {
         let (steps, expected) = (history.interleave(dice), history.states.last().unwrap());
 
         let (before, after) = steps.split_at(dice.usize(1..=steps.len()));
-        it.restore(&[]);
-        it.follow(before, &history);
-        let snapshot = it.donate();
+        it.restore(dice, &[]);
+        it.follow(dice, &[before, &[Step::SnapshotWanted]].concat(), Some(&history));
+        let snapshot = it.snapshot.clone();
         carried += it.unapplied();
-        it.follow(after, &history);
+        it.follow(dice, after, Some(&history));
         it.enter(&next_view);
         assert_eq!(it.state, *expected, "seed {seed}: a member");
         let terms = terms_of(&steps);
@@ -225,10 +282,11 @@ async fn a_member_a_joiner_and_a_founder_all_come_to_the_same_state() {
         }
 
         // Its first donor is lost partway.
-        it.restore(&snapshot[..dice.usize(..=snapshot.len())]);
-        it.restore(&snapshot);
-        it.handle(Event::SnapshotEnd);
-        it.replay(after);
+        let some = &snapshot[..dice.usize(..=snapshot.len())];
+        it.restore(dice, some);
+        it.restore(dice, &snapshot);
+        it.handle(Step::SnapshotEnd);
+        it.replay(dice, after);
         it.enter(&next_view);
         assert_eq!(it.state, *expected, "seed {seed}: a joiner");
 
@@ -236,19 +294,45 @@ async fn a_member_a_joiner_and_a_founder_all_come_to_the_same_state() {
         let steps = history.interleave(dice);
         let last_view = steps.iter().rposition(|it| matches!(it, Step::View(_))).unwrap();
         let (before, after) = steps.split_at(dice.usize(last_view..=steps.len()));
-        it.restore(&[]);
-        it.follow(before, &history);
-        it.handle(Event::Excluded);
-        it.replay(after);
+        it.restore(dice, &[]);
+        it.follow(dice, before, Some(&history));
+        it.handle(Step::Excluded);
+        it.replay(dice, after);
         it.enter(&next_epoch);
         assert_eq!(it.state, *expected, "seed {seed}: a founder");
     }
     assert!(outlived > 100 && carried > 1000, "only {outlived} terms and {carried} decisions");
+    assert!(it.snapshots_behind >= 10, "only {} donors were behind", it.snapshots_behind);
 }
 
 fn entry(view: &View, number: u32, index: u64, settled: u64, write: &[u8]) -> Bytes {
     let place = Place { index, settled, opens: number > 0 && write.is_empty() };
     encode(&Header::Entry(Term { view: view.id, partition: 0, number }, place), write)
+}
+
+#[tokio::test]
+async fn a_joiner_is_given_the_whole_snapshot_before_what_its_donor_had_yet_to_apply() {
+    let (mut it, template) = Follower::start().await;
+    let view = view_like(&template, ViewId::default(), 3);
+    let from_owner = |index, settled, write| {
+        Step::Message(view.members[0].clone(), entry(&view, 0, index, settled, write))
+    };
+    it.enter(&view);
+    // The donor applies one decision for each event, and the last here settles two.
+    let backlog = [from_owner(1, 0, b"\0held"), from_owner(2, 0, b"\0sold"), from_owner(3, 2, b"")];
+    it.catch_up(&[&backlog[..], &[Step::SnapshotWanted]].concat(), None);
+    assert_eq!(it.snapshots_behind, 1);
+
+    it.handle(Step::Reset);
+    it.snapshot.clone().into_iter().for_each(|part| it.handle(Step::SnapshotPart(part)));
+    assert_eq!(it.state[0], ["\0held"]);
+    it.handle(Step::SnapshotEnd);
+    assert_eq!(it.state[0], ["\0held", "\0sold"]);
+
+    // A first start has no snapshot, and nothing may wait for the end of one.
+    it.catch_up(&[Step::Reset, Step::View(view.clone())], None);
+    it.catch_up(&backlog, None);
+    assert_eq!(it.state[0], ["\0held", "\0sold"]);
 }
 
 /// An opening may yet be left out of the cut, and the old owner's later decisions then stand.
@@ -261,7 +345,7 @@ async fn a_term_is_outlived_only_once_the_next_ones_opening_is_settled_and_only_
     for (message, has_outlived) in
         [(entry(&view, 1, 1, 0, b""), false), (entry(&view, 1, 2, 1, b"\0write"), true)]
     {
-        it.handle(Event::Message { from: &view.members[1], payload: &message });
+        it.handle(Step::Message(view.members[1].clone(), message));
         assert_eq!(it.owners.has_outlived(old), has_outlived);
     }
     assert!(it.owners.unapplied(Term { number: 1, ..old }).eq(["\0write"]));
@@ -276,14 +360,15 @@ async fn nobody_owns_anything_in_a_view_until_the_last_ones_decisions_have_been_
         [1, 2].map(|number| view_like(&template, ViewId { number, ..ViewId::default() }, 1));
     let (term, me) = (Term { view: second.id, partition: 0, number: 0 }, &first.members[0]);
     it.enter(&first);
-    it.handle(Event::Message { from: me, payload: &entry(&first, 0, 1, 0, b"\0write") });
-    it.owners.core.handle(Event::View { view: &second, me });
+    it.handle(Step::Message(me.clone(), entry(&first, 0, 1, 0, b"\0write")));
+    it.script.send(Step::View(second.clone())).unwrap();
+    assert!(matches!(it.poll(), Poll::Ready(Some(Update::Apply(write))) if write == "\0write"));
     assert!(!it.owners.owns(term) && it.owners.assignment().is_none());
-    assert!(matches!(it.owners.next().await, Some(Update::Apply(write)) if write == "\0write"));
+    assert!(matches!(it.poll(), Poll::Ready(Some(Update::View(_)))));
     assert!(it.owners.owns(term) && !it.owners.owns(Term { view: first.id, ..term }));
 
     // Decisions are tied to their view. One that was not would be ignored.
-    it.handle(Event::Message { from: me, payload: &entry(&first, 0, 1, 0, b"\0late") });
+    it.handle(Step::Message(me.clone(), entry(&first, 0, 1, 0, b"\0late")));
     assert!(it.owners.owns(term) && it.unapplied() == 0);
 }
 

@@ -1,0 +1,17 @@
+# W1: a joiner applied decisions before its snapshot, which then undid them
+
+**How it showed.** One restart of one cache server, beside a pause of 100 ms at its donor, sold seats twice after 8 of 76 restarts. The joiner held
+a seat's old hold in place of its sale, swept the hold away at every member when it expired, and the seat was free again. Nothing was logged.
+
+**Cause.** A member applies at most one settled decision for each event. So a donor that is behind can capture logs that hold decisions which are settled and not
+yet applied, and which are newer than its snapshot. The logs begin the snapshot. `Owners::poll_next` handed those decisions out as soon as the logs had arrived, and the application's parts then overwrote them.
+
+**Fix.** `Core::take_settled` gives nothing from `Reset` until `SnapshotEnd`, or until `View`, since a first start has no snapshot. It costs nothing, and changes no format.
+
+**Tests.** In `crates/viewsync/src/owners/tests/following.rs`, `a_joiner_is_given_the_whole_snapshot_before_what_its_donor_had_yet_to_apply` tells the story, and
+`a_member_a_joiner_and_a_founder_all_come_to_the_same_state` finds it among its seeds. Both fail without the fix.
+
+## Tests that changed
+
+- `following.rs` had a loop of its own in place of `poll_next`, which applied everything after each event, so no donor was ever behind. It now scripts the events, and takes updates from
+  `poll_next` itself, with backlogs of random length. Its seeds and assertions are the same, and it also demands that some donors were behind.
