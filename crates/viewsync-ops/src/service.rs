@@ -11,7 +11,7 @@ use crate::error::Error;
 use crate::logging::{LogFormat, init_logging};
 use crate::open_files;
 use crate::operations::Operations;
-use crate::signals::{Termination, end_with_parent};
+use crate::signals::{Termination, end_on_panic, end_with_parent};
 
 /// The flags of a `serve` subcommand.
 #[derive(Debug, Clone, clap::Args)]
@@ -38,6 +38,7 @@ pub struct ServeArgs {
 
 impl ServeArgs {
     /// Sets up logs and signals, raises the limit on open files, and starts the server and its [`Operations`].
+    /// From here on, a panic in any task or thread ends the process with status 101.
     pub async fn start(&self) -> Result<Service, Error> {
         self.start_with(Arc::new(())).await
     }
@@ -47,6 +48,7 @@ impl ServeArgs {
         if self.supervised {
             end_with_parent();
         }
+        end_on_panic();
         init_logging(self.log_format);
         open_files::raise_limit();
         let termination = Termination::catch().map_err(Error::io("catch signals"))?;

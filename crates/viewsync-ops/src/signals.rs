@@ -29,6 +29,18 @@ impl Termination {
     }
 }
 
+/// Ends this process at the first panic, in whichever task or thread. The runtime would otherwise carry
+/// on without that task, and nothing would restart a server that no longer does its work.
+pub(crate) fn end_on_panic() {
+    /// What a panic in `main` gives. To abort would keep the sockets open while a core is dumped.
+    const EXIT_CODE: i32 = 101;
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::exit(EXIT_CODE);
+    }));
+}
+
 /// Ends this process when its parent ends, however that happens. The parent holds the other end of
 /// standard input.
 pub(crate) fn end_with_parent() {

@@ -127,8 +127,11 @@ impl Port {
 
     /// Says nothing about groups: restarting a server that is in a minority would lose its vote.
     async fn health(&self) -> Response {
-        match tokio::time::timeout(STUCK_AFTER, self.home.spawn(async {})).await {
-            Ok(Ok(())) => say(StatusCode::OK, "ok"),
+        let server = self.server.clone();
+        let has_stopped = self.home.spawn(async move { server.has_stopped() });
+        match tokio::time::timeout(STUCK_AFTER, has_stopped).await {
+            Ok(Ok(false)) => say(StatusCode::OK, "ok"),
+            Ok(Ok(true)) => say(StatusCode::SERVICE_UNAVAILABLE, "the server has stopped"),
             _ => say(StatusCode::SERVICE_UNAVAILABLE, "the server's runtime is not running tasks"),
         }
     }

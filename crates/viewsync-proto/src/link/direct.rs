@@ -53,13 +53,14 @@ impl Peer {
 impl Links {
     /// Dials the server if need be. Call it again while waiting for a reply, so that silence is noticed.
     pub fn reach(&mut self, now: Time, server: &Name) -> Reach {
-        if !self.peers.contains_key(server) {
-            self.peers.insert(server.clone(), Peer::new(now, true));
-        }
-        let is_quiet = now - self.peers[server].heard_at >= self.timing.beat;
-        let silent_for = if is_quiet { self.watch(now, server) } else { Duration::ZERO };
+        let is_quiet = |peer: &Peer| now - peer.heard_at >= self.timing.beat;
+        let silent_for = match self.peers.get(server).is_some_and(is_quiet) {
+            true => self.watch(now, server),
+            false => Duration::ZERO,
+        };
         let is_silent = silent_for >= CALL_UNANSWERED.max(self.timing.evict_after);
-        let peer = self.peers.get_mut(server).expect("it has just been added");
+        // Only now, since that ping may have closed the connection, and a guest is forgotten with it.
+        let peer = self.peers.entry(server.clone()).or_insert_with(|| Peer::new(now, true));
         peer.called_at = Some(now);
         // After a cut, TCP can take far longer to recover than a new connection takes to make.
         if let Some(id) = peer.current.filter(|_| peer.is_guest && is_silent) {
@@ -116,5 +117,29 @@ impl Links {
             !hangs_up
         });
         idle.into_iter().for_each(|id| self.close(now, id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::settings::Config;
+    use crate::wire::Hello;
+
+    #[test]
+    fn a_guest_whose_queue_is_overflowed_by_the_ping_of_a_call_is_dialled_afresh() {
+        let [me, guest] = ["a", "x"].map(|name| name.parse::<Name>().unwrap());
+        let (start, later) = (Time::default(), Time::default() + Duration::from_secs(1));
+        let mut links = Links::new(&Config::of(me), 1, fastrand::Rng::with_seed(1));
+        links.set_fleet(start, [guest.clone()].into());
+        let (id, mut hello) = (links.handle_accepted(start, None), Vec::new());
+        Hello { server: guest.clone(), ..links.me.clone() }.encode(&mut hello);
+        links.handle_bytes(start, id, &hello, |_, _, _, _, _| Ok(()));
+        links.handle_pong(start, &guest, Default::default());
+        let pong = || Frame::new(&Head::Pong(Default::default()));
+        while links.write(id, |output| output.push_urgent(pong())) == Some(true) {}
+
+        assert!(matches!(links.reach(later, &guest), Reach::Dialling(_)));
+        assert!(!links.is_open(id));
     }
 }

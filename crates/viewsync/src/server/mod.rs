@@ -236,6 +236,12 @@ impl Server {
         self.0.stopped.clone().await;
     }
 
+    /// Whether the server has stopped for good: it has shut down, or has panicked and can no longer be
+    /// trusted. To its peers that is a crash, and only a new server can take its place.
+    pub fn has_stopped(&self) -> bool {
+        self.0.hold.lock().is_none()
+    }
+
     /// Whether [`Server::shutdown`] has been called. If a group's events end although it has not, and
     /// the application has not left, then the server was taken off the roster. It may be back on it already.
     pub fn is_shutting_down(&self) -> bool {
