@@ -13,6 +13,7 @@ fn seat_of(sale: &[u8]) -> &[u8] {
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
     let fleet = Fleet::builder("example")
+        .auto_init(true) // Only for a demonstration: a real fleet waits for `viewsync init`.
         .server("a", "127.0.0.1:7001")
         .server("b", "127.0.0.1:7002")
         .server("c", "127.0.0.1:7003")

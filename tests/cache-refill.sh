@@ -14,6 +14,7 @@ while [ -n "$(ss -Htln "sport >= $port and sport <= $((port + 8))")" ]; do port=
 echo operator-secret >operator.token
 cat >fleet.toml <<EOT
 cluster = "refill"
+auto_init = true
 auth.operator_token_file = "operator.token"
 groups.seats.roster = ["s0", "s1", "s2"]
 EOT

@@ -35,7 +35,7 @@ const trioRoster = [20, 21, 22];
 
 function writeFleet() {
   // Nobody is evicted for being slow, so that a group stays held up for as long as the test looks.
-  let text = `cluster = "tidewell"\nsettings.evict_after_ms = 600000\ntls.dir = "certs"\nauth.operator_token_file = "token"\n`;
+  let text = `cluster = "tidewell"\nauto_init = true\nsettings.evict_after_ms = 600000\ntls.dir = "certs"\nauth.operator_token_file = "token"\n`;
   for (const index of range(SERVERS)) {
     ["address", "client", "http"].forEach((key, offset) => {
       text += `servers.${name(index)}.${key} = "127.0.0.1:${ports[3 * index + offset]}"\n`;

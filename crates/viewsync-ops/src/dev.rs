@@ -150,7 +150,7 @@ fn hold(first: Option<u16>, count: u16) -> Result<(u16, Vec<TcpListener>), Error
 }
 
 fn fleet_toml(servers: &[DevServer], groups: &[&str]) -> String {
-    let mut toml = format!("{HEADING}\ncluster = \"dev\"\n\n");
+    let mut toml = format!("{HEADING}\ncluster = \"dev\"\nauto_init = true\n\n");
     for DevServer { name, peer, client, http } in servers {
         let _ = writeln!(toml, "[servers.{name}]\naddress = \"127.0.0.1:{peer}\"");
         let _ = writeln!(toml, "client = \"127.0.0.1:{client}\"\nhttp = \"127.0.0.1:{http}\"\n");

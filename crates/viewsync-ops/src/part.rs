@@ -70,7 +70,8 @@ mod tests {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
             let address = format!("127.0.0.1:{}", crate::free_ports(1).unwrap());
-            let fleet = Fleet::builder("test").server("a", address).group("g", ["a"]);
+            let fleet =
+                Fleet::builder("test").auto_init(true).server("a", address).group("g", ["a"]);
             let dir = tempfile::tempdir().unwrap();
             let server = Server::builder(fleet.build().unwrap(), "a").data_dir(dir.path());
             let server = server.start().await.unwrap();

@@ -25,7 +25,7 @@ fn main() -> anyhow::Result<()> {
 
 fn run(secure: bool, in_flight: usize) -> anyhow::Result<u64> {
     let certificates = tempfile::tempdir()?;
-    let mut fleet = Fleet::builder("bench").group("g", SERVERS);
+    let mut fleet = Fleet::builder("bench").auto_init(true).group("g", SERVERS);
     let mut listeners = Vec::new();
     for name in SERVERS {
         let listener = TcpListener::bind("127.0.0.1:0")?;

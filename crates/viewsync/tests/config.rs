@@ -101,3 +101,10 @@ fn paths_are_relative_to_the_fleet_file() {
     assert!(token.matches(b"sesame") && !token.matches(b"sesam") && !token.matches(b""));
     assert!(!format!("{token:?}").contains("sesame"));
 }
+
+#[test]
+fn groups_wait_for_init_unless_the_file_says_otherwise_even_on_loopback() {
+    let fleet = || Fleet::builder("tidewell").server("a", "127.0.0.1:7001").group("g", ["a"]);
+    assert!(!fleet().build().unwrap().auto_init());
+    assert!(fleet().auto_init(true).build().unwrap().auto_init());
+}

@@ -11,7 +11,8 @@ use super::*;
 
 fn fleet_of_three() -> Arc<Fleet> {
     let mut text = String::from(
-        "cluster = 'test'\nsettings.evict_after_ms = 20000\ngroups.g.roster = ['a', 'b', 'c']\n\
+        "cluster = 'test'\nauto_init = true\n\
+         settings.evict_after_ms = 20000\ngroups.g.roster = ['a', 'b', 'c']\n\
          groups.g.app.answer_at = 'stable'\n",
     );
     for (name, port) in ["a", "b", "c"].iter().zip(viewsync_ops::free_ports(3).unwrap()..) {

@@ -60,8 +60,9 @@ impl Fleet {
     }
 
     pub fn configure(&self, toml: &str) {
+        let start = if toml.contains("auto_init") { "" } else { "auto_init = true\n" };
         let mut text =
-            format!("cluster = 'test'\nauth.client_token_file = 'client.token'\n{toml}\n");
+            format!("cluster = 'test'\nauth.client_token_file = 'client.token'\n{start}{toml}\n");
         for server in 0..self.listed {
             let (port, peer_port) = (self.port(server), self.port(server) + 1);
             let called_at = peer_port + u16::from(!self.relays.is_empty());

@@ -15,7 +15,7 @@ use viewsync_ops::{GroupOverview, Health, Overview};
 pub const PATIENCE: Duration = Duration::from_secs(30);
 /// So that a busy test machine evicts nobody, and a test that stalls a member can look at it.
 pub const NO_EVICTION: &str = "settings.evict_after_ms = 120000\n";
-/// As on real machines. On the loopback address, groups otherwise start by themselves.
+/// As in a real fleet. The files of these tests otherwise set `auto_init`.
 pub const TOLD_TO_START: &str = "auto_init = false\n";
 pub const SECURED: &str = "tls.dir = 'certs'\nauth.operator_token_file = 'operator.token'\n";
 const MOST_SERVERS: u16 = 6;
@@ -123,7 +123,8 @@ impl Cluster {
     }
 
     pub fn write_fleet(&self, servers: &str, rest: &[&str]) {
-        let mut text = format!("cluster = 'test'\n{}", rest.concat());
+        let start = if rest.contains(&TOLD_TO_START) { "" } else { "auto_init = true\n" };
+        let mut text = format!("cluster = 'test'\n{}{start}", rest.concat());
         for server in servers.chars() {
             let ports = [
                 ("address", self.peer_port(server)),

@@ -34,7 +34,7 @@ impl Cluster {
     }
 
     pub fn configure(&self, more_toml: &str) {
-        let mut toml = format!("cluster = \"test\"\n{more_toml}\n");
+        let mut toml = format!("cluster = \"test\"\nauto_init = true\n{more_toml}\n");
         for index in 0..self.size {
             let (client, peer) = (self.first_port + index, self.first_port + self.size + index);
             toml += &format!("[servers.s{index}]\naddress = \"127.0.0.1:{peer}\"\n");

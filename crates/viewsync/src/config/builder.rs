@@ -17,7 +17,7 @@ use super::spec::{Auth, Plaintext, Settings};
 pub struct FleetBuilder {
     cluster: String,
     insecure: bool,
-    auto_init: Option<bool>,
+    auto_init: bool,
     settings: Settings,
     tls_dir: Option<PathBuf>,
     allow_plaintext: Plaintext,
@@ -80,7 +80,7 @@ impl FleetBuilder {
 
     /// Sets whether groups start without being told to. See [`Fleet::auto_init`].
     pub fn auto_init(self, auto_init: bool) -> Self {
-        FleetBuilder { auto_init: Some(auto_init), ..self }
+        FleetBuilder { auto_init, ..self }
     }
 
     /// Sets a group's table for the application.

@@ -14,7 +14,8 @@ pub(super) struct FleetFile {
     pub cluster: Name,
     #[serde(default, skip_serializing_if = "is_default")]
     pub insecure: bool,
-    pub auto_init: Option<bool>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub auto_init: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Settings,
     pub tls: Option<TlsEntry>,

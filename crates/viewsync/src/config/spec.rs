@@ -1,6 +1,5 @@
 //! The parts that a fleet is made of.
 
-use std::net::IpAddr;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -82,12 +81,6 @@ impl ServerSpec {
     /// What it binds for its peers.
     pub fn listen_address(&self) -> &str {
         self.listen.as_deref().unwrap_or(&self.address)
-    }
-
-    /// Whether its peers reach it only from its own machine.
-    pub(super) fn is_on_loopback(&self) -> bool {
-        let is_loopback = |host: &str| host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-        host_of(&self.address).is_some_and(|host| host == "localhost" || is_loopback(host))
     }
 
     /// The hosts in its `address`, `client` and `http`, without ports or brackets.

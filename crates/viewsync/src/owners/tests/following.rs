@@ -146,7 +146,9 @@ impl Follower {
     /// Also returns a view, since only the library can make one.
     pub async fn start() -> (Follower, Arc<View>) {
         let fleet = Fleet::builder("test").server("a", "127.0.0.1:1").listen("a", "127.0.0.1:0");
-        let server = Server::start(fleet.group("g", ["a"]).build().unwrap(), "a").await.unwrap();
+        let server = Server::start(fleet.auto_init(true).group("g", ["a"]).build().unwrap(), "a")
+            .await
+            .unwrap();
         let policy = |_: &View| Policy { partitions: Some(PARTITIONS), ..Policy::default() };
         let mut owners = Owners::join_with(&server, "g", policy).unwrap();
         let view = loop {

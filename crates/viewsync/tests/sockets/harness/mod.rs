@@ -134,7 +134,8 @@ impl Cluster {
     /// The fleet as one server is told of it.
     pub fn builder_of(&self, me: &'static str) -> FleetBuilder {
         let settings = Settings { evict_after_ms: EVICT_AFTER_MS, ..Settings::default() };
-        let mut fleet = Fleet::builder("test").settings(settings).group(GROUP, &self.names);
+        let mut fleet =
+            Fleet::builder("test").auto_init(true).settings(settings).group(GROUP, &self.names);
         for &name in &self.names {
             let proxy = self.proxies.get(&(me, name));
             fleet = fleet.server(name, proxy.map_or(self.address(name), Proxy::address));
