@@ -17,12 +17,13 @@ rm -rf "$runs"
 mkdir -p "$runs"
 go build -C crates/viewsync-onsale/porcupine -buildvcs=false -o "$runs/porcupine"
 
-target/release/viewsync-onsale sale "$runs/sale" --faults 9 --operations 50000 --rate 3000
-target/release/viewsync-onsale history "$runs/history" --faults 9 --operations 50000 --rate 3000
+target/release/viewsync-onsale sale "$runs/sale" --answer-at committed --faults 9 --operations 50000 --rate 3000
+target/release/viewsync-onsale history "$runs/history" --answer-at committed --faults 9 --operations 50000 --rate 3000
 "$runs/porcupine" "$runs/history/history.jsonl"
 
-# Keys that change owner inside a view, and groups that answer at stable.
-target/release/viewsync-onsale history "$runs/brief" --brief --faults 30 --operations 30000 --rate 3000
+# Keys that change owner inside a view, and groups that answer at stable, which is the default.
+target/release/viewsync-onsale history "$runs/brief" --answer-at committed --brief --faults 30 --operations 30000 --rate 3000
 "$runs/porcupine" "$runs/brief/history.jsonl"
 target/release/viewsync-onsale history "$runs/stable" --answer-at stable --faults 9 --operations 50000 --rate 3000
 "$runs/porcupine" "$runs/stable/history.jsonl"
+target/release/viewsync-onsale sale "$runs/stable-sale" --answer-at stable --faults 9 --operations 50000 --rate 3000

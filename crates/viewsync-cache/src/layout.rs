@@ -34,7 +34,9 @@ pub enum OnLoss {
 
 impl Default for GroupSettings {
     fn default() -> GroupSettings {
-        let (prefix, answer_at, share) = Default::default();
+        let (prefix, share) = Default::default();
+        // An `OK` tells a buyer that the sale is saved, which is true only once every member has it.
+        let answer_at = Stage::Stable;
         GroupSettings { prefix, max_memory_mib: 1024, on_loss: OnLoss::Halt, answer_at, share }
     }
 }
@@ -47,7 +49,16 @@ impl GroupSettings {
 
     /// What a group's members have agreed on.
     pub fn agreed(configuration: &Configuration) -> anyhow::Result<GroupSettings> {
-        toml::from_str(str::from_utf8(&configuration.app)?).context("the agreed `app` table")
+        GroupSettings::from_agreed(&configuration.app).context("the agreed `app` table")
+    }
+
+    /// Members that read one view differently would each take itself for a key's owner. A table without
+    /// `answer_at` comes from a build whose default was `committed`, and which may be in the same view.
+    /// [`crate::plan`] always writes it.
+    fn from_agreed(app: &[u8]) -> anyhow::Result<GroupSettings> {
+        let mut table: toml::Table = toml::from_str(str::from_utf8(app)?)?;
+        table.entry("answer_at").or_insert("committed".into());
+        Ok(table.try_into()?)
     }
 }
 
@@ -130,6 +141,13 @@ mod tests {
 
     fn keys() -> Vec<String> {
         PREFIXES.iter().flat_map(|prefix| (0..40).map(move |it| format!("{prefix}{it}"))).collect()
+    }
+
+    #[test]
+    fn an_agreed_table_from_an_earlier_build_means_what_it_means_to_that_build() {
+        let answer_at = |app: &str| GroupSettings::from_agreed(app.as_bytes()).unwrap().answer_at;
+        assert_eq!(answer_at("prefix = ''"), Stage::Committed);
+        assert_eq!(answer_at("answer_at = 'stable'"), Stage::Stable);
     }
 
     #[test]

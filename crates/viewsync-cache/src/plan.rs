@@ -68,9 +68,12 @@ impl<'a> Plan<'a> {
         Ok(Plan { file, census, prefixes, held, shares })
     }
 
-    /// The file, with each group's share in its `app` table.
+    /// The file, with each group's share in its `app` table, and `answer_at` spelt out so that every build
+    /// reads it alike.
     fn fleet(&self) -> anyhow::Result<Fleet> {
+        let answer_at = toml::Value::try_from(GroupSettings::default().answer_at)?;
         let fleet = self.file.with_group_apps(|group, app| {
+            app.entry("answer_at").or_insert(answer_at.clone());
             let share = &self.shares[group];
             app.insert("prefix".into(), share.prefix.clone().into());
             app.insert("share".into(), toml::Value::try_from(share).expect("a share fits TOML"));

@@ -16,7 +16,7 @@ for patch in "$here"/sabotage/*.patch; do
   patch -s -d "$scratch" -p1 <"$patch"
   (cd "$scratch" && cargo build -q --release -p viewsync-cache --target-dir target)
   read -ra faults < <(sed -n 's/^Faults: //p' "$patch")
-  target/release/viewsync-onsale history "$scratch/$name" "${faults[@]}" --operations 0 \
+  target/release/viewsync-onsale history "$scratch/$name" "${faults[@]}" --answer-at committed --operations 0 \
     --program "$scratch/target/release/viewsync-cache"
   status=0
   "$scratch/porcupine" "$scratch/$name/history.jsonl" || status=$?

@@ -44,9 +44,9 @@ struct Args {
     #[arg(long)]
     program: Option<PathBuf>,
     /// When the cache's groups answer a write
-    #[arg(long, default_value = "committed", value_parser = ["committed", "stable"])]
+    #[arg(long, default_value = "stable", value_parser = ["committed", "stable"])]
     answer_at: String,
-    /// Make every fault too brief for an eviction, so that keys change owner inside a view
+    /// Make every fault too brief for an eviction, so that at committed keys change owner inside a view
     #[arg(long)]
     brief: bool,
     /// Go on until there have been this many faults...

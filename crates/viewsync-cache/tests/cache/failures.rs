@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use crate::fleet::{Fleet, eventually};
+use crate::fleet::{Fleet, at_each_stage, eventually};
 
 const THREE: &str = "groups.g.roster = ['s0', 's1', 's2']";
 const ALL_THREE: &str = "members=3";
@@ -18,73 +18,84 @@ impl Drop for StopOnDrop<'_> {
 
 #[test]
 fn losing_an_owner_neither_fails_nor_repeats_a_write() {
-    // The default would let a busy test machine evict the very servers that must stay.
-    let mut fleet = Fleet::start(4, &format!("{THREE}\nsettings.evict_after_ms = 2000"));
-    fleet.until(0..3, ALL_THREE);
-    let (stop, rounds) = (&AtomicBool::new(false), &[AtomicU64::new(0), AtomicU64::new(0)]);
-    std::thread::scope(|scope| {
-        let _stop = StopOnDrop(stop);
-        // Through a member, and through a server that is not in the group.
-        for (server, rounds) in [0, 3].into_iter().zip(rounds) {
-            let mut client = fleet.client(server);
-            scope.spawn(move || {
-                while !stop.load(Relaxed) {
-                    let replies =
-                        client.pipeline((0..100).map(|key| format!("INCR {server}:{key}")));
-                    assert_eq!(replies, vec![format!(":{}", rounds.load(Relaxed) + 1); 100]);
-                    rounds.fetch_add(1, Relaxed);
-                }
-            });
-        }
-        for (turn, signal) in ["KILL", "STOP", "TERM", "KILL", "KILL", "KILL"].iter().enumerate() {
-            let victim = 1 + turn % 2;
-            fleet.signal(victim, signal);
-            fleet.until([0], "members=2");
-            for rounds in rounds {
-                let before = rounds.load(Relaxed);
-                eventually("writes to go on", || rounds.load(Relaxed) > before + 2);
+    at_each_stage(|stage| {
+        // The default would let a busy test machine evict the very servers that must stay.
+        let mut fleet =
+            Fleet::start(4, &format!("{THREE}\nsettings.evict_after_ms = 2000\n{stage}"));
+        fleet.until(0..3, ALL_THREE);
+        let (stop, rounds) = (&AtomicBool::new(false), &[AtomicU64::new(0), AtomicU64::new(0)]);
+        std::thread::scope(|scope| {
+            let _stop = StopOnDrop(stop);
+            // Through a member, and through a server that is not in the group.
+            for (server, rounds) in [0, 3].into_iter().zip(rounds) {
+                let mut client = fleet.client(server);
+                scope.spawn(move || {
+                    while !stop.load(Relaxed) {
+                        let replies =
+                            client.pipeline((0..100).map(|key| format!("INCR {server}:{key}")));
+                        assert_eq!(replies, vec![format!(":{}", rounds.load(Relaxed) + 1); 100]);
+                        rounds.fetch_add(1, Relaxed);
+                    }
+                });
             }
-            match *signal {
-                "STOP" => fleet.signal(victim, "CONT"),
-                "TERM" => {
-                    assert!(fleet.exit_status(victim).success());
-                    fleet.restart(victim);
+            for (turn, signal) in
+                ["KILL", "STOP", "TERM", "KILL", "KILL", "KILL"].iter().enumerate()
+            {
+                let victim = 1 + turn % 2;
+                fleet.signal(victim, signal);
+                fleet.until([0], "members=2");
+                for rounds in rounds {
+                    let before = rounds.load(Relaxed);
+                    eventually("writes to go on", || rounds.load(Relaxed) > before + 2);
                 }
-                _ => fleet.restart(victim),
+                match *signal {
+                    "STOP" => fleet.signal(victim, "CONT"),
+                    "TERM" => {
+                        assert!(fleet.exit_status(victim).success());
+                        fleet.restart(victim);
+                    }
+                    _ => fleet.restart(victim),
+                }
+                fleet.until(0..3, ALL_THREE);
             }
-            fleet.until(0..3, ALL_THREE);
-        }
+        });
     });
 }
 
 #[test]
 fn a_restarted_server_answers_only_once_it_has_every_key() {
-    let mut fleet = Fleet::start(3, THREE);
-    fleet.until(0..3, ALL_THREE);
-    let value = "v".repeat(1000);
-    fleet.client(0).pipeline((0..5000).map(|key| format!("SET {key} {value} EX 9000")));
-    for server in 0..3 {
-        fleet.restart(server);
-        let values = fleet.client(server).pipeline((0..5000).map(|key| format!("GET {key}")));
-        assert!(values.iter().all(|got| *got == value));
+    at_each_stage(|stage| {
+        let mut fleet = Fleet::start(3, &format!("{THREE}\n{stage}"));
         fleet.until(0..3, ALL_THREE);
-    }
-    fleet.client(0).transcript("TTL 0 => :8...");
+        let value = "v".repeat(1000);
+        fleet.client(0).pipeline((0..5000).map(|key| format!("SET {key} {value} EX 9000")));
+        for server in 0..3 {
+            fleet.restart(server);
+            let values = fleet.client(server).pipeline((0..5000).map(|key| format!("GET {key}")));
+            assert!(values.iter().all(|got| *got == value));
+            fleet.until(0..3, ALL_THREE);
+        }
+        fleet.client(0).transcript("TTL 0 => :8...");
+    });
 }
 
 #[test]
 fn a_minority_answers_with_errors() {
-    let fleet = Fleet::start(4, THREE);
-    fleet.until(0..3, ALL_THREE);
-    fleet.client(3).transcript("SET seat ann => OK");
-    [1, 2].into_iter().for_each(|server| fleet.signal(server, "STOP"));
-    fleet.until([0], "state=minority");
-    for server in [0, 3] {
-        fleet.client(server).transcript("GET seat => CLUSTERDOWN... \n DEL seat => CLUSTERDOWN...");
-    }
-    [1, 2].into_iter().for_each(|server| fleet.signal(server, "CONT"));
-    let mut outsider = fleet.client(3);
-    eventually("the seat to be readable", || outsider.say("GET seat") == "ann");
+    at_each_stage(|stage| {
+        let fleet = Fleet::start(4, &format!("{THREE}\n{stage}"));
+        fleet.until(0..3, ALL_THREE);
+        fleet.client(3).transcript("SET seat ann => OK");
+        [1, 2].into_iter().for_each(|server| fleet.signal(server, "STOP"));
+        fleet.until([0], "state=minority");
+        for server in [0, 3] {
+            fleet
+                .client(server)
+                .transcript("GET seat => CLUSTERDOWN... \n DEL seat => CLUSTERDOWN...");
+        }
+        [1, 2].into_iter().for_each(|server| fleet.signal(server, "CONT"));
+        let mut outsider = fleet.client(3);
+        eventually("the seat to be readable", || outsider.say("GET seat") == "ann");
+    });
 }
 
 #[test]
@@ -107,17 +118,19 @@ fn a_server_outside_a_group_notices_by_itself_that_the_majority_is_back() {
 
 #[test]
 fn an_owner_that_is_briefly_in_a_minority_fails_no_write_that_was_forwarded_to_it() {
-    let fleet = Fleet::start(4, &format!("{THREE}\nsettings.evict_after_ms = 2000"));
-    fleet.until(0..3, ALL_THREE);
-    let mut outsider = fleet.client(3);
-    let mut count = move || outsider.pipeline((0..30).map(|key| format!("INCR {key}")));
-    assert_eq!(count(), [":1"; 30]);
-    [1, 2].into_iter().for_each(|server| fleet.signal(server, "STOP"));
-    let counted = std::thread::spawn(count);
-    // Its updates are now in doubt. But the view goes on, so its end will not settle them.
-    fleet.until([0], "state=minority");
-    [1, 2].into_iter().for_each(|server| fleet.signal(server, "CONT"));
-    assert_eq!(counted.join().unwrap(), [":2"; 30]);
+    at_each_stage(|stage| {
+        let fleet = Fleet::start(4, &format!("{THREE}\nsettings.evict_after_ms = 2000\n{stage}"));
+        fleet.until(0..3, ALL_THREE);
+        let mut outsider = fleet.client(3);
+        let mut count = move || outsider.pipeline((0..30).map(|key| format!("INCR {key}")));
+        assert_eq!(count(), [":1"; 30]);
+        [1, 2].into_iter().for_each(|server| fleet.signal(server, "STOP"));
+        let counted = std::thread::spawn(count);
+        // Its updates are now in doubt. But the view goes on, so its end will not settle them.
+        fleet.until([0], "state=minority");
+        [1, 2].into_iter().for_each(|server| fleet.signal(server, "CONT"));
+        assert_eq!(counted.join().unwrap(), [":2"; 30]);
+    });
 }
 
 #[test]

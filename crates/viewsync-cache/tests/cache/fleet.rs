@@ -15,6 +15,16 @@ use crate::relay::Relay;
 const GENEROUS: Duration = Duration::from_secs(60);
 pub const CLIENT_TOKEN: &str = "client-secret";
 
+pub const COMMITTED: &str = "groups.g.app.answer_at = 'committed'";
+
+/// Runs a test with a line of the fleet file for each `answer_at` of group `g`.
+pub fn at_each_stage(test: impl Fn(&str)) {
+    for stage in [COMMITTED, "groups.g.app.answer_at = 'stable'"] {
+        eprintln!("with {stage}");
+        test(stage);
+    }
+}
+
 /// Servers `s0`, `s1` and so on.
 pub struct Fleet {
     pub dir: TempDir,

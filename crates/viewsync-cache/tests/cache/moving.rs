@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use crate::failures::StopOnDrop;
-use crate::fleet::{Fleet, eventually};
+use crate::fleet::{Fleet, at_each_stage, eventually};
 
 /// The default timeout would let a busy test machine evict the very servers that must stay.
 fn roster(servers: &[usize]) -> String {
@@ -52,17 +52,21 @@ fn until_only_in(fleet: &Fleet, members: &[usize], of: usize) {
 /// s6 is never in the group, and is never reloaded.
 #[test]
 fn moving_a_group_fails_no_request_through_any_server() {
-    let fleet = Fleet::start(7, &roster(&[0, 1, 2]));
-    assert_eq!(fleet.sell(0, "ann"), ["nil"]);
-    under_load(&fleet, &[0, 1, 2, 3, 4, 5, 6], |progress| {
-        for members in [&[0, 1, 3][..], &[0, 1, 2], &[3, 4, 5], &[0, 1, 2, 3, 4], &[5], &[0, 1, 2]]
-        {
-            fleet.reload(0..6, &roster(members));
-            until_only_in(&fleet, members, 6);
-            progress();
-        }
+    at_each_stage(|stage| {
+        let roster = |servers: &[usize]| format!("{}\n{stage}", roster(servers));
+        let fleet = Fleet::start(7, &roster(&[0, 1, 2]));
+        assert_eq!(fleet.sell(0, "ann"), ["nil"]);
+        under_load(&fleet, &[0, 1, 2, 3, 4, 5, 6], |progress| {
+            for members in
+                [&[0, 1, 3][..], &[0, 1, 2], &[3, 4, 5], &[0, 1, 2, 3, 4], &[5], &[0, 1, 2]]
+            {
+                fleet.reload(0..6, &roster(members));
+                until_only_in(&fleet, members, 6);
+                progress();
+            }
+        });
+        (0..7).for_each(|server| assert_eq!(fleet.sell(server, "bob"), ["ann"]));
     });
-    (0..7).for_each(|server| assert_eq!(fleet.sell(server, "bob"), ["ann"]));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::fleet::{Fleet, eventually};
+use crate::fleet::{COMMITTED, Fleet, eventually};
 
 #[test]
 fn clients_that_never_read_are_bounded_together_and_harm_no_other() {
@@ -23,8 +23,8 @@ fn clients_that_never_read_are_bounded_together_and_harm_no_other() {
 
 #[test]
 fn writes_that_wait_for_a_paused_member_do_not_hold_up_other_clients_reads() {
-    let fleet =
-        Fleet::start(3, "groups.g.roster = ['s0', 's1', 's2']\nsettings.evict_after_ms = 8000");
+    let toml = "groups.g.roster = ['s0', 's1', 's2']\nsettings.evict_after_ms = 8000";
+    let fleet = Fleet::start(3, &format!("{toml}\n{COMMITTED}"));
     fleet.until(0..3, "members=3");
     let mut clients: Vec<_> = (0..40).map(|_| fleet.client(0)).collect();
     let (writer, readers) = clients.split_first_mut().unwrap();

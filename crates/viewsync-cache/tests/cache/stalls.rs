@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crate::failures::StopOnDrop;
-use crate::fleet::{Fleet, eventually};
+use crate::fleet::{COMMITTED, Fleet, eventually};
 
 /// No test waits for as long as this group does.
 const PATIENT: &str = "groups.g.roster = ['s0', 's1', 's2']\nsettings.evict_after_ms = 600000";
@@ -16,7 +16,7 @@ fn owned_by(fleet: &Fleet, server: usize) -> usize {
 
 #[test]
 fn a_stalled_owner_loses_its_keys_but_not_its_place() {
-    let fleet = Fleet::start(4, PATIENT);
+    let fleet = Fleet::start(4, &format!("{PATIENT}\n{COMMITTED}"));
     fleet.until(0..3, "members=3");
     let view = || {
         fleet.client(0).say("INFO").split(',').find(|it| it.starts_with("view=")).map(String::from)
@@ -54,7 +54,17 @@ fn a_stalled_owner_loses_its_keys_but_not_its_place() {
 
 #[test]
 fn a_group_that_answers_at_stable_waits_for_every_member() {
-    let fleet = Fleet::start(3, &format!("{PATIENT}\ngroups.g.app.answer_at = 'stable'"));
+    assert_waits_for_every_member(&format!("{PATIENT}\ngroups.g.app.answer_at = 'stable'"));
+}
+
+/// A member that lacks a confirmed sale may be the only one to survive.
+#[test]
+fn by_default_no_sale_is_confirmed_until_every_member_has_it() {
+    assert_waits_for_every_member(PATIENT);
+}
+
+fn assert_waits_for_every_member(toml: &str) {
+    let fleet = Fleet::start(3, toml);
     fleet.until(0..3, "members=3");
     assert_eq!(fleet.sell(0, "ann"), ["nil"]);
     fleet.signal(1, "STOP");
