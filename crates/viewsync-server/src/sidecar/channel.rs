@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
-use viewsync::{Event, Events, Name, toml};
+use viewsync::{Configuration, Event, Events, Name, Server, toml};
 use viewsync_resp::{Reply, Value};
 
 use super::replies;
@@ -49,24 +49,28 @@ impl Channels {
         Channels { seats, running: Mutex::default() }
     }
 
-    /// Joins new channels, and leaves those that the fleet has made ordinary groups. It is the group
-    /// that decides when a server is off its roster, so no other is left here.
-    pub fn follow(&self) {
+    /// Follows the fleet file and the groups' agreed settings. Never returns.
+    pub async fn run(&self) {
         let server = &self.seats.server;
-        let (fleet, status) = (server.fleet(), server.status());
+        let (mut fleets, mut agreements) = (server.watch_fleet(), server.watch_agreed());
+        loop {
+            self.follow();
+            tokio::select! {
+                Ok(()) = fleets.changed() => {}
+                Ok(()) = agreements.changed() => {}
+                else => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Joins the groups that are channels, and leaves those that have turned out not to be. It is the
+    /// group that decides when a server is off its roster, so no other is left here.
+    fn follow(&self) {
+        let server = &self.seats.server;
         let mut running = self.running.lock().unwrap();
-        running.retain(|name, channel| {
-            !channel.task.is_finished() && fleet.group(name).is_none_or(|it| is_channel(&it.app))
-        });
-        let was_channel = |group: &Name| {
-            let note = status.notes.get(group).and_then(|note| note.legible());
-            note.and_then(|it| toml::from_slice(&it.configuration.app).ok())
-                .is_some_and(|it| is_channel(&it))
-        };
+        running.retain(|name, channel| channel.is_open() && is_channel(server, name));
         let mut wanted = server.groups();
-        wanted.retain(|name| {
-            fleet.group(name).map_or_else(|| was_channel(name), |it| is_channel(&it.app))
-        });
+        wanted.retain(|name| is_channel(server, name));
         for name in wanted {
             running.entry(name.clone()).or_insert_with(|| {
                 let (record, backlog) = watch::channel(Backlog::default());
@@ -77,14 +81,21 @@ impl Channels {
     }
 
     pub fn contains(&self, group: &Name) -> bool {
-        self.running.lock().unwrap().get(group).is_some_and(|it| !it.task.is_finished())
+        self.running.lock().unwrap().get(group).is_some_and(Channel::is_open)
     }
 
     /// A cursor at the oldest event of the backlog, if the group is a channel.
     pub fn cursor(&self, group: &Name) -> Option<Cursor> {
-        let backlog = self.running.lock().unwrap().get(group)?.backlog.clone();
+        let running = self.running.lock().unwrap();
+        let backlog = running.get(group).filter(|it| it.is_open())?.backlog.clone();
         let seen = backlog.borrow().forgotten;
         Some(Cursor { backlog, seen: Arc::new(seen.into()) })
+    }
+}
+
+impl Channel {
+    fn is_open(&self) -> bool {
+        self.backlog.has_changed().is_ok()
     }
 }
 
@@ -94,25 +105,48 @@ impl Drop for Channel {
     }
 }
 
-fn is_channel(app: &toml::Table) -> bool {
+/// Goes by what the group has agreed, since a sidecar that took one wrong file's word would hand out
+/// empty snapshots of real state. The file counts only until this server has heard from the group,
+/// which it does before it is given any state.
+fn is_channel(server: &Server, group: &Name) -> bool {
+    match server.agreed(group) {
+        Some(agreed) => agrees_on_channel(&agreed),
+        None => server.fleet().group(group).is_some_and(|it| says_channel(&it.app)),
+    }
+}
+
+fn agrees_on_channel(agreed: &Configuration) -> bool {
+    toml::from_slice(&agreed.app).is_ok_and(|app| says_channel(&app))
+}
+
+fn says_channel(app: &toml::Table) -> bool {
     app.get("channel").and_then(|value| value.as_bool()) == Some(true)
 }
 
 async fn host(seats: Arc<Seats>, group: Name, record: watch::Sender<Backlog>) {
     let claim = seats.claim(&group).await;
     // A reload may put this server back on the roster while it is still leaving.
-    while seats.exists(&group) {
+    while seats.exists(&group) && is_channel(&seats.server, &group) {
         match seats.join(&claim).await {
-            Ok((_, events)) => take_part(events, &record).await,
+            Ok((_, events)) => take_part(&seats.server, &group, events, &record).await,
             Err(viewsync::Error::Stopped) => return,
             Err(error) => return tracing::error!(%group, %error, "cannot join the channel"),
         }
     }
 }
 
-async fn take_part(mut events: Events, record: &watch::Sender<Backlog>) {
+/// [`Channels::follow`] may not run in time, so this checks for itself. It leaves without acknowledging
+/// the event that would make it a holder of an ordinary group's state.
+async fn take_part(
+    server: &Server,
+    group: &Name,
+    mut events: Events,
+    record: &watch::Sender<Backlog>,
+) {
     while let Some(event) = events.next().await {
         match event {
+            Event::View { view, .. } if !agrees_on_channel(&view.configuration) => return,
+            Event::Reset | Event::SnapshotEnd if !is_channel(server, group) => return,
             Event::SnapshotWanted(writer) => writer.finish(),
             Event::Reset | Event::SnapshotPart(_) | Event::SnapshotEnd | Event::Replay { .. } => {}
             event => {
@@ -156,9 +190,10 @@ impl Backlog {
 }
 
 impl Cursor {
-    /// False once the sidecar has left the channel.
-    pub fn is_open(&self) -> bool {
-        self.backlog.has_changed().is_ok()
+    /// Whether the sidecar has left the channel, and this has been read to its end.
+    pub fn is_spent(&self) -> bool {
+        self.backlog.has_changed().is_err()
+            && self.seen.try_lock().is_ok_and(|seen| !self.backlog.borrow().has_more_than(*seen))
     }
 
     pub fn next(&self, batch: Batch) -> Reply {

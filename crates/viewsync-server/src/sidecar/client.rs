@@ -88,7 +88,7 @@ impl Client {
 
     fn next(&mut self, group: Name, batch: Batch) -> Result<Reply, Value> {
         if !self.streams.contains_key(&group) {
-            if let Some(cursor) = self.cursors.get(&group).filter(|cursor| cursor.is_open()) {
+            if let Some(cursor) = self.cursors.get(&group).filter(|cursor| !cursor.is_spent()) {
                 return Ok(cursor.next(batch));
             }
             if let Some(cursor) = self.channels.cursor(&group) {

@@ -76,7 +76,8 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<()> {
     let gate = listener.gate();
     tokio::select! {
         biased;
-        () = follow_reloads(&server, &channels, gate) => {}
+        () = channels.run() => {}
+        () = follow_reloads(&server, gate) => {}
         () = listener.serve(|| Client::new(seats.clone(), channels.clone())) => {}
         () = async {
             service.run().await;
@@ -110,11 +111,9 @@ fn security(server: &Server) -> anyhow::Result<Security> {
 }
 
 /// Never returns: clients are served until the server has shut down, and a little longer.
-async fn follow_reloads(server: &Server, channels: &Channels, gate: Gate) {
+async fn follow_reloads(server: &Server, gate: Gate) {
     let mut fleets = server.watch_fleet();
-    channels.follow();
     while fleets.changed().await.is_ok() {
-        channels.follow();
         if let Err(error) = security(server).and_then(|new| Ok(gate.replace(new)?)) {
             tracing::error!("the clients' old token stays in force: {error:#}");
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use viewsync::{MAX_MEMBERS, SnapshotError, SnapshotWriter};
 use viewsync_resp::Value;
@@ -10,8 +10,11 @@ use viewsync_resp::Value;
 use super::replies;
 use super::request::SnapshotStep;
 
-/// Never reused, so that a late part cannot land in a later member's snapshot.
-static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+/// Never reused, so that a late part cannot land in a later member's snapshot. A client can outlive
+/// this process, so ids begin at a random number. They stay below 2^53, which JavaScript can hold.
+static NEXT_ID: LazyLock<AtomicU64> = LazyLock::new(|| {
+    AtomicU64::new(getrandom::u64().expect("the operating system has randomness") >> 12)
+});
 
 #[derive(Default)]
 pub struct Snapshots {

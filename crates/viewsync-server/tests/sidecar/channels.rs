@@ -1,9 +1,11 @@
 //! Groups in which the sidecar is the member.
 
 use rustix::process::Signal;
+use viewsync_resp::Value;
 
 use crate::client::{Client, STABLE, assert_error, eventually, words};
 use crate::cluster::{Cluster, NO_EVICTION};
+use crate::replica::{Replica, three};
 
 fn talker(cluster: &Cluster, index: u16, group: &str) -> Client {
     let mut client = cluster.connect(index);
@@ -49,10 +51,80 @@ fn a_reload_adds_a_channel_and_leaves_it_only_if_it_becomes_an_ordinary_group() 
     cluster.configure("[groups.news]\nroster = [\"s0\"]");
     cluster.signal(0, Signal::HUP);
     let error = eventually("the channel to close", || match client.call("NEXT news") {
-        viewsync_resp::Value::Array(_) => None,
+        Value::Array(_) => None,
         error => Some(error),
     });
-    let is_gone = matches!(&error, viewsync_resp::Value::Error(it) if it.starts_with("NOGROUP"));
+    let is_gone = matches!(&error, Value::Error(it) if it.starts_with("NOGROUP"));
     assert_error(error, if is_gone { "NOGROUP" } else { "NOTJOINED" });
     assert_error(client.call("NEXT news"), "NOTJOINED");
+}
+
+/// Joins `g` as soon as the sidecar has found out that it is no channel.
+fn join_when_allowed(cluster: &Cluster, index: u16) -> Replica {
+    let mut client = cluster.connect(index);
+    eventually("a client to get the seat", || (client.call("JOIN g") == Value::OK).then_some(()));
+    Replica::resume(client)
+}
+
+/// These servers have no data directory, so after a restart one knows only what its file says.
+#[test]
+fn a_blank_server_whose_file_alone_says_channel_never_becomes_a_member_itself() {
+    let mut cluster = Cluster::start(3, NO_EVICTION);
+    let [a, _b, _c] = three(&cluster);
+    assert_eq!(cluster.connect(0).call("SEND g sold"), STABLE);
+    cluster.edit("[groups.g]\n", "[groups.g]\napp.channel = true\n");
+    cluster.restart(2);
+
+    let c = join_when_allowed(&cluster, 2);
+    let view = c.view_of(3);
+    assert_eq!(c.state(), ["sold"]);
+    eventually("the same view", || (a.view_of(3) == view).then_some(()));
+    let views = a.events("view");
+    assert_eq!(views[views.len() - 2][4..].len(), 2, "the sidecar was a member: {views:?}");
+}
+
+#[test]
+fn a_group_becomes_a_channel_only_once_its_members_have_agreed() {
+    let cluster = Cluster::start(3, NO_EVICTION);
+    let [a, b, c] = three(&cluster);
+    assert_eq!(cluster.connect(0).call("SEND g sold"), STABLE);
+    let is_channel = |index, group: &str| {
+        let groups = words(cluster.connect(index).call("GROUPS")).join(" ");
+        groups.contains(&format!("name {group} kind channel"))
+    };
+    cluster.configure(&format!("{NO_EVICTION}[groups.new]\nroster = ['s2']\napp.channel = true"));
+    cluster.edit("[groups.g]\n", "[groups.g]\napp.channel = true\n");
+    cluster.signal(2, Signal::HUP);
+    eventually("the reload", || is_channel(2, "new").then_some(()));
+    assert!(!is_channel(2, "g"));
+
+    drop(c.stop());
+    let c = join_when_allowed(&cluster, 2);
+    c.view_of(3);
+    assert_eq!(c.state(), ["sold"]);
+
+    cluster.signal(0, Signal::HUP);
+    cluster.signal(1, Signal::HUP);
+    eventually("the edit", || (0..3).all(|index| is_channel(index, "g")).then_some(()));
+    drop((a, b));
+}
+
+#[test]
+fn off_the_roster_a_channel_is_read_to_its_end_and_no_further() {
+    let cluster = Cluster::start(3, NO_EVICTION);
+    let (mut talker, mut reader) = (talker(&cluster, 2, "chat"), cluster.connect(2));
+    reader.read_until("chat", "message");
+    assert_eq!(talker.call("SEND chat once"), STABLE);
+    cluster.edit("\"s1\", \"s2\"]\napp.channel", "\"s1\"]\napp.channel");
+    (0..3).for_each(|index| cluster.signal(index, Signal::HUP));
+    eventually("the sidecar to leave", || match talker.call("JOIN chat") {
+        Value::Error(text) if text.starts_with("NOGROUP") => Some(()),
+        _ => None,
+    });
+
+    let rest = reader.events("NEXT chat");
+    let messages = rest.iter().filter(|event| event[0] == "message");
+    assert!(messages.map(|event| &event[2]).eq(["once"]), "{rest:?}");
+    assert_error(reader.call("NEXT chat"), "NOGROUP");
+    assert_error(talker.call("NEXT chat"), "NOGROUP");
 }

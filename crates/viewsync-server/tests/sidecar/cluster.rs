@@ -52,6 +52,21 @@ impl Cluster {
         (0..self.size).for_each(|index| drop(self.tcp(index)));
     }
 
+    /// Stops a server gracefully, and starts it with whatever the fleet file now says.
+    pub fn restart(&mut self, index: u16) {
+        self.signal(index.into(), rustix::process::Signal::TERM);
+        self.servers[usize::from(index)].wait().unwrap();
+        self.servers[usize::from(index)] = self.command(index).spawn().unwrap();
+        drop(self.tcp(index));
+    }
+
+    /// Changes the fleet file. No server reads it until it is told to, or is restarted.
+    pub fn edit(&self, from: &str, to: &str) {
+        let toml = std::fs::read_to_string(self.path("fleet.toml")).unwrap();
+        assert!(toml.contains(from), "{toml}");
+        std::fs::write(self.path("fleet.toml"), toml.replace(from, to)).unwrap();
+    }
+
     pub fn command(&self, index: u16) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_viewsync"));
         command.current_dir(self.dir.path());

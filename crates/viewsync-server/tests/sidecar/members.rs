@@ -309,3 +309,19 @@ fn a_retired_member_is_refused_nothing_until_it_has_acknowledged_its_last_view()
     assert_eq!(member.events("NEXT g COUNT 1"), [["excluded"]]);
     assert_error(other.call("SEND g late"), "NOGROUP");
 }
+
+#[test]
+fn a_new_process_does_not_reuse_the_ids_of_snapshots() {
+    // Each time the donor is a new process, and is asked for its first snapshot.
+    let first_snapshot_id = || {
+        let cluster = Cluster::start(3, NO_EVICTION);
+        let [a, b, c] = three(&cluster);
+        drop(c.stop());
+        Replica::join(&cluster, 2).view_of(3);
+        let wanted = || [&a, &b].iter().find_map(|it| it.events("snapshot-wanted").pop());
+        eventually("a donor", wanted).remove(1).parse::<u64>().unwrap()
+    };
+    let ids = [first_snapshot_id(), first_snapshot_id()];
+    assert_ne!(ids[0], ids[1], "a late snapshot would be taken for the new one");
+    assert!(ids.iter().all(|&id| id < 1 << 53), "JavaScript would round {ids:?}");
+}

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use viewsync_proto::{
-    FirstStart, GroupConfig, GroupStatus, Name, Note, PeerStatus, Phase, SavedNote,
+    Configuration, FirstStart, GroupConfig, GroupStatus, Name, Note, PeerStatus, Phase, SavedNote,
 };
 
 use crate::answer::Answer;
@@ -83,6 +83,21 @@ impl Server {
         let mut groups: BTreeSet<Name> = noted.map(|(group, _)| group).collect();
         groups.extend(self.fleet().groups_of(self.name()).map(|spec| spec.name.clone()));
         groups.into_iter().collect()
+    }
+
+    /// The newest roster and settings that this server knows a group to have agreed on, or `None` if it
+    /// remembers none. An application should act on these, and not on what its own file asks for. A joiner
+    /// knows them before it is given any state.
+    pub fn agreed(&self, group: &Name) -> Option<Arc<Configuration>> {
+        let mut state = self.0.hold.lock()?;
+        let at_start = self.notes_at_start();
+        let note = state.latest_note(group).or_else(|| at_start.get(group)?.legible());
+        note.map(|note| note.configuration.clone())
+    }
+
+    /// Changes whenever this server learns of a newer answer to [`Server::agreed`], for any group.
+    pub fn watch_agreed(&self) -> watch::Receiver<()> {
+        self.0.hold.lock().map_or_else(|| watch::channel(()).1, |state| state.noted.subscribe())
     }
 
     /// The newest note of each group that this server remembers.

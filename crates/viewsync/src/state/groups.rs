@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 use viewsync_proto::{
-    BarrierId, Event, GroupConfig, GroupId, Name, Outcome, Refusal, SendError, Ticket, Time, ViewId,
+    BarrierId, Event, GroupConfig, GroupId, Name, Note, Outcome, Refusal, SendError, Ticket, Time,
+    ViewId,
 };
 
 use super::{Chore, State};
@@ -109,6 +110,13 @@ impl State {
         // A request to write one may still be among the actions.
         self.dispatch();
         self.groups.values().filter(|slot| slot.note_writes > 0).map(|slot| slot.name.clone())
+    }
+
+    /// The group's latest note, if one has been taken since this server started.
+    pub fn latest_note(&mut self, group: &Name) -> Option<&Note> {
+        // It may still be among the actions.
+        self.dispatch();
+        self.notes.get(group)
     }
 
     /// The groups whose applications cannot send yet, because their first view waits for its note.
