@@ -44,9 +44,10 @@ impl Installer {
     }
 
     /// Answers a question about the view that it is fetching the cut for. A large cut may take
-    /// longer than a member may be silent, but one that never arrives must not keep it in the view.
+    /// longer than a member may be silent, but one that has stopped arriving must not keep it in the view.
     pub fn answer(&self, cx: &mut Context, view: ViewId, from: &Name, asked_at: u64) {
-        if cx.now - self.began < cx.timing().long_wait() {
+        let progressed_at = self.repair.progressed_at().map_or(self.began, |at| at.max(self.began));
+        if cx.now - progressed_at < cx.timing().long_wait() {
             cx.send_in(view, from, InView::Opinion(Opinion::default(), Tone::Answering(asked_at)));
         }
     }
@@ -99,6 +100,10 @@ impl Installer {
         }
         let mut queued = streams.all_queued().into_iter().zip(&decision.cut);
         assert!(queued.all(|(queued, &last)| queued >= last), "the application gets the whole cut");
+        if streams.overshoots() {
+            // A sender that knows these to be stable may already be overshooting in the new view.
+            streams.discard_through(&decision.base);
+        }
         donor.record_decision(cx, decision);
         true
     }

@@ -1,6 +1,7 @@
 //! Coming into a group, or back into it.
 
-use viewsync_sim::{Disk, MS, Micros, Path, SECOND};
+use viewsync_proto::{Configuration, Delivery, MAX_MESSAGE_BYTES};
+use viewsync_sim::{Disk, Layout, MS, Micros, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -186,4 +187,85 @@ fn the_cut_covers_what_a_leaving_donor_has_fed_to_a_learner_that_it_had_already_
     stage.until_view_of(&survivors);
     assert_eq!(stage.view().id.number, before + 1);
     assert!(survivors.iter().all(|server| stage.has(*server, message)));
+}
+
+#[test]
+fn a_joiner_with_a_far_smaller_budget_is_never_given_a_cut_that_it_cannot_hold() {
+    let mut layout = Layout::plain(2, Delivery::OnReceipt);
+    let (large, small) = (0, 1);
+    layout.servers[large].group_budget_bytes = 256 << 20;
+    layout.servers[small].group_budget_bytes = 4 << 20;
+    let (mut stage, _) = Stage::from::<2>(layout);
+    stage.leave(small, 0);
+    stage.wait(SECOND);
+    stage.restart(small, Disk::Kept);
+    stage.until_it(small, "a learner is ready to be admitted");
+
+    // The donor hears that the learner is ready, while a burst is on its way.
+    stage.set_path(large, small, Path::Slow(80 * MS));
+    for _ in 0..14 {
+        stage.send_bytes(large, MAX_MESSAGE_BYTES, false).unwrap();
+        stage.wait(MS / 10);
+    }
+    stage.wait(SECOND);
+    stage.heal();
+    stage.until_view_of(&[large, small]);
+    stage.send_until_stable(small);
+}
+
+#[test]
+fn failures_under_a_long_timeout_keep_a_server_out_no_longer_once_it_is_lowered() {
+    let layout = Layout { timeouts: vec![5 * SECOND], ..Layout::plain(4, Delivery::OnReceipt) };
+    let (mut stage, everyone @ [.., last]) = Stage::from::<4>(layout);
+    let rejoins_within = |stage: &mut Stage, seconds| {
+        stage.restart(last, Disk::Kept);
+        (0..seconds).any(|_| {
+            stage.wait(SECOND);
+            stage.number_at(last).is_some()
+        })
+    };
+    (0..4).for_each(|_| assert!(rejoins_within(&mut stage, 30)));
+
+    let evict_after = Configuration::EVICT_AFTER;
+    let file = Configuration { evict_after, ..Configuration::clone(&stage.view().configuration) };
+    everyone.into_iter().for_each(|server| stage.set_file(server, 0, Some(file.clone())));
+    stage.until(|stage| stage.view().configuration.evict_after == evict_after);
+    stage.leave(last, 0);
+    stage.wait(SECOND);
+    assert!(rejoins_within(&mut stage, 14), "the longest probation is 12.8 s");
+}
+
+/// Restarts a server under a load that lasts until it is back.
+fn rejoins_under(stage: &mut Stage, server: usize, mut load: impl FnMut(&mut Stage)) {
+    stage.restart(server, Disk::Kept);
+    let (deadline, views) = (stage.now() + 5 * SECOND, stage.views().len());
+    while stage.number_at(server).is_none() {
+        assert!(stage.now() < deadline, "it is kept out for as long as the load lasts");
+        load(stage);
+    }
+    assert!(stage.views().len() <= views + 4, "a storm of views: {:?}", stage.views());
+}
+
+#[test]
+fn bursts_that_a_learner_soon_works_off_do_not_keep_it_out() {
+    let (mut stage, [a, _, c]) = Stage::with_budget(1 << 20);
+    rejoins_under(&mut stage, c, |stage| {
+        stage.servers().for_each(|server| stage.set_pace(server, 0, MS / 10));
+        (0..40).for_each(|_| {
+            while stage.send_bytes(a, 1_000, false).is_err() {
+                stage.wait(MS / 10);
+            }
+        });
+        stage.wait(30 * MS);
+    });
+}
+
+#[test]
+fn a_learner_is_admitted_although_more_is_always_on_its_way_than_the_members_keep() {
+    let (mut stage, everyone @ [a, b, c]) = Stage::with_budget(8 << 20);
+    stage.set_paths(&everyone, &[c], Path::Slow(10 * MS));
+    rejoins_under(&mut stage, c, |stage| {
+        [a, b].into_iter().for_each(|sender| _ = stage.send_bytes(sender, 5_000, false));
+        stage.wait(MS);
+    });
 }

@@ -12,6 +12,7 @@ mod forming_anew;
 mod grid;
 mod joining;
 mod leftovers;
+mod long_cuts;
 mod memory;
 mod minority;
 mod orders;

@@ -1,7 +1,8 @@
-//! Promise 6, when too many applications are stuck for any of them to be evicted.
+//! Promise 6, across view changes, and when too many applications are stuck for any to be evicted.
 //!
 //! The oracle checks the budget at every step.
 
+use viewsync_proto::MAX_MESSAGE_BYTES;
 use viewsync_sim::{Disk, MS, SECOND};
 
 use crate::stage::Stage;
@@ -71,4 +72,26 @@ fn a_stuck_member_gives_up_its_place_before_views_fill_its_budget() {
     assert_eq!(stage.status(a, 0).unwrap().me, None);
     (restarts..BUDGET_BYTES / 600).for_each(|_| assert!(comes_back(&mut stage, d)));
     recovers(&mut stage, &everyone);
+}
+
+fn changes_view_under_the_largest_messages<const N: usize>(budget_bytes: usize) {
+    let (mut stage, ranks) = Stage::with_budget::<N>(budget_bytes);
+    for millisecond in 0..130 {
+        if millisecond == 30 {
+            stage.crash(ranks[N - 1]);
+        }
+        for server in ranks {
+            while stage.is_running(server)
+                && stage.send_bytes(server, MAX_MESSAGE_BYTES, false).is_ok()
+            {}
+        }
+        stage.wait(MS);
+    }
+    assert_eq!(stage.view().members.len(), N - 1);
+}
+
+#[test]
+fn a_sender_overshoots_its_share_in_only_one_view_at_a_time() {
+    changes_view_under_the_largest_messages::<9>(BUDGET_BYTES);
+    changes_view_under_the_largest_messages::<40>(8 * BUDGET_BYTES);
 }
