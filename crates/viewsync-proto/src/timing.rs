@@ -362,12 +362,12 @@ impl Timing {
         150 * self.beat
     }
 
-    /// How long a leaver waits for its sends to become stable (1 s).
+    /// How long a leaver waits for the next of its sends to become stable (1 s).
     pub fn drain_timeout(self) -> Duration {
         10 * self.beat
     }
 
-    /// How long a leaver waits in all, before it goes as if it had crashed (3 s).
+    /// How long it waits after the last, before it goes as if it had crashed (3 s).
     pub fn leave_timeout(self) -> Duration {
         30 * self.beat
     }

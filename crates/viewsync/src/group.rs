@@ -145,8 +145,9 @@ impl Group {
     /// Leaves gracefully: what has been sent goes out, and the others need no timeout to go on.
     /// Keep reading [`Events`](crate::Events) meanwhile; they end when this does.
     ///
-    /// If the others cannot be told, it gives up after a few seconds. Once it has been polled, the
-    /// leave goes on even if this future is dropped.
+    /// It stops waiting for its sends once none has become stable for a second, and those that
+    /// have not gone out are then refused. If the others cannot be told, it gives up after a few
+    /// seconds. Once it has been polled, the leave goes on even if this future is dropped.
     pub async fn leave(&self) {
         if let Some(mut state) = self.0.server.lock() {
             state.leave(self.0.server.now(), self.0.id);

@@ -93,3 +93,19 @@ fn the_largest_message_gets_through_a_reset_and_a_larger_one_is_refused() {
     assert_eq!(stage.outcome(message), Some(Outcome::Stable));
     assert_eq!(stage.views().len(), 1);
 }
+
+#[test]
+fn a_leaver_stays_for_as_long_as_the_sends_that_it_has_taken_are_getting_through() {
+    let (mut stage, everyone @ [a, b, c]) = Stage::with_budget(1 << 20);
+    everyone.into_iter().for_each(|server| stage.set_pace(server, 0, 50 * MS));
+    let mut sent = Vec::new();
+    for _ in 0..10 {
+        sent.extend(std::iter::from_fn(|| stage.send_bytes(a, 400, false).ok()));
+        stage.wait(MS);
+    }
+    stage.leave(a, 0);
+    stage.wait(sent.len() as u64 * 50 * MS);
+    stage.until_view_of(&[b, c]);
+    assert!(sent.len() > 80, "they take longer than a leave that is stuck may");
+    assert!(sent.iter().all(|&message| stage.is_stable(message)));
+}

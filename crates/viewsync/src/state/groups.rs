@@ -17,7 +17,7 @@ use crate::app_state::AppState;
 use crate::error::Error;
 use crate::unread_view::UnreadView;
 
-/// How long a leave may take before the group is simply dropped, as in a crash.
+/// How long a leave may get nowhere before the group is simply dropped, as in a crash.
 const LEAVE_LIMIT: Duration = Duration::from_secs(5);
 
 /// What a group's handles wait on.
@@ -224,6 +224,22 @@ impl State {
             self.node.leave(now, id);
             self.leaving.push_back((now + LEAVE_LIMIT, id));
             self.wake_driver();
+        }
+    }
+
+    pub(super) fn end_overdue_leaves(&mut self, now: Time) {
+        while let Some(&(by, id)) = self.leaving.front()
+            && by <= now
+        {
+            self.leaving.pop_front();
+            let is_read = self.groups.get(&id).is_some_and(|slot| !slot.abandoned);
+            match self.node.leave_stuck_since(id).map(|since| since + LEAVE_LIMIT) {
+                Some(by) if is_read && by > now => {
+                    let place = self.leaving.partition_point(|&(other, _)| other <= by);
+                    self.leaving.insert(place, (by, id));
+                }
+                _ => self.forget(now, id),
+            }
         }
     }
 
