@@ -219,7 +219,9 @@ impl GroupOverview {
         }
         overview.health = if is_split { Health::TwoPrimaries } else { overview.judge(&primary) };
         overview.remedy = match (&overview.hung_founder, &obstacle) {
-            _ if overview.sides.len() > 1 => Some(Remedy::choose_a_side(&overview.sides)),
+            _ if overview.sides.len() > 1 => {
+                Some(Remedy::choose_a_side(group, &overview.sides, survey))
+            }
             _ if overview.health == Health::Unknown && all.is_empty() => None,
             (Some(founder), _) => Some(Remedy::wake_the_founder(founder)),
             (_, Some(obstacle)) => Some(Remedy::overcome(obstacle, group, fleet, survey)),

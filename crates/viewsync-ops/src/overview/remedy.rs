@@ -72,15 +72,27 @@ impl Remedy {
         Remedy { advice, command: None, risk: None }
     }
 
-    pub(super) fn choose_a_side(sides: &[Side]) -> Remedy {
+    /// Nearly every server is in several groups, so the cure must be one that the others survive.
+    pub(super) fn choose_a_side(group: &Name, sides: &[Side], survey: &Survey) -> Remedy {
         let side = |it: &Side| format!("epoch {} on {}", it.epoch, few(&it.servers, usize::MAX));
-        let advice = format!(
+        let mut advice = format!(
             "It has had TWO PRIMARIES, which may have given conflicting answers: {}. Choose the \
-             side to keep, and leave it running. Stop every server of the other side, empty their \
-             data directories, and start them again.",
+             side to keep, and leave it running. Restart the servers of the other side one at a \
+             time. While each is stopped, delete only {group}.note from its data directory. Before \
+             the next, wait until `viewsync status` shows it back in all its other groups.",
             sides.iter().map(side).collect::<Vec<_>>().join("; ")
         );
-        let risk = "All that only the discarded side holds is lost.".into();
+        advice.extend(sides.iter().filter_map(|side| other_groups(group, side, survey)));
+        if !survey.primaries(group).is_empty() {
+            advice += &format!(
+                " If that side is still serving, its servers would rejoin it, so leave {group} out \
+                 of their files until all of them have restarted."
+            );
+        }
+        advice += " Then run `viewsync status` again, which may ask for `force`.";
+        let mut risk = "All that only the discarded side holds is lost.".to_owned();
+        let servers = sides.iter().flat_map(|side| &side.servers);
+        risk.extend(servers.filter_map(|server| last_copies(group, server, survey)));
         Remedy { advice, command: None, risk: Some(risk) }
     }
 
@@ -89,7 +101,8 @@ impl Remedy {
         let holders = Some(few(holders, 8)).filter(|it| !it.is_empty())?;
         let advice = format!(
             "It is running. The state at {holders} is from an earlier group of the same name, so \
-             they cannot follow this one. Restart them to discard that state."
+             they cannot follow this one. Restart them one at a time to discard that state, \
+             and let each rejoin its other groups before the next."
         );
         let risk = format!("Whatever only {holders} had of the earlier group is lost.");
         Some(Remedy { advice, command: None, risk: Some(risk) })
@@ -104,4 +117,33 @@ impl Remedy {
         let risk = format!("A restart loses whatever only {founder} holds.");
         Remedy { advice, command: None, risk: Some(risk) }
     }
+}
+
+/// The groups besides this one in which a server holds state.
+fn also_held<'a>(group: &Name, server: &Name, survey: &'a Survey) -> Vec<&'a Name> {
+    let joined = survey.answers.get(server).into_iter().flat_map(|status| &status.groups);
+    let held = joined.filter(|it| it.state_as_of.is_some() && it.group != *group);
+    held.map(|it| &it.group).collect()
+}
+
+/// A sentence that names the other groups on a side's servers, if there are any.
+fn other_groups(group: &Name, side: &Side, survey: &Survey) -> Option<String> {
+    let held = side.servers.iter().flat_map(|server| also_held(group, server, survey));
+    let groups = few(held.collect::<BTreeSet<_>>(), usize::MAX);
+    let servers = few(&side.servers, usize::MAX);
+    (!groups.is_empty()).then(|| format!(" Servers among {servers} are also in {groups}."))
+}
+
+/// A warning of the other groups that have no running member to give this server their state back.
+fn last_copies(group: &Name, server: &Name, survey: &Survey) -> Option<String> {
+    let has_a_donor = |other: &Name| match survey.primaries(other)[..] {
+        [view] => view.members.iter().any(|member| member.server != *server),
+        _ => false,
+    };
+    let groups = also_held(group, server, survey).into_iter().filter(|it| !has_a_donor(it));
+    let groups = Some(few(groups, usize::MAX)).filter(|it| !it.is_empty())?;
+    Some(format!(
+        " A restart of {server} may also lose the data of {groups}, so first get that running with \
+         another member."
+    ))
 }

@@ -210,3 +210,27 @@ fn only_a_member_of_the_primary_can_show_a_group_as_halted() {
     };
     assert_eq!(["d", "e"].map(health_if_halted_at), [Health::Halted, Health::Degraded]);
 }
+
+/// Group g has two primaries, and c and d, which are one of its sides, are also in h and alone in i.
+fn remedy_beside_other_groups() -> Remedy {
+    let mut forced = status(Phase::Primary, 2, "ab", &[]);
+    forced.view.as_mut().unwrap().id.epoch.round = 2;
+    forced.state_as_of.as_mut().unwrap().epoch.round = 2;
+    let mut survey = survey(&[("ab", forced), ("cd", status(Phase::Primary, 5, "cd", &[]))]);
+    for (server, group, members) in [("c", "h", "cd"), ("d", "h", "cd"), ("d", "i", "d")] {
+        let other = GroupStatus { group: name(group), ..status(Phase::Primary, 1, members, &[]) };
+        survey.answers.get_mut(server).unwrap().groups.push(other);
+    }
+    merge_survey(&survey).remedy.unwrap()
+}
+
+#[test]
+fn the_cure_for_two_primaries_spares_and_names_the_other_groups_on_their_servers() {
+    let Remedy { advice, risk, .. } = remedy_beside_other_groups();
+    assert!(!advice.contains("empty their data directories"), "{advice}");
+    for phrase in ["one at a time", "delete only g.note", "c, d are also in h, i", "still serving"]
+    {
+        assert!(advice.contains(phrase), "no {phrase:?} in: {advice}");
+    }
+    assert!(risk.unwrap().contains("A restart of d may also lose the data of i"));
+}

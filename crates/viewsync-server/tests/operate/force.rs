@@ -69,7 +69,7 @@ fn two_primaries_stop_and_say_so_until_one_side_is_discarded() {
     eventually("both have stopped", || "abc".chars().all(has_stopped).then_some(()));
     let g = cluster.wait_for("g", |g| g.health == Health::TwoPrimaries);
     assert!(g.sides.iter().map(|side| side.servers.concat()).eq(["ab", "c"]));
-    cluster.run("status").expect(3, &["TWO PRIMARIES in g", "empty their data directories"]);
+    cluster.run("status").expect(3, &["TWO PRIMARIES in g", "delete only g.note"]);
     cluster.run("force g --yes").expect(1, &["has had two primaries"]);
     for server in "abc".chars() {
         assert!(cluster.send(server, "g").contains("REFUSED"));
