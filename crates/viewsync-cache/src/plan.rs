@@ -5,12 +5,12 @@
 //! 2. **A group starts only if no other holds any of its keys.** An operator's command brings a
 //!    [`Census`] of the whole fleet to judge by. Under `auto_init` a server has only its own groups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{bail, ensure};
-use viewsync::{Configuration, Fleet, GroupSpec, Name, toml};
-use viewsync_ops::{Application, Census};
+use viewsync::{Configuration, Fleet, GroupSpec, Name, Order, toml};
+use viewsync_ops::{Application, Census, few};
 
 use crate::layout::{GroupSettings, Share};
 
@@ -36,6 +36,25 @@ impl Application for Planner {
     ) -> Result<BTreeMap<Name, String>, String> {
         in_words(Plan::new(file, census).and_then(|plan| plan.start_vetoes(running)))
     }
+
+    fn conflicts(&self, census: &Census) -> BTreeMap<Name, String> {
+        let shares = census.started.iter().map(|(it, agreed)| (it, GroupSettings::agreed(agreed)));
+        let shares: Vec<_> = shares.filter_map(|(it, read)| Some((it, read.ok()?.share))).collect();
+        let conflict = |(group, share): &(&Name, Share)| {
+            let other = overlapping(&shares, group, share)?;
+            let advice = format!(
+                "It holds some of the same keys as {other}, so a seat may be sold in both. Remove one \
+                 of the two, and check its sales against your system of record."
+            );
+            Some(((*group).clone(), advice))
+        };
+        shares.iter().filter_map(conflict).collect()
+    }
+}
+
+/// The first of these groups, other than this one, that has some key of this share.
+fn overlapping<'a>(shares: &[(&'a Name, Share)], group: &Name, share: &Share) -> Option<&'a Name> {
+    shares.iter().find(|(other, theirs)| *other != group && theirs.overlaps(share)).map(|it| it.0)
 }
 
 fn in_words<T>(outcome: anyhow::Result<T>) -> Result<T, String> {
@@ -49,13 +68,15 @@ struct Plan<'a> {
     prefixes: BTreeMap<Name, String>,
     /// The shares of the groups that have started, in the file or not.
     held: Vec<(&'a Name, Share)>,
+    /// The shares that an order would start groups with.
+    planned: Vec<(&'a Name, Share)>,
     /// What each group holds or, if it has not started, would hold.
     shares: BTreeMap<Name, Share>,
 }
 
 impl<'a> Plan<'a> {
     fn new(file: &'a Fleet, census: &'a Census) -> anyhow::Result<Plan<'a>> {
-        let (mut prefixes, mut held) = (BTreeMap::new(), Vec::new());
+        let (mut prefixes, mut held, mut planned) = (BTreeMap::new(), Vec::new(), Vec::new());
         for group in file.groups() {
             prefixes.insert(group.name.clone(), GroupSettings::wanted(group)?.prefix);
         }
@@ -65,7 +86,11 @@ impl<'a> Plan<'a> {
         let by_file = prefixes.keys().map(|group| (group.clone(), Share::of(group, &prefixes)));
         let mut shares: BTreeMap<_, _> = by_file.collect();
         shares.extend(held.iter().map(|(group, share)| ((*group).clone(), share.clone())));
-        Ok(Plan { file, census, prefixes, held, shares })
+        for (group, configuration) in &census.planned {
+            let share = GroupSettings::agreed(configuration)?.share;
+            planned.push((group, share));
+        }
+        Ok(Plan { file, census, prefixes, held, planned, shares })
     }
 
     /// The file, with each group's share in its `app` table, and `answer_at` spelt out so that every build
@@ -103,30 +128,56 @@ impl<'a> Plan<'a> {
     }
 
     fn start_vetoes(&self, running: &Fleet) -> anyhow::Result<BTreeMap<Name, String>> {
-        // This server's own file may still have a group that the operator's has dropped or changed.
+        let (silent, rivals) = (self.silent_groups(running)?, self.rivals(running)?);
+        let unheard = self.unheard_servers(running);
+        let mut shares: BTreeMap<&Name, &Share> = self.shares.iter().collect();
+        shares.extend(self.planned.iter().map(|(group, share)| (*group, share)));
+        let veto = |group: &Name, share: &Share| {
+            let holder = overlapping(&self.held, group, share);
+            if let Some(holder) = holder.or_else(|| overlapping(&self.planned, group, share)) {
+                return Some(format!("group {group} would take keys that {holder} holds"));
+            } else if self.held.iter().any(|(it, held)| *it == group && held == share) {
+                // It takes no key that it did not have.
+                return None;
+            }
+            doubt(&silent, group, share)
+                .or_else(|| rivalry(&rivals, group, share))
+                .or(unheard.clone())
+        };
+        let vetoes = shares.into_iter().map(|(group, share)| (group, veto(group, share)));
+        Ok(vetoes.filter_map(|(group, why)| Some((group.clone(), why?))).collect())
+    }
+
+    /// The groups that may have started on servers that do not answer, with their prefixes. This
+    /// server's own file may still have one that the operator's has dropped or changed.
+    fn silent_groups(&self, running: &'a Fleet) -> anyhow::Result<Vec<(&'a Name, String)>> {
         let is_silent = |spec: &&GroupSpec| {
             !self.census.has_started(&spec.name)
                 && !self.census.starting.contains(&spec.name)
                 && spec.roster.iter().any(|server| self.census.silent.contains(server))
         };
-        let mut silent = Vec::new();
-        for spec in self.file.groups().iter().chain(running.groups()).filter(is_silent) {
-            silent.push((&spec.name, GroupSettings::wanted(spec)?.prefix));
-        }
-        // A file cannot say which other groups there were when a silent one started, and so not
-        // which of the keys with its prefix it holds.
-        let doubt = |group: &Name| {
-            let share = Some(&self.shares[group]).filter(|_| !self.census.has_started(group))?;
-            let (other, _) =
-                silent.iter().find(|(it, prefix)| *it != group && share.is_related_to(prefix))?;
-            Some(format!(
-                "group {other} may hold some of the keys of {group}, and some of its servers do not \
-                 answer: bring them back or, if they are gone for good, take them off its roster and reload"
-            ))
-        };
-        let veto =
-            |group: &Name| Some((group.clone(), self.overlap(group).or_else(|| doubt(group))?));
-        Ok(self.shares.keys().filter_map(veto).collect())
+        let specs = self.file.groups().iter().chain(running.groups()).filter(is_silent);
+        specs.map(|spec| Ok((&spec.name, GroupSettings::wanted(spec)?.prefix))).collect()
+    }
+
+    /// The groups of this server's own file that another operator may be starting just now. Each of
+    /// two such orders asks the other's servers, so at least the later one is refused.
+    fn rivals(&self, running: &'a Fleet) -> anyhow::Result<Vec<(&'a Name, Share)>> {
+        let specs = running.groups().iter().filter(|spec| !self.census.has_started(&spec.name));
+        specs.map(|spec| Ok((&spec.name, GroupSettings::wanted(spec)?.share))).collect()
+    }
+
+    /// A server that does not answer may be running a group that no file describes any more.
+    fn unheard_servers(&self, running: &Fleet) -> Option<String> {
+        let Some(Order::Init { absent }) = &self.census.order else { return None };
+        let servers = self.file.servers().iter().chain(running.servers()).map(|spec| &spec.name);
+        let unheard =
+            servers.filter(|it| !self.census.answered.contains(*it) && !absent.contains(*it));
+        let unheard = Some(few(unheard.collect::<BTreeSet<_>>(), 8)).filter(|it| !it.is_empty())?;
+        Some(format!(
+            "{unheard} did not answer, and may be running a group with the same keys: bring them back, \
+             or name them with --absent if they are not. If your file has deleted them, reload first"
+        ))
     }
 
     fn unstarted(&self) -> impl Iterator<Item = &Name> {
@@ -134,9 +185,26 @@ impl<'a> Plan<'a> {
     }
 
     fn overlap(&self, group: &Name) -> Option<String> {
-        let share = &self.shares[group];
-        let (holder, _) =
-            self.held.iter().find(|(it, held)| *it != group && held.overlaps(share))?;
+        let holder = overlapping(&self.held, group, &self.shares[group])?;
         Some(format!("group {group} would take keys that {holder} holds"))
     }
+}
+
+/// A file cannot say which other groups there were when a silent one started, and so not which of the
+/// keys with its prefix it holds.
+fn doubt(silent: &[(&Name, String)], group: &Name, share: &Share) -> Option<String> {
+    let (other, _) =
+        silent.iter().find(|(it, prefix)| *it != group && share.is_related_to(prefix))?;
+    Some(format!(
+        "group {other} may hold some of the keys of {group}, and some of its servers do not \
+         answer: bring them back or, if they are gone for good, take them off its roster and reload"
+    ))
+}
+
+fn rivalry(rivals: &[(&Name, Share)], group: &Name, share: &Share) -> Option<String> {
+    let other = overlapping(rivals, group, share)?;
+    Some(format!(
+        "its file gives some keys of {group} to {other}, which somebody may be starting: give every \
+         server the same file, and reload"
+    ))
 }

@@ -41,6 +41,13 @@ pub trait Application: Send + Sync + 'static {
         let _ = (file, running, census);
         Ok(BTreeMap::new())
     }
+
+    /// Of the groups in a census, which are all running, those that should not run side by side. Each
+    /// comes with what is wrong and what to do. `viewsync status` asks one server, and fails if there are any.
+    fn conflicts(&self, census: &Census) -> BTreeMap<Name, String> {
+        let _ = census;
+        BTreeMap::new()
+    }
 }
 
 /// An application that takes every file as it is.

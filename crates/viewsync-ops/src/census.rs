@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Configuration, Name, ServerStatus};
+use viewsync::{Configuration, Name, Order, ServerStatus};
 
 use crate::survey::Survey;
 
@@ -19,15 +19,39 @@ pub struct Census {
     pub started: Vec<(Name, Arc<Configuration>)>,
     /// The servers that did not answer, and so may be running any group.
     pub silent: BTreeSet<Name>,
+    /// The servers that did answer. Any that is in neither set is not in the operator's file.
+    #[serde(default)]
+    pub answered: BTreeSet<Name>,
     /// The groups that the operator is starting, and so vouches are not running on any silent server.
     pub starting: BTreeSet<Name>,
+    /// What each of those would start with. It may come from an old note, and be in no file.
+    #[serde(default)]
+    pub planned: BTreeMap<Name, Arc<Configuration>>,
+    /// The order that would start them.
+    pub order: Option<Order>,
 }
 
 impl Census {
     /// What a survey found.
     pub fn of(survey: &Survey) -> Census {
         let silent = survey.unreachable.keys().cloned().collect();
-        Census { silent, ..Census::of_answers(survey.answers.values()) }
+        let answered = survey.answers.keys().cloned().collect();
+        Census { silent, answered, ..Census::of_answers(survey.answers.values()) }
+    }
+
+    /// Only the groups that a survey found to have a primary.
+    pub(crate) fn of_running(survey: &Survey) -> Census {
+        let mut started = Vec::new();
+        for group in survey.groups() {
+            let views = survey.primaries(group).into_iter();
+            started.extend(views.map(|view| (group.clone(), view.configuration.clone())));
+        }
+        Census { started, ..Census::default() }
+    }
+
+    /// Whether the order is `force`, which starts a group from its plan, whatever the operator's file says.
+    pub(crate) fn is_for_force(&self) -> bool {
+        matches!(self.order, Some(Order::Force { .. }))
     }
 
     /// What these servers know, leaving aside any that did not answer.

@@ -33,6 +33,8 @@ const AT_ONCE: usize = 128;
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 /// Orders for different groups may all go to one server, which takes only so many connections.
 const ORDERS_AT_ONCE: usize = 32;
+/// How many servers are tried in turn, for a question that any can answer.
+const MOST_JUDGES: usize = 3;
 /// The longest that [`Server::found`] waits for a group to form.
 const FORMING_TAKES: Duration = Duration::from_secs(10);
 
@@ -92,6 +94,7 @@ impl Client {
     /// As [`Client::survey`], for a server that need not ask itself.
     pub(crate) async fn survey_knowing(&self, me: Option<&Server>) -> Survey {
         let mut survey = self.statuses(me.map(Server::status)).await;
+        survey.conflicts = self.conflicts(&survey).await;
         let mut groups = survey.groups();
         groups.extend(self.fleet.groups().iter().map(|spec| &spec.name));
         groups.retain(|group| survey.primaries(group).is_empty());
@@ -119,6 +122,19 @@ impl Client {
             }
         }
         survey
+    }
+
+    /// Any one server can judge, so the next is asked only if one has stopped answering.
+    async fn conflicts(&self, survey: &Survey) -> BTreeMap<Name, String> {
+        let census = Census::of_running(survey);
+        let judges = survey.answers.keys().filter(|_| census.started.len() > 1);
+        for server in judges.take(MOST_JUDGES) {
+            let replies = self.ask_each([server], Method::POST, "/conflicts", to_body(&census));
+            if let Some((_, Ok(conflicts))) = replies.await.pop_first() {
+                return conflicts;
+            }
+        }
+        BTreeMap::new()
     }
 
     async fn inquire(

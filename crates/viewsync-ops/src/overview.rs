@@ -56,7 +56,7 @@ impl Overview {
     /// The same, whatever [`Overview::failing_paths`] has.
     pub fn is_well_but_for_paths(&self) -> bool {
         let serves = |group: &GroupOverview| {
-            group.has_primary && group.health > Health::Failing && group.hung_founder.is_none()
+            group.has_primary && group.health > Health::Contested && group.hung_founder.is_none()
         };
         self.groups.iter().all(serves) && self.duplicated.is_empty()
     }

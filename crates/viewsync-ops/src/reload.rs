@@ -124,7 +124,10 @@ impl Reloader {
     /// A dry run. The file comes from another machine, so none of the paths in it is opened.
     pub(crate) fn preview(&self, text: &str, census: Option<Census>) -> Result<Preview, Error> {
         let (file, census) = (Fleet::from_toml(text)?, census.unwrap_or_else(|| self.own_census()));
-        let fleet = self.accept(&file, &census)?;
+        let fleet = match census.is_for_force() {
+            true => self.application.prepare(&file, &census).map_err(Error::Vetoed)?,
+            false => self.accept(&file, &census)?,
+        };
         let ServerStatus { groups, notes, .. } = self.server.status();
         let known = groups.into_iter().map(|status| status.group).chain(notes.into_keys());
         let listed = fleet.groups_of(self.server.name()).map(|spec| spec.name.clone());
@@ -135,6 +138,10 @@ impl Reloader {
             configurations: known.chain(listed).filter_map(configuration).collect(),
             start_vetoes: vetoes.map_err(Error::Vetoed)?,
         })
+    }
+
+    pub(crate) fn conflicts(&self, census: &Census) -> BTreeMap<Name, String> {
+        self.application.conflicts(census)
     }
 
     /// Has the application prepare the running fleet again. The file is not read, since it may hold

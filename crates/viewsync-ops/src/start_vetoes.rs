@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use viewsync::Name;
+use viewsync::{Name, Order};
 
 use crate::census::Census;
 use crate::client::{Client, RequestError};
@@ -17,17 +17,63 @@ use crate::survey::Survey;
 pub async fn start_vetoes(
     client: &Client,
     survey: &Survey,
+    order: &Order,
     groups: &[Name],
 ) -> BTreeMap<Name, String> {
-    let census = Census { starting: groups.iter().cloned().collect(), ..Census::of(survey) };
-    let previews = client.preview(survey.answers.keys(), &census).await;
+    let planned = |group: &Name| {
+        Some((group.clone(), survey.judge(group, client.fleet(), Some(order)).ok()?.configuration))
+    };
+    let mut census = Census {
+        starting: groups.iter().cloned().collect(),
+        planned: groups.iter().filter_map(planned).collect(),
+        order: Some(order.clone()),
+        ..Census::of(survey)
+    };
+    let previews = ask_everyone(client, &mut census).await;
     let veto = |group: &Name| {
-        let mut vetoes = previews.iter().filter_map(|(server, preview)| {
-            veto_at(server, preview.as_ref(), group, survey, &census)
+        let is_new = !census.has_started(group) && !census.is_for_force();
+        let other_files = previews.iter().filter(|_| is_new).filter_map(|(server, preview)| {
+            other_file_at(server, preview.as_ref().ok()?, group, survey)
         });
-        Some((group.clone(), vetoes.next()?))
+        let vetoes = previews
+            .iter()
+            .filter_map(|(server, preview)| veto_at(server, preview.as_ref(), group, survey));
+        Some((group.clone(), other_files.chain(vetoes).next()?))
     };
     groups.iter().filter_map(veto).collect()
+}
+
+/// A server that stops answering may have had a veto, so the rest judge again with that one as silent.
+async fn ask_everyone(
+    client: &Client,
+    census: &mut Census,
+) -> BTreeMap<Name, Result<Preview, RequestError>> {
+    let mut previews = BTreeMap::new();
+    loop {
+        let asked = census.answered.len();
+        for (server, reply) in client.preview(&census.answered, census).await {
+            if matches!(reply, Err(RequestError::Unreachable(_))) {
+                census.silent.extend(census.answered.take(&server));
+            }
+            previews.insert(server, reply);
+        }
+        if census.answered.len() == asked {
+            return previews;
+        }
+    }
+}
+
+/// A new group starts from its servers' files, and the operator means it to be as in this one.
+fn other_file_at(
+    server: &Name,
+    preview: &Preview,
+    group: &Name,
+    survey: &Survey,
+) -> Option<String> {
+    let wanted = survey.status(server, group)?.wanted.as_ref()?;
+    preview.configurations.get(group).is_none_or(|judged| judged.app != wanted.app).then(|| {
+        format!("the file at {server} has other settings: copy this one there, and reload")
+    })
 }
 
 fn veto_at(
@@ -35,23 +81,15 @@ fn veto_at(
     preview: Result<&Preview, &RequestError>,
     group: &Name,
     survey: &Survey,
-    census: &Census,
 ) -> Option<String> {
-    let joined = survey.status(server, group);
-    let preview = match preview {
-        Ok(preview) => preview,
-        Err(RequestError::Refused(why)) => return Some(format!("{server} refuses: {why}")),
-        // The others judge by the same census, so only the group's own servers have to answer.
-        Err(RequestError::Unreachable(why)) => {
-            return joined.map(|_| format!("{server} has stopped answering: {why}"));
+    match preview {
+        Ok(preview) => {
+            preview.start_vetoes.get(group).map(|why| format!("{server} refuses: {why}"))
         }
-    };
-    if let Some(why) = preview.start_vetoes.get(group) {
-        return Some(format!("{server} refuses: {why}"));
+        Err(RequestError::Refused(why)) => Some(format!("{server} refuses: {why}")),
+        // The others have judged its silence, so only the group's own servers have to answer.
+        Err(RequestError::Unreachable(why)) => {
+            survey.status(server, group).map(|_| format!("{server} has stopped answering: {why}"))
+        }
     }
-    // The operator's file was judged, but a group with no record starts from its servers' files.
-    let wanted = joined?.wanted.as_ref().filter(|_| !census.has_started(group))?;
-    preview.configurations.get(group).is_none_or(|judged| judged.app != wanted.app).then(|| {
-        format!("the file at {server} has other settings: copy this one there, and reload")
-    })
 }

@@ -16,6 +16,8 @@ pub struct Survey {
     pub unreachable: BTreeMap<Name, String>,
     /// For each group that is not running, where each server stands in it.
     pub standings: BTreeMap<Name, Vec<Standing>>,
+    /// The running groups that their application says should not run side by side, and why.
+    pub conflicts: BTreeMap<Name, String>,
 }
 
 impl Survey {

@@ -163,14 +163,22 @@ impl Fleet {
         std::fs::read_dir(format!("/proc/{id}/fd")).unwrap().count()
     }
 
-    /// What `viewsync init` and `viewsync force` would hold against the first of these groups, given the current file.
+    /// What `viewsync init` would hold against the first of these groups, given the current file, if
+    /// it were told that every server which is not running is absent.
     pub fn start_veto(&self, groups: &[&str]) -> Option<String> {
+        let stopped = (0..self.processes.len()).filter(|it| self.processes[*it].is_none());
+        let absent = stopped.map(|server| format!("s{server}").parse().unwrap()).collect();
+        self.veto(&viewsync::Order::Init { absent }, groups)
+    }
+
+    /// The same for any order.
+    pub fn veto(&self, order: &viewsync::Order, groups: &[&str]) -> Option<String> {
         let fleet = viewsync::Fleet::load(self.dir.path().join("fleet.toml")).unwrap();
         let client = viewsync_ops::Client::new(fleet, Duration::from_secs(3)).unwrap();
         let groups: Vec<_> = groups.iter().map(|group| group.parse().unwrap()).collect();
         let vetoes = async {
             let survey = client.survey().await;
-            viewsync_ops::start_vetoes(&client, &survey, &groups).await
+            viewsync_ops::start_vetoes(&client, &survey, order, &groups).await
         };
         tokio::runtime::Runtime::new().unwrap().block_on(vetoes).remove(&groups[0])
     }

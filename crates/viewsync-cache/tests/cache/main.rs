@@ -10,6 +10,7 @@ mod links;
 mod misconfigured;
 mod moving;
 mod operator_port;
+mod overlaps;
 mod overload;
 mod ports;
 mod refill;

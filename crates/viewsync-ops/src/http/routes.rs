@@ -114,13 +114,16 @@ impl Port {
                 Err(error) => say(StatusCode::CONFLICT, error),
             },
             (("POST", "/check"), _) => with_body(body, async |it| self.check(it)).await,
+            (("POST", "/conflicts"), _) => {
+                with_body(body, async |it| json(&self.reloader().conflicts(&it))).await
+            }
             (("POST", "/standings"), _) => with_body(body, async |it| self.standings(&it)).await,
             (("POST", "/found"), _) => with_body(body, |it| self.found(it)).await,
             (("POST", "/remove"), _) => with_body(body, |it| self.remove(it)).await,
             _ => say(
                 StatusCode::NOT_FOUND,
                 "GET /, /healthz, /readyz, /metrics, /status or /fleet; \
-                 POST /check, /reload, /standings, /found or /remove",
+                 POST /check, /conflicts, /reload, /standings, /found or /remove",
             ),
         }
     }

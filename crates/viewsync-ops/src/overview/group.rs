@@ -67,6 +67,8 @@ pub enum Health {
     Halted,
     /// There is a primary, but a member's application fails some of its requests.
     Failing,
+    /// There is a primary, but something else may be serving the same data.
+    Contested,
     /// Too few servers answered to tell.
     Unknown,
     /// There is a primary, but its sends are waiting for somebody.
@@ -228,6 +230,10 @@ impl GroupOverview {
             _ if primary.is_empty() => Some(Remedy::mend_links(&overview.waiting_for)),
             _ => Remedy::discard_leftovers(leftovers.into_iter().map(|(server, _)| server)),
         };
+        if let Some(advice) = survey.conflicts.get(group).cloned() {
+            overview.health = overview.health.min(Health::Contested);
+            overview.remedy.get_or_insert(Remedy { advice, command: None, risk: None });
+        }
         overview
     }
 

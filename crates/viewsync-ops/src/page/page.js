@@ -18,6 +18,7 @@ const WHY = {
 const ADVICE = {
   no_primary: "Sends are refused.",
   halted: "The application refuses to serve, though the group has a primary. Its reason is beside each server below.",
+  contested: "Something else may be serving the same data.",
   failing: "The application fails some requests until an operator acts. Its reason is beside each server below.",
   unknown: "None of its servers answered on the operator port. The group itself may be working.",
   held_up: "Sends are not becoming stable. The member is evicted unless it recovers, or the group cannot do without it.",
@@ -117,6 +118,7 @@ function drawVerdict() {
     ["no_primary", "without a primary"],
     ["halted", "halted"],
     ["failing", "failing requests"],
+    ["contested", "contested"],
     ["unknown", "not heard from"],
     ["held_up", "held up"],
     ["flushing", "changing view"],

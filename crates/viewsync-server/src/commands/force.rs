@@ -50,7 +50,7 @@ pub async fn run(Args { group: name, gone, yes, target }: Args) -> anyhow::Resul
         self::plan(&group, fleet, &survey, &order)? == plan,
         "a server has changed since the plan was made, so nothing was done: run this again"
     );
-    let vetoes = start_vetoes(&client, &survey, std::slice::from_ref(&name)).await;
+    let vetoes = start_vetoes(&client, &survey, &order, std::slice::from_ref(&name)).await;
     ensure!(vetoes.is_empty(), "{name} may not start: {}", vetoes[&name]);
 
     let (founder, origin) = (plan.founder.clone(), plan.origin);

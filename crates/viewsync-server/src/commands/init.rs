@@ -48,9 +48,11 @@ struct Outcome {
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let client = args.target.client()?;
-    let (Outcome { running, mut plans, mut failed }, survey) = prepare(&client, &args).await?;
+    let order = Order::Init { absent: args.absent.iter().cloned().collect() };
+    let (Outcome { running, mut plans, mut failed }, survey) =
+        prepare(&client, &args, &order).await?;
     let planned: Vec<Name> = plans.keys().cloned().collect();
-    failed.extend(start_vetoes(&client, &survey, &planned).await);
+    failed.extend(start_vetoes(&client, &survey, &order, &planned).await);
     plans.retain(|group, _| !failed.contains_key(group));
 
     let mut started = Vec::new();
@@ -81,16 +83,15 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// Looks until every group is running, has failed, or has had the same plan for long enough. No order
 /// is given meanwhile, so each one rests on the last survey, which is returned.
-async fn prepare(client: &Client, args: &Args) -> anyhow::Result<(Outcome, Survey)> {
+async fn prepare(client: &Client, args: &Args, order: &Order) -> anyhow::Result<(Outcome, Survey)> {
     let (fleet, mut outcome) = (client.fleet(), Outcome::default());
-    let order = Order::Init { absent: args.absent.iter().cloned().collect() };
     let groups = target::groups(fleet, &args.groups)?;
     let mut pending = groups.clone();
     let deadline = Instant::now() + Duration::from_secs(args.wait.into());
     loop {
         let began = Instant::now();
         let (survey, is_late) = (client.survey().await, began >= deadline);
-        check_names(&order, &groups, fleet, &survey)?;
+        check_names(order, &groups, fleet, &survey)?;
         // Groups that start by themselves may be caught half way.
         let is_starting = fleet.auto_init() && !is_late;
         if args.groups.is_empty() && !is_starting {
@@ -99,7 +100,7 @@ async fn prepare(client: &Client, args: &Args) -> anyhow::Result<(Outcome, Surve
         let mut is_settled = !(args.groups.is_empty() && is_starting);
         pending.retain(|group| {
             let before = outcome.plans.remove(group);
-            let why = match (examine(group, fleet, &survey, &order), before) {
+            let why = match (examine(group, fleet, &survey, order), before) {
                 (Finding::Running, _) => {
                     outcome.running.push(group.clone());
                     return false;

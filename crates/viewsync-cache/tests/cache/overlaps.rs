@@ -1,0 +1,119 @@
+//! No order gives two groups the same keys, and `status` fails if anything else has.
+
+use viewsync::Order;
+use viewsync_ops::Health;
+
+use crate::fleet::{Fleet, eventually};
+
+const TOLD: &str = "auto_init = false\n";
+
+fn group(name: &str, server: usize, prefix: &str) -> String {
+    format!("groups.{name} = {{ roster = ['s{server}'], app.prefix = '{prefix}' }}\n")
+}
+
+fn init(absent: &[&str]) -> Order {
+    Order::Init { absent: absent.iter().map(|server| server.parse().unwrap()).collect() }
+}
+
+fn force() -> Order {
+    Order::Force { gone: [].into() }
+}
+
+/// Starts a server with this file, and waits until it has joined this group.
+fn start(fleet: &mut Fleet, server: usize, toml: &str, group: &str) {
+    fleet.configure(toml);
+    fleet.restart(server);
+    fleet.until([server], &format!("group_{group}"));
+    let has_joined = || fleet.get(server, "/status").contains(&format!(r#""group":"{group}""#));
+    eventually("the group to be joined", has_joined);
+}
+
+#[track_caller]
+fn assert_says(veto: Option<String>, why: &str) {
+    assert!(veto.as_ref().is_some_and(|veto| veto.contains(why)), "{veto:?}");
+}
+
+#[test]
+fn force_is_judged_by_the_share_that_its_plan_takes_from_a_retired_servers_note() {
+    let mut fleet = Fleet::stopped(4, 0, "");
+    let wide = "groups.g = { roster = ['s0', 's1', 's2'], app.prefix = 'x:' }";
+    (0..3).for_each(|server| start(&mut fleet, server, &format!("{TOLD}{wide}"), "g"));
+    fleet.force("g", &[]);
+    fleet.until(0..3, "members=3");
+    fleet.reload(0..3, &format!("{TOLD}{}", wide.replace(", 's2'", "")));
+    let is_retired = || {
+        let status = fleet.get(2, "/status");
+        status.contains(r#""groups":[]"#) && status.contains(r#""unwritten_notes":[]"#)
+    };
+    eventually("s2 to have left", is_retired);
+    (0..3).for_each(|server| fleet.kill(server));
+    for server in 0..2 {
+        std::fs::remove_dir_all(fleet.dir.path().join(format!("data/s{server}"))).unwrap();
+    }
+
+    // The prefix and the name are both used again.
+    let h = format!("{TOLD}{}", group("h", 3, "x:"));
+    start(&mut fleet, 3, &h, "h");
+    fleet.force("h", &[]);
+    let both = format!("{h}groups.g = {{ roster = ['s0', 's1'], app.prefix = 'y:' }}");
+    (0..2).for_each(|server| start(&mut fleet, server, &both, "g"));
+    fleet.restart(2);
+    fleet.client(2);
+    assert_says(fleet.veto(&force(), &["g"]), "group g would take keys that h holds");
+}
+
+#[test]
+fn two_inits_with_different_files_refuse_each_other() {
+    let mut fleet = Fleet::stopped(2, 0, "");
+    let files = [("g", 0), ("h", 1)].map(|(name, at)| format!("{TOLD}{}", group(name, at, "x:")));
+    start(&mut fleet, 0, &files[0], "g");
+    start(&mut fleet, 1, &files[1], "h");
+    assert_says(fleet.veto(&init(&[]), &["h"]), "s0 refuses: its file gives some keys of h to g");
+    fleet.configure(&files[0]);
+    assert_says(fleet.veto(&init(&[]), &["g"]), "s1 refuses: its file gives some keys of g to h");
+
+    fleet.reload([1], &files[0]);
+    assert_eq!(fleet.veto(&init(&[]), &["g"]), None);
+}
+
+#[test]
+fn init_needs_every_server_of_any_file_to_answer_or_be_named() {
+    let (mut fleet, file) = (Fleet::stopped(3, 0, ""), format!("{TOLD}{}", group("h", 0, "x:")));
+    start(&mut fleet, 0, &file, "h");
+    assert_says(fleet.veto(&init(&[]), &["h"]), "s1, s2 did not answer");
+    // The operator's file has deleted s2, but that of s0 still has it.
+    fleet.listed = 2;
+    fleet.configure(&file);
+    assert_says(fleet.veto(&init(&["s1"]), &["h"]), "s2 did not answer");
+    assert_eq!(fleet.veto(&init(&["s1", "s2"]), &["h"]), None);
+}
+
+#[test]
+fn force_is_not_refused_for_files_that_its_plan_does_not_use() {
+    let mut fleet = Fleet::stopped(1, 0, "");
+    let file = format!("{TOLD}{}", group("g", 0, "x:"));
+    start(&mut fleet, 0, &file, "g");
+    fleet.configure(&file.replace(" }", ", app.max_memory_mib = 7 }"));
+    assert_eq!(fleet.veto(&force(), &["g"]), None);
+
+    fleet.force("g", &[]);
+    fleet.configure(&file.replace("x:", "y:"));
+    assert_eq!(fleet.veto(&force(), &["g"]), None);
+}
+
+#[test]
+fn status_fails_while_two_running_groups_hold_the_same_keys() {
+    let mut fleet = Fleet::stopped(2, 0, "");
+    for (name, server) in [("g", 0), ("h", 1)] {
+        let file = group(name, server, "x:").replace(" }", ", app.on_loss = 'carry_on' }");
+        start(&mut fleet, server, &format!("{TOLD}{file}"), name);
+        // This gives the plan straight to its founder, and asks for no vetoes.
+        fleet.force(name, &[]);
+    }
+    let status = fleet.status();
+    assert!(!status.is_well());
+    for group in status.groups {
+        assert_eq!(group.health, Health::Contested);
+        assert!(group.remedy.unwrap().advice.contains("some of the same keys"));
+    }
+}
