@@ -11,6 +11,7 @@ mod flush;
 mod forming_anew;
 mod grid;
 mod joining;
+mod known_issues;
 mod leftovers;
 mod long_cuts;
 mod memory;

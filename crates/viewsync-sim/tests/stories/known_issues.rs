@@ -1,0 +1,47 @@
+//! Promises that are still broken. Each story asserts the promise and is expected to fail, so it fails
+//! the suite once its bug is fixed. The README lists them under "Known issues".
+
+use viewsync_proto::Origin;
+use viewsync_sim::{Disk, MS, Micros, Path, SECOND};
+
+use crate::stage::Stage;
+
+/// A member that has accepted a successor is no witness of its view, even if that successor keeps it.
+#[test]
+#[should_panic(expected = "one crash of three halts the group")]
+fn known_issue_one_crash_while_an_evicted_member_rejoins_loses_nothing() {
+    let (mut stage, everyone @ [a, b, c]) = Stage::of();
+    stage.pause(c, false);
+    stage.until_view_of(&[a, b]);
+    stage.resume(c);
+    stage.until_it(b, "accepted a proposal");
+    stage.restart(a, Disk::Kept);
+    stage.wait(SECOND);
+    stage.until_view_of(&everyone);
+    assert_ne!(stage.view().origin, Origin::MayHaveLost, "one crash of three halts the group");
+}
+
+/// How long a healthy sender's last send takes to be committed, after some seconds of sending.
+fn time_to_commit_beside_a_slow_member(slow_rank: usize, delay: Micros) -> Micros {
+    let (mut stage, ranks) = Stage::of::<12>();
+    stage.set_paths(&[ranks[slow_rank]], &ranks, Path::Slow(delay));
+    for _ in 0..2_000 {
+        stage.send(ranks[1]);
+        stage.wait(5 * MS);
+    }
+    let (sent_at, message) = (stage.now(), stage.send(ranks[1]));
+    while !stage.is_committed(0, message) {
+        stage.send(ranks[1]);
+        stage.wait(5 * MS);
+    }
+    stage.now() - sent_at
+}
+
+/// A sender's patience with the hubs grows to fit the round trip to its own.
+#[test]
+#[should_panic(expected = "a slow hub delays commits")]
+fn known_issue_a_slow_hub_delays_no_commit() {
+    const DELAY: Micros = 40 * MS;
+    assert!(time_to_commit_beside_a_slow_member(11, DELAY) < DELAY, "the control");
+    assert!(time_to_commit_beside_a_slow_member(0, DELAY) < 2 * DELAY, "a slow hub delays commits");
+}
