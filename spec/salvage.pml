@@ -6,7 +6,8 @@
  * forgotten, so a chunk counts as committed from the first moment at which anybody could say so.
  *
  * The chunks of N that the founder's application is given after the second round are the tail. They come as replays,
- * so the application need not have been handed N.
+ * so the application need not have been handed N. There is a tail whatever the origin. With no proof that N was the
+ * last view, it stops at the cut if a survivor has heard of that, and else under safe delivery at what is known to be committed.
  */
 #ifndef SERVERS
 #define SERVERS 4
@@ -20,7 +21,7 @@
 #ifndef BEHIND      /* 1: the founder's application begins in the view before N, with a committed chunk of that still to take */
 #define BEHIND 0
 #endif
-#define fetched    1    /* the founder fetches all that any witness holds */
+#define fetched    1    /* the founder fetches all that any survivor holds */
 #define own        2    /* it fetches nothing, and claims no loss only if it holds all that any witness does */
 #define own_tight  3    /* the same, but overlooking chunks that too few members can have held to commit them */
 #ifndef TAIL
@@ -33,10 +34,10 @@
 
 mtype = {
     tail_is_delivered, tail_covers_witnesses, held_in_second_round, confirming_stops_acks, commit_needs_majority,
-    half_are_witnesses, witness_keeps_chunks, keep_until_stable, tail_needs_proof, tail_after_second_round,
-    origin_needs_drained, only_unsealed_refused
+    half_are_witnesses, witness_keeps_chunks, keep_until_stable, unproved_tail_is_bounded, tail_after_second_round,
+    origin_needs_drained, only_unsealed_refused, tail_whatever_the_origin, tail_from_every_survivor
 };
-bit committed_survives, tail_can_be_fetched, uniform, refused_is_final, witnesses_suffice = !EAGER;
+bit committed_survives, survivor_keeps, tail_can_be_fetched, uniform, refused_is_final, witnesses_suffice = !EAGER;
 
 #define CHUNKS (BIT(SENDERS) - 1)
 
@@ -53,8 +54,8 @@ byte cut;
 byte founder, answered, confirmed, witnesses, reported[SERVERS];
 bool started, founded, claimed;     /* `claimed`: the new epoch says that nothing was lost */
 
-byte c, i, set;             /* scratch */
-hidden byte wanted, offered, proved;
+byte c, i, set, heard;        /* scratch */
+hidden byte wanted, offered, proved, bound;
 inline tidy() { c = 0; i = 0; set = 0 }
 
 inline take_in(chunk) {
@@ -73,7 +74,7 @@ inline give_up() {
     refused = refused | BIT(me) & CHUNKS & ~(RULE(only_unsealed_refused) -> sealed : committed)
 }
 
-inline report() { reported[me] = (WITNESS(me) -> held[me] : 0) }
+inline report() { reported[me] = (WITNESS(me) || TAIL == fetched && RULE(tail_from_every_survivor) -> held[me] : 0) }
 
 /* Leaves in `wanted` the chunks that the founder must hold to claim that nothing was lost. */
 inline weigh_reports() {
@@ -91,6 +92,27 @@ inline weigh_reports() {
     }
 }
 
+/* Leaves in `bound` the chunks that may be replayed. A survivor knows at least that what it delivered safely is
+ * committed. What more the survivors have heard is left open: nothing, all that is committed, or the cut. */
+#define heard_nothing 0
+#define heard_commits 1
+#define heard_the_cut 2
+inline find_bound() {
+    bound = (heard == heard_commits -> committed : 0);
+    for (i : 0 .. SERVERS - 1) { bound = bound | (IN(i, (confirmed | BIT(me)) & ~restarted) -> taken[i] : 0) }
+    if
+    :: proved || !RULE(unproved_tail_is_bounded) -> bound = CHUNKS
+    :: else -> bound = (heard == heard_the_cut && decided -> cut : (SAFE -> bound : CHUNKS))
+    fi
+}
+
+/* Leaves in `set` what the founder must fetch before it goes on, whatever the origin. */
+inline find_reported() {
+    set = 0;
+    for (i : 0 .. SERVERS - 1) { set = set | reported[i] }
+    set = (TAIL == fetched && RULE(tail_covers_witnesses) && IN(me, drained) && (proved || RULE(tail_whatever_the_origin)) -> set & bound : 0)
+}
+
 inline found() {
     if
     :: WITNESS(me) -> ADD(me, witnesses); report()
@@ -98,13 +120,15 @@ inline found() {
     fi;
     weigh_reports();
     proved = IN(me, witnesses) && (2 * COUNT(witnesses) >= SERVERS || !RULE(half_are_witnesses));
+    find_bound();
+    find_reported();
     if
-    :: (proved || (confirmed | BIT(me)) == EVERYONE) && (TAIL != fetched || !proved || SUBSET(wanted, held[me])) ->
+    :: (proved || (confirmed | BIT(me)) == EVERYONE) && SUBSET(set, held[me]) && (TAIL != fetched || !proved || SUBSET(wanted, held[me])) ->
         give_up();
         founded = true;
-        if /* The proof that N has no successor does the work of the barrier at N's gate. */
-        :: (proved || !RULE(tail_needs_proof)) && IN(me, drained) && RULE(tail_is_delivered) ->
-            taken[me] = taken[me] | held[me]
+        if /* An application that lacks messages from before N is given none of N. */
+        :: (proved || RULE(tail_whatever_the_origin)) && IN(me, drained) && RULE(tail_is_delivered) ->
+            taken[me] = taken[me] | held[me] & bound
         :: else
         fi;
         claimed = proved && (IN(me, drained) || !RULE(origin_needs_drained)) && SUBSET(wanted, held[me]);
@@ -170,11 +194,11 @@ end:
         :: RULE(held_in_second_round) -> report()
         :: else
         fi }
-    :: d_step { /* fetch from the witnesses */
+    :: d_step { /* fetch from the survivors */
         TAIL == fetched && me == founder ->
-        for (i : 0 .. SERVERS - 1) { held[me] = held[me] | (IN(i, witnesses) -> KEPT(i) : 0) }
+        for (i : 0 .. SERVERS - 1) { held[me] = held[me] | (IN(i, confirmed) -> KEPT(i) : 0) }
         tidy() }
-    :: d_step { me == founder -> found(); tidy() }
+    :: atomic { me == founder -> select(heard : heard_nothing .. heard_the_cut); d_step { found(); tidy(); heard = 0 } }
     od
 }
 
@@ -183,6 +207,9 @@ inline check_invariants() {
     CHECK(committed_survives, !claimed || IN(founder, drained) && SUBSET(committed, taken[founder]));
     for (i : 0 .. SERVERS - 1) {
         CHECK(uniform, !SAFE || (!decided || SUBSET(taken[i], cut)) && (!claimed || SUBSET(taken[i], taken[founder])));
+        CHECK(survivor_keeps, TAIL != fetched || !founded || !IN(founder, drained) || !IN(i, confirmed & ~restarted)
+            || !RULE(tail_covers_witnesses) || !RULE(held_in_second_round)     /* so that those show the loss of a claim */
+            || SUBSET(taken[i] & committed, taken[founder]));
         CHECK(refused_is_final, !(refused & (taken[i] | committed)))
     }
     tidy()

@@ -22,7 +22,8 @@ use crate::violation::{Checked, Violation, require};
 use crate::world::World;
 
 /// The promises that a second primary breaks.
-const ABOUT_EPOCHS: [&str; 4] = ["epoch-justified", "one-epoch", "epoch-keeps-stable", "origin"];
+const ABOUT_EPOCHS: [&str; 5] =
+    ["epoch-justified", "one-epoch", "epoch-keeps-stable", "epoch-keeps-applied", "origin"];
 
 /// What one seed came to. The same seed and the same code always give the same report.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -31,6 +31,11 @@ impl State {
         self.0.iter_mut().zip(&other.0).for_each(|(mine, theirs)| *mine |= theirs);
     }
 
+    /// The messages that are in `other` too.
+    pub(crate) fn within(&self, other: &State) -> State {
+        State(self.0.iter().zip(&other.0).map(|(mine, theirs)| mine & theirs).collect())
+    }
+
     /// The first message of `other` that is not here.
     pub(crate) fn lacks(&self, other: &State) -> Option<MessageId> {
         self.first_where(other, |mine, theirs| theirs & !mine)

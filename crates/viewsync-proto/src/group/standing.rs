@@ -129,8 +129,9 @@ impl Group {
     pub fn memory_bytes(&self) -> usize {
         let current = self.membership().map_or(0, |member| member.streams().bytes());
         let closed = self.history.closed().map_or(0, ClosedView::bytes);
+        let salvage = &self.recovery.salvage;
         // The inbox mostly refers to the same chunks as the streams.
-        (current + closed + self.recovery.bytes()).max(self.app.inbox.bytes())
+        (current + closed + salvage.bytes()).max(self.app.inbox.bytes() + salvage.unread_bytes())
             + self.app.outbox.waiting_bytes()
             + self.donor.bytes()
             + self.backlog.bytes()

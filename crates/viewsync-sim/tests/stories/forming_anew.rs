@@ -56,9 +56,12 @@ fn a_founder_whose_application_lacks_what_another_entered_the_last_view_with_adm
 
     let old = stage.view();
     stage.restart(a, Disk::Empty);
-    stage.until(|stage| stage.view().id.epoch != old.id.epoch);
+    stage.until_it(b, "installed a view");
     assert!(!stage.has(b, sales[9]));
+    stage.set_pace(b, 0, 0);
+    stage.until(|stage| stage.view().id.epoch != old.id.epoch);
     assert_eq!(stage.view().origin, Origin::MayHaveLost);
+    assert!(stage.has(b, sales[9]), "what was queued for it is replayed all the same");
 }
 
 #[test]

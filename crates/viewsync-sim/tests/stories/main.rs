@@ -23,4 +23,5 @@ mod shares;
 mod sources;
 mod stage;
 mod stragglers;
+mod survivors;
 mod waves;

@@ -7,7 +7,7 @@ mod outbox;
 mod service_time;
 
 pub(crate) use self::barrier::Barriers;
-pub(crate) use self::inbox::{Done, Inbox};
+pub(crate) use self::inbox::{Done, Inbox, Unread};
 use self::minority::Minority;
 use self::outbox::Outbox;
 use super::context::Context;

@@ -41,6 +41,10 @@ impl ClosedView {
         self.streams.as_ref().map_or(0, Streams::bytes)
     }
 
+    pub fn streams(&self) -> Option<&Streams> {
+        self.streams.as_ref()
+    }
+
     pub fn parts_mut(&mut self) -> Option<(&Arc<View>, &Proposal, &mut Streams)> {
         Some((&self.view, &self.decision, self.streams.as_mut()?))
     }

@@ -1,30 +1,106 @@
-//! What a witness keeps of the view that it has given up, so that committed sends outlive the view.
+//! What a survivor keeps of the views that it has left, so that their sends outlive the epoch.
 //!
-//! A committed chunk was acknowledged by a majority, and the witnesses are at least half, so one of
-//! them holds it. Each says what it holds as it confirms, when it can acknowledge nothing more. The
-//! founder fetches all of that, and replays to its application whatever that has not been given.
+//! The others' states give way to the founder's, so the founder must first have whatever they have.
+//! Each says what it holds as it confirms, when it can acknowledge nothing more. The founder fetches
+//! that, and replays to its application whatever that has not been given.
+//!
+//! A committed chunk was acknowledged by a majority. So if half of the view are witnesses, one of
+//! them holds it, and nothing is lost.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tracing::debug;
 
-use crate::group::app::Inbox;
+use crate::group::app::{Inbox, Unread};
 use crate::group::context::Context;
-use crate::group::flush::{serve_fetch, take_offer};
+use crate::group::flush::{ClosedView, serve_fetch, take_offer};
 use crate::group::stream::Streams;
 use crate::name::Name;
 use crate::ranks::Rank;
+use crate::settings::Delivery;
 use crate::time::Time;
-use crate::view::{View, ViewId};
+use crate::view::{Origin, View, ViewId};
 use crate::wire::{Holdings, InView, Malformed, Pieces, Want};
 
+/// What each participant has said that it holds.
+pub(super) type Reports = BTreeMap<Name, Vec<Holdings>>;
+
+/// All that this server has kept. It fits the application's state, and goes when that changes.
+#[derive(Default)]
+pub(crate) struct Salvage {
+    /// The view that it was a member of, and the one before if it still had those chunks.
+    views: Vec<Remains>,
+    /// For an application that had reached neither.
+    unread: Unread,
+}
+
+impl Salvage {
+    pub fn keep(&mut self, remains: Remains) {
+        self.views.retain(|kept| kept.view.id != remains.view.id);
+        self.views.push(remains);
+    }
+
+    /// Call before the inbox drops what the application has not taken.
+    pub fn keep_unread(&mut self, inbox: &mut Inbox) {
+        if self.reached().is_none() {
+            inbox.set_aside(&mut self.unread);
+        }
+    }
+
+    pub fn of(&mut self, view: ViewId) -> Option<&mut Remains> {
+        self.views.iter_mut().find(|remains| remains.view.id == view)
+    }
+
+    /// The chunks that the history does not count as well.
+    pub fn bytes(&self) -> usize {
+        self.views.iter().map(|it| it.streams.bytes() - it.shared_bytes).sum()
+    }
+
+    pub fn unread_bytes(&self) -> usize {
+        self.unread.bytes()
+    }
+
+    pub(super) fn holdings(&self) -> Vec<Holdings> {
+        self.views.iter().map(Remains::holdings).collect()
+    }
+
+    /// The newest view whose chunks follow on from the application's state without a gap.
+    fn reached(&self) -> Option<ViewId> {
+        self.views.iter().filter(|it| it.is_reached).map(|it| it.view.id).max()
+    }
+
+    /// Returns whether the founder holds all that it is to replay.
+    pub(super) fn fetch(&mut self, cx: &mut Context, origin: Origin, reports: &Reports) -> bool {
+        match self.reached().and_then(|view| self.of(view)) {
+            Some(remains) => remains.fetch(cx, origin, reports),
+            None => origin != Origin::NothingLost,
+        }
+    }
+
+    /// Only for a founder whose fetch is complete.
+    pub fn replay(mut self, now: Time, inbox: &mut Inbox) {
+        match self.reached().and_then(|view| self.of(view)) {
+            Some(remains) => remains.replay(now, inbox),
+            None => inbox.push_unread(now, self.unread),
+        }
+    }
+}
+
+/// The chunks of one view.
 pub(crate) struct Remains {
     view: Arc<View>,
     me: Rank,
     streams: Streams,
-    /// For each sender, the last chunk that the application has been given.
+    /// How much of that belongs to a closed view too.
+    shared_bytes: usize,
+    /// How the view ended, if this server has heard.
+    cut: Option<Vec<u64>>,
+    /// Whether the application had taken every message from before this view.
+    is_reached: bool,
+    /// For each sender, the last chunk that the application has been given, and the last that it is to be.
     given: Vec<u64>,
+    goal: Vec<u64>,
     fetch_at: Time,
 }
 
@@ -33,33 +109,77 @@ impl Remains {
     pub fn new(view: Arc<View>, me: Rank, streams: Streams, inbox: &Inbox) -> Remains {
         let mut given = streams.all_queued();
         inbox.untaken_chunks(view.id).for_each(|sender| given[sender] -= 1);
-        Remains { view, me, streams, given, fetch_at: Time::default() }
-    }
-
-    pub fn view(&self) -> ViewId {
-        self.view.id
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.streams.bytes()
-    }
-
-    pub(super) fn holdings(&self) -> Holdings {
-        Holdings { view: self.view.id, held: self.streams.all_held() }
-    }
-
-    /// Asks one witness at a time for what it has more of. Returns whether none has any more.
-    pub(super) fn fetch(&mut self, cx: &mut Context, witnesses: &BTreeMap<Name, Holdings>) -> bool {
-        let has_more = |it: &Holdings| it.view == self.view.id && !self.streams.holds(&it.held);
-        let Some((witness, theirs)) = witnesses.iter().find(|(_, it)| has_more(it)) else {
-            return true;
-        };
-        if cx.every(cx.beat(), &mut self.fetch_at) {
-            debug!("fetching chunks from a witness");
-            let wants = Want::between(&self.streams.all_held(), &theirs.held).collect();
-            cx.send_in(self.view.id, witness, InView::Fetch(wants));
+        Remains {
+            is_reached: inbox.has_reached(view.id),
+            view,
+            me,
+            streams,
+            shared_bytes: 0,
+            cut: None,
+            goal: given.clone(),
+            given,
+            fetch_at: Time::default(),
         }
-        false
+    }
+
+    /// If this server was a member of that view, and still has its chunks.
+    pub fn of_closed(cx: &Context, closed: &ClosedView, inbox: &Inbox) -> Option<Remains> {
+        let (me, streams) = (closed.view().rank_of_server(cx.server())?, closed.streams()?);
+        Some(Remains {
+            shared_bytes: streams.bytes(),
+            cut: Some(closed.decision().cut.clone()),
+            ..Remains::new(closed.view().clone(), me, streams.copy(closed.view()), inbox)
+        })
+    }
+
+    fn holdings(&self) -> Holdings {
+        let senders = 0..self.streams.len();
+        Holdings {
+            view: self.view.id,
+            held: self.streams.all_held(),
+            discarded: self.streams.all_discarded(),
+            committed: senders.map(|sender| self.streams.agreed(sender).committed).collect(),
+            cut: self.cut.clone(),
+        }
+    }
+
+    /// Asks one survivor at a time for what it has more of. Returns whether none has any more.
+    fn fetch(&mut self, cx: &mut Context, origin: Origin, reports: &Reports) -> bool {
+        let own = self.holdings();
+        let reports =
+            reports.iter().flat_map(|(server, all)| all.iter().map(move |it| (server, it)));
+        let reports: Vec<_> = reports.filter(|(_, it)| it.fits(&self.view)).collect();
+        let known: Vec<_> = reports.iter().map(|(_, it)| *it).chain([&own]).collect();
+        let bound = self.bound(origin, &known);
+        for (server, theirs) in reports {
+            let offered = lesser(&theirs.held, &bound);
+            let mut wants: Vec<_> = Want::between(&own.held, &offered).collect();
+            wants.retain(|want| {
+                want.first > theirs.discarded[want.sender] && want.sender != self.me
+            });
+            if !wants.is_empty() {
+                if cx.every(cx.beat(), &mut self.fetch_at) {
+                    debug!("fetching chunks from a witness");
+                    cx.send_in(self.view.id, server, InView::Fetch(wants));
+                }
+                return false;
+            }
+        }
+        self.goal = lesser(&own.held, &bound);
+        true
+    }
+
+    /// For each sender, the last chunk that may be replayed. The view may have had a successor, unless
+    /// nothing is lost. Safe delivery then allows only what is certain to have been in its cut.
+    fn bound(&self, origin: Origin, known: &[&Holdings]) -> Vec<u64> {
+        let is_safe = self.view.configuration.delivery == Delivery::Safe;
+        let most_committed = |sender| known.iter().map(|it| it.committed[sender]).fold(0, u64::max);
+        match known.iter().find_map(|it| it.cut.clone()) {
+            _ if origin == Origin::NothingLost => vec![u64::MAX; self.streams.len()],
+            Some(cut) => cut,
+            None if is_safe => (0..self.streams.len()).map(most_committed).collect(),
+            None => vec![u64::MAX; self.streams.len()],
+        }
     }
 
     pub fn serve(&self, cx: &mut Context, to: &Name, wants: &[Want]) {
@@ -71,14 +191,17 @@ impl Remains {
         take_offer(&mut self.streams, self.me, pieces)
     }
 
-    /// Only if the view provably had no successor, and the application has all that came before it.
-    pub fn replay(self, now: Time, inbox: &mut Inbox) {
-        for (sender, given) in self.given.into_iter().enumerate() {
-            for number in given + 1..=self.streams.held(sender) {
+    fn replay(&self, now: Time, inbox: &mut Inbox) {
+        for (sender, (&given, &goal)) in self.given.iter().zip(&self.goal).enumerate() {
+            for number in given + 1..=goal {
                 let chunk = self.streams.get(sender, number);
                 let chunk = chunk.expect("a chunk is kept until every member has delivered it");
                 inbox.push_replay(now, &self.view, sender, chunk);
             }
         }
     }
+}
+
+fn lesser(these: &[u64], those: &[u64]) -> Vec<u64> {
+    these.iter().zip(those).map(|(one, other)| *one.min(other)).collect()
 }

@@ -1,0 +1,95 @@
+//! A survivor keeps what it has: no recovery puts a lesser state in the place of its own.
+
+use viewsync_proto::{Delivery, Origin};
+use viewsync_sim::{Disk, MS, MessageId, NEVER, SECOND};
+
+use crate::stage::Stage;
+
+/// Returns once the sale is committed, and `reader` has applied it.
+fn sell(stage: &mut Stage, seller: usize, reader: usize) -> MessageId {
+    let sale = stage.send(seller);
+    stage.until(|stage| stage.is_committed(0, sale) && stage.has(reader, sale));
+    sale
+}
+
+/// Restarts these servers, which take with them all that they had yet to say.
+fn lose(stage: &mut Stage, servers: &[usize]) {
+    for &server in servers {
+        stage.lose_last_words(server);
+        stage.restart(server, Disk::Kept);
+    }
+}
+
+#[test]
+fn a_founder_that_may_have_lost_data_still_fetches_what_another_survivor_has() {
+    for delivery in [Delivery::OnReceipt, Delivery::Safe] {
+        let (mut stage, _) = Stage::with::<7>(delivery);
+        let (everyone, lost) = ([0, 1, 2, 3, 4, 5, 6], [3, 4, 5, 6]);
+        stage.isolate(0);
+        stage.isolate(1);
+        let sale = sell(&mut stage, 3, 2);
+        stage.until_it(2, "wedged");
+        lose(&mut stage, &lost);
+        everyone
+            .into_iter()
+            .for_each(|other| [0, 1].into_iter().for_each(|it| stage.sever(it, other)));
+        stage.heal();
+
+        stage.until_view_of(&everyone);
+        assert_eq!(stage.view().origin, Origin::MayHaveLost);
+        assert!(everyone.iter().all(|&server| stage.has(server, sale)));
+    }
+}
+
+#[test]
+fn a_lone_survivor_is_replayed_what_its_application_had_not_taken() {
+    for delivery in [Delivery::OnReceipt, Delivery::Safe] {
+        let (mut stage, everyone @ [a, b, survivor]) = Stage::with(delivery);
+        stage.set_pace(survivor, 0, NEVER);
+        let sale = sell(&mut stage, a, b);
+        stage.wait(20 * MS);
+        lose(&mut stage, &[a, b]);
+        stage.until_it(survivor, "installed a view");
+
+        stage.set_pace(survivor, 0, 0);
+        stage.until_view_of(&everyone);
+        assert!(stage.has(a, sale) && stage.view().origin == Origin::MayHaveLost);
+    }
+}
+
+#[test]
+fn a_founder_whose_application_is_views_behind_is_replayed_the_rest_of_the_view_that_it_is_in() {
+    for views_behind in [1, 2] {
+        let (mut stage, _) = Stage::of::<7>();
+        let (founder, other, lost) = (0, 1, [2, 3, 4, 5, 6]);
+        stage.set_pace(founder, 0, NEVER);
+        let sale = sell(&mut stage, 2, other);
+        // Neither application reaches the next view, so the first by name founds.
+        stage.set_pace(other, 0, NEVER);
+        sell(&mut stage, 2, 3);
+        for server in &lost[..views_behind] {
+            stage.crash(*server);
+            stage.until_it(founder, "installed a view");
+        }
+        lose(&mut stage, &lost);
+        stage.until_it(founder, "gave up the old chain for a new epoch");
+        stage.wait(SECOND);
+
+        [founder, other].into_iter().for_each(|server| stage.set_pace(server, 0, 0));
+        stage.until_view_of(&[0, 1, 2, 3, 4, 5, 6]);
+        assert!(stage.has(other, sale));
+    }
+}
+
+#[test]
+fn a_founder_replays_nothing_that_a_successor_may_have_left_out_of_a_safe_view() {
+    let (mut stage, everyone @ [a, b, survivor]) = Stage::with(Delivery::Safe);
+    stage.isolate(survivor);
+    let dropped = stage.send(survivor);
+    stage.until_view_of(&[a, b]);
+    lose(&mut stage, &[a, b]);
+    [a, b].into_iter().for_each(|server| stage.sever(survivor, server));
+    stage.heal();
+    stage.until_view_of(&everyone);
+    assert!(!stage.has(survivor, dropped));
+}

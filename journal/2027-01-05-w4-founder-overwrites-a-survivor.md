@@ -1,0 +1,40 @@
+# W4: the founder overwrote a survivor that held more
+
+## How it showed
+
+Of five members, one was behind in the last view, and three others crashed. The two survivors had states of the same view, so the founder was chosen by name.
+If that was the one behind, the other's state was reset. The review's reproduction kept 41 of 200 confirmed sales. A lone survivor likewise dropped what it held and its application had not read.
+
+## Cause
+
+The founder fetched and replayed the last view's chunks only for the origin *nothing lost*. And only a member that gave up its view kept chunks for that: one that was dropped, or had installed the next view, kept none.
+
+## Fix
+
+`recovery/remains.rs`. Whatever the origin, the founder fetches from every survivor, and replays the newest view that its application had reached.
+
+- The replay stops at that view's cut if any survivor knows it. Otherwise, under safe delivery, it stops at the most that any knows to be committed. *Nothing lost* replays everything, as before.
+- A member keeps its chunks however its stay ends, and those of the view before if it still has them. It keeps them until its state is reset, where it used to drop them as it began to learn.
+- A founder whose application is further behind has no chunks of the view that it is in, but had that view's whole cut queued. It replays that, and fetches nothing. Among equal states, the server that installed the later view founds.
+
+## Tests
+
+- `survivors::a_founder_that_may_have_lost_data_still_fetches_what_another_survivor_has`, `a_lone_survivor_is_replayed_what_its_application_had_not_taken` and
+  `a_founder_whose_application_is_views_behind_is_replayed_the_rest_of_the_view_that_it_is_in` fail without the fix.
+- The oracle has a new property, *epoch-keeps-applied*. Without the fix, 4 of the first 509 seeds break it.
+- `spec/salvage.pml` has `survivor_keeps`, which fails without `tail_whatever_the_origin` or `tail_from_every_survivor`.
+
+## Cost
+
+- Format: `Confirmed` carries a list of holdings, each with three more lists. With none, it is encoded as before.
+- A recovery that may have lost data now waits for a fetch of at most one window, and for the founder's application to apply it. Applications get `Replay` before such an epoch too.
+- An excluded server keeps up to two views' chunks until the first part of its snapshot comes. They count against its budget.
+
+## What is not kept
+
+A learner keeps no chunks. If its application is ahead of every surviving member's, in the same view, what only it has applied is lost. None of that was stable, and the epoch says that data may have been lost.
+
+## Tests that changed
+
+`a_founder_whose_application_lacks_what_another_entered_the_last_view_with_admits_a_loss` asserted that the founder lacked a sale once it was in the new epoch, which is this bug.
+It now asserts that the founder lacks it when the epoch is founded, that the origin is still *may have lost*, and that the sale is replayed.
