@@ -42,6 +42,12 @@ impl Group {
         self.history.servers().chain(wanted).chain(self.recovery.survey.asked())
     }
 
+    /// The servers that it knows to be on an agreed roster, and so talks to even if its file has dropped them.
+    pub fn on_rosters(&self) -> impl Iterator<Item = &Name> {
+        let servers = self.history.servers().chain(self.recovery.survey.on_live_rosters());
+        servers.filter(|_| !self.has_left())
+    }
+
     pub(super) fn knows(&self, server: &Name) -> bool {
         self.peers().any(|peer| peer == server)
     }

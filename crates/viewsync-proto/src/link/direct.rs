@@ -26,7 +26,7 @@ pub enum Reach {
     Open(ConnectionId),
     /// This connection is being made.
     Dialling(ConnectionId),
-    /// The last dial failed, or the server has stopped answering.
+    /// The last dial failed, the server has stopped answering, or it has been deleted from the fleet.
     Unreachable,
 }
 
@@ -53,6 +53,9 @@ impl Peer {
 impl Links {
     /// Dials the server if need be. Call it again while waiting for a reply, so that silence is noticed.
     pub fn reach(&mut self, now: Time, server: &Name) -> Reach {
+        if self.is_barred(server) {
+            return Reach::Unreachable;
+        }
         let is_quiet = |peer: &Peer| now - peer.heard_at >= self.timing.beat;
         let silent_for = match self.peers.get(server).is_some_and(is_quiet) {
             true => self.watch(now, server),

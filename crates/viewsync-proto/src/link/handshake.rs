@@ -104,7 +104,7 @@ impl Links {
         let (dialled, expected) = (connection.dialled, connection.peer.clone());
         let hello = Hello::decode(body);
         let claimed = hello.as_ref().ok().map(|hello| hello.server.clone());
-        let checked = hello.and_then(|hello| self.check(now, hello, expected.as_ref()));
+        let checked = hello.and_then(|hello| self.check(now, hello, expected.as_ref(), dialled));
         if !dialled {
             let known = checked.as_ref().ok().and_then(|hello| self.peers.get(&hello.server));
             self.say_hello(now, id, known.map_or(0, |peer| peer.generation));
@@ -115,7 +115,13 @@ impl Links {
         }
     }
 
-    fn check(&mut self, now: Time, hello: Hello, expected: Option<&Name>) -> Result<Hello, String> {
+    fn check(
+        &mut self,
+        now: Time,
+        hello: Hello,
+        expected: Option<&Name>,
+        dialled: bool,
+    ) -> Result<Hello, String> {
         if hello.cluster != self.me.cluster {
             Err(format!(
                 "it is in cluster {} and this server in {}: correct `cluster` or the address",
@@ -128,7 +134,7 @@ impl Links {
             ))
         } else if hello.server == self.me.server {
             Err("it has this server's own name: correct the address".to_owned())
-        } else if !self.peers.contains_key(&hello.server) && !self.fleet.contains(&hello.server) {
+        } else if !self.admits(&hello.server, dialled) {
             self.turned_away.retain(|(caller, _)| *caller != hello.server);
             self.turned_away.push_front((hello.server, now));
             self.turned_away.truncate(MOST_TURNED_AWAY);

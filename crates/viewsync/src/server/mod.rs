@@ -167,13 +167,15 @@ impl Server {
         Channel::open(self.0.hold.clone(), self.0.name.clone(), name)
     }
 
-    /// Where this server would dial that one.
+    /// Where this server would dial that one. It never dials one that a reload has deleted from the
+    /// fleet, unless that is still on a roster of one of its groups.
     pub fn address_of(&self, server: &Name) -> Option<String> {
-        self.0.network.address_of(server)
+        let is_barred = self.0.hold.lock().is_some_and(|state| state.node.is_barred(server));
+        self.0.network.address_of(server).filter(|_| !is_barred)
     }
 
-    /// Gives the `address` of a server that the fleet file lacks. With TLS, whoever answers there must
-    /// still have that server's certificate.
+    /// Gives the `address` of a server that the fleet file lacks, until the next reload. With TLS, whoever
+    /// answers there must still have that server's certificate.
     pub fn introduce(&self, server: Name, address: String) {
         self.0.network.introduce(server, address);
     }

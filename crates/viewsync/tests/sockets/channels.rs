@@ -1,6 +1,6 @@
 //! Messages to one server.
 
-use viewsync::{AskError, Bytes, Inbox, MAX_MESSAGE_BYTES, Name, Server};
+use viewsync::{AskError, Bytes, Fleet, Inbox, MAX_MESSAGE_BYTES, Name, Server};
 
 use crate::harness::*;
 
@@ -101,4 +101,23 @@ async fn a_dead_path_ends_a_request_shows_in_the_status_and_is_used_again_once_m
     })
     .await;
     assert_eq!(a.status().peers, []);
+}
+
+#[tokio::test]
+async fn a_reload_that_lacks_a_server_ends_all_messages_to_it_and_hides_its_address() {
+    for was_in_the_file in [true, false] {
+        let mut cluster = Cluster::of(&["a", "b"]);
+        let alone = Fleet::builder("test").server("a", cluster.address("a")).group(GROUP, ["a"]);
+        let alone = alone.build().unwrap();
+        let first = if was_in_the_file { cluster.fleet_of("a") } else { alone.clone() };
+        let (a, to) = (cluster.boot("a", first).await.unwrap(), name("b"));
+        echo(cluster.boot("b", cluster.fleet_of("b")).await.unwrap().channel("x").1);
+        a.introduce(to.clone(), cluster.address("b").to_string());
+        let (channel, _) = a.channel("x");
+        soon(channel.ask(&to, "")).await.unwrap();
+
+        a.reload(alone).unwrap();
+        assert_eq!(soon(channel.ask(&to, "")).await, Err(AskError::NotDelivered));
+        assert_eq!(a.address_of(&to), None);
+    }
 }
