@@ -6,10 +6,11 @@ use std::sync::{Arc, LazyLock, PoisonError, RwLock};
 use std::time::{Duration, SystemTime};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor};
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_cert_signed_by_trust_anchor};
 use rustls::crypto::{CryptoProvider, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
@@ -19,6 +20,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use viewsync_proto::Name;
 
 use super::files::{self, AUTHORITY, TlsError};
+use super::short_chains::ShortChains;
+use super::turns::in_turns;
 
 /// *ring* builds quickly and anywhere. It has no post-quantum key exchange: see docs/security.md.
 #[allow(deprecated)]
@@ -82,7 +85,7 @@ impl Credentials {
         S: AsyncRead + AsyncWrite + Unpin,
     {
         let acceptor = TlsAcceptor::from(self.current().accepting.clone());
-        let stream = acceptor.accept(stream).await?.into();
+        let stream = in_turns(acceptor.accept(stream)).await?.into();
         let peer = self.peer_of(&stream)?;
         Ok((stream, peer))
     }
@@ -94,7 +97,7 @@ impl Credentials {
     {
         let connector = TlsConnector::from(self.current().dialing.clone());
         let unused = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
-        let stream = connector.connect(unused, stream).await?.into();
+        let stream = in_turns(connector.connect(unused, stream)).await?.into();
         match self.peer_of(&stream)? {
             peer if peer == *server => Ok(stream),
             peer => Err(io::Error::other(format!("its certificate is for {peer}, not {server}"))),
@@ -137,6 +140,7 @@ impl Loaded {
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone())
             .build()
             .map_err(|error| unusable(&error))?;
+        let verifier = Arc::new(ShortChains(verifier));
         let chain_verifier = Arc::new(ChainVerifier(roots));
         (verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()))
             .and_then(|_| chain_verifier.verify(&chain[0], &chain[1..], UnixTime::now()))
@@ -161,7 +165,7 @@ impl Loaded {
             .with_protocol_versions(&[&TLS13])
             .expect("ring supports TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(chain_verifier)
+            .with_custom_certificate_verifier(Arc::new(ShortChains(chain_verifier)))
             .with_client_cert_resolver(resolver);
         dialing.resumption = Resumption::disabled();
         Ok(Loaded { key, expires, accepting: Arc::new(accepting), dialing: Arc::new(dialing) })
@@ -170,10 +174,15 @@ impl Loaded {
 
 /// For reaching a client or operator port: trusts the authorities in `ca.pem` and no others.
 pub fn client_config(dir: &Path) -> Result<Arc<ClientConfig>, TlsError> {
+    let roots = Arc::new(read_roots(dir)?);
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots, PROVIDER.clone())
+        .build()
+        .map_err(|error| TlsError::about(&files::certificate_path(dir, AUTHORITY), error))?;
     let config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_safe_default_protocol_versions()
         .expect("ring supports the default versions")
-        .with_root_certificates(read_roots(dir)?)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(ShortChains(verifier)))
         .with_no_client_auth();
     Ok(Arc::new(config))
 }
@@ -246,7 +255,45 @@ mod tests {
 
     use super::*;
     use crate::config::Fleet;
+    use crate::tls::short_chains::MAX_INTERMEDIATES;
     use crate::tls::{DEFAULT_VALIDITY, issue_missing};
+
+    /// The same certificate, shown with needless intermediates.
+    fn padded(ours: &Credentials, intermediates: usize) -> Credentials {
+        let Loaded { key, expires, accepting, dialing } = &*ours.current();
+        let chain = vec![key.cert[0].clone(); 1 + intermediates];
+        let key = Arc::new(CertifiedKey::new(chain, key.key.clone()));
+        let resolver = Arc::new(SingleCertAndKey::from(key.clone()));
+        let (mut accepting, mut dialing) = ((**accepting).clone(), (**dialing).clone());
+        (accepting.cert_resolver, dialing.client_auth_cert_resolver) = (resolver.clone(), resolver);
+        let loaded =
+            Loaded { key, expires: *expires, accepting: accepting.into(), dialing: dialing.into() };
+        Credentials { current: Arc::new(RwLock::new(loaded.into())), ..ours.clone() }
+    }
+
+    /// The search for a path through a long chain can be made to take many seconds.
+    #[tokio::test]
+    async fn a_long_chain_is_refused_from_a_caller_and_from_whoever_answers_a_dial() {
+        let dir = tempfile::tempdir().unwrap();
+        let fleet = Fleet::builder("c").server("a", "127.0.0.1:1").build().unwrap();
+        let name = &issue_missing(&fleet, dir.path(), DEFAULT_VALIDITY).unwrap()[0];
+        let ours = Credentials::load(dir.path(), fleet.cluster(), name).unwrap();
+        let operator = TlsConnector::from(client_config(dir.path()).unwrap());
+
+        for (intermediates, is_taken) in [(MAX_INTERMEDIATES, true), (MAX_INTERMEDIATES + 1, false)]
+        {
+            let theirs = padded(&ours, intermediates);
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let (accepted, _) = tokio::join!(ours.accept(near), theirs.connect(far, name));
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let (dialled, _) = tokio::join!(ours.connect(near, name), theirs.accept(far));
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let port = TlsAcceptor::from(theirs.server_config()).accept(far);
+            let (asked, _) =
+                tokio::join!(operator.connect("localhost".try_into().unwrap(), near), port);
+            assert_eq!([accepted.is_ok(), dialled.is_ok(), asked.is_ok()], [is_taken; 3]);
+        }
+    }
 
     #[tokio::test]
     async fn peers_use_the_curves_that_are_fast_whatever_the_libraries_default_to() {

@@ -9,6 +9,8 @@ mod authority;
 mod credentials;
 mod files;
 mod plaintext;
+mod short_chains;
+mod turns;
 
 pub use authority::{Authority, Certificate, DEFAULT_VALIDITY, issue_missing};
 pub use credentials::{Credentials, client_config};
