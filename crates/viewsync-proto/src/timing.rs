@@ -146,6 +146,16 @@ impl Timing {
     pub fn stalled_after(self) -> Duration {
         self.beat / 2
     }
+
+    /// How much of one wait a server may put down to its own stalls (1 s).
+    pub fn most_excused(self) -> Duration {
+        10 * self.beat
+    }
+
+    /// The most of that which one stall uses up, however long it is (250 ms).
+    pub fn longest_counted_stall(self) -> Duration {
+        self.most_excused() / 4
+    }
 }
 
 /// Links.
@@ -447,6 +457,14 @@ mod tests {
         let total = (detection(timing) + timing.long_wait()).max(longest_rest) + flush(timing);
         assert_eq!([detection(timing), flush(timing)].map(|it| it.as_millis()), [2275, 1800]);
         assert!(total <= PROMISED, "{total:?}");
+    }
+
+    /// The first to ask may be stalled again and again, and so may those whom its alarm reaches.
+    #[test]
+    fn a_throttled_majority_finds_a_member_silent_within_the_five_seconds() {
+        let timing = Timing::default();
+        let total = detection(timing) + 2 * timing.most_excused();
+        assert!(total + timing.long_wait() <= PROMISED, "{total:?}");
     }
 
     #[test]

@@ -223,7 +223,8 @@ impl Links {
 
     fn begin_on_new_path(&mut self, now: Time, server: &Name) {
         let Some(peer) = self.peers.get_mut(server) else { return };
-        (peer.owed_since, peer.is_half_back) = (None, false);
+        peer.settle();
+        peer.is_half_back = false;
         if peer.via.is_some() {
             peer.give_time(now, &mut self.rng);
         } else {

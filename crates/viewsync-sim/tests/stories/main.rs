@@ -12,6 +12,7 @@ mod forming_anew;
 mod grid;
 mod joining;
 mod known_issues;
+mod lasting_faults;
 mod leftovers;
 mod long_cuts;
 mod memory;

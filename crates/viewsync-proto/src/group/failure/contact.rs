@@ -7,7 +7,9 @@
 
 use std::time::Duration;
 
+use crate::stall::{Excused, Stall};
 use crate::time::Time;
+use crate::timing::Timing;
 use crate::wire::Opinion;
 
 #[derive(Clone, Default)]
@@ -25,6 +27,8 @@ pub(super) struct Contact {
     asked_at: Option<Time>,
     /// When the first question was asked that it has not answered in time.
     owed_since: Option<Time>,
+    /// Since its latest answer, in time or not.
+    excused: Excused,
     /// When the newest question was asked that it has answered. It was running after that.
     answered: Option<Time>,
 }
@@ -59,7 +63,8 @@ impl Contact {
         if asked > now {
             return None;
         }
-        self.round_trip = now - asked;
+        // A late answer ends no silence, but this server's stalls may be all that made it late.
+        (self.round_trip, self.excused) = (now - asked, Excused::default());
         if self.round_trip >= patience {
             return None;
         }
@@ -72,9 +77,9 @@ impl Contact {
         self.answered.is_some_and(|asked| now - asked < span)
     }
 
-    /// This server has been stalled, so the silence that it has seen proves nothing.
-    pub fn restart_clock(&mut self, now: Time) {
-        self.owed_since = self.owed_since.map(|_| now);
+    /// This server has been stalled, so the silence that it has seen proves little.
+    pub fn restart_clock(&mut self, stall: Stall, timing: Timing) {
+        self.owed_since = self.owed_since.map(|since| self.excused.restart(since, stall, timing));
         (self.opinion, self.asked_at) = (None, None);
     }
 }

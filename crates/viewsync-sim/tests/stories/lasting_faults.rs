@@ -1,0 +1,97 @@
+//! Faults that do not end. A majority that can talk goes on all the same, and a minority refuses.
+
+use viewsync_sim::{Load, MS, Micros, Path, SECOND};
+
+use crate::stage::Stage;
+
+const STEADY: Load = Load { gap: 10 * MS, burst: 1, bytes: 16 };
+
+/// Stops these servers for `stall` and lets them `run`, again and again, for at most five seconds.
+/// Returns whether `holds` came true meanwhile.
+fn throttle_until(
+    stage: &mut Stage,
+    servers: &[usize],
+    (stall, run): (Micros, Micros),
+    mut holds: impl FnMut(&mut Stage) -> bool,
+) -> bool {
+    let deadline = stage.now() + 5 * SECOND;
+    while stage.now() + stall + run <= deadline {
+        servers.iter().for_each(|&server| stage.pause(server, false));
+        stage.wait(stall);
+        servers.iter().for_each(|&server| stage.resume(server));
+        stage.wait(run);
+        if holds(stage) {
+            return true;
+        }
+    }
+    false
+}
+
+const THROTTLES: [(Micros, Micros); 3] =
+    [(85 * MS, 15 * MS), (150 * MS, 150 * MS), (120 * MS, 880 * MS)];
+
+/// Stalls that the group bears, and that leave every server as patient as it can be.
+fn earn_all_patience(stage: &mut Stage, everyone: &[usize]) {
+    for stall in [150, 230, 350, 450, 650, 800].map(|it| it * MS) {
+        for &stalled in &everyone[..2] {
+            stage.pause(stalled, false);
+            everyone.iter().filter(|it| **it != stalled).for_each(|&it| _ = stage.send(it));
+            stage.wait(stall);
+            stage.resume(stalled);
+            stage.wait(SECOND);
+        }
+    }
+    assert_eq!(stage.views().len(), 1);
+}
+
+#[test]
+fn a_member_that_is_stalled_again_and_again_still_finds_another_silent() {
+    for (throttle, load) in THROTTLES.into_iter().flat_map(|it| [(it, None), (it, Some(STEADY))]) {
+        for both in [false, true] {
+            let (mut stage, everyone @ [a, b, c]) = Stage::of();
+            earn_all_patience(&mut stage, &everyone);
+            stage.set_load(load);
+            stage.vanish(c);
+            let stalled = if both { vec![a, b] } else { vec![b] };
+            let has_view = |stage: &mut Stage| stage.views()[1..] == [[a, b]];
+            assert!(
+                throttle_until(&mut stage, &stalled, throttle, has_view),
+                "no view with {stalled:?} throttled by {throttle:?} under {load:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_member_that_is_stalled_again_and_again_refuses_sends_once_it_is_cut_off() {
+    for throttle in THROTTLES {
+        let (mut stage, everyone @ [_, b, _]) = Stage::of();
+        earn_all_patience(&mut stage, &everyone);
+        stage.isolate(b);
+        let refuses = |stage: &mut Stage| stage.try_send(b, false).is_err();
+        assert!(throttle_until(&mut stage, &[b], throttle, refuses), "{throttle:?}");
+    }
+}
+
+#[test]
+fn servers_that_are_stalled_again_and_again_go_around_a_dead_path() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.set_load(Some(STEADY));
+    stage.set_paths(&[a], &[b], Path::Cut);
+    let is_relayed = |stage: &mut Stage| stage.relay_between(a, b) == Some(c);
+    assert!(throttle_until(&mut stage, &[a, b], (160 * MS, 20 * MS), is_relayed));
+}
+
+#[test]
+fn a_long_shared_stall_is_excused_though_short_ones_came_just_before_it() {
+    let (mut stage, everyone) = Stage::of::<3>();
+    stage.set_load(Some(STEADY));
+    for stall in [160 * MS, 160 * MS, 60 * SECOND, 160 * MS].repeat(5) {
+        everyone.into_iter().for_each(|server| stage.pause(server, false));
+        stage.wait(stall);
+        everyone.into_iter().for_each(|server| stage.resume(server));
+        stage.wait(3 * MS / 2);
+    }
+    stage.wait(SECOND);
+    assert_eq!((stage.views().len(), stage.count("lost touch with members")), (1, 0));
+}
