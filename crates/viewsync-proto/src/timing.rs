@@ -246,6 +246,11 @@ impl Timing {
     pub fn behind_borne(self) -> Duration {
         self.long_wait() - self.behind_lag()
     }
+
+    /// How much longer it may stay behind if the others are busy too, but do catch up (2 s).
+    pub fn outpaced_borne(self) -> Duration {
+        20 * self.beat
+    }
 }
 
 /// Barriers and view changes.

@@ -1,6 +1,6 @@
 //! Faults that do not end. A majority that can talk goes on all the same, and a minority refuses.
 
-use viewsync_sim::{Load, MS, Micros, Path, SECOND};
+use viewsync_sim::{Load, MS, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -94,4 +94,54 @@ fn a_long_shared_stall_is_excused_though_short_ones_came_just_before_it() {
     }
     stage.wait(SECOND);
     assert_eq!((stage.views().len(), stage.count("lost touch with members")), (1, 0));
+}
+
+/// Every application takes this long over a message, and is idle for two fifths of the time.
+fn at_work(pace: Micros) -> (Stage, [usize; 3]) {
+    let (mut stage, everyone) = Stage::of();
+    everyone.into_iter().for_each(|server| stage.set_pace(server, 0, pace));
+    (stage, everyone)
+}
+
+fn send_every(stage: &mut Stage, sender: usize, gap: Micros, span: Micros) {
+    for _ in 0..span / gap {
+        stage.send(sender);
+        stage.wait(gap);
+    }
+}
+
+#[test]
+fn a_hung_application_is_evicted_though_the_others_take_a_while_over_each_message() {
+    for pace in [40, 60, 150, 300].map(|it| it * MS) {
+        let (mut stage, [a, b, c]) = at_work(pace);
+        send_every(&mut stage, a, pace * 5 / 3, 10 * SECOND);
+        assert_eq!(stage.views().len(), 1);
+        stage.set_pace(c, 0, NEVER);
+        send_every(&mut stage, a, pace * 5 / 3, 5 * SECOND);
+        assert_eq!(
+            stage.status(a, 0).unwrap().view.map(|it| stage.servers_of(&it)),
+            Some(vec![a, b])
+        );
+    }
+}
+
+#[test]
+fn a_hung_application_is_evicted_though_the_other_servers_are_throttled() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.set_load(Some(STEADY));
+    stage.set_pace(c, 0, NEVER);
+    let has_view = |stage: &mut Stage| stage.views()[1..] == [[a, b]];
+    assert!(throttle_until(&mut stage, &[a, b], THROTTLES[0], has_view));
+}
+
+#[test]
+fn applications_that_hang_together_and_recover_one_by_one_keep_their_places() {
+    let (mut stage, everyone @ [a, ..]) = at_work(NEVER);
+    send_every(&mut stage, a, SECOND, 10 * SECOND);
+    for server in everyone {
+        stage.set_pace(server, 0, MS);
+        stage.wait(150 * MS);
+    }
+    stage.send_until_stable(a);
+    assert_eq!(stage.views().len(), 1);
 }

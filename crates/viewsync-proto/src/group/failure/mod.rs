@@ -3,6 +3,7 @@
 mod contact;
 mod detector;
 mod pace;
+mod streaks;
 mod verdict;
 
 pub(crate) use detector::{Detector, Introspection};

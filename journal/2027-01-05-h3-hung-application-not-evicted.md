@@ -1,0 +1,17 @@
+# H3: a hung application was not evicted while the healthy ones were busy
+
+**How it showed.** Three clients took 60 ms over each of ten messages a second, and one of them hung. Nothing became stable until the sender's share was full, which takes many minutes.
+
+**The cause.** A laggard was dropped only while a majority kept up, and a member does not count as keeping up for 300 ms after any event has waited 25 ms, or after any stall. Busy or throttled members therefore never counted.
+
+**The fix.** The quick rule is unchanged. Beside it, a member goes once it has lagged without a break while, for two seconds in all, a majority has not lagged (`failure/streaks.rs`). That majority may be strained or briefly behind, but it does catch up.
+Equally slow applications lag together, and so no streak grows. Applications that hang together and recover one after another have two seconds to do so, and a stall of 300 ms ends every streak.
+
+To count strained members as keeping up as soon as the laggard has been stuck for long was rejected: after a hang that all had shared, the last to recover would go at once.
+A first version wanted the two seconds in one piece, and never evicted beside healthy applications that lagged for a moment in each second.
+
+**Tests.** `a_hung_application_is_evicted_though_the_others_take_a_while_over_each_message` and `a_hung_application_is_evicted_though_the_other_servers_are_throttled` fail without the fix.
+`applications_that_hang_together_and_recover_one_by_one_keep_their_places` guards against haste. All are in the stories' `lasting_faults.rs`.
+
+**The cost.** Beside busy members a hung application holds up stability for about 2.6 s, where beside idle ones it is 0.6 s. A member that stays behind for that long is now evicted even if the others are near their own limit.
+While a majority lags without a break the group is overloaded, and as before nobody goes until flow control has let that majority catch up.
