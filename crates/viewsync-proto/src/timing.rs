@@ -227,6 +227,12 @@ impl Timing {
         self.long_wait().min(5 * QUICKEST_RETURN)
     }
 
+    /// When a member that needs an outsider's relay asks for one on the roster, and how often (250 ms).
+    /// A mended path has been tried by then, and there is still time to avoid a minority.
+    pub fn relay_replaced_after(self) -> Duration {
+        self.paths_settle_after() / 2
+    }
+
     /// An application with more lag than this is close to falling behind (25 ms).
     pub fn strained_lag(self) -> Duration {
         self.beat / 4

@@ -214,7 +214,7 @@ impl Links {
         (peer.round_trip, peer.fastest, peer.congestion, peer.told) = Default::default();
         peer.was_relayed = via.is_some();
         (peer.via, peer.search, peer.opened_at) = (via, Default::default(), now);
-        (peer.problem, peer.late_hellos) = (None, 0);
+        (peer.problem, peer.late_hellos, peer.replacement) = Default::default();
         dials.into_iter().chain([replaced]).flatten().for_each(|id| self.close(now, id));
         self.hear(now, &hello.server);
         self.begin_on_new_path(now, &hello.server);

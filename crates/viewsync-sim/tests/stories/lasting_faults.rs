@@ -1,6 +1,7 @@
 //! Faults that do not end. A majority that can talk goes on all the same, and a minority refuses.
 
-use viewsync_sim::{Load, MS, Micros, NEVER, Path, SECOND};
+use viewsync_proto::Delivery;
+use viewsync_sim::{Disk, Layout, Load, MS, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -144,4 +145,49 @@ fn applications_that_hang_together_and_recover_one_by_one_keep_their_places() {
     }
     stage.send_until_stable(a);
     assert_eq!(stage.views().len(), 1);
+}
+
+/// The first three servers are one group. The first two and the fourth are another.
+fn overlapping() -> (Stage, [usize; 4]) {
+    let mut layout = Layout::plain(4, Delivery::OnReceipt);
+    layout.groups[0].0 = vec![0, 1, 2];
+    layout.groups.push((vec![0, 1, 3], Delivery::OnReceipt));
+    (Stage::from::<3>(layout).0, [0, 1, 2, 3])
+}
+
+fn is_whole(stage: &Stage, group: usize) -> bool {
+    stage.latest_view(group).is_some_and(|view| view.members.len() == 3)
+}
+
+#[test]
+fn a_majority_that_is_joined_by_an_outsider_turns_to_a_relay_on_its_roster() {
+    for away in [100 * MS, SECOND, 20 * SECOND] {
+        let (mut stage, [a, b, c, outsider]) = overlapping();
+        stage.set_load(Some(STEADY));
+        stage.set_paths(&[a], &[b], Path::Cut);
+        stage.wait(SECOND);
+        stage.crash(c);
+        stage.until(|stage| stage.relay_between(a, b) == Some(outsider));
+        stage.wait(away);
+        stage.start(c, Disk::Kept);
+        stage.wait(2 * SECOND);
+        stage.until_view_of(&[a, b, c]);
+        stage.send_until_stable(a);
+    }
+}
+
+#[test]
+fn two_groups_that_need_different_relays_for_one_pair_both_become_whole() {
+    let (mut stage, [a, b, c, d]) = overlapping();
+    [c, d].into_iter().for_each(|server| stage.crash(server));
+    stage.until(|stage| !is_whole(stage, 0) && !is_whole(stage, 1));
+    stage.set_paths(&[a], &[b], Path::Cut);
+    stage.wait(2 * SECOND);
+    [c, d].into_iter().for_each(|server| stage.start(server, Disk::Kept));
+    stage.until(|stage| is_whole(stage, 0) && is_whole(stage, 1));
+
+    stage.wait(2 * SECOND);
+    let splices = stage.count("began to relay a connection");
+    stage.wait(10 * SECOND);
+    assert_eq!(stage.count("began to relay a connection"), splices, "the relay came and went");
 }

@@ -414,9 +414,9 @@ fn the_alarm_has_a_mended_path_tried_at_once() {
 
 #[test]
 fn a_lasting_alarm_has_a_dead_path_tried_only_ten_times_a_second_from_each_end() {
-    let (mut stage, [a, b, c]) = just_mended(0);
+    let (mut stage, [a, b, _]) = just_mended(0);
     stage.set_paths(&[a], &[b], Path::Cut);
-    stage.leave(c, 0);
+    stage.edit(&[a, b]);
     stage.wait(2 * SECOND);
     let dials = stage.dials();
     stage.wait(SECOND);
