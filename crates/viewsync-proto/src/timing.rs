@@ -346,6 +346,16 @@ impl Timing {
         2 * self.beat
     }
 
+    /// How long a learner of a lone founder may apply nothing before the next stops waiting for it (2 s).
+    pub fn turn_to_learn(self) -> Duration {
+        20 * self.beat
+    }
+
+    /// How long a server with a state gives those without one to ask a lone founder first (500 ms).
+    pub fn head_start(self) -> Duration {
+        5 * self.beat
+    }
+
     /// How often a learner asks whether its spill has been read back from disk (1 ms).
     pub fn spill_poll_interval(self) -> Duration {
         self.beat / 100

@@ -8,7 +8,7 @@ use crate::configuration::Configuration;
 use crate::name::Name;
 use crate::status::{Wait, Why};
 use crate::time::Time;
-use crate::view::{MAX_MEMBERS, Member, View};
+use crate::view::{MAX_MEMBERS, Member, View, ViewId};
 use crate::wire::Standing;
 
 #[derive(Default)]
@@ -16,6 +16,8 @@ pub(super) struct Seeker {
     /// The donors of the attempts that have failed since it was last a member, the latest last.
     tried: Vec<Name>,
     rest_until: Time,
+    /// The last view of one that it has seen, and when it first did.
+    lone_view: Option<(ViewId, Time)>,
 }
 
 impl Seeker {
@@ -38,9 +40,27 @@ impl Seeker {
         bridged.iter().filter(|_| 2 * bridged.len() > view.members.len()).map(wait).collect()
     }
 
+    /// A lone founder keeps a server with a state waiting while one without is learning. So that the
+    /// latter is the first to ask, it is given a head start.
+    fn lets_others_go_first(&mut self, cx: &mut Context, survey: &Survey, view: &View) -> bool {
+        if view.members.len() > 1 {
+            return false;
+        }
+        self.lone_view.take_if(|(seen, _)| *seen != view.id);
+        let until = self.lone_view.get_or_insert((view.id, cx.now)).1 + cx.timing().head_start();
+        cx.wake_at(until);
+        let has_nothing = |it: &Standing| {
+            it.state.is_none()
+                && it.has_joined
+                && view.configuration.lists(&it.server)
+                && view.rank_of_server(&it.server).is_none()
+        };
+        cx.now < until && survey.answers().any(has_nothing)
+    }
+
     /// Chooses a member of `view`, a live primary, to learn from.
     pub fn choose_donor(
-        &self,
+        &mut self,
         cx: &mut Context,
         own: &Standing,
         survey: &Survey,
@@ -53,7 +73,8 @@ impl Seeker {
         let reaches_all = view.members.iter().all(|member| survey.has_answer_from(&member.server));
         let is_apart = !Seeker::apart_from(cx, view).is_empty();
         cx.wake_at(self.rest_until);
-        if cx.now < self.rest_until || knows_better || !reaches_all || is_apart {
+        let is_held_back = cx.now < self.rest_until || knows_better || !reaches_all || is_apart;
+        if is_held_back || own.state.is_some() && self.lets_others_go_first(cx, survey, view) {
             return None;
         }
         let on_roster = view.configuration.lists(cx.server());

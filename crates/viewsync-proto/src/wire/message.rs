@@ -225,6 +225,11 @@ pub(crate) enum Transfer {
     Withdraw,
     /// "I am not feeding you." If a view is named, also: "and I will not sponsor you in it."
     Decline(Option<ViewId>),
+    /// The same as `Learn`, from a server that has a state to lose.
+    Relearn {
+        member: Member,
+        window_bytes: u64,
+    },
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,9 +1,11 @@
 //! A survivor keeps what it has: no recovery puts a lesser state in the place of its own.
 
 use viewsync_proto::{Delivery, Origin};
-use viewsync_sim::{Disk, MS, MessageId, NEVER, SECOND};
+use viewsync_sim::{Disk, Layout, MS, MessageId, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
+
+const KEEPS_ITS_STATE: &str = "a survivor keeps its state until it has another";
 
 /// Returns once the sale is committed, and `reader` has applied it.
 fn sell(stage: &mut Stage, seller: usize, reader: usize) -> MessageId {
@@ -92,4 +94,80 @@ fn a_founder_replays_nothing_that_a_successor_may_have_left_out_of_a_safe_view()
     stage.heal();
     stage.until_view_of(&everyone);
     assert!(!stage.has(survivor, dropped));
+}
+
+/// A group with a stable sale, whose snapshots take the better part of a second.
+fn with_a_large_state<const N: usize>() -> (Stage, MessageId) {
+    let layout = Layout { snapshot_ballast: 6 << 20, ..Layout::plain(N, Delivery::OnReceipt) };
+    let (mut stage, everyone) = Stage::from::<N>(layout);
+    let sale = stage.send_until_stable(0);
+    stage.set_paths(&everyone, &everyone, Path::Slow(20 * MS));
+    (stage, sale)
+}
+
+/// Crashes the founder when it has been feeding learners for this long, and brings the group back.
+fn crash_the_founder_after(stage: &mut Stage, span: Micros) {
+    let founder = stage.until_anyone("began to feed a learner");
+    stage.wait(span);
+    lose(stage, &[founder]);
+    stage.heal();
+    let everyone: Vec<_> = stage.servers().collect();
+    stage.wait(2 * SECOND);
+    stage.until_view_of(&everyone);
+}
+
+#[test]
+fn servers_with_no_state_learn_from_a_lone_founder_before_a_survivor_does() {
+    for span in (1..12).map(|step| step * 100 * MS) {
+        let (mut stage, sale) = with_a_large_state::<5>();
+        lose(&mut stage, &[2, 3, 4]);
+        crash_the_founder_after(&mut stage, span);
+        assert!(stage.has(1, sale), "{KEEPS_ITS_STATE}, after {span} µs");
+    }
+}
+
+#[test]
+fn survivors_learn_from_a_lone_founder_one_at_a_time() {
+    for span in (1..12).map(|step| step * 100 * MS) {
+        let (mut stage, sale) = with_a_large_state::<7>();
+        let gone = [3, 4, 5, 6];
+        gone.into_iter().for_each(|server| stage.crash(server));
+        stage.wait(2 * SECOND);
+        assert!(stage.force(0, &gone));
+        stage.until_it(0, "began to feed a learner");
+        stage.wait(span);
+        lose(&mut stage, &[0]);
+        stage.wait(SECOND);
+        assert!(stage.has(1, sale) || stage.has(2, sale), "{KEEPS_ITS_STATE}, after {span} µs");
+    }
+}
+
+#[test]
+fn learners_that_are_stuck_or_never_finish_keep_a_survivor_out_only_for_a_while() {
+    let (mut stage, _) = with_a_large_state::<5>();
+    lose(&mut stage, &[2, 3, 4]);
+    [2, 3].into_iter().for_each(|server| stage.set_pace(server, 0, NEVER));
+    stage.until_it(0, "began to feed a learner");
+    for _ in 0..10 {
+        stage.restart(4, Disk::Kept);
+        stage.wait(400 * MS);
+    }
+    assert!(stage.count("kept a server that holds a state waiting for its turn") > 0);
+    assert!(stage.number_at(1).is_some());
+}
+
+/// With nobody else to go first, the other survivor is reset while the founder is the only copy.
+#[test]
+#[should_panic(expected = "a survivor keeps its state until it has another")]
+fn known_issue_the_only_other_survivor_is_reset_before_it_has_the_whole_snapshot() {
+    let (mut stage, sale) = with_a_large_state::<5>();
+    let gone = [2, 3, 4];
+    gone.into_iter().for_each(|server| stage.crash(server));
+    stage.wait(2 * SECOND);
+    assert!(stage.force(0, &gone));
+    stage.until_it(0, "began to feed a learner");
+    stage.wait(200 * MS);
+    lose(&mut stage, &[0]);
+    stage.wait(SECOND);
+    assert!(stage.has(1, sale), "{KEEPS_ITS_STATE}");
 }

@@ -7,6 +7,7 @@ mod donor;
 mod donor_tests;
 mod feed;
 mod learner;
+mod turns;
 
 pub(crate) use backlog::Backlog;
 pub(crate) use donor::Donor;
