@@ -13,6 +13,7 @@ class Group:
     evict_after_ms: int | None = None
     prefix: str | None = None  # of a cache group's keys, if not its name
     carry_on: bool = False  # whether a cache group serves on after a loss
+    answer_at: str = "committed"  # a cache group's file always spells it out
 
 
 @dataclass(frozen=True)
@@ -46,10 +47,16 @@ def _group(name: str, first: int, size: int) -> Group:
     return Group(name, roster, safe=name.endswith("-safe"))
 
 
+def _stable(groups: tuple[Group, ...], *names: str) -> tuple[Group, ...]:
+    return tuple(replace(group, answer_at="stable") if group.name in names else group for group in groups)
+
+
 _SMALL = (_group("five", 1, 5), _group("three-safe", 1, 3))
 _MORE = (_group("five-safe", 3, 5), _group("three", 5, 3), _group("two", 6, 2))
 _TWELVE = (_group("twelve", 1, 12), _group("twelve-safe", 1, 12))
-_CACHE = (_group("five", 1, 5), _group("three", 4, 3), _group("three-safe", 1, 3))
+_CACHE = _stable((_group("five", 1, 5), _group("three", 4, 3), _group("three-safe", 1, 3)), "three")
+_ELEVEN = _stable((_group("eleven", 1, 11), _group("eleven-safe", 2, 11)), "eleven")
+_JOINED = _stable((_group("five", 1, 5), _group("five-stable", 5, 5)), "five-stable")
 _EDITED = (_group("moving-changing", 1, 3), _group(MISFORCED, 4, 3), _group("moving-safe", 2, 5))
 _SIZES = (_group("three", 1, 3), _group("five-safe", 3, 5), _group("eleven-safe", 1, 11))
 # These wait for a straggler, so whatever is done meanwhile is done without it.
@@ -62,7 +69,7 @@ _FULL = (
     Plan("large", False, _TWELVE, 20),
     Plan("larger", False, (_group("twenty-four", 1, 24),), 5),
     Plan("cache-small", True, _CACHE, 200),
-    Plan("cache-large", True, (_group("eleven", 1, 11), _group("eleven-safe", 2, 11)), 80),
+    Plan("cache-large", True, _ELEVEN, 80),
     Plan("tight", False, _SMALL, 20, budget_mib=1),
     # Each has one large group, with a short last row.
     Plan("heavy", False, (_group("eleven", 1, 11), _group("two", 1, 2)), 8, padding=60_000),
@@ -70,10 +77,11 @@ _FULL = (
     Plan("heavy-larger", False, (_group("fourteen", 1, 14),), 6, padding=70_000),
     Plan("heavy-larger-safe", False, (_group("fourteen-safe", 1, 14),), 6, padding=70_000),
     Plan("operated", False, _EDITED, 30, spares=("s07", "s08")),
-    Plan("cache-operated", True, _EDITED, 120, spares=("s07", "s08")),
+    Plan("cache-operated", True, _stable(_EDITED, "moving-safe", MISFORCED), 120, spares=("s07", "s08")),
     Plan("patient", False, _PATIENT, 8, bouts=_STRAGGLERS),
     # The other fleets see so many stalls that their servers are seldom at their least patient.
     Plan("quiet", False, (_group("five", 1, 5), _group("three-safe", 1, 3)), 40, bouts=_HARMLESS),
+    Plan("cache-joins", True, _JOINED, 10, bouts=("join_beside_a_pause",) * 16),
 )
 _OVER_ROWS = ("kill", "pause", "partial", "crash_in_flush", "slow_link")
 _DELAYS = ("slow_link", "overload")  # these take long, so the short form gives them fleets of their own
@@ -96,18 +104,25 @@ _UNOPERATED = (
 )
 _SIDECARS = Plan("operated", False, _FEW_EDITED, 10, spares=("s06",), without=_RECOVERIES)
 _CACHES = Plan("cache-operated", True, _FEW_EDITED, 20, spares=("s06",), without=_CACHE_RECOVERIES)
+# Keys are taken over from a stalled owner only at committed, so the group that meets `stall` answers there.
+_STABLE_MISFORCED, _STABLE_MOVING = _stable(_FEW_EDITED, MISFORCED), _stable(_FEW_EDITED, "moving-changing")
 # The short form has to fit on two cores, so its operated fleets wait for the others to finish.
 _SHORT = (
     *(replace(plan, name="heavy") if plan.padding else plan for plan in _UNOPERATED),
     replace(_SIDECARS, batch=2, name="edits", bouts=_EDITS),
     replace(_CACHES, batch=2, name="cache-edits", bouts=(*_EDITS, "add_cache_group")),
     replace(_SIDECARS, batch=2, without=(*_EDITS, *_RECOVERIES)),
-    replace(_CACHES, batch=2, without=(*_EDITS, "add_cache_group", *_CACHE_RECOVERIES)),
+    replace(
+        _CACHES, batch=2, groups=_STABLE_MISFORCED, without=(*_EDITS, "add_cache_group", *_CACHE_RECOVERIES)
+    ),
     replace(_SIDECARS, batch=2, name="recovery", bouts=_RECOVERIES, without=()),
-    replace(_CACHES, batch=2, name="cache-recovery", bouts=_CACHE_RECOVERIES, without=()),
+    replace(
+        _CACHES, batch=2, name="cache-recovery", groups=_STABLE_MOVING, bouts=_CACHE_RECOVERIES, without=()
+    ),
     Plan("patient", False, _PATIENT, 3, bouts=_STRAGGLERS, batch=3),
     Plan("quiet", False, _SMALL, 20, bouts=_HARMLESS, batch=3),
     Plan("quiet-large", False, (_group("eleven", 1, 11),), 5, bouts=_HARMLESS, batch=3),
+    replace(_FULL[-1], batch=4),
 )
 # The short form as it was when seed 1215173969 failed. Keep its fleets and decks, or that seed means nothing.
 _CROWDED = (*_UNOPERATED, _SIDECARS, _CACHES)

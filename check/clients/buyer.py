@@ -1,14 +1,17 @@
 """The cache's clients: a stream of requests to each server, all contending for the same few keys.
 
 A key is `GROUP:KIND:N`. N follows the clock, so that clients agree on what is hot without talking,
-and each key's history is short.
+and each key's history is short. Each buyer also has *cold* keys of its own. A hot key heals at its next
+write, so only a cold one shows a write that one member has quietly undone.
 """
 
 import asyncio
+import heapq
 import itertools
 import os
 import random
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import uvloop
@@ -22,6 +25,10 @@ MOST_IN_FLIGHT = 150
 RUSH_RATE, RUSH_TURN_S = 4000, 0.02
 HOLD_MS = 100
 KEEP_S = 60  # keys expire, so that a server's memory has no cause to grow
+# What is done to a cold key, and how many seconds after the answer to the step before.
+COLD_LIFE = (("SET", 0), ("SET", 0), ("GET", 0.7), ("GET", 10))
+COLD_SHARE = 1 / 20  # new cold keys, for each of the other requests
+COLD_AT_ONCE = 20  # keys that are being overwritten in a rush
 
 
 def request(rng: random.Random, group: str, name: str, seats_per_s: float) -> list:
@@ -52,6 +59,9 @@ class Buyers:
         self.names = (f"{server}.{n}" for n in itertools.count())
         self.connections = itertools.count()
         self.buying, self.in_flight = True, 0
+        self.cold: list[tuple[float, str, int]] = []  # a heap: when which key is due for which step
+        self.cold_is_due = asyncio.Event()
+        self.overwriting = 0  # until when each cold key that has been overwritten is followed by another
 
     async def run(self, rate: float, groups: list[str], protocol: int) -> None:
         while self.buying:
@@ -62,6 +72,51 @@ class Buyers:
                     command = request(self.random, self.random.choice(groups), next(self.names), rate / 8)
                     await pipeline.call(command, self.on_reply(command, connection))
                 await asyncio.sleep(self.random.expovariate(rate / CONNECTIONS))
+
+    async def make_cold_keys(self, rate: float, groups: list[str]) -> None:
+        while self.buying:
+            self.new_cold_key(self.random.choice(groups))
+            await asyncio.sleep(self.random.expovariate(rate * COLD_SHARE))
+
+    def overwrite(self, group: str, seconds: float) -> None:
+        """A rush of cold keys, as fast as they are answered, so that every owner has writes in flight."""
+        self.overwriting = now() + seconds * SECOND
+        for _ in range(COLD_AT_ONCE):
+            self.new_cold_key(group)
+
+    def new_cold_key(self, group: str) -> None:
+        self.plan_cold(f"{group}:cold:{next(self.names)}", 0)
+
+    def plan_cold(self, key: str, step: int) -> None:
+        if step < len(COLD_LIFE):
+            heapq.heappush(self.cold, (now() + COLD_LIFE[step][1] * SECOND, key, step))
+            self.cold_is_due.set()
+
+    async def run_cold(self) -> None:
+        while self.buying:
+            pipeline = Pipeline(await connect(self.folder, self.host, 2))
+            connection = f"{self.server}.cold{next(self.connections)}"
+            while self.buying and not pipeline.broken:
+                if self.cold and self.cold[0][0] <= now() and len(pipeline) < MOST_IN_FLIGHT:
+                    await self.take_cold_step(pipeline, connection)
+                    continue
+                self.cold_is_due.clear()
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self.cold_is_due.wait(), 0.1)
+
+    async def take_cold_step(self, pipeline: Pipeline, connection: str) -> None:
+        _, key, step = heapq.heappop(self.cold)
+        verb = COLD_LIFE[step][0]
+        command = [verb, key, *[next(self.names), "EX", KEEP_S] * (verb == "SET")]
+        record = self.on_reply(command, connection)
+
+        def on_reply(reply):
+            record(reply)
+            self.plan_cold(key, step + 1)
+            if step == 1 and now() < self.overwriting:
+                self.new_cold_key(key.partition(":")[0])
+
+        await pipeline.call(command, on_reply)
 
     async def rush(self, rate: float, group: str, seconds: float) -> None:
         """One more connection, which sends whether or not it is answered."""
@@ -101,9 +156,14 @@ async def main(folder: str, server: str, host: str, rate: str, seed: str, *group
     async with asyncio.TaskGroup() as tasks:
         for n in range(CONNECTIONS):
             tasks.create_task(buyers.run(float(rate), list(groups), 2 + n % 2))
+        tasks.create_task(buyers.make_cold_keys(float(rate), list(groups)))
+        tasks.create_task(buyers.run_cold())
         async for order in orders():
             if order == ["end"]:
                 os._exit(0)
+            if order[0] == "overwrite":
+                buyers.overwrite(order[1], float(order[2]))
+                continue
             if order[0] == "rush":
                 await buyers.rush(float(rate), order[1], float(order[2]))
             else:

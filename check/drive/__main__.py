@@ -10,7 +10,7 @@ from pathlib import Path
 
 from .. import plans
 from ..record import Record
-from . import gauges, probes
+from . import clock, gauges, probes
 from .bouts import Bouts
 from .faults import Injector
 from .fleet import DRAIN_S, Fleet
@@ -68,7 +68,7 @@ def main(form: str, name: str, folder: str, programs: str, seed: str, seconds: s
     network = Network(plan.servers, narrow=bool(plan.padding))
     fleet = Fleet(plan, Path(folder), Path(programs), int(seed))
     record = Record(fleet.folder / "faults.jsonl")
-    record.write("clock", wall=time.time())
+    clock.watch(record)
     operator = Operator(fleet, record)
     operator.edit()
     _start(fleet, operator)

@@ -7,6 +7,7 @@ from contextlib import contextmanager, suppress
 
 import redis
 
+from ..clients.buyer import COLD_LIFE
 from ..clients.member import BALLAST_PARTS
 from ..plans import MISFORCED, Group
 from ..record import Record, now
@@ -15,6 +16,7 @@ from . import gauges
 from .faults import Fault, Injector
 from .files import TINY
 from .fleet import Fleet
+from .losses import Losses
 from .network import FORWARDING
 from .operator import Operator
 from .starvation import Starvation
@@ -36,12 +38,15 @@ class Bouts:
     ):
         self.fleet, self.injector, self.record, self.rng = fleet, injector, record, rng
         self.operator, operator.forgotten, operator.movers = operator, self._forgotten, self._movers
+        operator.may_need_force = self._may_need_force
         self.spared: set[str] = set()  # never killed, so that they live long enough to show a creep
         self.long_share = 0.0
         self.group: Group = fleet.plan.groups[0]
         self._emptied: set[str] = set()
         self._rolled_back: set[str] = set()
         self._troubled: set[str] = set()
+        self._losses = Losses()
+        self._restarted: dict[str, int] = {}  # when each last was
         self._before = dict(fleet.groups)
         self._routes = Routes(fleet.folder)
 
@@ -69,6 +74,7 @@ class Bouts:
         groups = [g for g in self.groups() if len(g.roster) > 2]
         self.group = self.rng.choice((self._trios() if bout == self.slow_survivor else []) or groups)
         self._emptied, self._rolled_back, self._troubled = set(), set(), set()
+        self._losses = Losses()
         self._before = dict(self.fleet.groups)
         if self.fleet.plan.padding:
             self._await_route("rows")
@@ -82,6 +88,8 @@ class Bouts:
 
     def inject(self, kind: str, servers: list[str], **how) -> Fault:
         self._troubled.update(servers, how.get("far", ()))
+        if kind in DEADLY:
+            self._losses.crash(servers)
         return self.injector.inject(kind, servers, **how)
 
     def _forgotten(self) -> list[Group]:
@@ -95,6 +103,11 @@ class Bouts:
 
         groups = self.fleet.groups.values()
         return [g for g in groups if forgotten(set(self._before[g.name].roster), set(g.roster))]
+
+    def _may_need_force(self, group: Group, advice: str) -> bool:
+        before, wanted = set(self._before[group.name].roster), set(group.roster)
+        noteless = set(self.fleet.disks.noteless(before | wanted, group.name))
+        return self._losses.may_need_force(before, wanted, noteless, advice)
 
     def _movers(self, group: Group) -> set[str]:
         """The servers that this bout took off the roster or put on it. A loss may leave either off the roster."""
@@ -160,6 +173,9 @@ class Bouts:
         disks = {server: disk or self._disk(server) for server in restarted}
         self._emptied.update(server for server in disks if disks[server] == "empty")
         self._rolled_back.update(server for server in disks if disks[server] == "old")
+        self._losses.replaced.update(server for server in disks if disks[server] != "kept")
+        self._losses.mended = True
+        self._restarted |= dict.fromkeys(restarted, now())
         self.injector.undo(fault, disks)
 
     def _disk(self, server: str) -> str:
@@ -255,6 +271,24 @@ class Bouts:
         self.undo(dead)
         self._await_size(joiner, len(self.group.roster), JOIN_S)
         time.sleep(2)  # for its client to read that view
+
+    def join_beside_a_pause(self) -> None:
+        """A cache server restarts in a rush of overwrites, while its likely donor is briefly paused.
+
+        So the donor is behind when it is asked for its snapshot. Donors are among the youngest members.
+        """
+        joiner, *_, donor = sorted(self.group.roster, key=lambda server: self._restarted.get(server, 0))
+        dead = self.inject("kill", [joiner])
+        self._await_size(donor, len(self.group.roster) - 1, 2)
+        for server in set(self.fleet.plan.servers) - {joiner, donor}:
+            self.fleet.tell(server, f"overwrite {self.group.name} 0.3")
+        time.sleep(0.1)
+        paused = self.inject("pause", [donor])
+        self.undo(dead, "kept")
+        time.sleep(0.1)
+        self.undo(paused)
+        self._await_size(joiner, len(self.group.roster), JOIN_S)
+        time.sleep(COLD_LIFE[2][1])  # so that the keys are read while the joiner owns its share
 
     def hiccup(self) -> None:
         self._drain()
@@ -422,6 +456,7 @@ class Bouts:
         deadline = time.monotonic() + 5
         while time.monotonic() < deadline:
             time.sleep(0.1)
+            self.operator.force_if_due(self.group)
             with suppress(redis.RedisError):
                 if self.fleet.cache_state(self.rng.choice(self.group.roster), self.group) == "halted":
                     time.sleep(self.rng.random() * 0.5)

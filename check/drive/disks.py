@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -22,6 +23,11 @@ class Disks:
 
     def note(self, server: str, group: str) -> Path:
         return self.data_dir(server) / f"{group}.note"
+
+    def noteless(self, servers: Iterable[str], group: str) -> list[str]:
+        """A server that cannot write a new note empties the old one."""
+        notes = {server: self.note(server, group) for server in servers}
+        return [server for server, note in notes.items() if not note.exists() or not note.stat().st_size]
 
     def _mount(self, server: str, options: str) -> None:
         command = ["mount", "--options-mode=ignore", "-t", "tmpfs", "-o", options, "disk"]

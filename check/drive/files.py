@@ -35,6 +35,7 @@ def text(plan: Plan, groups: Iterable[Group]) -> str:
             lines.append(f"evict_after_ms = {group.evict_after_ms}")
         if plan.cache:
             lines.append(f'app.prefix = "{group.prefix or group.name + ":"}"')
+            lines.append(f'app.answer_at = "{group.answer_at}"')
         lines += ["app.max_memory_mib = 1"] * (group.name == TINY)
         lines += ['app.on_loss = "carry_on"'] * group.carry_on
     return "\n".join(lines) + "\n"

@@ -153,9 +153,11 @@ class Operations(Bouts):
             self.undo(fault)
             self._linger()
 
-    def _await_view(self, roster: Sequence[str], probe: str = "replaces") -> None:
+    def _await_view(self, roster: Sequence[str], probe: str = "replaces", aided: bool = False) -> None:
+        """If it is `aided`, the operator may give one `force`, which names nobody as gone."""
         deadline = time.monotonic() + 30
         while time.monotonic() < deadline:
+            aided = aided and not self.operator.force_if_due(self.group)
             if moved := all(self.fleet.view_size(server, self.group) == len(roster) for server in roster):
                 break
             time.sleep(0.1)
@@ -323,7 +325,13 @@ class Operations(Bouts):
         self.group = wanted
         self.fleet.disks.free()
         time.sleep(RETRY_S)
+        self._expect_notes()
         self.undo(self._kill_roster(), "kept")
+
+    def _expect_notes(self) -> None:
+        """A roster that crashes as a whole waits for `force` with or without its notes, so look at the disks."""
+        noteless = self.fleet.disks.noteless(self.group.roster, self.group.name)
+        self.record.write("probe", name="notes-are-written", ok=not noteless, detail=f"not at {noteless}")
 
     def wipe_some(self) -> None:
         """The whole roster crashes, and anything from one disk to all but one is lost."""

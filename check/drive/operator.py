@@ -18,7 +18,14 @@ WAITING_S = 1.5  # how long servers that should wait for an order are given to s
 OK, REFUSED, UNFINISHED = (0,), (1,), (3,)
 NO_PRIMARY, FAILED = UNFINISHED, REFUSED + UNFINISHED
 LASTING_S = 5  # a group that has no primary at both ends of so long a time is waiting for something
+FORCED_VIEW_S = 5
 BRIEFLY = ("--wait", "2")
+
+
+def _offers_force(group: Group, advice: str) -> bool:
+    """With no server named as gone, and no application still to come, for which the group may only be waiting."""
+    offered = re.search(rf"viewsync force {group.name}(`|$)", advice, re.MULTILINE)
+    return bool(offered) and "(not_joined)" not in advice
 
 
 class Operator:
@@ -29,6 +36,7 @@ class Operator:
         # The groups that the bout in hand may have left with too few servers that remember them.
         self.forgotten: Callable[[], list[Group]] = list
         self.movers: Callable[[Group], set[str]] = lambda group: set()
+        self.may_need_force: Callable[[Group, str], bool] = lambda group, advice: False
         self.starts_afresh = False  # every disk was emptied, and the operator chooses `init` over `force`
 
     def run(self, *arguments: str, expect: tuple[int, ...] | None, why: str, at: str | None = None) -> bool:
@@ -161,22 +169,43 @@ class Operator:
         return reasons is not None and all(": halted: " in line for line in reasons.splitlines())
 
     def _restore_forgotten(self) -> None:
-        """With the command that `status` prints, if too few remember a group, or its state is off its roster.
+        """With the command that `status` prints, and only where the documents say that a group waits for it.
 
-        Any other group has to form anew by itself.
+        That is if the evidence for a new epoch may be lost, too few remember the group, or its state is off
+        its roster. Any other group has to form anew by itself.
         """
         forgotten = self.forgotten()
-        for group in (g for g in self._fleet.groups.values() if g in forgotten or self.movers(g)):
+        for group in self._fleet.groups.values():
+            if not self.starts_afresh and self.force_if_due(group):
+                continue
+            if group not in forgotten and not self.movers(group):
+                continue
             advice = self._fleet.command("status", group.name).stdout
             holders = re.findall(r"(\w+) \(holds_state\)", advice)
             if group not in forgotten and self.movers(group).isdisjoint(holders):
                 continue
-            if not re.search(rf"viewsync force {group.name}(`|$)", advice, re.MULTILINE):
+            if not _offers_force(group, advice):
                 continue
             if self.starts_afresh:
                 self.run("init", group.name, expect=OK, why="every disk is empty")
             else:
                 self.run("force", group.name, "--yes", expect=None, why="too few may remember it")
+
+    def force_if_due(self, group: Group) -> bool:
+        """If `status` says to, and the bout may have left the group without the evidence to go on unaided."""
+        advice = self._fleet.command("status", group.name).stdout
+        if not _offers_force(group, advice) or not self.may_need_force(group, " ".join(advice.split())):
+            return False
+        began, servers = time.monotonic(), {*group.roster, *self.movers(group)}
+        self.run("force", group.name, "--yes", expect=None, why="it may lack the evidence to form anew")
+        while not (formed := any(self._fleet.view_size(server, group) for server in servers)):
+            if time.monotonic() > began + FORCED_VIEW_S:
+                break
+            time.sleep(0.05)
+        took = time.monotonic() - began
+        detail = f"{group.name}, {took:.1f} s after the order that was advised: {advice}"
+        self._record.write("probe", name="forced-view", ok=formed and took <= FORCED_VIEW_S, detail=detail)
+        return True
 
     def resume(self, group: Group, server: str) -> None:
         with self._fleet.redis(server) as client:

@@ -148,7 +148,7 @@ class Recoveries(Operations):
     def power_loss_after_reload(self) -> None:
         """The group moves to new servers, whose disks are full at first. All die as soon as `reload` succeeds.
 
-        The new roster must then form anew by itself, with the old one still dead.
+        The new roster must then have its notes, and form anew with no word about the old one, which is dead.
         """
         old = self._make_trio()
         self.group = replace(self.group, roster=tuple(self._mortal_outsiders()[:SMALLEST]))
@@ -159,10 +159,11 @@ class Recoveries(Operations):
             self.fleet.disks.free()
             self.operator.run("reload", expect=OK, why="the disks have room again")
         new, _ = self._kill_roster(), self.inject("kill", old)
+        self._expect_notes()
         if early:
             self.fleet.disks.free()
         self.undo(new, "kept")
-        self._await_view(self.group.roster, "keeps-the-new-roster")
+        self._await_view(self.group.roster, "keeps-the-new-roster", aided=True)
 
     def _wait_for_the_dead(self, dead: str, *culprits: str) -> None:
         self.operator.await_applications(list(self.group.roster))
@@ -181,12 +182,12 @@ class Recoveries(Operations):
         with self._held():
             self.undo(crash, "kept")
             self._wait_for_the_dead(dead, stale)
-        if self.rng.random() < 0.5:
+        if corrected := self.rng.random() < 0.5:
             self._misinform([stale], self.group.roster)
             self.fleet.hang_up([stale])
         else:
             self._force(dead, expect=OK, why="that server is dead")
-        self._await_view(self.group.roster, "forms-anew")
+        self._await_view(self.group.roster, "forms-anew", aided=corrected)
 
     def note_names_the_dead(self) -> None:
         """A server is replaced and switched off. The roster restarts, and one disk is from before that."""
@@ -239,7 +240,7 @@ class Recoveries(Operations):
         self.fleet.disks.keep_copies("recent")
         self._move(replace(self.group, carry_on=False))
         crash = self._crash()
-        self.record.write("held", group=self.group.name, began=now())  # it may form anew at once, and halt
+        self.record.write("held", group=self.group.name, began=now())  # it may form anew, but must halt
         self.undo(crash, "recent")
 
     def force_cache_group(self) -> None:

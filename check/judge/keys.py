@@ -58,8 +58,17 @@ def counted_exactly_once(requests: Requests, verdict: Verdict):
 
 
 def reads_the_latest(requests: Requests, verdict: Verdict):
+    _registers(requests, "cell", verdict)
+
+
+def cold_keys_stay_written(requests: Requests, verdict: Verdict):
+    """The same, of keys that are overwritten once and then only read, in later views."""
+    _registers(requests, "cold", verdict)
+
+
+def _registers(requests: Requests, kind: str, verdict: Verdict):
     """Gibbons and Korach's test for a register whose writes are all different."""
-    for key, answered, unsure in requests.by_key("cell"):
+    for key, answered, unsure in requests.by_key(kind):
         writes = {request.value: request for request in answered + unsure if request.value}
         # A value was there by the first end, and still there at the last beginning, of its requests.
         spans = {None: [-NEVER, -NEVER]} | {value: [w.end, w.began] for value, w in writes.items()}
@@ -95,15 +104,18 @@ def expired_stays_gone(requests: Requests, verdict: Verdict):
 
 
 def expires_on_time(requests: Requests, verdict: Verdict):
-    """All servers share a clock here, so a hold lasts as long as was asked, give or take its rounding."""
+    """All servers share a wall clock here. By it a hold lasts as long as was asked, give or take its rounding."""
+    timeline = requests.timeline
     for key, answered, unsure in requests.by_key("hold"):
         writes = {request.value: request for request in answered + unsure if request.value}
         for value in {_seen(request) for request in answered} - {None, ...}:
             seen = [request for request in answered if _seen(request) == value]
             there = min(request.end for request in seen)
-            late = [request for request in seen if request.began > there + HOLD + ROUNDING]
+            made = writes[value].began if value in writes else NEVER
+            over = timeline.latest_expiry(made, there, HOLD + ROUNDING)
+            late = [request for request in seen if request.began > over]
             verdict.expect(not late, "%s: %s was there at t=%s, and still: %s", key, value, there, late[:1])
-            due = writes[value].began + HOLD - ROUNDING if value in writes else NEVER
+            due = timeline.soonest_expiry(made, HOLD - ROUNDING)
             early = [r for r in answered if _seen(r) not in (value, ...) and there < r.began and r.end < due]
             verdict.expect(not early, "%s: %s was due at t=%s, and gone: %s", key, value, due, early[:1])
 
@@ -132,6 +144,7 @@ JUDGES = [
     no_seat_sold_twice,
     counted_exactly_once,
     reads_the_latest,
+    cold_keys_stay_written,
     expired_stays_gone,
     expires_on_time,
     pipelines_in_order,

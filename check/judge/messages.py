@@ -108,7 +108,7 @@ def refusals(history: History, verdict: Verdict):
     """A refused send is delivered nowhere, and neither a flush nor a full window is a reason for one."""
     for member, seq, send, view in history.sends():
         for _, t, reason in (outcome for outcome in send.outcomes if outcome[0] == "refused"):
-            right = view is None and _had_cause(member, send, t, reason)
+            right = view is None and _had_cause(history, member, send, t, reason)
             right = right and not _belied(history.last_delivered[member.name], member, seq, t, reason)
             verdict.expect(
                 right, "%s#%s, refused (%s) at t=%s, delivered in %s", member, seq, reason, t, view
@@ -116,13 +116,30 @@ def refusals(history: History, verdict: Verdict):
             verdict.figures[reason] += 1
 
 
-def _had_cause(member: Member, send: Send, t: int, reason: str) -> bool:
+def _had_cause(history: History, member: Member, send: Send, t: int, reason: str) -> bool:
     last = member.stays[-1]
     if reason == "view-ended":
         return send.tied is not None and not (send.tied == last.view[1] and last.survived)
     if last.t < t and not last.survived:
         return True  # it was on its way out
-    return reason == "minority" and _lost_its_majority(member, send, t)
+    return reason == "minority" and (_lost_its_majority(member, send, t) or _died_untold(history, member, t))
+
+
+def _died_untold(history: History, member: Member, t: int) -> bool:
+    """Whether the driver had killed its majority, and killed its server before it could hand over `minority`.
+
+    Replies and events may come on two connections, so its client can still read the one view that was on its way.
+    """
+    *before, last = member.stays
+
+    def killed(name: str, by: float) -> bool:
+        since = history.members[name].process.first if name in history.members else t - LAG
+        faults = history.timeline.hits(server_of(name), since, by, ("kill", "vanish"))
+        return any(fault["t"] > since for fault in faults)
+
+    left = [name for name in last.members if name == member.name or not killed(name, t)]
+    on_its_way = all(stay.t < t for stay in before) and last.t < t + LAG and not last.survived
+    return on_its_way and killed(member.name, t + LAG) and 2 * len(left) <= len(last.members)
 
 
 def _lost_its_majority(member: Member, send: Send, t: int) -> bool:

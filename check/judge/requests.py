@@ -70,6 +70,12 @@ class Requests:
         last = max((line["began"] for line in self.resumes(group) if line["t"] <= t), default=0)
         return any(rivals["began"] < last < rivals["t"] for rivals in self.timeline.rivals(group))
 
+    def _end_of_life(self, requests: list[Request]) -> float:
+        """A key expires by the wall clock, which may step. That ends no key that is without an `EX`."""
+        born, life = requests[0].began, (KEEP_S - 1) * SECOND
+        first = next((request.began for request in requests if "EX" in request.command), NEVER)
+        return min(born + life, self.timeline.soonest_expiry(first, life))
+
     def by_key(self, kind: str) -> Iterator[tuple[str, list[Request], list[Request]]]:
         """Each key of a kind, its answered requests, and the writes that may have happened at any later time.
 
@@ -82,7 +88,7 @@ class Requests:
             resumes = [r["began"] for r in self.resumes(group) if r["t"] > born]
             if self._two_sellers(group, born):
                 continue
-            until = min([born + (KEEP_S - 1) * SECOND, *resumes])
+            until = min([self._end_of_life(requests), *resumes])
             answered, unsure = [], []
             for request in requests:
                 if not request.error and request.end < until:

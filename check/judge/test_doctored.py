@@ -90,6 +90,9 @@ def cache_record() -> dict[str, list[dict]]:
         10: ("SET g:hold:1 h NX PX 100", "OK"),
         11: ("GET g:hold:1", None),
         12: ("GET g:hold:1", None),
+        12.6: ("SET g:cold:1 held", "OK"),
+        13.2: ("SET g:cold:1 bought", "OK"),
+        13.8: ("GET g:cold:1", "bought"),
         13: ("INCR g:count:2", 1),
         13.1: ("INCR g:count:2", 2),
         14: ("GET g:seat:2", "HALTED"),
@@ -239,6 +242,8 @@ CACHE_CASES = [
     ("reads-the-latest", change("requests", 9, reply="x")),
     ("reads-the-latest", change("requests", 9, reply=None)),
     ("reads-the-latest", change("requests", 8, error="HALTED")),
+    ("cold-keys-stay-written", change("requests", 13.8, reply="held")),
+    ("cold-keys-stay-written", change("requests", 13.8, reply=None)),
     ("expired-stays-gone", change("requests", 12, reply="h")),
     ("expires-on-time", change("requests", 11, reply="h")),
     ("expires-on-time", both(change("requests", 10, began=9_999_000), change("requests", 11, **SOON))),
@@ -327,6 +332,26 @@ class Doctored(Trial):
         self.assertFalse(broken((0.5, False), (15, True)))
         self.assertTrue(broken((0.5, False), (5, True)))
         self.assertTrue(broken((15, False)))
+
+    def test_a_refusal_needs_no_minority_event_only_if_the_driver_killed_the_majority_and_then_the_server(
+        self,
+    ):
+        def is_broken(*doctors):
+            told = line(10, "refused", me="a/1", seq=1, detail="minority")
+            a = [view(1, "a/1", 1, "abc", 0), line(9.99, "send", seq=1, sum=1, tied=None, commit=False), told]
+            record = {"a.1": [*a, view(10.01, "a/1", 2, "ab", 0)], "b.1": [view(1, "b/1", 1, "abc", 0)]}
+            kills = [fault(9.9, 1, "kill", "c"), fault(9.95, 2, "kill", "b"), fault(10.02, 3, "kill", "a")]
+            both(*doctors)(record := record | {"faults": [*kills, line(20, "end")]})
+            return bool(judge_group(record)["refusals"].broken)
+
+        self.assertFalse(is_broken())
+        self.assertTrue(is_broken(drop("faults", 9.95)))  # it had a majority
+        self.assertTrue(is_broken(change("faults", 9.95, began=10_005_000)))  # at the time
+        self.assertTrue(is_broken(change("faults", 9.95, t=SECOND // 2, began=0)))  # an earlier life's end
+        self.assertTrue(is_broken(drop("faults", 10.02)))  # it lived, and never said so
+        self.assertTrue(is_broken(change("faults", 10.02, t=12 * SECOND, began=12 * SECOND)))
+        self.assertTrue(is_broken(add("a.1", view(10.015, "a/1", 3, "ab", 0))))  # it went on
+        self.assertTrue(is_broken(change("a.1", 10, detail="not-member")))
 
     def test_cache(self):
         self.hold(cache_record, judge_cache, CACHE_CASES)

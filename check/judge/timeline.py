@@ -22,8 +22,29 @@ class Timeline:
 
     def at(self, wall: float) -> float:
         """A time from a server's log, on the record's clock."""
-        (clock,) = self.lines["clock"]
+        first, *later = self.lines["clock"]
+        since = (c for c in reversed(later) if (wall - c["wall"]) * SECOND >= c["began"] - c["t"])
+        clock = next(since, first)
         return clock["t"] + (wall - clock["wall"]) * SECOND
+
+    def _steps_after(self, t: float) -> Iterator[dict]:
+        return (clock for clock in self.lines["clock"] if "step" in clock and t < clock["t"])
+
+    def soonest_expiry(self, start: float, life: float) -> float:
+        """The first moment at which the wall clock may have advanced by `life` since `start`."""
+        end = start + life
+        for clock in self._steps_after(start):
+            if clock["step"] > 0 and clock["began"] < end:
+                end = max(end - clock["step"], clock["began"])
+        return end
+
+    def latest_expiry(self, start: float, end: float, life: float) -> float:
+        """When it has certainly advanced by `life`, since any moment from `start` to `end`."""
+        end += life
+        for clock in self._steps_after(start):
+            if clock["step"] < 0 and clock["began"] < end:
+                end -= clock["step"]
+        return end
 
     def edits(self, group: Group) -> list[dict]:
         return [edit for edit in self.lines["edit"] if edit["group"] == group.name]

@@ -1,0 +1,38 @@
+"""The operator gives `force` only where the documents say that a group waits for it."""
+
+import unittest
+
+from .losses import Losses
+
+KEEPS, EMPTY, WHOLE = "It keeps the state at c", "It starts empty", "Nothing is lost"
+
+
+def forces(crashed: str, emptied="", *, noteless=None, advice=KEEPS, wanted="abc", late=False) -> bool:
+    losses = Losses(replaced=set(emptied), mended=late)
+    losses.crash(crashed)
+    return losses.may_need_force(
+        set("abc"), set(wanted), set(emptied if noteless is None else noteless), advice
+    )
+
+
+class Forces(unittest.TestCase):
+    def test_a_reboot_or_a_lost_majority_with_a_lost_note_gets_an_order(self):
+        self.assertTrue(forces("abc", advice=EMPTY))
+        self.assertTrue(forces("ab", "a"))
+
+    def test_a_majority_that_restarts_beside_a_survivor_gets_none(self):
+        self.assertFalse(forces("ab"))
+        self.assertFalse(forces("ab", advice=EMPTY))  # the survivor had no cause to lose its state
+        self.assertFalse(forces("ab", noteless="a"))  # nor that server to lose its note
+        self.assertFalse(forces("ab", "a", noteless=""))  # an old disk has a note too
+        self.assertFalse(forces("ab", late=True))
+        self.assertFalse(forces("ab", wanted="bcd"))
+
+    def test_nor_does_a_group_that_has_half_of_its_last_view(self):
+        self.assertFalse(forces("a", "a"))
+        self.assertFalse(forces("ab", "ab", advice=WHOLE))
+
+    def test_a_crash_in_a_recovery_or_a_move_can_take_the_only_state_or_meet_a_server_with_no_note(self):
+        self.assertTrue(forces("a", advice=EMPTY, late=True))
+        self.assertTrue(forces("ab", noteless="d", wanted="bcd"))
+        self.assertFalse(forces("", noteless="d", wanted="bcd", advice=EMPTY))
