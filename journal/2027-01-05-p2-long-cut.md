@@ -1,10 +1,18 @@
-# P2, in part: a long cut takes more than five seconds to fetch (open)
+# P2, in part: a long cut took more than five seconds to fetch
 
-**How it shows.** With a budget of 1,024 MiB and a member 40 ms away that is 43 MiB behind, the first view after a crash takes 10 s.
+**How it showed.** With a budget of 1,024 MiB and a member 40 ms away that was 43 MiB behind, the first view after a crash took 10 s, although the path carries that much in under 4 s.
 
-**The cause.** A holder answers each request with one frame of 256 KiB, so a fetch moves one frame for each round trip.
+**The cause.** A holder answered each request with one frame of 256 KiB, so a fetch moved one frame for each round trip.
 
-**Not fixed yet.** Two designs were thought through, and neither was built. If the fetcher asks for several ranges at once, it has to guess how many chunks fill a frame, and a holder drops what its lane has no room for.
-If the holder streams the range, it must keep a place for each fetcher, and tell a repeated request (each new ballot makes one, as does each search) from one that follows a lost frame. The second looks right.
+**The fix.** If a request is for more than a frame, the holder remembers how far it has got, and answers each further request with twice as many frames, up to 16 (`flush/long_fetches.rs`).
+It forgets a fetcher that reconnects, or to which it has sent nothing for half a second, so a lost frame is sent again. Short cuts, and searches for a holder, are served as before.
 
-**The test.** `known_issue_a_long_cut_is_fetched_as_fast_as_the_path_carries_it`, a story that is expected to fail.
+**Designs that were passed over.** A fetcher that asks for several ranges at once has to guess how many chunks fill a frame. A holder that streams the whole range unasked goes on after the fetcher has turned to another,
+so on a thin link a large view would send the cut many times over.
+
+**The test.** The story `a_long_cut_is_fetched_as_fast_as_the_path_carries_it`, which fails without the fix. The review's reproduction now has its view after 4.1 s.
+
+**The cost.** A holder that is no longer wanted may send up to 4 MiB for nothing. No format changed.
+
+**Still open.** If the path cannot carry a sender's share in five seconds, no fetch is quick enough. Shares would have to be limited by what the slowest member takes, which has not been tried.
+`known_issue_a_view_comes_in_time_however_thin_the_path_to_a_survivor` shows it, with the default budget and 0.8 MB a second.

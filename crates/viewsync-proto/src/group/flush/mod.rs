@@ -5,6 +5,7 @@
 mod acceptor;
 mod closed;
 mod coordinator;
+mod long_fetches;
 mod proposal;
 mod repair;
 #[cfg(test)]
@@ -13,4 +14,5 @@ mod tests;
 pub(crate) use acceptor::Acceptor;
 pub(crate) use closed::ClosedView;
 pub(crate) use coordinator::{Coordinator, Step};
+pub(crate) use long_fetches::LongFetches;
 pub(crate) use repair::{Repair, offer, serve_fetch, take_offer};

@@ -95,8 +95,7 @@ impl Repair {
         false
     }
 
-    /// A holder gives one frame for each round trip. So a long cut is fetched from all its senders
-    /// at once, or on a long path the fetch would outlast everyone's patience.
+    /// A long cut is fetched from all its senders at once, since one connection may be too slow for it.
     fn turn_to_senders(&mut self, view: &View) {
         for (sender, member) in view.members.iter().enumerate() {
             if self.next.rank_of(member).is_some() && self.sources[sender].is_err() {
@@ -149,7 +148,7 @@ fn take(streams: &mut Streams, piece: Piece) -> Result<bool, Malformed> {
 /// Sends chunks that a member is about to need, along with a vote. That usually spares it a fetch
 /// from each of their many holders, which was the longest step of a flush.
 pub(crate) fn offer(cx: &mut Context, view: &View, streams: &Streams, to: Rank, wants: &[Want]) {
-    send_chunks(cx, view, streams, &view.members[to].server, wants, OFFER_BYTES);
+    send_frame(cx, view, streams, &view.members[to].server, &mut wants.to_vec(), OFFER_BYTES);
 }
 
 /// Only for a member that is wedged, and so neither delivers nor acknowledges what it takes.
@@ -171,30 +170,31 @@ pub(crate) fn serve_fetch(
     to: &Name,
     wants: &[Want],
 ) {
-    send_chunks(cx, view, streams, to, wants, FRAME_TARGET_BYTES);
+    send_frame(cx, view, streams, to, &mut wants.to_vec(), FRAME_TARGET_BYTES);
 }
 
-fn send_chunks(
+/// Sends the first of these chunks, and takes them out of `wants`. False if none was sent.
+pub(super) fn send_frame(
     cx: &mut Context,
     view: &View,
     streams: &Streams,
     to: &Name,
-    wants: &[Want],
+    wants: &mut [Want],
     enough_bytes: usize,
-) {
+) -> bool {
     let mut frame = cx.frame(&Message::InView(view.id, InView::Repair));
     let empty = frame.len();
-    for &Want { sender, first, last } in wants.iter().take(MAX_MEMBERS) {
-        for number in first..=last {
-            let Some(chunk) = streams.get(sender, number).filter(|_| frame.len() < enough_bytes)
-            else {
-                break;
-            };
-            frame.push(sender as u8, number, chunk.bytes());
+    for want in wants.iter_mut().take(MAX_MEMBERS) {
+        for number in want.first..=want.last {
+            let chunk = streams.get(want.sender, number).filter(|_| frame.len() < enough_bytes);
+            let Some(chunk) = chunk else { break };
+            frame.push(want.sender as u8, number, chunk.bytes());
+            want.first = number.saturating_add(1);
         }
     }
-    let lane = Lane::Repair;
-    if frame.len() > empty && cx.has_room(to, lane) {
-        cx.send_bulk(to, lane, frame);
+    let is_sent = frame.len() > empty && cx.has_room(to, Lane::Repair);
+    if is_sent {
+        cx.send_bulk(to, Lane::Repair, frame);
     }
+    is_sent
 }
