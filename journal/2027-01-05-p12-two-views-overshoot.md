@@ -1,12 +1,11 @@
-# P12, in part: two views each overshot the budget
+# P12, in part: two views each overshoot the budget (partly open)
 
-**How it showed.** With every member sending messages of the largest size across a view change, nine members with 1 MiB held 4.5 MiB, where 4.0 is promised.
+**How it showed.** With every member sending messages of the largest size across a view change, nine members with 1 MiB held 4.5 MiB, where 4.0 is promised. Forty with 8 MiB passed their 18 MiB.
 
-**The causes.** A closed view's chunks were freed only at the beat after this member's own stream had become stable in the next. And a member can wedge before it hears that a chunk is stable, so it keeps that chunk while its sender
-already overshoots in the next view. Freeing sooner cured the case of nine members, but forty still failed for the second reason.
+**The causes.** A closed view's chunks were freed only at the beat after this member's own stream had become stable in the next. And a member can wedge before it hears that a chunk is stable, so it keeps that chunk beside its sender's next one.
 
-**The fix.** If a closed view holds more than its window, the installer frees all that every member of the next view has, and the rest goes as soon as any stream of the next view is stable (`installer.rs`, `flush/closed.rs`).
+**The fix, for the first cause.** A closed view that holds more than its window is freed as soon as any stream of the next view is stable (`flush/closed.rs`).
+The story `a_closed_view_that_overshoots_is_freed_as_soon_as_the_next_is_stable` fails without that. It costs such a view a few milliseconds of freeing just after the flush.
 
-**The test.** The story `a_sender_overshoots_its_share_in_only_one_view_at_a_time`, which is the review's case.
-
-**The cost.** Such a view's chunks are freed during the flush instead of at the next beat. Views within their window are treated as before.
+**An attempt that was taken back.** Having the installer free all that every member of the next view holds kept the forty within the bound too. But since W4's fix a founder replays from those very chunks, which are held and not yet delivered.
+To lose them is worse than to overshoot, so the second cause stays open: `known_issue_a_sender_overshoots_its_share_by_only_one_message`. A cure would have promises say what is stable, so that the decision could free that much.

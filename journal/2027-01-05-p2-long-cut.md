@@ -15,4 +15,4 @@ so on a thin link a large view would send the cut many times over.
 **The cost.** A holder that is no longer wanted may send up to 4 MiB for nothing. No format changed.
 
 **Still open.** If the path cannot carry a sender's share in five seconds, no fetch is quick enough. Shares would have to be limited by what the slowest member takes, which has not been tried.
-`known_issue_a_view_comes_in_time_however_thin_the_path_to_a_survivor` shows it, with the default budget and 0.8 MB a second.
+`known_issue_a_view_comes_in_time_however_thin_the_path_to_a_survivor` shows it, with a budget of 256 MiB and 1.6 MB a second.

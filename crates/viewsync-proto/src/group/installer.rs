@@ -100,10 +100,6 @@ impl Installer {
         }
         let mut queued = streams.all_queued().into_iter().zip(&decision.cut);
         assert!(queued.all(|(queued, &last)| queued >= last), "the application gets the whole cut");
-        if streams.overshoots() {
-            // A sender that knows these to be stable may already be overshooting in the new view.
-            streams.discard_through(&decision.base);
-        }
         donor.record_decision(cx, decision);
         true
     }

@@ -5,9 +5,9 @@ use viewsync_sim::{Layout, MS, MessageId, Path, SECOND};
 
 use crate::stage::Stage;
 
-/// What a path holds at once. Over 40 ms these carry 12 and 0.8 MB a second.
+/// What a path holds at once. Over 40 ms these carry 12 and 1.6 MB a second.
 const WIDE: usize = 512 << 10;
-const THIN: usize = 32 << 10;
+const THIN: usize = 64 << 10;
 
 /// The third member is 40 ms away, and the first has sent more than that path carries, until its
 /// share is full. Returns those sends too.
@@ -31,7 +31,7 @@ fn with_a_far_member_behind(
 
 #[test]
 fn a_member_that_is_still_fetching_the_cut_keeps_its_place() {
-    let (mut stage, [a, b, far], sent) = with_a_far_member_behind(64 << 20, WIDE / 2);
+    let (mut stage, [a, b, far], sent) = with_a_far_member_behind(256 << 20, WIDE / 2);
     stage.leave(b, 0);
     let last = *sent.last().unwrap();
     stage.until(|stage| stage.outcome(last).is_some());
@@ -51,7 +51,7 @@ fn a_long_cut_is_fetched_as_fast_as_the_path_carries_it() {
 #[test]
 #[should_panic(expected = "no view within five seconds")]
 fn known_issue_a_view_comes_in_time_however_thin_the_path_to_a_survivor() {
-    let (mut stage, [a, b, far], _) = with_a_far_member_behind(64 << 20, THIN);
+    let (mut stage, [a, b, far], _) = with_a_far_member_behind(256 << 20, THIN);
     stage.crash(b);
     stage.wait(5 * SECOND);
     assert_eq!(stage.views().last().unwrap(), &[a, far], "no view within five seconds");
