@@ -5,14 +5,13 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
-use viewsync_resp::{Command, CommandSpec, Reply, Session, Value};
+use viewsync_resp::{Account, Command, CommandSpec, Reply, Session, Value};
 
 use crate::cache::Cache;
 use crate::command::{self, COMMANDS};
 use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::pipeline::Pipeline;
 use crate::resume;
-use crate::unread::Account;
 use crate::wire::Request;
 
 const MAX_MGET_BYTES: usize = 128 * MAX_VALUE_BYTES;
@@ -26,8 +25,8 @@ pub struct Client {
 impl Session for Client {
     const COMMANDS: &[CommandSpec] = COMMANDS;
 
-    fn dismissal(&self) -> impl Future<Output = ()> + Send + use<> {
-        self.account.clone().closed()
+    fn account(&self) -> Option<Arc<Account>> {
+        Some(self.account.clone())
     }
 
     async fn call(&mut self, Command { name, args, by_operator }: Command) -> Reply {

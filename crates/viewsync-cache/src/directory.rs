@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use tokio::sync::{mpsc, oneshot};
 use viewsync::{Fleet, Name};
+use viewsync_resp::Account;
 
 use crate::layout::{GroupSettings, Share};
 use crate::op::{Reply, error};
 use crate::pipeline::Traffic;
 use crate::queue::{self, Job};
 use crate::shard::Shard;
-use crate::unread::Account;
 use crate::wire::Request;
 
 /// One for each kind of [`Traffic`]. What clients may have in flight bounds them.

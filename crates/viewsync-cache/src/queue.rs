@@ -17,12 +17,12 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use viewsync::ViewId;
 use viewsync::owners::{Assignment, Term};
+use viewsync_resp::Account;
 
 use crate::forwarding::Trip;
 use crate::ledger::BatchId;
 use crate::op::{Replies, Reply, error};
 use crate::shard::{Shard, longer};
-use crate::unread::Account;
 use crate::wire::{BATCH_BYTES, Batch, PATIENCE, Request, Route};
 
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);

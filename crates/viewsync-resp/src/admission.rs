@@ -3,12 +3,17 @@
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::Duration;
 
 use subtle::ConstantTimeEq;
 use tokio::sync::{Semaphore, oneshot};
 use tokio_rustls::rustls::ServerConfig;
 
 use crate::limits::Limits;
+use crate::value::Value;
+
+const LINGER: Duration = Duration::from_secs(5);
+const LINGER_WHEN_CROWDED: Duration = Duration::from_millis(100);
 
 /// How clients are told from strangers.
 #[derive(Clone, Default)]
@@ -143,6 +148,9 @@ pub(crate) struct Admission {
     pub places: Arc<Semaphore>,
     /// A permit for each byte of [`Limits::shared_bytes`].
     pub client_memory: Arc<Semaphore>,
+    /// What small commands may have of that. They can wait long for their answers, and a large one has
+    /// no memory of its own to fall back on.
+    pub small_commands: Arc<Semaphore>,
     pub on_error: OnceLock<ErrorObserver>,
     /// By connection id, so oldest first. Dropping the sender closes the connection.
     strangers: Mutex<BTreeMap<u64, (Source, oneshot::Sender<()>)>>,
@@ -160,11 +168,30 @@ impl Admission {
         Admission {
             places: Arc::new(Semaphore::new(limits.clients)),
             client_memory: Arc::new(Semaphore::new(limits.shared_bytes)),
+            small_commands: Arc::new(Semaphore::new(limits.shared_bytes / 2)),
             on_error: OnceLock::new(),
             strangers: Mutex::default(),
             limits,
             gate,
         }
+    }
+
+    /// How long a client that has stopped sending may go without a reply before it is closed. Clients
+    /// that time out and try again leave many such connections, which must not take every place.
+    pub fn linger(&self) -> Duration {
+        let is_crowded = self.places.available_permits() < self.limits.clients / 8;
+        if is_crowded { LINGER_WHEN_CROWDED } else { LINGER }
+    }
+
+    /// Call for each reply.
+    pub fn observe(&self, reply: &Value) {
+        if let Value::Error(text) = reply {
+            self.observe_error(text.split(' ').next().unwrap_or_default(), 1);
+        }
+    }
+
+    pub fn observe_error(&self, code: &str, count: usize) {
+        self.on_error.get().inspect(|observer| observer(code, count));
     }
 
     pub fn start_probation(self: &Arc<Self>, id: u64, source: Source) -> Probation {

@@ -12,9 +12,18 @@ pub(crate) const BUFFER_BYTES: usize = 16 << 10;
 /// The largest command before authentication: enough for `HELLO 3 AUTH user token SETNAME name`.
 pub(crate) const STRANGER_COMMAND_BYTES: usize = 4 << 10;
 
+/// All that a connection may send before it is admitted, TLS included. It is more than a largest
+/// command, so that a client which has left out its token gets an error, and not a reset.
+pub(crate) const STRANGER_BYTES: usize = 512 << 10;
+
+/// How much of that is read before every other task has had a turn. In its dearest form, which is
+/// TLS records that each change the keys, it takes a fraction of a millisecond.
+pub(crate) const STRANGER_BYTES_PER_TURN: usize = 1 << 10;
+
 /// Bounds on the memory, time and number of clients.
 ///
-/// Memory is at most `shared_bytes`, plus about 100 KiB for each connection (and TLS's buffers).
+/// Memory is at most `shared_bytes`, plus about 100 KiB for each connection (and TLS's buffers), plus
+/// the [`Reserve`](crate::Reserve)s and the [`Unread`](crate::Unread) that its sessions give it.
 #[derive(Debug, Clone)]
 pub struct Limits {
     /// Authenticated clients. One more is told so at its first command, and closed.
@@ -29,7 +38,7 @@ pub struct Limits {
     pub command_bytes: usize,
     /// Unanswered commands of one connection. Beyond this it is not read from.
     pub pipeline_bytes: usize,
-    /// Unanswered commands of all connections together.
+    /// Unanswered commands of all connections together. Small ones may take half of it.
     pub shared_bytes: usize,
     /// How long a client may take to finish a large command, or to take a buffer of replies.
     pub stall: Duration,

@@ -14,8 +14,9 @@ use tokio::net::{TcpListener, TcpSocket, UnixListener};
 use tokio::task::JoinSet;
 
 use crate::admission::{Admission, Gate, Security, Source, Unprotected};
-use crate::connection::{self, Socket};
+use crate::connection;
 use crate::limits::Limits;
+use crate::line::RawSocket;
 use crate::session::Session;
 
 const BACKLOG: u32 = 1024;
@@ -45,7 +46,7 @@ pub struct Listener {
     doors: Vec<Door>,
 }
 
-type Accepted = (Box<dyn Socket>, Source);
+type Accepted = (Box<dyn RawSocket>, Source);
 
 enum Door {
     Tcp(TcpListener),

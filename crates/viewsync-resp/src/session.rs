@@ -1,8 +1,11 @@
 //! What the caller supplies for each connection.
 
 use std::pin::Pin;
+use std::sync::Arc;
 
 use crate::command::{Command, CommandSpec};
+use crate::intake::Reserve;
+use crate::unread::Account;
 use crate::value::Value;
 
 /// The state of one connection. It is dropped as soon as the client is known to have gone.
@@ -14,20 +17,26 @@ pub trait Session: Send + 'static {
     const MODE: &'static str = "standalone";
 
     /// Whether a command's arguments count against the [`Limits`](crate::Limits) until it is
-    /// answered. Say no if [`Session::call`] always hands them to something with its own bound.
+    /// answered. Say no if [`Session::call`] has its own bound on them, while it waits and afterwards.
     const KEEPS_ARGUMENTS: bool = true;
 
-    /// Called once, at the start. If the future completes, the connection is closed at once, and
-    /// its replies are dropped.
-    fn dismissal(&self) -> impl Future<Output = ()> + Send + use<Self> {
-        std::future::pending()
+    /// Where the replies that the client has yet to read are counted. With one, a client may write a
+    /// whole pipeline before it reads. When it is closed, so is the connection, and its replies are dropped.
+    fn account(&self) -> Option<Arc<Account>> {
+        None
+    }
+
+    /// What the next command borrows from, in place of the memory that all connections share. Give one
+    /// while other connections' commands may be waiting for this one's.
+    fn reserve(&self) -> Option<Reserve> {
+        None
     }
 
     /// Starts a command of an authenticated client.
     ///
     /// Commands start in order, and the next does not start until this returns (earlier replies
     /// still go out meanwhile). So wait here to push back on the client or to keep an order, and
-    /// return [`Reply::later`] to have many commands in flight.
+    /// return [`Reply::later`] to have many commands in flight. If the client goes, the future is dropped.
     fn call(&mut self, command: Command) -> impl Future<Output = Reply> + Send;
 }
 

@@ -30,6 +30,7 @@ impl Session for Probe {
     const COMMANDS: &[CommandSpec] = &[
         CommandSpec::new("slow", 2, "key", "Answers later").keys(1, 1, 1),
         CommandSpec::new("never", -1, "", "Never answers"),
+        CommandSpec::new("stuck", 1, "", "Never lets the next command start"),
         CommandSpec::new("table", 1, "", "Answers at length"),
     ];
 
@@ -37,6 +38,7 @@ impl Session for Probe {
         self.counts.started.fetch_add(1, Ordering::SeqCst);
         match command.name {
             "never" => return Reply::later(std::future::pending()),
+            "stuck" => return std::future::pending().await,
             "table" => return Value::Array(vec![Value::Null; 10_000]).into(),
             _ => {}
         }
@@ -233,6 +235,34 @@ async fn a_session_is_dropped_when_its_client_goes_even_with_a_reply_pending() {
     until(&counts.started, 1).await;
     drop(client);
     until(&counts.dropped, 1).await;
+}
+
+#[tokio::test]
+async fn a_close_is_seen_during_any_wait_and_behind_unread_commands() {
+    let limits = Limits { shared_bytes: 700 << 10, pipeline_bytes: 700 << 10, ..Limits::default() };
+    let (address, counts, _) = serve(limits, None).await;
+    let waits = [
+        // For the session, for memory for a command, and for memory for a reply.
+        format!("stuck\r\n{}", "PING\r\n".repeat(5000)),
+        "never\r\n".repeat(5000),
+        format!("never\r\n{}", "table\r\n".repeat(3)),
+    ];
+    for wait in &waits {
+        Client::connect(address).await.write(wait).await;
+    }
+    until(&counts.dropped, waits.len()).await;
+}
+
+#[tokio::test]
+async fn a_client_that_has_closed_only_its_own_side_is_served_for_as_long_as_replies_come() {
+    let limits = Limits { command_bytes: 1 << 10, pipeline_bytes: 2 << 10, ..Limits::default() };
+    let mut client = Client::connect(serve(limits, None).await.0).await;
+    // Few of these can start at a time, and together they take 7 s.
+    client.write("SLOW a\r\n".repeat(350)).await;
+    client.0.shutdown().await.unwrap();
+    for _ in 0..350 {
+        assert_eq!(client.reply().await, Some(Value::bulk("a")));
+    }
 }
 
 #[tokio::test]

@@ -48,3 +48,16 @@ fn writes_that_wait_for_a_paused_member_do_not_hold_up_other_clients_reads() {
     });
     assert!(quick > 15, "{quick} of 39");
 }
+
+#[test]
+fn a_stock_client_can_write_a_large_pipeline_before_it_reads() {
+    let fleet = Fleet::start(1, "groups.g.roster = ['s0']");
+    let (mut client, value) = (fleet.client(0), "v".repeat(4000));
+    client.transcript("SET formed yes => OK");
+    let mut pipeline = redis::pipe();
+    for key in 0..10_000 {
+        pipeline.cmd("SET").arg(key).arg(&value).ignore().cmd("GET").arg(key);
+    }
+    let values: Vec<String> = pipeline.query(&mut client.0).unwrap();
+    assert!(values.len() == 10_000 && values.iter().all(|got| *got == value));
+}

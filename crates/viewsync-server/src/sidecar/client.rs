@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use viewsync::{Name, Phase, Refusal, SendError};
-use viewsync_resp::{Command, CommandSpec, Reply, Session, Value};
+use viewsync_resp::{Account, Command, CommandSpec, Reply, Reserve, Session, Value};
 
 use super::channel::{Channels, Cursor};
 use super::request::{self, Batch, Message, Request};
 use super::seat::{Membership, Seats};
 use super::stream::{Stream, not_joined};
+use super::waiting::Queue;
 use super::{replies, snapshots};
 
 /// A client that has just restarted may join before its old connection is seen to have closed.
@@ -19,14 +20,24 @@ const SEAT_PATIENCE: Duration = Duration::from_secs(1);
 pub struct Client {
     seats: Arc<Seats>,
     channels: Arc<Channels>,
+    account: Arc<Account>,
     streams: HashMap<Name, Stream>,
     cursors: HashMap<Name, Cursor>,
 }
 
 impl Session for Client {
     const COMMANDS: &[CommandSpec] = request::COMMANDS;
-    // A payload is in its group's budget once sent, so a stuck group takes nothing from the others.
+    // A payload counts in its group's queue while it waits, and in its group's budget once sent. So a
+    // stuck group takes nothing from the others.
     const KEEPS_ARGUMENTS: bool = false;
+
+    fn account(&self) -> Option<Arc<Account>> {
+        Some(self.account.clone())
+    }
+
+    fn reserve(&self) -> Option<Reserve> {
+        self.streams.values().next().map(|stream| stream.reserve.clone())
+    }
 
     async fn call(&mut self, command: Command) -> Reply {
         match command.name {
@@ -38,8 +49,8 @@ impl Session for Client {
 }
 
 impl Client {
-    pub fn new(seats: Arc<Seats>, channels: Arc<Channels>) -> Client {
-        Client { seats, channels, streams: HashMap::new(), cursors: HashMap::new() }
+    pub fn new(seats: Arc<Seats>, channels: Arc<Channels>, account: Arc<Account>) -> Client {
+        Client { seats, channels, account, streams: HashMap::new(), cursors: HashMap::new() }
     }
 
     async fn call_on_group(&mut self, command: Command) -> Result<Reply, Value> {
@@ -66,7 +77,9 @@ impl Client {
             Request::Ack(position) => self.stream(&group)?.acknowledge(position)?,
             Request::Snapshot(id, step) => {
                 let membership = self.seats.membership(&group).ok_or_else(snapshots::cancelled)?;
-                membership.snapshots.step(id, step).await?;
+                let (bytes, step) = (step.bytes(), membership.snapshots.step(id, step));
+                let done = self.seats.waiting.hold(Queue::Snapshots(group), bytes, step).await;
+                done.ok_or_else(snapshots::cancelled)??;
             }
         }
         Ok(Value::OK.into())
@@ -112,10 +125,15 @@ impl Client {
             ));
         }
         let (name, group) = (group, &self.membership(group)?.group);
-        let sent = match message.view {
-            Some(view) => group.send_in(view, &message.payload).await,
-            None => group.send(&message.payload).await,
+        let send = async {
+            match message.view {
+                Some(view) => group.send_in(view, &message.payload).await,
+                None => group.send(&message.payload).await,
+            }
         };
+        let sent = self.seats.waiting.hold(Queue::Sends(name.clone()), message.payload.len(), send);
+        let sent =
+            sent.await.ok_or(Value::error("FULL too many large sends are waiting: retry"))?;
         // A refusal invites a retry, which is no use once this server is off the roster.
         let receipt = sent.map_err(|error| match error {
             SendError::Refused(Refusal::NotMember) if !self.seats.exists(name) => no_group(name),

@@ -11,6 +11,7 @@ mod request;
 mod seat;
 mod snapshots;
 mod stream;
+mod waiting;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use viewsync::{Name, Plaintext, Server};
-use viewsync_resp::{Gate, Limits, Listener, Security};
+use viewsync_resp::{Gate, Limits, Listener, Security, Unread};
 
 use channel::Channels;
 use client::Client;
@@ -26,6 +27,8 @@ use seat::Seats;
 
 /// How long clients get, after the groups have been left, to read their last events and outcomes.
 const FAREWELL: Duration = Duration::from_millis(200);
+/// The replies that all clients together may leave unread.
+const MAX_UNREAD_BYTES: usize = 64 << 20;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -63,7 +66,7 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<()> {
     );
     let mut limits = Limits::default();
     limits.clients = viewsync_ops::room_for_clients(&server.fleet(), limits.clients);
-    let mut listener = Listener::new(limits, security(&server)?);
+    let mut listener = Listener::new(limits.clone(), security(&server)?);
     if let Some(path) = &args.socket {
         listener.bind_unix(path)?;
     }
@@ -71,14 +74,14 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<()> {
         listener.bind_tcp(address).await?;
     }
 
-    let seats = Arc::new(Seats::new(server.clone()));
+    let seats = Arc::new(Seats::new(server.clone(), limits));
     let channels = Arc::new(Channels::new(seats.clone()));
-    let gate = listener.gate();
+    let (gate, unread) = (listener.gate(), Unread::new(MAX_UNREAD_BYTES));
     tokio::select! {
         biased;
         () = channels.run() => {}
         () = follow_reloads(&server, gate) => {}
-        () = listener.serve(|| Client::new(seats.clone(), channels.clone())) => {}
+        () = listener.serve(|| Client::new(seats.clone(), channels.clone(), unread.open())) => {}
         () = async {
             service.run().await;
             tokio::time::sleep(FAREWELL).await;

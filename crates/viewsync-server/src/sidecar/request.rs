@@ -66,6 +66,12 @@ pub enum SnapshotStep {
     Abort,
 }
 
+impl SnapshotStep {
+    pub fn bytes(&self) -> usize {
+        if let SnapshotStep::Part(part) = self { part.len() } else { 0 }
+    }
+}
+
 /// How many events a reader wants, and how long it will wait for the first.
 #[derive(Clone, Copy)]
 pub struct Batch {

@@ -6,17 +6,21 @@ use std::sync::{Arc, Mutex};
 
 use tokio::sync::OwnedMutexGuard;
 use viewsync::{Events, Group, Name, Server};
+use viewsync_resp::{Limits, Reserve};
 
 use super::snapshots::Snapshots;
+use super::waiting::Waiting;
 
 pub struct Seats {
     pub server: Server,
+    pub waiting: Waiting,
+    limits: Limits,
     seats: Mutex<HashMap<Name, Seat>>,
 }
 
-#[derive(Default)]
 struct Seat {
-    taken: Arc<tokio::sync::Mutex<()>>,
+    /// Every send waits for the connection in the seat, so that has memory which no send can take.
+    taken: Arc<tokio::sync::Mutex<Reserve>>,
     /// Stays after it has left, when its group refuses whatever is asked of it.
     latest: Option<Arc<Membership>>,
 }
@@ -30,12 +34,18 @@ pub struct Membership {
 /// The right to a seat, until this is dropped.
 pub struct Claim {
     group: Name,
-    _taken: OwnedMutexGuard<()>,
+    taken: OwnedMutexGuard<Reserve>,
+}
+
+impl Claim {
+    pub fn reserve(&self) -> Reserve {
+        self.taken.clone()
+    }
 }
 
 impl Seats {
-    pub fn new(server: Server) -> Seats {
-        Seats { server, seats: Mutex::default() }
+    pub fn new(server: Server, limits: Limits) -> Seats {
+        Seats { server, waiting: Waiting::default(), limits, seats: Mutex::default() }
     }
 
     /// Whether the group's roster lists this server, in its file or as agreed.
@@ -49,8 +59,10 @@ impl Seats {
 
     /// Waits until nobody has the seat.
     pub async fn claim(&self, group: &Name) -> Claim {
-        let taken = self.seats.lock().unwrap().entry(group.clone()).or_default().taken.clone();
-        Claim { group: group.clone(), _taken: taken.lock_owned().await }
+        let vacant = || Seat { taken: Arc::new(Reserve::new(&self.limits).into()), latest: None };
+        let taken =
+            self.seats.lock().unwrap().entry(group.clone()).or_insert_with(vacant).taken.clone();
+        Claim { group: group.clone(), taken: taken.lock_owned().await }
     }
 
     /// Joins as a new member, once the last one in this seat has finished leaving.
@@ -61,7 +73,7 @@ impl Seats {
         let (group, events) = self.server.join(&claim.group)?;
         let membership = Arc::new(Membership { group, snapshots: Snapshots::default() });
         let mut seats = self.seats.lock().unwrap();
-        seats.entry(claim.group.clone()).or_default().latest = Some(membership.clone());
+        seats.entry(claim.group.clone()).and_modify(|seat| seat.latest = Some(membership.clone()));
         Ok((membership, events))
     }
 }

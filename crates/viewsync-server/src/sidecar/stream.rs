@@ -11,7 +11,7 @@ use futures_util::FutureExt;
 use futures_util::stream::{self, BoxStream, SelectAll, StreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use viewsync::{Events, Mark, Outcome, Receipt, SendError};
-use viewsync_resp::{Reply, Value};
+use viewsync_resp::{Reply, Reserve, Value};
 
 use super::replies;
 use super::request::{Batch, Message};
@@ -30,6 +30,7 @@ pub struct Stream {
     submitted: mpsc::UnboundedSender<Outcomes>,
     tickets: Arc<Semaphore>,
     last_ticket: u64,
+    pub reserve: Reserve,
 }
 
 /// What a read in progress shares with the commands that start meanwhile.
@@ -66,6 +67,7 @@ impl Stream {
         claim: Claim,
     ) -> Stream {
         let (sender, submitted) = mpsc::unbounded_channel();
+        let reserve = claim.reserve();
         let source =
             Source { seated: Some((events, claim)), submitted, outcomes: SelectAll::new() };
         Stream {
@@ -78,6 +80,7 @@ impl Stream {
             submitted: sender,
             tickets: Arc::new(Semaphore::new(MAX_TICKETS)),
             last_ticket: 0,
+            reserve,
         }
     }
 

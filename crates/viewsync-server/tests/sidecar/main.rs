@@ -7,3 +7,4 @@ mod hostile;
 mod members;
 mod replica;
 mod security;
+mod waits;

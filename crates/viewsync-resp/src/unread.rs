@@ -10,10 +10,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use tokio::sync::Notify;
 
-const MAX_UNREAD_BYTES: usize = 256 << 20;
-
-#[derive(Default)]
-pub struct Unread(Mutex<Books>);
+/// The replies that a server's clients have yet to read. Beyond its limit, the [`Account`] that holds
+/// most is closed.
+pub struct Unread {
+    max_bytes: usize,
+    books: Mutex<Books>,
+}
 
 #[derive(Default)]
 struct Books {
@@ -30,9 +32,21 @@ pub struct Account {
     closed: Arc<Notify>,
 }
 
-struct Held(Bytes, Arc<Account>);
+/// Bytes that count against an account until this is dropped.
+pub(crate) struct Charge(usize, Arc<Account>);
+
+struct Held {
+    value: Bytes,
+    _charge: Charge,
+}
 
 impl Unread {
+    /// With no accounts yet.
+    pub fn new(max_bytes: usize) -> Arc<Unread> {
+        Arc::new(Unread { max_bytes, books: Mutex::default() })
+    }
+
+    /// An account for one connection.
     pub fn open(self: &Arc<Self>) -> Arc<Account> {
         let (mut books, closed) = (self.books(), Arc::new(Notify::new()));
         books.opened += 1;
@@ -42,7 +56,7 @@ impl Unread {
     }
 
     fn books(&self) -> MutexGuard<'_, Books> {
-        self.0.lock().expect("nothing panics while holding this lock")
+        self.books.lock().expect("nothing panics while holding this lock")
     }
 }
 
@@ -58,18 +72,23 @@ impl Books {
 impl Account {
     /// The same bytes, which count until they are dropped. `None` if the connection is being closed.
     pub fn hold(self: &Arc<Self>, value: Bytes) -> Option<Bytes> {
+        let _charge = self.charge(value.len())?;
+        Some(Bytes::from_owner(Held { value, _charge }))
+    }
+
+    pub(crate) fn charge(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
         let mut books = self.unread.books();
-        books.accounts.get_mut(&self.id)?.0 += value.len();
-        books.total_bytes += value.len();
-        if books.total_bytes > MAX_UNREAD_BYTES {
+        books.accounts.get_mut(&self.id)?.0 += bytes;
+        books.total_bytes += bytes;
+        if books.total_bytes > self.unread.max_bytes {
             let (&id, &(bytes, _)) = books.accounts.iter().max_by_key(|(_, (bytes, _))| bytes)?;
             tracing::warn!(bytes, "too many replies are unread: closing the client with the most");
             books.close(id);
         }
-        Some(Bytes::from_owner(Held(value, self.clone())))
+        Some(Charge(bytes, self.clone()))
     }
 
-    pub async fn closed(self: Arc<Self>) {
+    pub(crate) async fn closed(&self) {
         self.closed.notified().await;
     }
 }
@@ -82,16 +101,16 @@ impl Drop for Account {
 
 impl AsRef<[u8]> for Held {
     fn as_ref(&self) -> &[u8] {
-        &self.0
+        &self.value
     }
 }
 
-impl Drop for Held {
+impl Drop for Charge {
     fn drop(&mut self) {
         let mut books = self.1.unread.books();
         if let Some((bytes, _)) = books.accounts.get_mut(&self.1.id) {
-            *bytes -= self.0.len();
-            books.total_bytes -= self.0.len();
+            *bytes -= self.0;
+            books.total_bytes -= self.0;
         }
     }
 }

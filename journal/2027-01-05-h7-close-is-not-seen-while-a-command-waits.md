@@ -1,0 +1,15 @@
+# H7: a close was not seen while a command waited
+
+**How it showed.** While one group was stuck, clients that timed out and tried again took all 2,048 places, and nobody could connect. A dead client with a `SEND` waiting there kept its seat in another group.
+
+**Cause.** Nothing read the socket while a command waited, for the session or for memory.
+
+**Fix.** Beside all of those waits, `viewsync-resp/src/line.rs` asks the socket whether the end of its input has arrived, which needs no reading. An idle connection sets no timer for it. A client may have closed only its own side, so the
+connection then goes on for as long as replies are being written, and is closed after 5 s without one. While seven eighths of the places are taken that is 0.1 s, so that closed connections cannot take them all.
+
+**Tests.** `a_close_is_seen_during_any_wait_and_behind_unread_commands` in `viewsync-resp/tests/listener.rs`, and `a_client_that_goes_while_its_send_waits_gives_up_its_seat` in `viewsync-server/tests/sidecar/waits.rs`. Both fail without the fix.
+`a_client_that_has_closed_only_its_own_side_is_served_for_as_long_as_replies_come` guards the other side.
+
+**Cost.** A client that has closed its own side loses the commands that have not started, if no reply comes for 5 s.
+
+**What is left.** A close that is still in the client's kernel, behind more data than the server's socket takes, cannot be seen until that kernel gives up. Nothing can be sent to provoke a reset, since RESP2 has no reply that was not asked for.
