@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use viewsync::{Answers, Cause, Name, Obstacle, Origin, Plan, Wait, Why};
+use viewsync::{Answers, Cause, Name, Obstacle, Origin, Plan, UNVERIFIED_CALLER, Wait, Why};
 
 use crate::words::few;
 
@@ -22,11 +22,16 @@ pub fn explain_obstacle(obstacle: &Obstacle) -> String {
     };
     let mut sentences = BTreeMap::<_, Vec<&Name>>::new();
     for Wait { server, why } in &obstacle.waiting_for {
-        sentences.entry(sentence(*why)).or_default().push(server);
+        let text = if &**server == UNVERIFIED_CALLER { UNVERIFIED } else { sentence(*why) };
+        sentences.entry(text).or_default().push(server);
     }
     let sentences = sentences.into_iter().map(|(text, at)| text.replace("{}", &few(at, 8)));
     format!("{rule} {}", sentences.collect::<Vec<_>>().join(" ")).trim().to_owned()
 }
+
+const UNVERIFIED: &str = "Its servers have lately turned away a server for its certificate or its \
+    version, and it may be running there. Mend that server or stop it. If you know that it is not \
+    running the group, name it to --absent or --gone as {}.";
 
 /// A sentence or two for each kind of wait.
 fn sentence(why: Why) -> &'static str {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::{Configuration, Identity};
+use crate::forced::Forced;
 use crate::name::Name;
 
 /// The most servers that a roster, and so a view, can hold.
@@ -83,8 +84,8 @@ pub struct View {
     /// settings than the note that it was founded on. After a loss that note may be out of date, so an
     /// application should then not trust a setting that tells it to carry on.
     pub app_settings_in_doubt: bool,
-    /// Whether an operator forced this epoch on with its founder as the only server left.
-    pub(crate) sole_survivor: bool,
+    /// What operators' `force` orders have left, if anything.
+    pub(crate) forced: Option<Arc<Forced>>,
     /// Unstable bytes that all senders together may have out: what the smallest member can hold.
     pub(crate) window_bytes: u64,
 }
@@ -108,6 +109,7 @@ impl View {
     pub(crate) fn is_well_formed(&self) -> bool {
         (1..=MAX_MEMBERS).contains(&self.members.len())
             && self.configuration.is_well_formed()
+            && self.forced.as_ref().is_none_or(|forced| forced.is_well_formed())
             && self.members.iter().all(|member| self.configuration.lists(&member.server))
             && (self.members.iter().enumerate())
                 .all(|(rank, member)| self.rank_of_server(&member.server) == Some(rank))
@@ -161,7 +163,7 @@ pub(crate) mod tests {
             identity: Identity(1),
             configuration: configuration(roster),
             app_settings_in_doubt: false,
-            sole_survivor: false,
+            forced: None,
             window_bytes: 0,
         }
     }

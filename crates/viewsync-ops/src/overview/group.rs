@@ -230,9 +230,9 @@ impl GroupOverview {
             _ if primary.is_empty() => Some(Remedy::mend_links(&overview.waiting_for)),
             _ => Remedy::discard_leftovers(leftovers.into_iter().map(|(server, _)| server)),
         };
-        if let Some(advice) = survey.conflicts.get(group).cloned() {
+        if let Some(remedy) = Remedy::end_contest(group, newest, survey) {
             overview.health = overview.health.min(Health::Contested);
-            overview.remedy.get_or_insert(Remedy { advice, command: None, risk: None });
+            overview.remedy.get_or_insert(remedy);
         }
         overview
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Cause, Fleet, Name, Obstacle, Order, Wait, Why};
+use viewsync::{Cause, Fleet, Name, Obstacle, Order, View, Wait, Why};
 
 use super::sides::Side;
 use crate::explain::{explain_loss, explain_obstacle};
@@ -94,6 +94,28 @@ impl Remedy {
         let servers = sides.iter().flat_map(|side| &side.servers);
         risk.extend(servers.filter_map(|server| last_copies(group, server, survey)));
         Remedy { advice, command: None, risk: Some(risk) }
+    }
+
+    /// If something else may be serving a group's data. A server that the files have deleted is revoked,
+    /// so nothing that it says is heard. That it calls at all is the only sign that it is not gone.
+    pub(super) fn end_contest(
+        group: &Name,
+        view: Option<&View>,
+        survey: &Survey,
+    ) -> Option<Remedy> {
+        let callers: BTreeSet<&Name> =
+            survey.answers.values().flat_map(|it| &it.turned_away).collect();
+        let gone = view.into_iter().flat_map(View::called_gone);
+        let back: BTreeSet<&Name> = gone.filter(|server| callers.contains(server)).collect();
+        let advice = match few(back, 8) {
+            back if back.is_empty() => survey.conflicts.get(group)?.clone(),
+            back => format!(
+                "It was forced on without {back}, but they are not gone: they have just called, and were \
+                 turned away. They may be a SECOND PRIMARY. Stop them, and check what they have \
+                 answered against your system of record."
+            ),
+        };
+        Some(Remedy { advice, command: None, risk: None })
     }
 
     /// For servers that will not follow the primary, because that would overwrite their state.

@@ -19,7 +19,7 @@ fn status(phase: Phase, number: u64, members: &str, waits: &[(char, Why)]) -> Gr
     let configuration = Configuration::new("abcde".chars().map(name));
     let view = json!({
         "id": id(number), "members": members, "origin": "first_start", "window_bytes": 1,
-        "identity": 1, "configuration": configuration, "sole_survivor": false,
+        "identity": 1, "configuration": configuration,
         "app_settings_in_doubt": false,
     });
     GroupStatus {
@@ -233,4 +233,19 @@ fn the_cure_for_two_primaries_spares_and_names_the_other_groups_on_their_servers
         assert!(advice.contains(phrase), "no {phrase:?} in: {advice}");
     }
     assert!(risk.unwrap().contains("A restart of d may also lose the data of i"));
+}
+
+#[test]
+fn a_caller_that_force_called_gone_is_trouble_although_no_file_has_it() {
+    let mut forced = serde_json::to_value(status(Phase::Primary, 2, "abcde", &[])).unwrap();
+    forced["view"]["forced"] =
+        json!({ "sole_survivor": false, "orders": [[id(1)["epoch"], ["x"]]] });
+    let forced: GroupStatus = serde_json::from_value(forced).unwrap();
+    let fleet = Fleet::builder("c").server("a", "a:1").group("g", ["a"]).build().unwrap();
+    for (caller, health) in [("x", Health::Contested), ("y", Health::Ok)] {
+        let mut survey = survey(&[("abcde", forced.clone())]);
+        survey.answers.get_mut("b").unwrap().turned_away = vec![name(caller)];
+        let overview = Overview::of(&fleet, &survey);
+        assert_eq!((overview.groups[0].health, overview.is_well()), (health, health == Health::Ok));
+    }
 }

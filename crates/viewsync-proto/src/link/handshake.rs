@@ -15,7 +15,7 @@ use crate::action::{Action, Closed, ConnectionId, Relay};
 use crate::name::Name;
 use crate::time::Time;
 use crate::timing::{CONNECT_TIMEOUT, HELLO_TIMEOUTS, LINGER, LONGEST_HANDSHAKE, TURNED_AWAY_FOR};
-use crate::wire::{Hello, MOST_TURNED_AWAY};
+use crate::wire::{Hello, MOST_TURNED_AWAY, UNVERIFIED_CALLER};
 
 impl Links {
     pub(super) fn dial(&mut self, now: Time, server: &Name, timeout: Duration, via: Option<Relay>) {
@@ -103,6 +103,9 @@ impl Links {
         let Some(connection) = self.connections.get(&id) else { return };
         let (dialled, expected) = (connection.dialled, connection.peer.clone());
         let hello = Hello::decode(body);
+        if hello.is_err() && Hello::is_one(body) && !dialled {
+            self.note_turned_away(now, expected.clone());
+        }
         let claimed = hello.as_ref().ok().map(|hello| hello.server.clone());
         let checked = hello.and_then(|hello| self.check(now, hello, expected.as_ref(), dialled));
         if !dialled {
@@ -135,16 +138,22 @@ impl Links {
         } else if hello.server == self.me.server {
             Err("it has this server's own name: correct the address".to_owned())
         } else if !self.admits(&hello.server, dialled) {
-            self.turned_away.retain(|(caller, _)| *caller != hello.server);
-            self.turned_away.push_front((hello.server, now));
-            self.turned_away.truncate(MOST_TURNED_AWAY);
+            self.note_turned_away(now, Some(hello.server));
             Err("it is not in this server's fleet file".to_owned())
         } else {
             Ok(hello)
         }
     }
 
-    /// The servers of this cluster that have lately called, and are not in this server's file.
+    /// A server has called and was not let in. `None` if it could not prove who it is.
+    pub fn note_turned_away(&mut self, now: Time, caller: Option<Name>) {
+        let caller = caller.unwrap_or_else(|| UNVERIFIED_CALLER.parse().expect("it is a name"));
+        self.turned_away.retain(|(earlier, _)| *earlier != caller);
+        self.turned_away.push_front((caller, now));
+        self.turned_away.truncate(MOST_TURNED_AWAY);
+    }
+
+    /// The servers that have lately called, and were not let in.
     pub fn turned_away(&self, now: Time) -> Vec<Name> {
         let recent = self.turned_away.iter().filter(|(_, at)| now - *at < TURNED_AWAY_FOR);
         recent.map(|(caller, _)| caller.clone()).collect()

@@ -12,7 +12,8 @@ pub(crate) use frame::{
     Congestion, Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Piece, Pieces,
     digest, parse,
 };
+pub use hello::MAGIC;
 pub(crate) use hello::{Hello, MAX_HELLO_BYTES};
 pub(crate) use message::*;
-pub use recovery::Standing;
 pub(crate) use recovery::*;
+pub use recovery::{Standing, UNVERIFIED_CALLER};

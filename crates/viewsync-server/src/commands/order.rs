@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use viewsync::{Fleet, Name, Order, Plan};
+use viewsync::{Fleet, Name, Order, Plan, UNVERIFIED_CALLER};
 use viewsync_ops::{Survey, explain_loss};
 
 use super::text::{few, say};
@@ -25,7 +25,7 @@ pub fn check_names(
                 || survey.missing(group, fleet).iter().any(|it| it.server == *server)
         };
         anyhow::ensure!(
-            groups.iter().any(is_known),
+            &**server == UNVERIFIED_CALLER || groups.iter().any(is_known),
             "{server} is not one of the servers of {}",
             few(groups, 8)
         );

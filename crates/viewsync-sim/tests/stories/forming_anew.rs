@@ -110,9 +110,13 @@ fn a_founder_that_slept_between_its_rounds_founds_nothing() {
     stage.until_view_of(&[a, b]);
     let epoch = stage.view().id.epoch;
 
+    // It was called gone, and has the only copy of the old state, so both sides stop.
     stage.resume(c);
-    stage.until_view_of(&[a, b, c]);
-    assert_eq!(stage.view().id.epoch, epoch);
+    stage.wait(5 * SECOND);
+    for server in [a, b, c] {
+        assert_eq!(stage.status(server, 0).unwrap().needs, Some(Need::Choice));
+    }
+    assert_eq!((stage.view().id.epoch, stage.epochs()), (epoch, 2));
 }
 
 #[test]

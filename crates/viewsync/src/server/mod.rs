@@ -71,6 +71,9 @@ pub struct ServerStatus {
     /// What it remembers of each group for which it has no view to show, joined or not.
     #[serde(default)]
     pub notes: BTreeMap<Name, SavedNote>,
+    /// The servers that have lately called it, and were not let in.
+    #[serde(default)]
+    pub turned_away: Vec<Name>,
 }
 
 impl Server {
@@ -241,7 +244,12 @@ impl Server {
             disk_problems,
             unwritten_notes,
             notes,
+            turned_away: self.turned_away(),
         }
+    }
+
+    fn turned_away(&self) -> Vec<Name> {
+        self.0.hold.lock().map_or_else(Vec::new, |state| state.node.turned_away(self.0.hold.now()))
     }
 
     /// [Leaves](Group::leave) every group, and then closes the server's sockets. Keep reading each

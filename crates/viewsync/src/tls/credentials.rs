@@ -168,6 +168,8 @@ impl Loaded {
             .with_custom_certificate_verifier(Arc::new(ShortChains(chain_verifier)))
             .with_client_cert_resolver(resolver);
         dialing.resumption = Resumption::disabled();
+        // Never negotiated. It shows a server whose handshake fails that the caller was one of its kind.
+        dialing.alpn_protocols = vec![viewsync_proto::MAGIC.to_vec()];
         Ok(Loaded { key, expires, accepting: Arc::new(accepting), dialing: Arc::new(dialing) })
     }
 }

@@ -1,10 +1,12 @@
 //! Starting, reloading, forcing, removing and shutting down.
 
+use tokio::io::AsyncWriteExt;
 use viewsync::{
     Answers, Cause, Delivery, Error, Need, Obstacle, Order, OrderError, Origin, Plan, Settings,
-    Wait, Why,
+    UNVERIFIED_CALLER, Wait, Why, tls,
 };
 
+use crate::bad_input::{VERSION, hello};
 use crate::harness::*;
 
 const ALL: [&str; 3] = ["a", "b", "c"];
@@ -330,4 +332,31 @@ async fn an_order_that_lapses_names_the_participants_that_its_founder_did_not_he
     let outcome = give(&cluster, plan).await;
     let silent = [Wait { server: "b".parse().unwrap(), why: Why::Silent }];
     assert!(matches!(&outcome, Err(Error::NotFormed(waits)) if *waits == silent), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_server_with_another_authority_holds_up_an_order_until_it_is_excused() {
+    let cluster = Cluster::of(&["a", "x"]).with(|fleet| fleet.auto_init(false).group(GROUP, ["a"]));
+    let mut cluster = cluster.with_tls();
+    let a = cluster.start("a").await;
+    let theirs = cluster.builder_of("x").group(GROUP, ["a", "x"]).tls_dir(cluster.path("other"));
+    let theirs = theirs.build().unwrap();
+    tls::issue_missing(&theirs, &cluster.path("other"), tls::DEFAULT_VALIDITY).unwrap();
+    let _x = Replica::join(&cluster.boot("x", theirs).await.unwrap(), GROUP);
+
+    eventually(|| plan(&cluster, &["a"], init(&[])).is_err()).await;
+    let caller = Wait { server: UNVERIFIED_CALLER.parse().unwrap(), why: Why::TurnedAway };
+    assert_eq!(plan(&cluster, &["a"], force(&[])).unwrap_err().waiting_for, [caller]);
+    carry_out(&cluster, &["a"], force(&[UNVERIFIED_CALLER])).await;
+    assert_eq!(a.view_of(&["a"]).await.called_gone().count(), 0);
+}
+
+#[tokio::test]
+async fn a_server_of_another_version_holds_up_an_order() {
+    let mut cluster = Cluster::of(&["a"]).with(|fleet| fleet.auto_init(false));
+    let _a = cluster.start("a").await;
+    let mut caller = tokio::net::TcpStream::connect(cluster.address("a")).await.unwrap();
+    caller.write_all(&hello(VERSION + 1, "x")).await.unwrap();
+    eventually(|| plan(&cluster, &["a"], init(&[])).is_err()).await;
+    assert!(plan(&cluster, &["a"], init(&[UNVERIFIED_CALLER])).is_ok());
 }

@@ -27,7 +27,7 @@ impl Move {
     ) -> Option<Move> {
         let ranks = 0..view.members.len();
         // A founder is alone in its view for a moment, while the rest of its roster catches up.
-        let is_all_there_is = view.sole_survivor || view.configuration.roster.len() == 1;
+        let is_all_there_is = view.has_sole_survivor() || view.configuration.roster.len() == 1;
         let enough = view.majority().max(if is_all_there_is { 1 } else { 2 });
         let is_approved = |target: &&Arc<Configuration>| {
             let wanting: Ranks =
@@ -87,6 +87,7 @@ fn staying(view: &View, target: &Configuration) -> Ranks {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::forced::Forced;
     use crate::view::tests::{configuration, view_of};
 
     /// Each member's wish is a roster, or empty if it is content.
@@ -109,7 +110,7 @@ mod tests {
         assert!(approved(&view_of("abc", "abc"), &["a", "", ""]).is_none());
         let mut alone = view_of("a", "abc");
         assert!(approved(&alone, &["a"]).is_none());
-        alone.sole_survivor = true;
+        alone.forced = Forced::inherit([].into_iter(), &[].into(), Default::default(), true);
         assert!(approved(&alone, &["a"]).is_some());
     }
 

@@ -1,0 +1,101 @@
+//! A `force` that called living servers gone. Once the two sides can talk, neither may overwrite the other.
+
+use viewsync_proto::{Cause, Need, Origin, Why};
+use viewsync_sim::{Disk, MessageId, Path, SECOND};
+
+use crate::stage::Stage;
+
+/// The operator cannot see the servers that run the group, and forces it on without them. Returns
+/// a sale that only they have.
+fn force_without(stage: &mut Stage, gone: &[usize], rest: &[usize]) -> MessageId {
+    stage.set_paths(gone, rest, Path::Cut);
+    stage.until_view_of(gone);
+    let sale = stage.send_until_stable(gone[0]);
+    stage.wait(SECOND);
+    gone.iter().for_each(|server| stage.pause(*server, true));
+    assert!(stage.force(0, gone));
+    stage.wait_despite_the_operator(SECOND);
+    gone.iter().for_each(|server| stage.resume(*server));
+    stage.wait_despite_the_operator(5 * SECOND);
+    assert_eq!(stage.epochs(), 2);
+    sale
+}
+
+#[track_caller]
+fn assert_both_sides_wait(stage: &mut Stage, holders: &[usize]) {
+    stage.wait_despite_the_operator(10 * SECOND);
+    for server in holders {
+        assert_eq!(stage.status(*server, 0).unwrap().needs, Some(Need::Choice), "at {server}");
+    }
+    assert_eq!(stage.epochs(), 2);
+}
+
+#[test]
+fn a_server_that_was_called_gone_and_returns_with_its_state_stops_the_forced_side() {
+    let (mut stage, [a, b, c], []) = Stage::with_spares();
+    let sale = force_without(&mut stage, &[a, b], &[c]);
+    stage.crash(b);
+    stage.wait_despite_the_operator(SECOND);
+    stage.heal();
+
+    assert_both_sides_wait(&mut stage, &[a, c]);
+    assert!(stage.has(a, sale));
+}
+
+#[test]
+fn a_survivor_of_the_forced_side_stops_the_side_that_it_called_gone() {
+    let (mut stage, [a, b, c, d, e], []) = Stage::with_spares();
+    force_without(&mut stage, &[a, b, c], &[d, e]);
+    stage.crash(e);
+    stage.wait_despite_the_operator(SECOND);
+    stage.heal();
+
+    assert_both_sides_wait(&mut stage, &[a, b, c, d]);
+}
+
+#[test]
+fn two_sides_that_have_both_lost_their_majority_do_not_form_anew_as_one() {
+    let (mut stage, [a, b, c, d, e], []) = Stage::with_spares();
+    force_without(&mut stage, &[a, b, c], &[d, e]);
+    [b, c, e].into_iter().for_each(|server| stage.crash(server));
+    stage.wait_despite_the_operator(SECOND);
+    stage.heal();
+    [b, c, e].into_iter().for_each(|server| stage.start(server, Disk::Kept));
+
+    assert_both_sides_wait(&mut stage, &[a, d]);
+    let (cause, mut holders) = stage.obstacle();
+    holders.sort_by_key(|(server, _)| *server != a);
+    assert_eq!(
+        (cause, holders),
+        (Cause::TwoHistories, vec![(a, Why::Diverged), (d, Why::Diverged)])
+    );
+}
+
+#[test]
+fn the_names_outlive_the_forced_epoch() {
+    let (mut stage, [a, b, c, d, e], []) = Stage::with_spares();
+    force_without(&mut stage, &[a, b, c], &[d, e]);
+    [b, c].into_iter().for_each(|server| stage.crash(server));
+    stage.restart(e, Disk::Kept);
+    stage.wait_despite_the_operator(5 * SECOND);
+    assert_eq!(stage.epochs(), 3);
+    stage.heal();
+
+    stage.wait_despite_the_operator(10 * SECOND);
+    assert_eq!(stage.status(a, 0).unwrap().needs, Some(Need::Choice));
+    assert_eq!(stage.status(d, 0).unwrap().needs, Some(Need::Choice));
+}
+
+#[test]
+fn a_server_that_was_gone_and_returns_with_only_its_note_is_admitted_and_no_longer_named() {
+    let (mut stage, everyone @ [a, b, c], []) = Stage::with_spares();
+    [a, b].into_iter().for_each(|server| stage.crash(server));
+    stage.wait(SECOND);
+    assert!(stage.force(0, &[a, b]));
+    stage.until_view_of(&[c]);
+    assert_eq!((stage.view().called_gone().count(), stage.view().origin), (2, Origin::MayHaveLost));
+
+    [a, b].into_iter().for_each(|server| stage.start(server, Disk::Kept));
+    stage.until_view_of(&everyone);
+    assert_eq!(stage.view().called_gone().count(), 0);
+}
