@@ -221,6 +221,10 @@ class Recoveries(Operations):
             time.sleep(PAST_THE_DEADLINE_S)
             self.operator.ask_why(self.group, retired)
         self._force(expect=OK, why="every server answers")
+        self._misinform(
+            [stale], self.group.roster
+        )  # or it would hold up the move that retires the founder again
+        self.fleet.hang_up([stale])
         self._await_view(self.group.roster, "forms-anew")
 
     def lasting_wait(self) -> None:

@@ -1,15 +1,17 @@
 """A second opinion, from an auditor that reads the same histories."""
 
 import json
+import re
 import shutil
 import subprocess
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from ..plans import MISFORCED, Group
-from ..record import read
+from ..record import NEVER, read
 from .folder import read_history
 from .history import History
+from .timeline import Timeline
 from .verdict import Verdict
 
 # These take one epoch to end before the next begins, which a mistaken `force` makes untrue of its epoch.
@@ -38,12 +40,30 @@ def copy_without(members: set[str], history: Path, copy: Path) -> None:
         (copy / path.name).write_text("".join(lines))
 
 
+def allow_for_the_order(verdict: Verdict, timeline: Timeline, group: Group) -> None:
+    """Once one of two primaries is discarded with its notes, the other may wait for `force`.
+
+    The auditor knows of no orders, and counts its 5 s from the discarding. `forced-view` counts from the order.
+    """
+    for rivals in timeline.rivals(group.name):
+        bout = min((bout["t"] for bout in timeline.lines["bout"] if bout["t"] > rivals["t"]), default=NEVER)
+        order = min((t for t in timeline.orders(group, ("force",)) if rivals["t"] < t < bout), default=0)
+        for evidence in list(verdict.evidence):
+            since = re.search(r"could talk from \S+ \(t=(\d+)\)", evidence)
+            if since and rivals["t"] < int(since[1]) < order:
+                verdict.evidence.remove(evidence)
+                verdict.broken -= 1
+
+
 def audit_group(program: Path, group: Group, folder: Path) -> dict[str, Verdict]:
     """The promises about epochs are audited without the members that a mistaken `force` made."""
     path = folder / "history" / group.name
     if group.name != MISFORCED:
         return _audit(program, group, path)
+    history = read_history(group, folder)
     with TemporaryDirectory() as copy:
-        copy_without(forced_members(read_history(group, folder)), path, Path(copy))
+        copy_without(forced_members(history), path, Path(copy))
         of_epochs = _audit(program, group, Path(copy), "--only", OF_EPOCHS)
-    return _audit(program, group, path, "--skip", OF_EPOCHS) | of_epochs
+    verdicts = _audit(program, group, path, "--skip", OF_EPOCHS) | of_epochs
+    allow_for_the_order(verdicts.get("audit: recovery", Verdict()), history.timeline, group)
+    return verdicts

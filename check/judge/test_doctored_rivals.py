@@ -10,7 +10,7 @@ from .history import History
 from .requests import Requests
 from .test_doctored import GROUP, PLAN, Trial, add, both, change, command, drop, line, view
 from .timeline import Timeline
-from .verdict import rule
+from .verdict import Verdict, rule
 
 
 def driver() -> list[dict]:
@@ -131,3 +131,16 @@ class Doctored(Trial):
         self.assertTrue(broken(command(8, "force", "g")))
         self.assertTrue(broken(retire, command(2.5, "force", "g")))
         self.assertTrue(broken(retire, command(8, "force", "g", expect=[1])))
+
+    def test_the_audit_waits_only_for_the_order_that_follows_the_discarding(self):
+        def is_broken(since: float, *lines: dict) -> bool:
+            verdict = Verdict(1, 1, [f"a majority could talk from 1.5s (t={round(since * SECOND)}) on, but"])
+            audit.allow_for_the_order(verdict, Timeline([*driver(), *lines]), GROUP)
+            return bool(verdict.broken)
+
+        order = command(34, "force", "g")
+        self.assertFalse(is_broken(30.1, order))
+        self.assertTrue(is_broken(30.1))
+        self.assertTrue(is_broken(29, order))
+        self.assertTrue(is_broken(35, order))
+        self.assertTrue(is_broken(30.1, line(33, "bout"), order))
