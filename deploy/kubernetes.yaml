@@ -157,7 +157,8 @@ spec:
               - { key: ca.pem, path: seats-2/ca.pem }
               - { key: seats-2.pem, path: seats-2/seats-2.pem }
               - { key: seats-2.key, path: seats-2/seats-2.key }
-  # Holds each group's identity and roster, so that it forms anew by itself when every pod restarts.
+  # Holds each group's identity and roster, so that it forms anew by itself when a majority of its pods
+  # restart beside a survivor. If they all restart, it waits for the `force` that `status` prints.
   volumeClaimTemplates:
     - metadata:
         name: data

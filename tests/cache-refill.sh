@@ -14,7 +14,6 @@ while [ -n "$(ss -Htln "sport >= $port and sport <= $((port + 8))")" ]; do port=
 echo operator-secret >operator.token
 cat >fleet.toml <<EOT
 cluster = "refill"
-auto_init = true
 auth.operator_token_file = "operator.token"
 groups.seats.roster = ["s0", "s1", "s2"]
 EOT
@@ -28,14 +27,15 @@ start() {
     viewsync-cache serve --name "s$n" 2>>"s$n.log" &
     servers+=($!)
   done
+  until_true "viewsync $2 >>orders.log 2>&1"
   until_true "viewsync status 2>&1 | grep -Eq 'seats +$1 +[0-9]+ +3/3'"
 }
 
 seq 50000 | sed 's/.*/SET seat:& ann/' >FILE
-start ok
+start ok init
 redis-cli -p $port SET seat:50000 ann | grep -qx OK
 { kill -STOP "${servers[@]}" && kill -KILL "${servers[@]}" && wait "${servers[@]}"; } 2>/dev/null || true
-start halted
+start halted 'force seats --yes'
 
 redis-cli --no-raw -p $((port + 1)) -r -1 -i 0.001 SET seat:50000 bob NX GET >buyer.log &
 until_true "grep -q HALTED buyer.log"

@@ -18,6 +18,10 @@ pub fn explain_obstacle(obstacle: &Obstacle) -> String {
         Cause::FewNotes => {
             "Too few of its servers remember it to be sure that it has not moved to others."
         }
+        Cause::NoSurvivor => {
+            "None of its servers still has its state, so they cannot be sure that it has not gone \
+             on without them."
+        }
         Cause::StateOffRoster => "Its most advanced state is off its roster.",
     };
     let mut sentences = BTreeMap::<_, Vec<&Name>>::new();
@@ -36,7 +40,9 @@ const UNVERIFIED: &str = "Its servers have lately turned away a server for its c
 /// A sentence or two for each kind of wait.
 fn sentence(why: Why) -> &'static str {
     match why {
-        Why::Crashed | Why::Silent => "It waits for {}. Bring them back, even with empty disks.",
+        Why::Crashed | Why::Silent => {
+            "It waits for {}. Bring them back, with their disks if you can."
+        }
         Why::TurnedAway => {
             "Its servers have lately turned away {}, where it may be running. Put them under \
              [servers] in every file and reload, or stop them."

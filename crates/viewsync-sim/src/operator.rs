@@ -201,10 +201,16 @@ impl Operator {
             Cause::Running | Cause::TwoHistories | Cause::HasRun => false,
             Cause::NotStarted | Cause::StateOffRoster => true,
             Cause::Absent => obstacle.waiting_for.iter().any(|it| it.why != Why::NotJoined),
-            // It checks this one, since a needless `force` would hide a recovery that is stuck.
+            // It checks these, since a needless `force` would hide a recovery that is stuck.
             Cause::FewNotes => answers
                 .newest_note()
-                .is_none_or(|it| world.is_mostly_forgotten(self.group, &it.configuration.roster)),
+                .is_none_or(|it| world.lacks_a_note(self.group, &it.configuration.roster)),
+            Cause::NoSurvivor => {
+                let roster = answers.newest_note().map(|it| world.servers_on(&it.configuration));
+                self.statuses(world).iter().all(|(server, status)| {
+                    status.state_as_of.is_none() || !roster.iter().any(|it| it.contains(server))
+                })
+            }
         }
     }
 

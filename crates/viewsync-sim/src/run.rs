@@ -30,8 +30,8 @@ const ABOUT_EPOCHS: [&str; 5] =
 pub struct Report {
     /// The first promise that was broken, if any was.
     pub violation: Option<Violation>,
-    /// Whether the run ended early, in the one case that the promises leave out: an epoch was founded
-    /// by servers whose notes, views and files no longer named all of the roster that had run last.
+    /// Whether the run ended early, in the one case that the promises leave out: a survivor that had
+    /// missed a move founded an epoch, beside peers whose notes had been restored from before that move.
     pub excused: bool,
     /// How many servers there were.
     pub servers: usize,

@@ -233,6 +233,18 @@ impl Fleet {
         });
     }
 
+    /// Gives a `force` that names nobody, once `status` shows that the group waits for nothing else.
+    #[track_caller]
+    pub fn force_as_advised(&self, group: &str) {
+        let advice = Some(format!("viewsync force {group}"));
+        let is_advised = |it: &viewsync_ops::GroupOverview| {
+            it.remedy.iter().any(|remedy| remedy.command == advice)
+                && it.waiting_for.iter().all(|wait| wait.why != viewsync::Why::NotJoined)
+        };
+        eventually("force to be advised", || self.status().groups.iter().any(is_advised));
+        self.force(group, &[]);
+    }
+
     fn request(&self, server: usize, text: &str) -> String {
         let mut socket = TcpStream::connect(("127.0.0.1", self.port(server) + 3)).unwrap();
         socket.write_all(text.as_bytes()).unwrap();

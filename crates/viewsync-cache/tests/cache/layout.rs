@@ -107,6 +107,8 @@ fn restarting_each_server_with_such_a_file_moves_no_key_even_on_empty_disks() {
         // The notes have the share that g started with, and so it has that after a loss too.
         (0..3).for_each(|server| fleet.kill(server));
         (0..3).for_each(|server| fleet.restart(server));
+        fleet.until(0..3, "group_g:state=loading");
+        fleet.force_as_advised("g");
         fleet.until(0..3, "group_g:state=halted");
         assert_vetoed(&fleet, "h", why);
     }

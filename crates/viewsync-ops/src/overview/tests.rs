@@ -129,7 +129,7 @@ fn force_is_offered_if_the_founder_asks_for_an_order_although_the_answers_need_n
         let standing = json!({
             "server": server, "process": 1, "has_joined": true, "note": { "legible": note },
             "place": { "hearsay": false, "primary": false }, "wanted": configuration,
-            "is_moving": false, "starts_by_itself": false, "turned_away": [],
+            "is_moving": false, "starts_by_itself": true, "turned_away": [],
             "highest_round": 1, "window_bytes": 1,
         });
         serde_json::from_value(standing).unwrap()

@@ -106,6 +106,13 @@ impl Cluster {
         cluster
     }
 
+    /// Waits until `status` asks for a `force` that calls nobody gone, and gives it.
+    #[track_caller]
+    pub fn force_as_advised(&self, group: &str) {
+        let command = self.advised(group, &format!("force {group}")).to_owned();
+        self.run(&format!("{command} --yes")).expect(0, &[]);
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }

@@ -79,6 +79,7 @@ fn two_primaries_stop_and_say_so_until_one_side_is_discarded() {
     cluster.stop('c', Signal::TERM);
     cluster.wipe('c');
     cluster.start('c');
+    cluster.force_as_advised("g");
     cluster.wait_until_whole();
     assert_eq!(cluster.wait_for("g", |_| true).view.unwrap().origin, Origin::MayHaveLost);
 }

@@ -67,6 +67,7 @@ fn a_stale_file_that_names_a_dead_server_is_named_and_correcting_it_ends_the_wai
     cluster.run("status").expect(3, &["It waits for f.", "The file at c has another roster"]);
     cluster.copy_fleet_to('c');
     cluster.run("reload c --no-wait").expect(0, &[]);
+    cluster.force_as_advised("g");
     cluster.wait_for("g", |g| members(g) == "abc");
 }
 
@@ -97,6 +98,7 @@ fn a_running_server_that_has_lost_the_group_is_not_waited_for() {
     cluster.wipe('a');
     cluster.write_fleet("abc", &[TOLD_TO_START, NO_EVICTION, &h]);
     cluster.start_all("abc");
+    cluster.force_as_advised("g");
     cluster.wait_for("g", |g| g.has_primary && members(g) == "bc");
 }
 

@@ -43,6 +43,11 @@ impl Records {
         self.note().legible().map(|note| &*note.configuration).into_iter().chain(&self.file)
     }
 
+    /// The servers that any note which it has ever written names.
+    pub fn ever_named(&self) -> impl Iterator<Item = &Name> {
+        self.written.iter().flat_map(|note| &note.configuration.roster)
+    }
+
     /// Whether the server would join the group.
     pub fn lists(&self, server: &Name) -> bool {
         self.rosters().any(|it| it.lists(server))
@@ -58,6 +63,11 @@ impl World {
     /// What a server's file says of a group.
     pub fn file(&self, server: usize, group: usize) -> Option<&Configuration> {
         self.servers[server].seats[group].records.file.as_ref()
+    }
+
+    /// What a server's disk says of a group.
+    pub fn note(&self, server: usize, group: usize) -> &SavedNote {
+        self.servers[server].seats[group].records.note()
     }
 
     /// The servers on a roster.
@@ -120,10 +130,10 @@ impl World {
         self.servers.iter().filter_map(move |server| server.seats[group].records.note().legible())
     }
 
-    /// Whether no majority of this roster has a legible note.
-    pub(crate) fn is_mostly_forgotten(&self, group: usize, roster: &[Name]) -> bool {
+    /// Whether some server of this roster has no legible note.
+    pub(crate) fn lacks_a_note(&self, group: usize, roster: &[Name]) -> bool {
         let seats = roster.iter().map(|it| &self.servers[self.server_named(it)].seats[group]);
-        2 * seats.filter(|seat| seat.records.note().legible().is_some()).count() <= roster.len()
+        seats.map(|seat| seat.records.note()).any(|note| note.legible().is_none())
     }
 
     /// The newest view that any server has installed.

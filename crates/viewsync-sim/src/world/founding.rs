@@ -2,6 +2,9 @@
 //!
 //! Whenever a group starts a new epoch, the servers that take part must still name, between them,
 //! in their notes, views or files, every server on the roster of its last view.
+//!
+//! To break it excuses an epoch only where its servers saw just what they would after a plain restart
+//! of a majority: a survivor, and a note at every server of the roster, some from an old backup.
 
 use std::collections::BTreeSet;
 
@@ -17,19 +20,39 @@ use crate::violation::{Checked, broken, require};
 pub(super) struct Participants {
     /// The servers that their notes, views and files named.
     named: BTreeSet<Name>,
+    /// The servers that their notes had ever named, lost notes included.
+    once_named: BTreeSet<Name>,
+    /// Those of them that had a legible note.
+    with_note: BTreeSet<Name>,
+    /// Those of them that had state in memory.
+    survivors: BTreeSet<Name>,
     /// The application's settings in their files.
     app_settings: BTreeSet<Bytes>,
+}
+
+impl Participants {
+    /// Whether old backups hid this server from them, and nothing else was amiss on that roster.
+    fn were_restored_from_before(&self, unnamed: &Name, roster: &[Name]) -> bool {
+        self.once_named.contains(unnamed)
+            && roster.iter().all(|it| self.with_note.contains(it))
+            && roster.iter().any(|it| self.survivors.contains(it))
+    }
 }
 
 impl World {
     /// A ballot does not say which group it is for, so this records them all.
     pub(super) fn record_answer(&mut self, server: usize, ballot: String) {
         for group in self.groups() {
-            let view = self.status(server, group).and_then(|status| status.view);
+            let status = self.status(server, group);
+            let has_state = status.as_ref().is_some_and(|it| it.state_as_of.is_some());
+            let (view, name) = (status.and_then(|it| it.view), &self.servers[server].name);
             let records = &self.servers[server].seats[group].records;
             let rosters = records.rosters().chain(view.as_ref().map(|view| &*view.configuration));
             let all = self.participants.entry((ballot.clone(), group)).or_default();
             all.named.extend(rosters.flat_map(|it| it.roster.iter().cloned()));
+            all.once_named.extend(records.ever_named().cloned());
+            all.with_note.extend(records.note().legible().map(|_| name.clone()));
+            all.survivors.extend(has_state.then(|| name.clone()));
             all.app_settings.extend(records.file.as_ref().map(|file| file.app.clone()));
         }
     }
@@ -40,7 +63,9 @@ impl World {
         let Some(participants) = self.participants.get(&(epoch.to_string(), group)) else {
             broken!("epoch-justified", "{} begins, and nobody was asked", first.id);
         };
-        if !last.iter().all(|server| participants.named.contains(server)) {
+        let mut unnamed = last.iter().filter(|server| !participants.named.contains(*server));
+        if unnamed.any(|it| participants.were_restored_from_before(it, &first.configuration.roster))
+        {
             tell!("== {epoch} breaks the assumption: the last view's roster is {last:?}");
             self.oracles[group].founded_in_ignorance.push(epoch);
         }
@@ -73,7 +98,7 @@ impl World {
         Ok(())
     }
 
-    /// The epochs of this run that broke the assumption.
+    /// The epochs of this run that broke the assumption in the one way that is excused.
     pub fn epochs_founded_in_ignorance(&self) -> impl Iterator<Item = &Epoch> {
         self.oracles.iter().flat_map(|oracle| &oracle.founded_in_ignorance)
     }

@@ -23,6 +23,7 @@ fn with_a_forgotten_epoch(clock_error: i64) -> (Stage, [usize; 4], MessageId) {
     stage.until(|stage| stage.app(retired, 0).is_none());
     [a, b].into_iter().for_each(|server| stage.set_clock_error(server, clock_error));
     reboot(&mut stage, &[a, b], Disk::Kept);
+    stage.force_as_asked();
     // The retired server runs with its old file for long enough to take a note, and is switched off.
     stage.set_roster(retired, 0, &[a, b, retired]);
     stage.wait(SECOND);
@@ -30,6 +31,7 @@ fn with_a_forgotten_epoch(clock_error: i64) -> (Stage, [usize; 4], MessageId) {
 
     [a, b].into_iter().for_each(|server| stage.set_clock_error(server, 0));
     reboot(&mut stage, &[a, b], Disk::Old);
+    stage.force_as_asked();
     [a, b, x].into_iter().for_each(|server| stage.set_roster(server, 0, &[a, x]));
     stage.until_view_of(&[a, x]);
     let sale = stage.send_until_stable(x);
@@ -234,28 +236,6 @@ fn a_split_on_disjoint_rosters_waits_for_an_operator() {
     stage.until(|stage| stage.epochs() == 3);
     stage.until_view_of(&new);
     assert!(stage.has(y, sale));
-}
-
-/// This is the case that the promises leave out, and the simulator must recognise it as that.
-#[test]
-fn a_sleeper_and_two_wiped_servers_make_a_second_primary_only_if_no_file_names_the_new_roster() {
-    for is_named in [true, false] {
-        let (mut stage, old @ [a, b, sleeper], new) = Stage::with_spares::<3, 3>();
-        stage.isolate(sleeper);
-        stage.edit(&new);
-        stage.until_view_of(&new);
-        [a, b].into_iter().for_each(|server| stage.crash(server));
-        stage.set_paths(&old, &new, Path::Cut);
-        [a, b].into_iter().for_each(|server| stage.sever(sleeper, server));
-        stage.set_paths(&old, &old, Path::Open);
-        old.into_iter().for_each(|server| stage.set_roster(server, 0, &old));
-        stage.set_roster(a, 0, if is_named { &new } else { &old });
-        [a, b].into_iter().for_each(|server| stage.start(server, Disk::Empty));
-
-        let broken = stage.wait_despite_the_operator(10 * SECOND);
-        assert_eq!(broken.is_empty(), is_named, "{broken:?}");
-        assert_eq!(stage.epochs_founded_in_ignorance().count(), usize::from(!is_named));
-    }
 }
 
 #[test]

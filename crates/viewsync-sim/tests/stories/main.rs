@@ -7,6 +7,7 @@ mod broadcast;
 mod calls;
 mod committed;
 mod eviction;
+mod evidence;
 mod false_orders;
 mod flush;
 mod forming_anew;

@@ -222,23 +222,24 @@ fn one_order_starts_a_group_once_whichever_majorities_form() {
 
 #[test]
 fn a_founder_asks_for_a_force_although_retired_servers_that_it_does_not_ask_know_better() {
-    let (mut stage, [a, b, retired], []) = Stage::with_spares();
-    stage.edit(&[a, b]);
-    stage.until(|stage| stage.app(retired, 0).is_none());
-    stage.edit(&[a]);
-    stage.until_view_of(&[a]);
-    // The third runs with a wrong file, and so takes a note of the roster of one, which its founder then forgets.
-    stage.set_roster(retired, 0, &[a, retired]);
+    let (mut stage, first @ [a, b, c, wiped], [retired]) = Stage::with_spares();
+    // A server comes and goes while the founder is cut off, and so has the only note of the last roster.
+    stage.isolate(a);
+    stage.edit(&[a, b, c, retired]);
+    stage.until_view_of(&[b, c, retired]);
     stage.wait(SECOND);
-    stage.edit(&[a]);
+    stage.edit(&[a, b, c]);
+    stage.until_view_of(&[b, c]);
     stage.wait(5 * SECOND);
-    stage.restart(b, Disk::Empty);
-    stage.restart(a, Disk::Old);
+    stage.restart(wiped, Disk::Empty);
+    [b, c].into_iter().for_each(|server| stage.restore_from_when(server, &first));
+    [b, c, wiped, retired].into_iter().for_each(|server| stage.sever(a, server));
+    stage.heal();
     stage.wait(5 * SECOND);
 
     assert!(stage.judge(0, None).is_ok() && stage.status(a, 0).unwrap().asks_for_an_order());
     assert!(stage.force(0, &[]));
-    stage.until_view_of(&[a]);
+    stage.until_view_of(&[a, b, c]);
 }
 
 #[test]

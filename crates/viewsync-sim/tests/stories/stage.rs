@@ -48,8 +48,19 @@ impl Stage {
 
     /// A group that waits for an operator's orders, and servers that are running but not on its roster.
     pub fn with_spares<const N: usize, const M: usize>() -> (Stage, [usize; N], [usize; M]) {
+        Stage::with_spares_and(false)
+    }
+
+    pub fn with_spares_under_auto_init<const N: usize, const M: usize>()
+    -> (Stage, [usize; N], [usize; M]) {
+        Stage::with_spares_and(true)
+    }
+
+    fn with_spares_and<const N: usize, const M: usize>(
+        starts_by_itself: bool,
+    ) -> (Stage, [usize; N], [usize; M]) {
         let mut layout = Layout::plain(N + M, Delivery::OnReceipt);
-        (layout.groups[0].0, layout.starts_by_itself) = ((0..N).collect(), false);
+        (layout.groups[0].0, layout.starts_by_itself) = ((0..N).collect(), starts_by_itself);
         let (stage, ranked) = Stage::from(layout);
         (stage, ranked, std::array::from_fn(|spare| N + spare))
     }
@@ -80,6 +91,16 @@ impl Stage {
         stage.wait(5 * SECOND);
         let ranked = stage.servers_of(&stage.view());
         (stage, ranked.try_into().unwrap())
+    }
+
+    /// Sees that the group waits for a `force` that calls nobody gone, and gives it.
+    #[track_caller]
+    pub fn force_as_asked(&mut self) {
+        let epochs = self.epochs();
+        self.wait(SECOND);
+        assert!(matches!(self.obstacle().0, Cause::FewNotes | Cause::NoSurvivor));
+        assert!(self.epochs() == epochs && self.force(0, &[]));
+        self.until(|stage| stage.epochs() > epochs);
     }
 
     /// Puts this roster in every server's file.
@@ -194,6 +215,16 @@ impl Stage {
     pub fn restart(&mut self, server: usize, disk: Disk) {
         self.crash(server);
         self.start(server, disk);
+    }
+
+    /// Restarts a server from the last backup of its disk that has this roster.
+    pub fn restore_from_when(&mut self, server: usize, roster: &[usize]) {
+        let mut names = self.names(roster);
+        names.sort();
+        self.restart(server, Disk::Kept);
+        while self.note(server, 0).legible().unwrap().configuration.roster != names {
+            self.restart(server, Disk::Old);
+        }
     }
 
     #[track_caller]

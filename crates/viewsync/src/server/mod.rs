@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use viewsync_proto::{
-    Configuration, FirstStart, GroupConfig, GroupStatus, Name, Note, PeerStatus, Phase, SavedNote,
+    Configuration, GroupConfig, GroupStatus, Name, Note, PeerStatus, Phase, SavedNote,
 };
 
 use crate::answer::Answer;
@@ -154,10 +154,7 @@ impl Server {
         if wanted.is_none() && note.legible().is_none() {
             return Err(unknown());
         }
-        let first_start = match fleet.group(group).filter(|_| fleet.auto_init()) {
-            Some(spec) => FirstStart::ByItself { neighbours: fleet.neighbours(spec) },
-            None => FirstStart::WhenTold,
-        };
+        let first_start = fleet.first_start(group);
         let config = GroupConfig { name: name.clone(), wanted, note, first_start, spill };
         let (id, signals) = state.join(self.0.hold.now(), config)?;
         let group = Group::new(self.0.hold.clone(), id, name, signals);

@@ -265,6 +265,7 @@ async fn a_group_that_was_started_again_by_mistake_stops_when_it_meets_the_old_s
     eventually(|| ALL.iter().all(|name| cluster.status(name).needs == Some(Need::Choice))).await;
 
     let (a, _b) = rebuild(&mut cluster).await;
+    carry_out(&cluster, &ALL, force(&[])).await;
     assert_eq!(a.view_of(&ALL).await.origin, Origin::MayHaveLost);
     a.story().assert_has("a", 10);
 }

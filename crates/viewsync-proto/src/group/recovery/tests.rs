@@ -77,6 +77,10 @@ impl Standing {
         Standing { has_joined: false, ..self }
     }
 
+    fn eager(self) -> Standing {
+        Standing { starts_by_itself: true, ..self }
+    }
+
     fn wanting(self, file: &str) -> Standing {
         Standing { wanted: Some(configuration(file)), ..self }
     }
@@ -90,6 +94,12 @@ impl Standing {
 #[track_caller]
 fn plan(answers: &[Standing], order: Option<Order>) -> Plan {
     Answers::gather(answers).judge(order.as_ref()).unwrap()
+}
+
+/// The plan of a fleet that sets `auto_init`, which needs neither a survivor nor every note.
+#[track_caller]
+fn auto_plan(answers: &[Standing]) -> Plan {
+    plan(&Vec::from_iter(answers.iter().cloned().map(Standing::eager)), None)
 }
 
 /// The cause, and then each server that is waited for and why.
@@ -125,7 +135,7 @@ fn only_the_newest_view_of_an_epoch_counts_as_running_unless_it_is_hearsay() {
 #[test]
 fn whoever_any_answer_names_is_waited_for_and_so_is_told_why() {
     let (a, b) = (rebooted("a", "ab").noting(id(2, 1), "ab"), rebooted("b", "ab"));
-    assert_eq!(plan(&[a.clone(), b.clone()], None).origin, Origin::MayHaveLost);
+    assert_eq!(auto_plan(&[a.clone(), b.clone()]).origin, Origin::MayHaveLost);
     let by_file = [a.clone(), b.clone().wanting("bx")];
     assert_eq!(obstacle(&by_file, None), absent("x Silent, b FileDiffers"));
     assert_eq!(plan(&by_file, force("x")).configuration, configuration("ab"));
@@ -139,7 +149,7 @@ fn whoever_any_answer_names_is_waited_for_and_so_is_told_why() {
 #[test]
 fn a_server_with_no_trace_of_the_group_has_no_say_unless_it_is_named() {
     let answers = [rebooted("a", "a"), blank("x", "y").unjoined()];
-    assert_eq!(plan(&answers, None).participants.len(), 1);
+    assert_eq!(auto_plan(&answers).participants.len(), 1);
 }
 
 #[test]
@@ -150,15 +160,15 @@ fn an_application_that_is_expected_is_waited_for_unless_the_group_is_forced() {
 
     let [a, b, c] = answers;
     let unexpected = blank("c", "").unjoined();
-    assert_eq!(plan(&[a.clone(), b.clone(), unexpected], None).founder, name("a"));
+    assert_eq!(auto_plan(&[a.clone(), b.clone(), unexpected]).founder, name("a"));
     let retired = [a.noting(id(2, 1), "ab"), b, c];
-    assert_eq!(plan(&retired, None).founder, name("a"));
+    assert_eq!(auto_plan(&retired).founder, name("a"));
 }
 
 #[test]
 fn the_founder_has_the_best_state_and_else_a_note() {
     let [a, b, c] = ["a", "b", "c"].map(|server| rebooted(server, "abc"));
-    assert_eq!(plan(&[blank("a", "abc"), b.clone(), c.clone()], None).founder, name("b"));
+    assert_eq!(auto_plan(&[blank("a", "abc"), b.clone(), c.clone()]).founder, name("b"));
     let plan = plan(&[a, b.holding(id(1, 2)), c.holding(id(1, 3))], None);
     assert_eq!((plan.founder, plan.state_as_of), (name("c"), Some(id(1, 3))));
     assert_eq!(plan.identity, Some(Identity(1)));
@@ -208,7 +218,7 @@ fn less_than_half_of_a_view_proves_nothing() {
 #[test]
 fn the_later_identity_counts_unless_the_earlier_has_a_state_on_its_own_roster() {
     let later = rebooted("b", "ab").noting(id(2, 1), "ab").of_another_identity();
-    let identity = |earlier| plan(&[earlier, later.clone()], None).identity.unwrap();
+    let identity = |earlier| auto_plan(&[earlier, later.clone()]).identity.unwrap();
     assert_eq!(identity(rebooted("a", "ab")), Identity(2));
     assert_eq!(identity(rebooted("a", "ab").holding(id(1, 1))), Identity(1));
 }
@@ -265,13 +275,40 @@ fn force_keeps_a_better_state_off_the_roster_if_every_file_lists_its_server() {
 }
 
 #[test]
-fn a_few_notes_take_a_force_unless_a_view_is_left_or_the_group_starts_by_itself() {
-    let with_blanks = |a| [a, blank("b", "abc"), blank("c", "abc")];
-    let few = with_blanks(rebooted("a", "abc"));
-    assert_eq!(obstacle(&few, None), (Cause::FewNotes, String::new()));
-    plan(&few, force(""));
-    plan(&with_blanks(witness("a", "abc", "abc")), None);
-    plan(&with_blanks(rebooted("a", "abc").with(|it| it.starts_by_itself = true)), None);
+fn without_an_order_it_takes_a_survivor_and_a_legible_note_at_every_server() {
+    let [a, b, c] = ["a", "b", "c"].map(|server| rebooted(server, "abc"));
+    let survivor = witness("a", "abc", "abc");
+    assert_eq!(plan(&[survivor.clone(), b.clone(), c.clone()], None).founder, name("a"));
+
+    let garbled = c.clone().with(|it| it.note = SavedNote::Illegible);
+    let stateless = survivor.clone().with(|it| it.state = None);
+    for (answers, cause) in [
+        ([a, b.clone(), c.clone()], Cause::NoSurvivor),
+        ([stateless, b.clone(), c], Cause::NoSurvivor),
+        ([survivor.clone(), b.clone(), blank("c", "abc")], Cause::FewNotes),
+        ([survivor, b, garbled], Cause::FewNotes),
+    ] {
+        assert_eq!(obstacle(&answers, None), (cause, String::new()));
+        assert_eq!(plan(&answers, force("")).origin, Origin::MayHaveLost);
+    }
+}
+
+#[test]
+fn half_of_the_last_view_is_proof_enough_beside_an_empty_disk() {
+    let answers = [witness("a", "ab", "abc"), blank("b", "abc"), blank("c", "abc")];
+    assert_eq!(plan(&answers, None).origin, Origin::NothingLost);
+}
+
+#[test]
+fn auto_init_stands_in_for_an_order_only_if_every_file_sets_it() {
+    let b = blank("b", "ab");
+    for (a, cause) in
+        [(blank("a", "ab"), Cause::NotStarted), (rebooted("a", "ab"), Cause::FewNotes)]
+    {
+        assert_eq!(obstacle(&[a.clone().eager(), b.clone()], None).0, cause);
+        assert_eq!(obstacle(&[a.clone(), b.clone().eager()], None).0, cause);
+        plan(&[a.eager(), b.clone().eager()], None);
+    }
 }
 
 #[test]
@@ -280,7 +317,7 @@ fn a_roster_of_two_shrinks_to_one_only_if_both_files_ask_for_the_founder() {
         let servers = roster.split_inclusive(|_| true).zip(files);
         let answers: Vec<_> =
             servers.map(|(it, file)| rebooted(it, roster).wanting(file)).collect();
-        plan(&answers, None).configuration
+        auto_plan(&answers).configuration
     };
     assert_eq!(roster("ab", &["a", "a"]), configuration("a"));
     assert_eq!(roster("ab", &["a", "ab"]), configuration("ab"));
@@ -339,17 +376,17 @@ fn an_illegible_note_says_that_the_group_has_run() {
     let answers = [blank("a", "ab"), garbled.clone()];
     assert_eq!(obstacle(&answers, None).0, Cause::FewNotes);
     assert_eq!(obstacle(&answers, init("")), (Cause::HasRun, "b Remembers".into()));
-    let eager = blank("a", "ab").with(|it| it.starts_by_itself = true);
-    assert_eq!(plan(&[eager, garbled], None).origin, Origin::MayHaveLost);
+    let eager = blank("a", "ab").eager();
+    assert_eq!(plan(&[eager, garbled.eager()], None).origin, Origin::MayHaveLost);
 }
 
 #[test]
 fn a_caller_that_was_turned_away_holds_up_only_an_order_or_a_start_from_nothing() {
     let called = |it: Standing| [it.with(|it| it.turned_away = vec![name("x")])];
-    plan(&called(rebooted("a", "a")), None);
+    auto_plan(&called(rebooted("a", "a")));
     assert_eq!(obstacle(&called(rebooted("a", "a")), force("")), absent("x TurnedAway"));
     plan(&called(rebooted("a", "a")), force("x"));
-    let eager = blank("a", "a").with(|it| it.starts_by_itself = true);
+    let eager = blank("a", "a").eager();
     assert_eq!(obstacle(&called(eager), None), absent("x TurnedAway"));
     assert_eq!(obstacle(&called(rebooted("a", "ax")), force("")), absent("x Silent"));
 }
@@ -357,7 +394,7 @@ fn a_caller_that_was_turned_away_holds_up_only_an_order_or_a_start_from_nothing(
 #[test]
 fn one_file_with_other_settings_for_the_application_puts_them_in_doubt() {
     let (a, b) = (rebooted("a", "ab"), rebooted("b", "ab"));
-    assert!(!plan(&[a.clone(), b.clone()], None).app_settings_in_doubt);
+    assert!(!auto_plan(&[a.clone(), b.clone()]).app_settings_in_doubt);
     let b = b.with(|it| Arc::make_mut(it.wanted.as_mut().unwrap()).app = "halt".into());
-    assert!(plan(&[a, b], None).app_settings_in_doubt);
+    assert!(auto_plan(&[a, b]).app_settings_in_doubt);
 }

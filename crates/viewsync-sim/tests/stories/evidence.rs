@@ -1,0 +1,151 @@
+//! Servers that a group has left behind must not form it anew, and so some others wait for an order too.
+
+use viewsync_proto::{Cause, Need, Origin};
+use viewsync_sim::{Disk, Path, SECOND};
+
+use crate::stage::Stage;
+
+const TWO_PRIMARIES: &str = "the servers that the group left have formed a second primary";
+
+/// Gives the servers that the group has left time to do harm, and returns why they do none.
+#[track_caller]
+fn they_wait(stage: &mut Stage, old: [usize; 3], new: [usize; 3]) -> Option<Need> {
+    let epochs = stage.epochs();
+    let broken = stage.wait_despite_the_operator(30 * SECOND);
+    assert!(broken.is_empty() && stage.epochs() == epochs, "{TWO_PRIMARIES}: {broken:?}");
+    stage.send_until_stable(new[0]);
+    stage.status(old[0], 0).unwrap().needs
+}
+
+/// The first of the old servers is cut off while the group moves, and keeps its state and its file.
+/// The other two are given the old file again, and `come_back`.
+fn with_a_sleeper(come_back: fn(&mut Stage, usize, &[usize])) -> (Stage, [usize; 3], [usize; 3]) {
+    let (mut stage, old @ [sleeper, b, c], new) = Stage::with_spares();
+    stage.isolate(sleeper);
+    stage.edit(&new);
+    stage.set_roster(sleeper, 0, &old);
+    stage.until_view_of(&new);
+    stage.wait(5 * SECOND);
+    for server in [b, c] {
+        stage.crash(server);
+        stage.sever(sleeper, server);
+        stage.set_roster(server, 0, &old);
+        come_back(&mut stage, server, &old);
+    }
+    stage.heal();
+    (stage, old, new)
+}
+
+#[test]
+fn servers_that_were_truly_gone_come_back_with_their_disks_and_found_nothing() {
+    let (mut stage, old, new) = Stage::with_spares();
+    old.into_iter().for_each(|server| stage.crash(server));
+    new.into_iter().for_each(|server| stage.set_roster(server, 0, &new));
+    assert!(stage.force(0, &old));
+    stage.until_view_of(&new);
+    // Even a group that calls the servers which it has replaced may not be heard.
+    stage.set_paths(&old, &new, Path::Cut);
+    old.into_iter().for_each(|server| stage.start(server, Disk::Kept));
+    assert_eq!(they_wait(&mut stage, old, new), Some(Need::Force));
+}
+
+#[test]
+fn a_roster_that_is_restored_from_before_a_move_founds_nothing() {
+    let (mut stage, old, new) = Stage::with_spares();
+    stage.edit(&new);
+    stage.until_view_of(&new);
+    stage.wait(5 * SECOND);
+    for server in old {
+        stage.set_roster(server, 0, &old);
+        stage.restore_from_when(server, &old);
+    }
+    assert_eq!(they_wait(&mut stage, old, new), Some(Need::Force));
+}
+
+#[test]
+fn a_sleeper_beside_wiped_servers_founds_nothing() {
+    let (mut stage, old, new) = with_a_sleeper(|stage, server, _| stage.start(server, Disk::Empty));
+    assert_eq!(they_wait(&mut stage, old, new), Some(Need::Force));
+}
+
+#[test]
+fn a_sleeper_beside_servers_that_could_not_write_their_notes_founds_nothing() {
+    let (mut stage, old, new) =
+        with_a_sleeper(|stage, server, _| stage.start(server, Disk::Garbled));
+    assert_eq!(they_wait(&mut stage, old, new), Some(Need::Force));
+}
+
+#[test]
+fn a_sleeper_beside_restored_servers_founds_nothing_if_one_file_names_the_new_roster() {
+    let (mut stage, old, new) = with_a_sleeper(Stage::restore_from_when);
+    stage.set_paths(&old, &new, Path::Cut);
+    stage.set_roster(old[1], 0, &new);
+    assert_eq!(they_wait(&mut stage, old, new), None);
+}
+
+/// These three see exactly what they would after a plain restart of the last two.
+#[test]
+#[should_panic(expected = "have formed a second primary")]
+fn known_issue_a_sleeper_beside_servers_restored_from_before_a_move_founds_nothing() {
+    let (mut stage, old, new) = with_a_sleeper(Stage::restore_from_when);
+    they_wait(&mut stage, old, new);
+}
+
+/// A fleet that sets `auto_init` has asked not to wait for an operator after a reboot.
+#[test]
+#[should_panic(expected = "have formed a second primary")]
+fn known_issue_a_restored_roster_founds_nothing_under_auto_init() {
+    let (mut stage, old, new) = Stage::with_spares_under_auto_init();
+    stage.edit(&[old, new].concat());
+    stage.until_view_of(&[old, new].concat());
+    stage.edit(&new);
+    stage.until_view_of(&new);
+    stage.wait(5 * SECOND);
+    for server in old {
+        stage.set_roster(server, 0, &old);
+        stage.restore_from_when(server, &old);
+    }
+    they_wait(&mut stage, old, new);
+}
+
+#[test]
+fn the_simulator_excuses_a_sleeper_beside_restored_servers_and_not_beside_wiped_ones() {
+    let (mut stage, ..) = with_a_sleeper(Stage::restore_from_when);
+    assert!(!stage.wait_despite_the_operator(10 * SECOND).is_empty());
+    assert_eq!(stage.epochs_founded_in_ignorance().count(), 1);
+
+    // Here it takes an operator who misses the servers that run the group.
+    let (mut stage, _, new) = with_a_sleeper(|stage, server, _| stage.start(server, Disk::Empty));
+    stage.wait(SECOND);
+    new.into_iter().for_each(|server| stage.pause(server, true));
+    assert!(stage.force(0, &[]));
+    new.into_iter().for_each(|server| stage.resume(server));
+    assert!(!stage.wait_despite_the_operator(10 * SECOND).is_empty());
+    assert_eq!(stage.epochs_founded_in_ignorance().count(), 0);
+}
+
+#[test]
+fn a_majority_that_restarts_with_its_disks_beside_a_survivor_needs_no_operator() {
+    let (mut stage, everyone @ [a, b, c], []) = Stage::with_spares();
+    let sale = stage.send_until_stable(a);
+    [b, c].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+    stage.until(|stage| stage.epochs() == 2);
+    stage.until_view_of(&everyone);
+    assert!(stage.has(b, sale));
+}
+
+#[test]
+fn a_reboot_of_the_whole_group_or_an_emptied_disk_waits_for_a_force() {
+    for (disks, cause) in
+        [(&[Disk::Kept; 3][..], Cause::NoSurvivor), (&[Disk::Kept, Disk::Empty], Cause::FewNotes)]
+    {
+        let (mut stage, everyone, []) = Stage::with_spares::<3, 0>();
+        everyone.into_iter().zip(disks).for_each(|(server, disk)| stage.restart(server, *disk));
+        stage.wait(30 * SECOND);
+        assert_eq!(stage.obstacle().0, cause);
+        assert!(stage.force(0, &[]));
+        stage.until(|stage| stage.epochs() == 2);
+        stage.until_view_of(&everyone);
+        assert_eq!(stage.view().origin, Origin::MayHaveLost);
+    }
+}

@@ -1,0 +1,46 @@
+# W7: servers that a group had left formed a second primary by themselves
+
+**How it showed.** In five reproductions of the review, sends were stable on two sides at once, with no link down: servers that a true `force` had called gone came back with their disks;
+servers confirmed a `force` onto others without their applications; two disks were full during a move; a server that missed a move met two rebuilt ones; a whole old roster was restored from images.
+
+**The cause.** `roster_is_remembered_well` let an epoch begin with no order on one view in memory, or on a majority of notes. Neither shows that the last known view was the last.
+
+**The fix.** Without an order it takes the half proof, or else both of these (`roster_has_not_been_left` in `rules.rs`):
+
+- a legible note at *every* server of the roster, since an acceptor can crash before it hears a decision, and so a move may be in one note only;
+- a founder with its state in memory, since a `force` elsewhere needs these servers stopped.
+
+A fleet in which every participant that has joined sets `auto_init` needs neither. Otherwise the cause is `FewNotes` or the new `NoSurvivor`, and `status` prints `viewsync force GROUP`.
+
+**Tests.** The stories in `crates/viewsync-sim/tests/stories/evidence.rs`, and `without_an_order_it_takes_a_survivor_and_a_legible_note_at_every_server`. Planted mistakes 50 and 79 each take one half of the rule away.
+`spec/reconfiguration.pml` has both halves. With them it holds with no assumption when disks are emptied (`DISKS=emptied`), and after a true `force` (`LAST_UNORDERED=1`), and it fails without either.
+The simulator now excuses only a survivor beside a roster of legible notes, one of which was restored from before the move. That was 1 of 30,000 fresh seeds, where it had been about 1 in 1,000. None failed.
+
+**The cost.** These recoveries now wait for `viewsync force GROUP`, with no `--gone`. The format and the wire protocol are unchanged.
+
+| recovery | before | now |
+| --- | --- | --- |
+| Every server of a group restarts, gracefully or not, with its disk | by itself | `force` |
+| A group of one restarts | by itself | `force` |
+| Every application of a group restarts, while its sidecars stay up | by itself | `force` |
+| A majority is lost, and a server of the roster has an empty disk, an illegible note or no data directory, or was never a member | by itself, beside a survivor | `force`, which keeps the survivor's state |
+| One side of a split is discarded by deleting its notes | by itself | `force`, if that side is on the roster |
+| A majority restarts with its disks, beside a survivor | by itself | by itself |
+| Half of the last view survives | by itself | by itself |
+| Any of these, if every file sets `auto_init` | by itself | by itself |
+
+**What is left.** A survivor that missed a move, beside peers that were all restored from before it, sees exactly what it would after a plain restart of a majority. So does an old roster whose files all set `auto_init`.
+No rule on what those servers hold can tell the two apart. Each has an expected failure: `known_issue_a_sleeper_beside_servers_restored_from_before_a_move_founds_nothing` and `known_issue_a_restored_roster_founds_nothing_under_auto_init`.
+
+## Tests that changed
+
+- These now have an operator. Each first sees that the group asks for a `force` that names nobody, and then demands what it did before, within the same time of the order.
+  - Stories: `with_a_forgotten_epoch` (three stories), `one_wrong_file_makes_no_primary_and_is_named_until_it_is_corrected`, `a_joiner_that_drops_the_group_as_it_is_admitted_can_still_join_when_it_is_waited_for`.
+  - Commands: `two_primaries_stop_and_say_so_until_one_side_is_discarded`, `a_stale_file_that_names_a_dead_server_is_named_and_correcting_it_ends_the_wait`, `a_running_server_that_has_lost_the_group_is_not_waited_for`.
+  - The cache: `restarting_each_server_with_such_a_file_moves_no_key_even_on_empty_disks`.
+  - Sockets: `a_group_that_was_started_again_by_mistake_stops_when_it_meets_the_old_state`, where the rules must let that order through. Also `tests/cache-refill.sh`, which now runs `init` and `force`.
+- The seeded runs' operator also gives `force` for `NoSurvivor`, and for `FewNotes` if any note is missing. It checks both against the simulator's own records. The five seconds still run from the healing, not from the order.
+- `a_sleeper_and_two_wiped_servers_make_a_second_primary_only_if_no_file_names_the_new_roster` expected the bug. The stories in `evidence.rs` replace it.
+- `a_founder_asks_for_a_force_although_retired_servers_that_it_does_not_ask_know_better` has another opening, since its old one now needs `force` by anybody's count. Its assertions are the same.
+- `a_few_notes_take_a_force_unless_a_view_is_left_or_the_group_starts_by_itself` stated the old rule, and is replaced. Eight tests of other rules in `recovery/tests.rs`, and one in `overview/tests.rs`, planned from rebooted servers. Their servers now set `auto_init`.
+- Nine Spin searches that must find a violation now set `AUTO_INIT=1`. At their sizes the new rule alone prevents the violation, or another comes first.
