@@ -31,6 +31,7 @@ mod overview;
 mod part;
 mod reload;
 mod requests;
+mod runtime;
 mod service;
 mod signals;
 mod start_vetoes;
@@ -52,6 +53,7 @@ pub use overview::{
 };
 pub use prometheus_client;
 pub use reload::{Preview, Reloaded};
+pub use runtime::run_to_exit;
 pub use service::{ServeArgs, Service};
 pub use signals::Termination;
 pub use start_vetoes::start_vetoes;

@@ -25,8 +25,11 @@ enum Command {
     Operate(commands::Command),
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> ExitCode {
+fn main() -> ExitCode {
+    viewsync_ops::run_to_exit(run())
+}
+
+async fn run() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Serve(args) => sidecar::serve(args).await.map(|()| ExitCode::SUCCESS),
         Command::Dev(args) => sidecar::dev(args).await.map(|()| ExitCode::SUCCESS),

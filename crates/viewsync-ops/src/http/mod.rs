@@ -1,6 +1,8 @@
 //! The operator port.
 
 mod access;
+mod callers;
+mod glance;
 mod listener;
 mod routes;
 

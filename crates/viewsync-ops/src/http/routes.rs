@@ -15,6 +15,8 @@ use tokio::runtime::Handle;
 use viewsync::{AppState, Name, Server};
 
 use super::access;
+use super::callers::Caller;
+use super::glance::Glance;
 use crate::client::Client;
 use crate::error::Error;
 use crate::metrics::{self, Scrape, Waited};
@@ -49,6 +51,8 @@ pub(crate) struct Port {
     waited: Mutex<Waited>,
     app_metrics: Mutex<Registry>,
     leaving: AtomicBool,
+    /// Whether the server is ready. Finding out takes the lock that the groups work under.
+    readiness: Glance,
     /// The latest overview as JSON, and when it goes stale. Locked while a new one is gathered.
     survey: tokio::sync::Mutex<Option<(Bytes, Instant)>>,
 }
@@ -63,6 +67,7 @@ impl Port {
             waited: Mutex::default(),
             app_metrics: Mutex::default(),
             leaving: AtomicBool::new(false),
+            readiness: Glance::default(),
             survey: tokio::sync::Mutex::default(),
         }
     }
@@ -89,7 +94,12 @@ impl Port {
         lock(&self.waited).sample(&groups, period);
     }
 
-    pub(super) async fn respond(&self, request: Request<Incoming>, private: bool) -> Response {
+    pub(super) async fn respond(
+        &self,
+        request: Request<Incoming>,
+        private: bool,
+        caller: &Caller,
+    ) -> Response {
         let (request, body) = request.into_parts();
         let method = match request.method.as_str() {
             "HEAD" => "GET",
@@ -98,10 +108,13 @@ impl Port {
         let route = (method, request.uri.path());
         let token = lock(&self.reloader).token();
         let access = access::check(&request, private, token.as_ref(), &self.server.fleet());
+        if access.is_ok() {
+            caller.trust();
+        }
         let file = |kind, text: &'static str| reply(StatusCode::OK, kind, text);
         match (route, access) {
             (("GET", "/healthz"), _) => self.health().await,
-            (("GET", "/readyz"), access) => self.readiness(access.is_ok()),
+            (("GET", "/readyz"), access) => self.readiness(access.is_ok()).await,
             (("GET", "/"), _) => file("text/html", include_str!("../page/index.html")),
             (("GET", "/page.css"), _) => file("text/css", include_str!("../page/page.css")),
             (("GET", "/page.js"), _) => file("text/javascript", include_str!("../page/page.js")),
@@ -139,7 +152,21 @@ impl Port {
         }
     }
 
-    fn readiness(&self, may_see_why: bool) -> Response {
+    async fn readiness(&self, may_see_why: bool) -> Response {
+        let problems = match may_see_why {
+            true => self.reasons_not_ready(),
+            false if self.readiness.take(|| self.reasons_not_ready().is_empty()).await => {
+                Vec::new()
+            }
+            false => vec!["not ready".to_owned()],
+        };
+        match problems.is_empty() {
+            true => say(StatusCode::OK, "ready"),
+            false => say(StatusCode::SERVICE_UNAVAILABLE, problems.join("\n")),
+        }
+    }
+
+    fn reasons_not_ready(&self) -> Vec<String> {
         let status = self.server.status();
         let problem = |part: Part| match status.app_states.get(&part.group) {
             _ if !part.in_primary => Some(format!("{}: {}", part.group, part.phase)),
@@ -154,11 +181,7 @@ impl Port {
         if self.leaving.load(Ordering::Relaxed) {
             problems.push("shutting down".into());
         }
-        match (problems.is_empty(), may_see_why) {
-            (true, _) => say(StatusCode::OK, "ready"),
-            (false, true) => say(StatusCode::SERVICE_UNAVAILABLE, problems.join("\n")),
-            (false, false) => say(StatusCode::SERVICE_UNAVAILABLE, "not ready"),
-        }
+        problems
     }
 
     fn metrics(&self) -> Response {

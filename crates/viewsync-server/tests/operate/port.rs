@@ -83,3 +83,21 @@ fn idle_and_garbled_connections_are_dropped_and_keep_nobody_out() {
         }
     }
 }
+
+#[test]
+fn strangers_cannot_displace_a_request_that_has_shown_the_token() {
+    let cluster = Cluster::formed("a", &[SECURED, &channel("g", "a")]);
+    let connect = || TcpStream::connect(("127.0.0.1", cluster.http_port('a'))).unwrap();
+    let token = fs::read_to_string(cluster.path("operator.token")).unwrap();
+    let mut operator = connect();
+    operator.set_read_timeout(Some(PATIENCE)).unwrap();
+    let headers = format!("Authorization: Bearer {}\r\nExpect: 100-continue", token.trim());
+    write!(operator, "POST /check HTTP/1.1\r\n{headers}\r\nContent-Length: 1\r\n\r\n").unwrap();
+    operator.read_exact(&mut [0; b"HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+
+    let _flood: Vec<_> = (0..200).map(|_| connect()).collect();
+    assert_eq!(cluster.get('a', "/healthz").unwrap().0, 200);
+    let mut answer = String::new();
+    let _ = operator.write_all(b"?").and_then(|()| operator.read_to_string(&mut answer));
+    assert!(answer.starts_with("HTTP/1.1 400"), "{answer:?}");
+}
