@@ -59,8 +59,8 @@ fn sentence(why: Why) -> &'static str {
         }
         Why::Remembers => "It is remembered by {}.",
         Why::HoldsState => {
-            "That state is at {}. `force` keeps it only if every server's file puts it on the roster. \
-             Otherwise, copy out whatever you need from it first."
+            "That state is at {}. `force` keeps it, by putting its holder back on the roster if there \
+             is room. To discard it instead, restart its holder first."
         }
         Why::Diverged => "Its states are at {}.",
         Why::Lagging => "The application at {} is behind.",
@@ -85,7 +85,9 @@ pub fn explain_loss(plan: &Plan, participants: &Answers) -> String {
     let better = participants.iter().filter(|it| it.state_as_of() > plan.state_as_of);
     let better = few(better.map(|it| it.server()), 8);
     if !better.is_empty() {
-        text += &format!(" The more advanced state at {better} is given up.");
+        text += &format!(
+            " The state at {better} is of an earlier group of this name, and is not used."
+        );
     }
     if !gone.is_empty() {
         text += &format!(" Whatever only {gone} had is lost, even if it was stable.");

@@ -25,13 +25,13 @@ fn only_a_retired_server_has_state() -> Cluster {
 }
 
 #[test]
-fn status_and_force_say_that_a_state_off_the_roster_is_given_up() {
+fn status_and_force_say_that_a_state_off_the_roster_is_kept() {
     let mut cluster = only_a_retired_server_has_state();
     cluster.start_all("abd");
     let force = cluster.advised("g", "force g");
-    let loss = ["It starts empty", "The more advanced state at c is given up"];
-    cluster.run("status").expect(3, &["c (holds_state)", loss[0], loss[1]]);
-    cluster.run_typing(force, "g\n").expect(0, &loss);
+    let kept = "It keeps the state at c";
+    cluster.run("status").expect(3, &["c (holds_state)", kept, "restart its holder"]);
+    cluster.run_typing(force, "g\n").expect(0, &[kept]);
     cluster.wait_for("g", |g| members(g) == "abd");
 }
 

@@ -77,15 +77,34 @@ fn a_note_from_a_wrong_clock_costs_a_wait_and_not_the_only_state() {
 }
 
 #[test]
-fn a_better_state_off_the_roster_is_given_up_only_by_force() {
+fn a_better_state_off_the_roster_waits_for_force_which_keeps_it() {
     let (mut stage, [a, .., x], sale) = with_a_forgotten_epoch(MINUTE);
     let epochs = stage.epochs();
     stage.wait(30 * SECOND);
     assert!(stage.epochs() == epochs && stage.has(x, sale));
 
     assert!(stage.force(0, &[]));
-    assert_eq!(stage.wait_despite_the_operator(5 * SECOND), ["epoch-keeps-stable"]);
-    assert!(!stage.has(a, sale) && stage.view().origin == Origin::MayHaveLost);
+    stage.wait(5 * SECOND);
+    assert!(stage.has(a, sale) && stage.view().origin == Origin::MayHaveLost);
+}
+
+#[test]
+fn force_keeps_the_state_of_a_retired_server_and_a_move_then_retires_it_again() {
+    let (mut stage, old @ [a, b, retired], [x]) = Stage::with_spares();
+    let (sale, new) = (stage.send_until_stable(a), [a, b, x]);
+    new.into_iter().for_each(|server| stage.set_roster(server, 0, &new));
+    stage.set_roster(retired, 0, &old);
+    stage.until_view_of(&new);
+    stage.crash(x);
+    reboot(&mut stage, &[a, b], Disk::Kept);
+    reboot(&mut stage, &[x], Disk::Kept);
+    assert_eq!(stage.obstacle(), (Cause::StateOffRoster, vec![(retired, Why::HoldsState)]));
+
+    assert!(stage.force(0, &[]));
+    stage.until(|stage| stage.epochs() == 2);
+    stage.until_view_of(&new);
+    assert!(new.iter().all(|&server| stage.has(server, sale)));
+    stage.until(|stage| stage.view().configuration.roster.len() == new.len());
 }
 
 #[test]

@@ -6,7 +6,7 @@ use super::{Answers, Cause, Order, Plan};
 use crate::configuration::{Identity, Note, SavedNote};
 use crate::name::Name;
 use crate::view::tests::{configuration, view_of};
-use crate::view::{Epoch, Member, Origin, View, ViewId};
+use crate::view::{Epoch, MAX_MEMBERS, Member, Origin, View, ViewId};
 use crate::wire::{Place, Split, Standing, StateMark, Witness};
 
 fn name(server: &str) -> Name {
@@ -251,8 +251,27 @@ fn a_better_state_off_the_roster_takes_a_force() {
     let x = rebooted("x", "ax").holding(id(1, 3));
     let answers = [a.clone().holding(id(1, 2)), x.clone()];
     assert_eq!(obstacle(&answers, None), (Cause::StateOffRoster, "x HoldsState".into()));
-    assert_eq!(plan(&answers, force("")).founder, name("a"));
+    assert_eq!(plan(&answers, force("")).founder, name("x"));
     assert_eq!(plan(&[a.holding(id(1, 3)), x], None).founder, name("a"));
+}
+
+#[test]
+fn force_puts_the_holder_of_the_best_state_back_on_the_roster_or_is_refused() {
+    let [a, b] = ["a", "b"].map(|server| blank(server, "ab").noting(id(1, 4), "ab"));
+    let x = blank("x", "ax").noting(id(1, 4), "ab").holding(id(1, 3));
+    let kept = plan(&[a.clone(), b.clone(), x.clone()], force(""));
+    assert_eq!((kept.founder, kept.configuration), (name("x"), configuration("abx")));
+    assert_eq!((kept.state_as_of, kept.origin), (Some(id(1, 3)), Origin::MayHaveLost));
+
+    let refusal = (Cause::StateOffRoster, "x HoldsState".into());
+    assert_eq!(obstacle(&[a.clone(), b, x.clone().unjoined()], force("")), refusal);
+
+    let others: Vec<_> = (1..MAX_MEMBERS).map(|it| name(&format!("s{it}"))).collect();
+    let full = configuration("a").with_roster(others.iter().cloned().chain([name("a")]));
+    let note = Note { identity: Identity(1), as_of: id(1, 5), configuration: Arc::new(full) };
+    let a = a.with(|it| it.note = SavedNote::Legible(note));
+    let gone = others.into_iter().chain([name("b")]).collect();
+    assert_eq!(obstacle(&[a, x], Some(Order::Force { gone })), refusal);
 }
 
 #[test]
@@ -266,7 +285,6 @@ fn force_keeps_a_better_state_off_the_roster_if_every_file_lists_its_server() {
 
     for stays in [
         [a.clone().holding(id(2, 3)), x.clone()],
-        [a.clone().wanting("a"), x.clone()],
         [a, x.noting(id(1, 1), "a").of_another_identity()],
     ] {
         let plan = plan(&stays, force(""));
