@@ -216,12 +216,19 @@ impl Operator {
 
     /// A group that was forced back from nothing is a new one. If a server says that the two histories
     /// have met, those that hold the state of the old one are stopped, and their notes are deleted.
+    /// The same goes for the states of older epochs, if the servers cannot tell that they are older.
     pub fn discard_old_history(&self, world: &mut World) {
         let statuses = self.statuses(world);
         let Some(live) = world.newest_decided(self.group).map(|view| view.identity) else { return };
         let must_choose = statuses.iter().any(|(_, it)| it.needs == Some(Need::Choice));
-        for (server, status) in statuses.iter().filter(|_| must_choose) {
-            if status.state_as_of.is_some() && status.identity != Some(live) {
+        let age = |it: &GroupStatus| world.age_of(self.group, it.state_as_of?.epoch);
+        let ages: Vec<_> = statuses.iter().map(|(_, it)| age(it)).collect();
+        let is_of_one_identity =
+            statuses.iter().all(|(_, it)| it.state_as_of.is_none() || it.identity == Some(live));
+        let youngest = ages.iter().flatten().min().copied().filter(|_| is_of_one_identity);
+        for ((server, status), age) in statuses.iter().zip(ages).filter(|_| must_choose) {
+            let is_older = youngest.is_some() && age > youngest;
+            if is_older || status.state_as_of.is_some() && status.identity != Some(live) {
                 world.abandon(*server, self.group);
                 world.scrap_disk(*server, self.group);
                 world.join(*server, self.group);

@@ -90,7 +90,9 @@ impl Remedy {
             );
         }
         advice += " Then run `viewsync status` again, which may ask for `force`.";
-        let mut risk = "All that only the discarded side holds is lost.".to_owned();
+        let mut risk = "All that only the discarded side holds is lost. Epochs are numbered by a \
+                        clock, so the higher may be the older."
+            .to_owned();
         let servers = sides.iter().flat_map(|side| &side.servers);
         risk.extend(servers.filter_map(|server| last_copies(group, server, survey)));
         Remedy { advice, command: None, risk: Some(risk) }

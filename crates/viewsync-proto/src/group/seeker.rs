@@ -50,7 +50,7 @@ impl Seeker {
         let until = self.lone_view.get_or_insert((view.id, cx.now)).1 + cx.timing().head_start();
         cx.wake_at(until);
         let has_nothing = |it: &Standing| {
-            it.state.is_none()
+            it.state().is_none()
                 && it.has_joined
                 && view.configuration.lists(&it.server)
                 && view.rank_of_server(&it.server).is_none()
@@ -74,7 +74,7 @@ impl Seeker {
         let is_apart = !Seeker::apart_from(cx, view).is_empty();
         cx.wake_at(self.rest_until);
         let is_held_back = cx.now < self.rest_until || knows_better || !reaches_all || is_apart;
-        if is_held_back || own.state.is_some() && self.lets_others_go_first(cx, survey, view) {
+        if is_held_back || own.state().is_some() && self.lets_others_go_first(cx, survey, view) {
             return None;
         }
         let on_roster = view.configuration.lists(cx.server());

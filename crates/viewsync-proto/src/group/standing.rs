@@ -75,7 +75,7 @@ impl Group {
                 primary: self.has_primary() && self.membership().is_some(),
                 witness: self.membership().and_then(|member| member.witness(&self.app.inbox)),
             },
-            state,
+            held: state.map(|mark| self.recovery.held_state(mark)),
             // One that is leaving will neither found an epoch nor be a member of it.
             has_joined: self.has_primary() || self.departure.asked_at().is_none(),
             is_moving: self.membership().is_some_and(Membership::is_moving),

@@ -18,7 +18,6 @@ pub(crate) struct Oracle {
     pub founded: Vec<Epoch>,
     /// Those whose founders held an operator's order.
     pub ordered: Vec<Epoch>,
-    pub has_seen_wrong_clock: bool,
     /// Epochs whose participants no longer named all of the roster that had run last.
     pub founded_in_ignorance: Vec<Epoch>,
     /// For each epoch, the newest roster from before it.
@@ -87,7 +86,6 @@ impl Oracle {
             newest_decided: None,
             founded: Vec::new(),
             ordered: Vec::new(),
-            has_seen_wrong_clock: false,
             founded_in_ignorance: Vec::new(),
             agreed_before: BTreeMap::new(),
             views: BTreeMap::new(),

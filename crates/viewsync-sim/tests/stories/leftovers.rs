@@ -124,6 +124,47 @@ fn force_keeps_the_state_of_a_server_that_was_on_its_way_back_onto_the_roster() 
 }
 
 #[test]
+fn a_sleepers_state_from_a_wrong_clock_does_not_overwrite_a_later_one() {
+    let (mut stage, old @ [a, b, c], [sleeper]) = Stage::with_spares();
+    let everyone = [a, b, c, sleeper];
+    let form_anew = |stage: &mut Stage, servers: &[usize], disk| {
+        reboot(stage, servers, disk);
+        stage.force(0, &[]);
+        stage.until_view_of(servers);
+    };
+    stage.edit(&everyone);
+    stage.until_view_of(&everyone);
+    everyone.into_iter().for_each(|server| stage.set_clock_error(server, 10 * MINUTE));
+    form_anew(&mut stage, &everyone, Disk::Kept);
+    stage.isolate(sleeper);
+    stage.pause(sleeper, false);
+    stage.edit(&old);
+    stage.until(|stage| stage.view().configuration.roster.len() == old.len());
+
+    // The others come back on disks from before that epoch, and with their clocks put right.
+    old.into_iter().for_each(|server| stage.set_clock_error(server, 0));
+    let ahead = stage.view().id.epoch;
+    (0..2).for_each(|_| old.into_iter().for_each(|server| stage.restart(server, Disk::Old)));
+    form_anew(&mut stage, &old, Disk::Old);
+    assert!(stage.view().id.epoch < ahead);
+    let sale = stage.send_until_stable(a);
+
+    [b, c].into_iter().for_each(|server| stage.crash(server));
+    stage.resume(sleeper);
+    stage.set_roster(sleeper, 0, &everyone);
+    stage.heal();
+    stage.wait(4 * SECOND);
+    reboot(&mut stage, &[b, c], Disk::Kept);
+    stage.wait(5 * SECOND);
+    assert!(stage.has(a, sale) && !stage.force(0, &[]));
+    assert_eq!(stage.obstacle().0, Cause::TwoHistories);
+
+    stage.restart(sleeper, Disk::Empty);
+    stage.until_view_of(&old);
+    assert!(stage.has(b, sale));
+}
+
+#[test]
 fn epochs_are_numbered_upwards_whatever_the_clocks_say_while_a_note_is_left() {
     let (mut stage, everyone) = Stage::of::<3>();
     for error in [MINUTE, 0, -MINUTE] {

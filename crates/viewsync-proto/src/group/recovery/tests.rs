@@ -7,7 +7,7 @@ use crate::configuration::{Identity, Note, SavedNote};
 use crate::name::Name;
 use crate::view::tests::{configuration, view_of};
 use crate::view::{Epoch, MAX_MEMBERS, Member, Origin, View, ViewId};
-use crate::wire::{Place, Split, Standing, StateMark, Witness};
+use crate::wire::{HeldState, Place, Split, Standing, StateMark, Witness};
 
 fn name(server: &str) -> Name {
     server.parse().unwrap()
@@ -32,7 +32,7 @@ fn blank(server: &str, file: &str) -> Standing {
         process: 1,
         has_joined: true,
         place: Place::default(),
-        state: None,
+        held: None,
         note: SavedNote::Blank,
         wanted: (!file.is_empty()).then(|| configuration(file)),
         is_moving: false,
@@ -69,8 +69,11 @@ impl Standing {
         Standing { note: SavedNote::Legible(note), ..self }
     }
 
+    /// Its state is known to follow every epoch with a lower number.
     fn holding(self, view: ViewId) -> Standing {
-        Standing { state: Some(StateMark { view, as_member: true }), ..self }
+        let earlier_epochs = (1..view.epoch.round).map(|round| id(round, 1).epoch).collect();
+        let mark = StateMark { view, as_member: true };
+        Standing { held: Some(HeldState { mark, earlier_epochs }), ..self }
     }
 
     fn unjoined(self) -> Standing {
@@ -188,7 +191,7 @@ fn half_of_the_last_view_needs_only_that_view_and_loses_nothing() {
     let learnt = StateMark { view: id(1, 4), as_member: false };
     for unproved in [
         [a.clone().holding(id(1, 3)), b.clone()],
-        [a.clone().with(|it| it.state = Some(learnt)), b.clone()],
+        [a.clone().with(|it| it.held.as_mut().unwrap().mark = learnt), b.clone()],
         [a.clone().with(|it| it.place.witness = None), b.clone()],
         [a.clone().with(|it| it.place.witness.as_mut().unwrap().backed = Some(other)), b.clone()],
         [a.clone(), b.clone().noting(id(1, 6), "abc")],
@@ -239,10 +242,23 @@ fn no_order_chooses_between_two_histories() {
     let holder = holder.with(|it| it.split = Some(split));
     assert_eq!(obstacle(&[holder.clone(), rival.clone()], force("")), choice);
     assert_eq!(
-        plan(&[holder.clone().with(|it| it.state = None), rival.clone()], None).founder,
+        plan(&[holder.clone().with(|it| it.held = None), rival.clone()], None).founder,
         name("b")
     );
     assert_eq!(plan(&[holder.holding(id(3, 1)), rival.holding(id(4, 1))], None).founder, name("b"));
+}
+
+#[test]
+fn no_order_chooses_between_states_that_only_the_clocks_have_put_in_order() {
+    let lower = rebooted("a", "abc").holding(id(1, 3));
+    let higher = |server| rebooted(server, "abc").noting(id(2, 1), "abc").holding(id(2, 1));
+    let unaware =
+        |server| higher(server).with(|it| it.held.as_mut().unwrap().earlier_epochs.clear());
+    let choice = (Cause::TwoHistories, "a Diverged, b Diverged, c Diverged".into());
+    for order in [None, force("")] {
+        assert_eq!(obstacle(&[lower.clone(), unaware("b"), unaware("c")], order.clone()), choice);
+        assert_eq!(plan(&[lower.clone(), unaware("b"), higher("c")], order).founder, name("b"));
+    }
 }
 
 #[test]
@@ -299,7 +315,7 @@ fn without_an_order_it_takes_a_survivor_and_a_legible_note_at_every_server() {
     assert_eq!(plan(&[survivor.clone(), b.clone(), c.clone()], None).founder, name("a"));
 
     let garbled = c.clone().with(|it| it.note = SavedNote::Illegible);
-    let stateless = survivor.clone().with(|it| it.state = None);
+    let stateless = survivor.clone().with(|it| it.held = None);
     for (answers, cause) in [
         ([a, b.clone(), c.clone()], Cause::NoSurvivor),
         ([stateless, b.clone(), c], Cause::NoSurvivor),

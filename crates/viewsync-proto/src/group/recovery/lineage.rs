@@ -1,0 +1,42 @@
+//! Which epochs are known to have begun before the one that this server's state is from.
+//!
+//! An epoch is numbered above all that its founders knew of, but only by the clock above one that they
+//! had forgotten. So numbers alone cannot say which of two states is the later.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use crate::view::Epoch;
+use crate::wire::{MOST_EARLIER_EPOCHS, Standing};
+
+/// For the epoch of its state, and for the one that it is joining.
+#[derive(Default)]
+pub(super) struct Lineage(BTreeMap<Epoch, Vec<Epoch>>);
+
+impl Lineage {
+    /// `epoch` is just beginning or has a live primary, so it is later than any other in these answers.
+    pub fn learn<'a>(
+        &mut self,
+        epoch: Epoch,
+        own: &'a Standing,
+        others: impl Iterator<Item = &'a Standing> + Clone,
+    ) {
+        let answers = others.chain([own]);
+        let held: Vec<_> = answers.clone().filter_map(|it| Some(it.state()?.view.epoch)).collect();
+        let noted = answers.clone().flat_map(Standing::notes).map(|note| note.as_of.epoch);
+        let inherited = answers.flat_map(Standing::earlier_epochs).copied();
+        let mut earlier: Vec<_> = noted.chain(inherited).chain(held.iter().copied()).collect();
+        earlier.extend(self.before(epoch));
+        earlier.retain(|it| *it != epoch);
+        // Those that somebody still holds a state of are the last to be forgotten.
+        earlier.sort_by_key(|it| Reverse((held.contains(it), *it)));
+        earlier.dedup();
+        earlier.truncate(MOST_EARLIER_EPOCHS);
+        self.0.retain(|of, _| own.state().is_some_and(|state| state.view.epoch == *of));
+        self.0.insert(epoch, earlier);
+    }
+
+    pub fn before(&self, epoch: Epoch) -> &[Epoch] {
+        self.0.get(&epoch).map_or(&[], Vec::as_slice)
+    }
+}
