@@ -21,6 +21,8 @@
 - `leftovers::force_keeps_the_state_of_a_retired_server_and_a_move_then_retires_it_again` and `a_sleepers_state_from_a_wrong_clock_does_not_overwrite_a_later_one` fail without the fix.
 - In `recovery/tests.rs`: `force_puts_the_holder_of_the_best_state_back_on_the_roster_or_is_refused` and `no_order_chooses_between_states_that_only_the_clocks_have_put_in_order`.
 - The oracle no longer excuses an older state after a wrong clock.
+- `spec/reconfiguration.pml` has both rules, as `force_keeps_state` and `order_is_known`, and `founder_keeps_state` fails without either. It no longer excuses a participant's state. The two probes that showed these losses are gone.
+  Three older rules now only keep a group available, so the searches without `above_all_known` and `rehouse_needs_no_founder` are expected to hold.
 
 ## Cost
 
