@@ -3,7 +3,7 @@
 //! 1. **A group keeps the share that it started with.** Its servers ask for that share, and never for
 //!    the one that their files would give it.
 //! 2. **A group starts only if no other holds any of its keys.** An operator's command brings a
-//!    [`Census`] of the whole fleet to judge by. Under `auto_init` a server has only its own groups.
+//!    [`Census`] of the whole fleet to judge by. Under `auto_init` the servers ask each other instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,6 +35,14 @@ impl Application for Planner {
         census: &Census,
     ) -> Result<BTreeMap<Name, String>, String> {
         in_words(Plan::new(file, census).and_then(|plan| plan.start_vetoes(running)))
+    }
+
+    fn are_rivals(&self, new: &Configuration, other: &Configuration) -> bool {
+        match (GroupSettings::agreed(new), GroupSettings::agreed(other)) {
+            (Ok(new), Ok(other)) => new.share.overlaps(&other.share),
+            // A share that cannot be read may hold any key.
+            _ => true,
+        }
     }
 
     fn conflicts(&self, census: &Census) -> BTreeMap<Name, String> {

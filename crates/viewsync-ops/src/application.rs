@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use viewsync::{Fleet, Name};
+use viewsync::{Configuration, Fleet, Name};
 
 use crate::census::Census;
 
@@ -40,6 +40,13 @@ pub trait Application: Send + Sync + 'static {
     ) -> Result<BTreeMap<Name, String>, String> {
         let _ = (file, running, census);
         Ok(BTreeMap::new())
+    }
+
+    /// Whether a `new` group may not start by itself, under `auto_init`, while some server of the fleet
+    /// has a part in the `other`. This one is called on the server's own runtime.
+    fn are_rivals(&self, new: &Configuration, other: &Configuration) -> bool {
+        let _ = (new, other);
+        false
     }
 
     /// Of the groups in a census, which are all running, those that should not run side by side. Each

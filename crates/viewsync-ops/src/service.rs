@@ -55,6 +55,8 @@ impl ServeArgs {
 
         let fleet = application.prepare(&Fleet::load(&self.fleet)?, &Census::default());
         let mut server = Server::builder(fleet.map_err(Error::Vetoed)?, &self.name);
+        let judge = application.clone();
+        server = server.rivals(move |new, other| judge.are_rivals(new, other));
         if let Some(dir) = &self.data_dir {
             server = server.data_dir(dir);
         }

@@ -118,10 +118,11 @@ pub struct GroupConfig {
 pub enum FirstStart {
     /// When an operator gives an [`Order`](crate::Order).
     WhenTold,
-    /// As soon as its whole roster is running. This is for development and tests, since a group that
-    /// has lost every disk starts in the same way, and says that it is new.
+    /// As soon as its whole roster is running, if every server of that says so. This is for development
+    /// and tests, since a group that has lost every disk starts in the same way, and says that it is new.
     ByItself {
-        /// Servers outside the roster to ask first, in case the group is running on them.
+        /// Servers outside the roster, on which the group may be running. If there are any, the driver
+        /// must ask them all first: see [`Node::neighbours_to_ask`](crate::Node::neighbours_to_ask).
         neighbours: Vec<Name>,
     },
 }

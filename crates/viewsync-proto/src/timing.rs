@@ -50,6 +50,9 @@ pub(crate) const UNHEARD_IN_USE: Duration = Duration::from_millis(500);
 /// Peers that no group watches are pinged this often, so that a flush finds the path to them warm.
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(8);
 
+/// How long a server may go on starting a group by itself after its neighbours knew nothing of it.
+pub(crate) const START_PERMITTED_FOR: Duration = Duration::from_secs(5);
+
 /// A connection that was made for direct messages is closed this long after the last.
 pub(crate) const CALL_LASTS: Duration = Duration::from_secs(5);
 /// The least time between two dials for them.
@@ -429,11 +432,6 @@ impl Timing {
     /// How many times longer those two are while a new group waits for `init` (10 s and 25 s). Each
     /// server asks the whole roster, so at the usual pace a waiting group costs far more than an idle one.
     pub const SLOWER_BEFORE_INIT: u32 = 50;
-
-    /// How long a server that starts a group by itself gives its neighbours to answer first (300 ms).
-    pub fn listen_before_starting(self) -> Duration {
-        3 * self.beat
-    }
 
     /// How long each of a founder's two rounds may take (1 s).
     pub fn founding_round_timeout(self) -> Duration {

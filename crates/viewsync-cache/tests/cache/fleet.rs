@@ -233,6 +233,28 @@ impl Fleet {
         });
     }
 
+    /// Starts every group of the file, whatever `viewsync init` would hold against that. Groups do not
+    /// start by themselves while any server of the file is down.
+    pub fn init(&self) {
+        let fleet = viewsync::Fleet::load(self.dir.path().join("fleet.toml")).unwrap();
+        fleet.groups().iter().for_each(|spec| self.init_group(&spec.name));
+    }
+
+    pub fn init_group(&self, group: &str) {
+        let fleet = viewsync::Fleet::load(self.dir.path().join("fleet.toml")).unwrap();
+        let client = viewsync_ops::Client::new(fleet, GENEROUS).unwrap();
+        let (group, order) = (&group.parse().unwrap(), viewsync::Order::Init { absent: [].into() });
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let start = async || {
+            let survey = client.survey().await;
+            if let Ok(plan) = survey.judge(group, client.fleet(), Some(&order)) {
+                client.found([(group.clone(), plan)]).await;
+            }
+            !survey.primaries(group).is_empty()
+        };
+        eventually("the group to start", || runtime.block_on(start()));
+    }
+
     /// Gives a `force` that names nobody, once `status` shows that the group waits for nothing else.
     #[track_caller]
     pub fn force_as_advised(&self, group: &str) {

@@ -15,6 +15,7 @@ const H_APART: &str = "groups.h.roster = ['s3', 's4', 's5']";
 fn sold(servers: u16, toml: &str) -> Fleet {
     let mut fleet = Fleet::stopped(servers, 0, &format!("auto_init = true\n{toml}"));
     (0..3).for_each(|server| fleet.restart(server));
+    fleet.init();
     fleet.until(0..3, "members=3");
     assert_eq!(fleet.sell(0, "ann"), ["nil"]);
     fleet
@@ -178,8 +179,7 @@ fn a_new_group_starts_and_serves_while_an_unrelated_one_is_down() {
     let both = format!("{seats}\n{H_APART}\ngroups.h.app.prefix = 'cart:'");
     start_the_rest(&mut fleet, &both);
     assert_eq!(fleet.start_veto(&["h"]), None);
-    fleet.configure(&format!("auto_init = true\n{both}"));
-    (3..6).for_each(|server| fleet.restart(server));
+    fleet.init_group("h");
     fleet.client(3).transcript("SET cart:1 ann NX => OK");
 }
 
@@ -245,4 +245,20 @@ fn a_group_that_has_served_needs_no_other_group_to_serve_again() {
     fleet.kill(1);
     fleet.restart(0);
     fleet.client(0).transcript("SET cart:1 bob NX => OK");
+}
+
+#[test]
+fn a_second_group_for_the_same_keys_does_not_start_by_itself_and_one_for_other_keys_does() {
+    let seats = format!("{G}\ngroups.g.app.prefix = 'seat:'");
+    let mut fleet = sold(6, &seats);
+    let carts = "groups.i = { roster = ['s3', 's4', 's5'], app.prefix = 'cart:' }";
+    fleet.configure(&format!("{seats}\n{H_APART}\ngroups.h.app.prefix = 'seat:'\n{carts}"));
+    (3..6).for_each(|server| fleet.restart(server));
+    fleet.until(3..6, "group_i:state=serving");
+    let is_settled = || {
+        fleet.log(3).contains("does not allow it beside g")
+            || fleet.client(3).say("INFO").contains("group_h:state=serving")
+    };
+    eventually("h to be refused or started", is_settled);
+    assert!(!fleet.sell(3, "bob").contains(&"nil".into()), "a seat was sold twice");
 }

@@ -70,6 +70,7 @@ fn status_reveals_a_false_force_onto_other_servers() {
     let on = |roster| format!("auto_init = false\ngroups.g.roster = {roster}");
     let mut fleet = Fleet::stopped(6, 0, "groups.g.roster = ['s0', 's1', 's2']");
     (0..3).for_each(|server| fleet.restart(server));
+    fleet.init();
     fleet.until(0..3, "members=3");
     assert_eq!(fleet.sell(0, "ann"), ["nil"]);
     (0..3).for_each(|server| fleet.signal(server, "STOP"));

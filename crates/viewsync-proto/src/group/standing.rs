@@ -82,7 +82,14 @@ impl Group {
             highest_round: known.map(|id| id.epoch.round).fold(bare.highest_round, u64::max),
             ..bare
         };
-        self.recovery.complete(standing, matches!(self.role, Role::Seeker(_)))
+        self.recovery.complete(cx.now, standing, matches!(self.role, Role::Seeker(_)))
+    }
+
+    pub fn neighbours_to_ask(&self, cx: &Context) -> Vec<Name> {
+        match self.role {
+            Role::Seeker(_) => self.recovery.neighbours_to_ask(&self.standing(cx)).to_vec(),
+            _ => Vec::new(),
+        }
     }
 
     pub fn status(&self, cx: &Context) -> GroupStatus {

@@ -2,6 +2,7 @@
 
 mod orders;
 mod reload;
+mod roll_call;
 mod start;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +11,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use viewsync_proto::{
     Configuration, GroupConfig, GroupStatus, Name, Note, PeerStatus, Phase, SavedNote,
 };
@@ -41,9 +42,20 @@ struct Inner {
     fleet: watch::Sender<Arc<Fleet>>,
     network: Arc<Network>,
     data_dir: Option<DataDir>,
-    /// Read once, so that looking at a server never waits for its disk.
-    notes_at_start: Mutex<BTreeMap<Name, SavedNote>>,
+    notes_at_start: NotesAtStart,
+    /// Tells the roll call that a group has been joined, or that the fleet has changed.
+    news: Arc<Notify>,
     stopped: Answer<()>,
+}
+
+/// Read once, so that looking at a server never waits for its disk.
+type NotesAtStart = Arc<Mutex<BTreeMap<Name, SavedNote>>>;
+
+fn notes_in(at_start: &NotesAtStart, state: &State) -> BTreeMap<Name, SavedNote> {
+    let mut notes = at_start.lock().unwrap_or_else(PoisonError::into_inner).clone();
+    let since = state.notes.iter().map(|(it, note)| (it.clone(), SavedNote::Legible(note.clone())));
+    notes.extend(since);
+    notes
 }
 
 /// Everything that one server knows of how its groups are doing.
@@ -105,22 +117,17 @@ impl Server {
 
     /// The newest note of each group that this server remembers.
     fn notes(&self) -> BTreeMap<Name, SavedNote> {
-        self.0.hold.lock().map_or_else(BTreeMap::new, |state| self.notes_in(&state))
-    }
-
-    fn notes_in(&self, state: &State) -> BTreeMap<Name, SavedNote> {
-        let mut notes = self.notes_at_start().clone();
-        notes.extend(
-            state.notes.iter().map(|(it, note)| (it.clone(), SavedNote::Legible(note.clone()))),
-        );
-        notes
+        self.0
+            .hold
+            .lock()
+            .map_or_else(BTreeMap::new, |state| notes_in(&self.0.notes_at_start, &state))
     }
 
     /// Call when the fleet has changed, or a note has been deleted.
     fn brief_node(&self, state: &mut State, fleet: &Fleet) {
         let servers = fleet.servers().iter().map(|spec| spec.name.clone());
         state.node.set_fleet(self.0.hold.now(), servers);
-        let notes = self.notes_in(state);
+        let notes = notes_in(&self.0.notes_at_start, state);
         let named = fleet.groups().iter().map(|spec| &spec.name).chain(notes.keys());
         state.node.know_of(named.collect::<BTreeSet<_>>().into_iter().map(|group| {
             (
@@ -157,6 +164,7 @@ impl Server {
         let first_start = fleet.first_start(group);
         let config = GroupConfig { name: name.clone(), wanted, note, first_start, spill };
         let (id, signals) = state.join(self.0.hold.now(), config)?;
+        self.0.news.notify_one();
         let group = Group::new(self.0.hold.clone(), id, name, signals);
         Ok((group.clone(), Events::new(group)))
     }

@@ -29,9 +29,11 @@ impl Server {
         for (id, group) in state.joined() {
             // Cannot fail: the fleet has checked its groups.
             state.node.want(self.0.hold.now(), id, new.configuration(&group))?;
+            state.node.set_first_start(id, new.first_start(&group));
         }
         self.brief_node(&mut state, &new);
         self.0.fleet.send_replace(new);
+        self.0.news.notify_one();
         Ok(())
     }
 

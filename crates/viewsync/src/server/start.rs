@@ -1,13 +1,15 @@
 //! Starting a server.
 
+use std::fmt;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
 use tokio::sync::watch;
-use viewsync_proto::Config;
+use viewsync_proto::{Config, Configuration};
 
+use super::roll_call::{AreRivals, RollCall};
 use super::{Inner, Server};
 use crate::answer::Answer;
 use crate::config::{Fleet, Settings};
@@ -19,13 +21,19 @@ use crate::state::{Hold, Shared};
 use crate::tls::Credentials;
 
 /// Starts a [`Server`] with what is particular to its process, and so is not in the fleet.
-#[derive(Debug)]
 #[must_use]
 pub struct ServerBuilder {
     fleet: Arc<Fleet>,
     name: String,
     data_dir: Option<DataDir>,
     listener: Option<TcpListener>,
+    are_rivals: AreRivals,
+}
+
+impl fmt::Debug for ServerBuilder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("ServerBuilder").field("name", &self.name).finish_non_exhaustive()
+    }
 }
 
 impl Server {
@@ -36,7 +44,13 @@ impl Server {
 
     /// Like [`Server::start`], with options.
     pub fn builder(fleet: impl Into<Arc<Fleet>>, name: &str) -> ServerBuilder {
-        ServerBuilder { fleet: fleet.into(), name: name.to_owned(), data_dir: None, listener: None }
+        ServerBuilder {
+            fleet: fleet.into(),
+            name: name.to_owned(),
+            data_dir: None,
+            listener: None,
+            are_rivals: Arc::new(|_, _| false),
+        }
     }
 }
 
@@ -54,9 +68,18 @@ impl ServerBuilder {
         ServerBuilder { listener: Some(listener), ..self }
     }
 
+    /// Keeps a group from starting [by itself](Fleet::auto_init) while a server of the fleet has a part
+    /// in a rival. The test is given the new group's configuration, and then the other's.
+    pub fn rivals(
+        self,
+        test: impl Fn(&Configuration, &Configuration) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        ServerBuilder { are_rivals: Arc::new(test), ..self }
+    }
+
     /// Starts the server on the current tokio runtime. It is in no group until it [joins](Server::join).
     pub async fn start(self) -> Result<Server, Error> {
-        let ServerBuilder { fleet, name, data_dir, listener } = self;
+        let ServerBuilder { fleet, name, data_dir, listener, are_rivals } = self;
         let spec = fleet.server(&name).ok_or(Error::UnknownServer(name))?;
         let (cluster, name) = (fleet.cluster().clone(), spec.name.clone());
         let credentials =
@@ -88,8 +111,17 @@ impl ServerBuilder {
             data_dir: data_dir.clone(),
             stopped: stopped.clone(),
         };
+        let notes = data_dir.iter().flat_map(|it| it.notes.all()).collect();
+        let (notes_at_start, news) = (Arc::new(Mutex::new(notes)), Arc::default());
+        let roll_call = RollCall {
+            me: name.clone(),
+            hold: Hold::weak(shared.clone()),
+            fleet: fleet.subscribe(),
+            notes_at_start: notes_at_start.clone(),
+            news: Arc::clone(&news),
+            are_rivals,
+        };
         let hold = Hold::new(shared);
-        let notes_at_start = Mutex::new(data_dir.iter().flat_map(|it| it.notes.all()).collect());
         let server = Server(Arc::new(Inner {
             name,
             local_addr,
@@ -98,6 +130,7 @@ impl ServerBuilder {
             network,
             data_dir,
             notes_at_start,
+            news,
             stopped,
         }));
         server
@@ -108,6 +141,7 @@ impl ServerBuilder {
             .for_each(|mut state| server.brief_node(&mut state, &server.fleet()));
         // Only now, or a peer could be told that this server has no note.
         tokio::spawn(driver.run(listener));
+        tokio::spawn(roll_call.run());
         Ok(server)
     }
 }

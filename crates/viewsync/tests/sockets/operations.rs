@@ -46,8 +46,9 @@ async fn reloading_adds_a_server_and_a_group_and_removes_a_server() {
         cluster.reload(name).unwrap();
     }
     assert!(fleets.has_changed().unwrap() && fleets.borrow_and_update().group("new").is_some());
-    Replica::join(cluster.server("a"), "new").view_of(&["a"]).await;
+    let new = Replica::join(cluster.server("a"), "new");
     let d = cluster.start("d").await;
+    new.view_of(&["a"]).await;
     d.view_of(&["a", "b", "c", "d"]).await;
 
     cluster.change(|fleet| fleet.group(GROUP, ["a", "c", "d"]));
@@ -120,11 +121,11 @@ async fn one_edit_replaces_every_server_and_keeps_the_data() {
     old[0].send_stable(0..100, 100).await;
     let epoch = old[0].story().view.unwrap().id.epoch;
 
-    // On loopback groups start by themselves. The new servers come first, and must not.
+    // These groups start by themselves. The new servers come first, and must not.
     cluster.change(|fleet| fleet.group(GROUP, ["x", "y", "z"]));
     let (x, _y, _z) =
         (cluster.start("x").await, cluster.start("y").await, cluster.start("z").await);
-    eventually(|| cluster.status("x").needs == Some(Need::Admission)).await;
+    crate::auto_init::assert_waits(&cluster, "x", &x, Need::Init).await;
     ALL.into_iter().for_each(|name| cluster.reload(name).unwrap());
 
     assert_eq!(x.view_of(&["x", "y", "z"]).await.id.epoch, epoch);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
-use viewsync::{Error, Fleet, FleetBuilder, GroupStatus, Server, Settings, tls};
+use viewsync::{Answers, Error, Fleet, FleetBuilder, GroupStatus, Order, Server, Settings, tls};
 
 use proxy::Proxy;
 pub use replica::{Replica, Story, numbered};
@@ -169,10 +169,21 @@ impl Cluster {
         for index in 0..N {
             replicas.push(self.start(self.names[index]).await);
         }
+        if self.fleet_of(self.names[0]).servers().len() > self.running.len() {
+            soon(self.init(&self.names[..N])).await;
+        }
         for replica in &replicas {
             replica.view_of(&self.names[..N]).await;
         }
         replicas.try_into().ok().unwrap()
+    }
+
+    /// Starts [`GROUP`] as an operator would. It does not start by itself while any server is down.
+    pub async fn init(&self, roster: &[&str]) {
+        let (group, order) = (GROUP.parse().unwrap(), Order::Init { absent: [].into() });
+        let standings = roster.iter().map(|name| self.server(name).standing(&group).unwrap());
+        let plan = Answers::gather(&Vec::from_iter(standings)).judge(Some(&order)).unwrap();
+        self.server(&plan.founder.clone()).found(&group, plan).await.unwrap();
     }
 
     pub fn server(&self, name: &str) -> &Server {

@@ -1,0 +1,100 @@
+//! A group starts by itself only once every server of the file has said that it knows nothing of it.
+
+use viewsync::{Fleet, Need, Origin};
+
+use crate::harness::*;
+
+const ALL: [&str; 3] = ["a", "b", "c"];
+
+/// Every server says what it needs from the start, so this gives the group time to start all the same.
+pub async fn assert_waits(cluster: &Cluster, server: &str, replica: &Replica, need: Need) {
+    for _ in 0..5 {
+        let start = replica.until(|story| story.view.is_some());
+        assert!(still_pending(start).await, "the group has started by itself at {server}");
+    }
+    assert_eq!(cluster.status(server).needs, Some(need));
+}
+
+#[tokio::test]
+async fn a_group_waits_for_a_server_of_the_file_that_is_not_on_its_roster() {
+    let mut cluster = Cluster::of(&ALL).with(|fleet| fleet.group(GROUP, ["b"]));
+    let b = cluster.start("b").await;
+    for name in ["a", "c"] {
+        assert_waits(&cluster, "b", &b, Need::Init).await;
+        cluster.boot(name, cluster.fleet_of(name)).await.unwrap();
+    }
+    assert_eq!(b.view_of(&["b"]).await.origin, Origin::FirstStart);
+}
+
+#[tokio::test]
+async fn a_group_does_not_start_while_any_file_lacks_auto_init() {
+    for roster in [&ALL[..], &ALL[..2]] {
+        let mut cluster = Cluster::of(&ALL).with(move |fleet| fleet.group(GROUP, roster));
+        let careful = cluster.builder_of("c").auto_init(false).build().unwrap();
+        let c = cluster.boot("c", careful).await.unwrap();
+        let _c = roster.contains(&"c").then(|| Replica::join(&c, GROUP));
+        let (a, _b) = (cluster.start("a").await, cluster.start("b").await);
+        assert_waits(&cluster, "a", &a, Need::Init).await;
+
+        cluster.reload("c").unwrap();
+        a.view_of(roster).await;
+    }
+}
+
+#[tokio::test]
+async fn a_reload_that_drops_auto_init_counts_for_a_group_that_is_already_joined() {
+    let mut cluster = Cluster::of(&["a", "b"]);
+    let a = cluster.start("a").await;
+    cluster.server("a").reload(cluster.builder_of("a").auto_init(false).build().unwrap()).unwrap();
+    let _b = cluster.start("b").await;
+    assert_waits(&cluster, "a", &a, Need::Init).await;
+}
+
+#[tokio::test]
+async fn the_new_servers_of_a_move_wait_for_the_group_although_they_start_first() {
+    let mut cluster = Cluster::of(&["a", "x"]).with(|fleet| fleet.group(GROUP, ["a"]));
+    let [a] = cluster.form().await;
+    a.send_stable(0..10, 8).await;
+
+    cluster.change(|fleet| fleet.group(GROUP, ["x"]));
+    let x = cluster.start("x").await;
+    assert_waits(&cluster, "x", &x, Need::Init).await;
+    cluster.reload("a").unwrap();
+    x.view_of(&["x"]).await;
+    x.story().assert_has("a", 10);
+}
+
+#[tokio::test]
+async fn a_server_with_an_old_file_and_an_emptied_note_or_none_rejoins_the_group_that_has_grown() {
+    for is_emptied in [false, true] {
+        let mut cluster = Cluster::of(&ALL);
+        let [a, _b, _c] = cluster.form().await;
+        a.send_stable(0..10, 8).await;
+        let epoch = a.view_of(&ALL).await.id.epoch;
+        cluster.crash("c");
+        a.view_of(&["a", "b"]).await;
+        std::fs::remove_dir_all(cluster.path("c")).unwrap();
+        if is_emptied {
+            std::fs::create_dir(cluster.path("c")).unwrap();
+            std::fs::write(cluster.path("c").join("g.note"), "").unwrap();
+        }
+
+        let alone = cluster.builder_of("c").group(GROUP, ["c"]).build().unwrap();
+        let c = Replica::join(&cluster.boot("c", alone).await.unwrap(), GROUP);
+        let first = c.until(|story| story.view.is_some()).await.view.unwrap();
+        assert_eq!(first.id.epoch, epoch, "c has started a second primary");
+    }
+}
+
+#[tokio::test]
+async fn a_server_that_the_first_ones_file_lacks_must_answer_too() {
+    let mut cluster = Cluster::of(&ALL).with(|fleet| fleet.group(GROUP, ["b"]));
+    let narrow = ["a", "b"]
+        .iter()
+        .fold(Fleet::builder("test"), |fleet, name| fleet.server(name, cluster.address(name)));
+    cluster.boot("a", narrow.auto_init(true).build().unwrap()).await.unwrap();
+    let b = cluster.start("b").await;
+    assert_waits(&cluster, "b", &b, Need::Init).await;
+    cluster.boot("c", cluster.fleet_of("c")).await.unwrap();
+    b.view_of(&["b"]).await;
+}
