@@ -191,3 +191,31 @@ fn two_groups_that_need_different_relays_for_one_pair_both_become_whole() {
     stage.wait(10 * SECOND);
     assert_eq!(stage.count("began to relay a connection"), splices, "the relay came and went");
 }
+
+#[test]
+fn the_dead_are_dropped_though_more_are_cut_off_than_the_view_can_spare() {
+    for turn in 0..6 {
+        let (mut stage, ranks) = Stage::of::<6>();
+        let [a, b, c, d, e, f] = std::array::from_fn(|it| ranks[(it + turn) % 6]);
+        stage.set_load(Some(STEADY));
+        stage.set_paths(&[a, b], &[d, e, f], Path::Cut);
+        stage.set_paths(&[c], &[e, f], Path::Cut);
+        stage.wait(5 * SECOND);
+        assert_eq!(stage.views().len(), 1, "a flush would mend nothing");
+        stage.crash(f);
+        stage.send_until_stable(c);
+    }
+}
+
+#[test]
+fn the_dead_are_dropped_from_a_ring_in_which_every_member_is_cut_off() {
+    let (mut stage, ranks) = Stage::of::<7>();
+    stage.set_load(Some(STEADY));
+    for (one, step) in (0..7).flat_map(|it| [(it, 2), (it, 3)]) {
+        stage.set_paths(&[ranks[one]], &[ranks[(one + step) % 7]], Path::Cut);
+    }
+    stage.wait(5 * SECOND);
+    stage.crash(ranks[0]);
+    stage.send_until_stable(ranks[3]);
+    assert!(stage.views().len() > 1);
+}

@@ -50,6 +50,18 @@ impl Verdict {
         verdict
     }
 
+    /// A successor keeps a majority. If this would leave none, those who still run are let off, so
+    /// that they do not keep the dead in the view. None is singled out: the flush keeps whoever its
+    /// coordinator reaches, and the next view judges afresh.
+    pub fn sparing_a_majority(self, size: usize) -> Verdict {
+        let connected = Verdict { cut_off: Ranks::NONE, ..self };
+        let fits = |it: &Verdict| size - it.out().len() > size / 2;
+        [self, connected]
+            .into_iter()
+            .find(fits)
+            .unwrap_or(Verdict { lagging: Ranks::NONE, ..connected })
+    }
+
     pub fn out(&self) -> Ranks {
         self.crashed | self.silent | self.lagging | self.cut_off
     }
