@@ -256,9 +256,15 @@ impl Timing {
         self.long_wait() - self.behind_lag()
     }
 
-    /// How much longer it may stay behind if the others are busy too, but do catch up (2 s).
-    pub fn outpaced_borne(self) -> Duration {
+    /// How much longer it may stay behind if the others are busy too, but do catch up (2 s). A member
+    /// that is blamed for chunks that do not get through has as long.
+    pub fn streak_borne(self) -> Duration {
         20 * self.beat
+    }
+
+    /// How long a member may acknowledge none of a sender's chunks before it is blamed (1 s).
+    pub fn blocked_after(self) -> Duration {
+        2 * self.long_wait()
     }
 }
 
@@ -484,6 +490,17 @@ mod tests {
         let timing = Timing::default();
         let total = detection(timing) + 2 * timing.most_excused();
         assert!(total + timing.long_wait() <= PROMISED, "{total:?}");
+    }
+
+    #[test]
+    fn a_member_that_passes_no_data_is_dropped_within_the_five_seconds() {
+        let timing = Timing::default();
+        let found = timing.blocked_after() + timing.streak_borne() + 2 * timing.beat;
+        assert!(
+            found > detection(timing),
+            "a member that is only paused is judged by its patience"
+        );
+        assert!(found + flush(timing) <= PROMISED, "{found:?}");
     }
 
     #[test]

@@ -35,11 +35,21 @@ pub enum Path {
     Cut,
     /// Packets are dropped, and a firewall refuses dials just as if the process were dead.
     Rejecting,
+    /// Small packets pass. A large one is dropped, and holds up all that follows it on its connection.
+    Narrow,
 }
+
+/// The largest write that a [`Path::Narrow`] carries.
+const NARROW_BYTES: usize = 1_400;
 
 impl Path {
     pub(crate) fn passes(self) -> bool {
         matches!(self, Path::Open | Path::Slow(_))
+    }
+
+    fn carries(self, packet: &Packet) -> bool {
+        let is_small = packet.bytes().is_none_or(|bytes| bytes.len() <= NARROW_BYTES);
+        self.passes() || self == Path::Narrow && is_small
     }
 }
 
@@ -252,7 +262,7 @@ impl Network {
         }
         // A firewall's own refusals reach the caller, even if it rejects both directions.
         let is_refusal = matches!(packet, Packet::For(Arrival::Closed(Closed::Refused)));
-        if !(path.passes() || is_refusal && path == Path::Rejecting) {
+        if !(path.carries(packet) || is_refusal && path == Path::Rejecting) {
             end.cut_since.get_or_insert(now);
             return None;
         }
@@ -273,10 +283,13 @@ impl Network {
     }
 
     fn hand_over(&mut self, socket: Socket) -> Option<Arrival> {
+        let path = self.path(self.server_at(socket.peer()), self.server_at(socket));
         let end = &mut self.ends[socket.0];
         // A read takes all that has arrived. Otherwise splits would wear the stream down to crumbs.
         let now = self.due.now();
-        let is_ready = |(due, packet): &&(Micros, Packet)| *due <= now && packet.bytes().is_some();
+        let is_ready = |(due, packet): &&(Micros, Packet)| {
+            *due <= now && packet.bytes().is_some() && path.carries(packet)
+        };
         if let count @ 2.. = end.inbound.iter().take_while(is_ready).count() {
             let parts = end.inbound.range(..count).filter_map(|(_, packet)| packet.bytes());
             let joined = parts.collect::<Vec<_>>().concat();
@@ -284,7 +297,9 @@ impl Network {
             end.inbound.push_front((now, Packet::For(Arrival::Bytes(joined.into()))));
         }
         let arrival = match end.inbound.front_mut()? {
-            (_, Packet::For(Arrival::Bytes(data))) if data.len() > 1 && self.dice.one_in(12) => {
+            (_, Packet::For(Arrival::Bytes(data)))
+                if data.len() > 1 && path.passes() && self.dice.one_in(12) =>
+            {
                 Arrival::Bytes(data.split_to(1 + self.dice.below(data.len() - 1)))
             }
             _ => match end.inbound.pop_front()?.1 {

@@ -52,6 +52,8 @@ pub(crate) enum InView {
     ShareGranted(u64, u64),
     /// What the author's file asks for, if that is not the view's own configuration.
     Wish(Option<Arc<Configuration>>),
+    /// "My chunks are not getting through, and these members are to blame."
+    Blocked(Ranks),
 }
 
 impl InView {

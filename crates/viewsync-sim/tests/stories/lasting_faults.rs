@@ -219,3 +219,40 @@ fn the_dead_are_dropped_from_a_ring_in_which_every_member_is_cut_off() {
     stage.send_until_stable(ranks[3]);
     assert!(stage.views().len() > 1);
 }
+
+fn assert_a_member_that_loses_large_packets_goes<const N: usize>() {
+    for (inward, outward) in [(true, true), (true, false), (false, true)] {
+        for victim in [0, N - 1] {
+            let (mut stage, ranks) = Stage::of::<N>();
+            let (victim, healthy) = (ranks[victim], ranks[1]);
+            for other in ranks {
+                stage.set_path(other, victim, if inward { Path::Narrow } else { Path::Open });
+                stage.set_path(victim, other, if outward { Path::Narrow } else { Path::Open });
+            }
+            stage.send_bytes(if inward { healthy } else { victim }, 20_000, false).unwrap();
+            let message = stage.send(healthy);
+            let rest: Vec<_> = ranks.into_iter().filter(|&it| it != victim).collect();
+            stage.until(|stage| stage.views().len() > 1 && stage.is_stable(message));
+            assert_eq!(stage.views()[1], rest);
+        }
+    }
+}
+
+#[test]
+fn a_member_that_answers_questions_but_passes_no_data_is_evicted() {
+    assert_a_member_that_loses_large_packets_goes::<3>();
+    assert_a_member_that_loses_large_packets_goes::<12>();
+    assert_a_member_that_loses_large_packets_goes::<20>();
+}
+
+#[test]
+fn one_path_that_loses_large_packets_costs_nobody_a_place() {
+    let (mut stage, ranks @ [a, ..]) = Stage::of::<12>();
+    for other in &ranks[1..] {
+        stage.set_paths(&[a], &[*other], Path::Narrow);
+        stage.send_bytes(a, 20_000, false).unwrap();
+        stage.wait(4 * SECOND);
+        stage.heal();
+    }
+    assert_eq!(stage.views().len(), 1);
+}

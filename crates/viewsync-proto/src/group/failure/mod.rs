@@ -1,5 +1,6 @@
 //! Failure detection. It decides only how soon things happen, never what is safe.
 
+mod blockage;
 mod contact;
 mod detector;
 mod pace;

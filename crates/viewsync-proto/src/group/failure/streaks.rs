@@ -23,7 +23,7 @@ impl Streaks {
             let (last, counted) = self.0.entry(rank).or_insert((cx.now, Duration::ZERO));
             let gap = cx.now - std::mem::replace(last, cx.now);
             *counted += if is_overloaded { Duration::ZERO } else { gap };
-            !is_overloaded && *counted >= cx.timing().outpaced_borne()
+            !is_overloaded && *counted >= cx.timing().streak_borne()
         };
         found.iter().filter(has_lasted).collect()
     }

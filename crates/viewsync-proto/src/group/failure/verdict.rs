@@ -62,6 +62,12 @@ impl Verdict {
             .unwrap_or(Verdict { lagging: Ranks::NONE, ..connected })
     }
 
+    /// Counts as silent as many of these as the view can spare.
+    pub fn add_blocked(&mut self, blocked: Ranks, size: usize) {
+        let spare = (size - self.out().len()).saturating_sub(size / 2 + 1);
+        self.silent = self.silent | (blocked - self.out()).iter().take(spare).collect();
+    }
+
     pub fn out(&self) -> Ranks {
         self.crashed | self.silent | self.lagging | self.cut_off
     }
