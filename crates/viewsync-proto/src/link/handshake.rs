@@ -81,7 +81,7 @@ impl Links {
         {
             connection.stage = Stage::AwaitingHello;
             // While a relay serves, the direct path must show that it is quick.
-            if peer.via.is_some() && connection.via.is_none() {
+            if peer.is_served_by_relay(now) && connection.via.is_none() {
                 connection.deadline = now + self.timing.prompt_handshake(peer.round_trip);
             } else if connection.via.is_none() {
                 connection.deadline =

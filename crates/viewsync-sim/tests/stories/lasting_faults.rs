@@ -256,3 +256,37 @@ fn one_path_that_loses_large_packets_costs_nobody_a_place() {
     }
     assert_eq!(stage.views().len(), 1);
 }
+
+#[test]
+fn a_majority_that_is_joined_only_by_a_slow_path_goes_on_when_its_relay_dies() {
+    let faults: [fn(&mut Stage, usize); 2] =
+        [|stage, it| stage.crash(it), |stage, it| stage.vanish(it)];
+    for (fault, one_way) in faults.into_iter().flat_map(|it| [(it, 120 * MS), (it, 200 * MS)]) {
+        // The two have many near peers in another group, which say nothing of how far these are.
+        let mut layout = Layout::plain(11, Delivery::OnReceipt);
+        layout.groups[0].0 = vec![0, 1, 2];
+        layout.groups.push((vec![0, 3, 4, 5, 6], Delivery::OnReceipt));
+        layout.groups.push((vec![1, 7, 8, 9, 10], Delivery::OnReceipt));
+        let (mut stage, [a, b, c]) = (Stage::from::<3>(layout).0, [0, 1, 2]);
+        stage.set_load(Some(STEADY));
+        stage.set_paths(&[a], &[b], Path::Slow(one_way));
+        stage.until(|stage| stage.relay_between(a, b) == Some(c));
+        stage.wait(2 * SECOND);
+        fault(&mut stage, c);
+        stage.until_view_of(&[a, b]);
+        stage.wait(2 * SECOND);
+        stage.send_until_stable(a);
+    }
+}
+
+/// A ballot is given half a second with the default, so no patience can make up for this distance.
+#[test]
+#[should_panic(expected = "it did not come true")]
+fn known_issue_a_majority_that_is_over_half_a_second_apart_goes_on() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.set_load(Some(STEADY));
+    stage.set_paths(&[a], &[b], Path::Slow(300 * MS));
+    stage.wait(3 * SECOND);
+    stage.crash(c);
+    stage.until_view_of(&[a, b]);
+}
