@@ -185,6 +185,13 @@ impl Timing {
         2 * (self.beat + round_trip)
     }
 
+    /// How long a dial through a relay may take, if the offer took `way_round` to come (500 ms more
+    /// than four times that). Two connects, TLS and the hello take three times as long as an offer. An
+    /// offer may also have waited for a pause, so there is a limit to what that adds.
+    pub fn relayed_dial(self, patience: Duration, way_round: Duration) -> Duration {
+        self.long_wait().max(patience).min(CONNECT_TIMEOUT) + (4 * way_round).min(CONNECT_TIMEOUT)
+    }
+
     /// How long an offer to relay waits, in case a pong that is so long `owed` is just behind it
     /// (25 to 500 ms).
     pub fn offer_settles_after(self, owed: Duration) -> Duration {
