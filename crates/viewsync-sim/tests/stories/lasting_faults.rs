@@ -290,3 +290,24 @@ fn known_issue_a_majority_that_is_over_half_a_second_apart_goes_on() {
     stage.crash(c);
     stage.until_view_of(&[a, b]);
 }
+
+#[test]
+fn a_path_that_fails_just_before_a_flush_costs_nobody_a_place() {
+    for (bad, is_patient) in
+        [Path::Rejecting, Path::Cut].map(|it| [(it, false), (it, true)]).concat()
+    {
+        let (mut stage, everyone @ [coordinator, b, c, healthy, victim]) = Stage::of();
+        if is_patient {
+            earn_all_patience(&mut stage, &[b, c, coordinator, healthy, victim]);
+        }
+        stage.crash(victim);
+        stage.until_it(coordinator, "began a ballot");
+        stage.set_paths(&[coordinator], &[healthy], bad);
+        if bad == Path::Rejecting {
+            stage.set_path(healthy, coordinator, Path::Open);
+            stage.sever(healthy, coordinator);
+        }
+        stage.wait(3 * SECOND);
+        assert_eq!(stage.views()[1..], [&everyone[..4]], "{bad:?}, patient: {is_patient}");
+    }
+}
