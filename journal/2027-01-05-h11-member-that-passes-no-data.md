@@ -8,9 +8,15 @@
 It tells everyone each beat and raises the alarm (`failure/blockage.rs`). A member that is blamed for two seconds counts as silent, as far as the view can spare it.
 The acknowledgement in question is of holding a chunk, so no application's pace bears on it. Nothing counts while a majority lags, and a stall of 300 ms begins the count again. The three seconds in all are longer than any patience, so a pause is still judged by that.
 
+The simulator's new ordeals found that such a member could lead the flush itself, and drop healthy members whose promises did not reach it. One that has lately been blamed now lets all others go first, and a ballot no longer waits for those whom it will drop anyway.
+
 To have answers say how much their author holds was rejected, since it misses a member that receives everything and whose acknowledgements are stuck.
 
 **Tests.** The simulator has a new kind of path, `Path::Narrow`. `a_member_that_answers_questions_but_passes_no_data_is_evicted` plays it in each direction in views of 3, 12 and 20, and fails without the fix.
 `one_path_that_loses_large_packets_costs_nobody_a_place` guards against haste. Both are in the stories' `lasting_faults.rs`.
 
 **The cost.** There is a new message, `Blocked`. An older build closes the connection on which it gets one, and reconnects. A sender whose links are so thin that one chunk takes over three seconds to reach a majority is evicted.
+The member rejoins whenever its snapshot gets through, and holds the group up for three seconds again, with a probation that doubles each time.
+
+**What is left.** A server that loses large packets can still be chosen as the relay for a slow path, again and again, since its pongs are prompt. That takes two faults at once and a handshake that is small enough to pass.
+`known_issue_a_relay_that_loses_large_packets_is_given_up_for_a_slow_path` shows it, and the ordeals leave that pair of faults out.

@@ -7,6 +7,8 @@
 **The fix.** The quick rule is unchanged. Beside it, a member goes once it has lagged without a break while, for two seconds in all, a majority has not lagged (`failure/streaks.rs`). That majority may be strained or briefly behind, but it does catch up.
 Equally slow applications lag together, and so no streak grows. Applications that hang together and recover one after another have two seconds to do so, and a stall of 300 ms ends every streak.
 
+The simulator's new ordeals then found that a throttled coordinator forgot the verdict in the middle of its ballot, and kept the laggard. A complete streak now outlasts a wake, and a ballot drops those who lagged when it began unless they have since said otherwise.
+
 To count strained members as keeping up as soon as the laggard has been stuck for long was rejected: after a hang that all had shared, the last to recover would go at once.
 A first version wanted the two seconds in one piece, and never evicted beside healthy applications that lagged for a moment in each second.
 
@@ -14,4 +16,4 @@ A first version wanted the two seconds in one piece, and never evicted beside he
 `applications_that_hang_together_and_recover_one_by_one_keep_their_places` guards against haste. All are in the stories' `lasting_faults.rs`.
 
 **The cost.** Beside busy members a hung application holds up stability for about 2.6 s, where beside idle ones it is 0.6 s. A member that stays behind for that long is now evicted even if the others are near their own limit.
-While a majority lags without a break the group is overloaded, and as before nobody goes until flow control has let that majority catch up.
+While a majority lags without a break, or hardly runs, the group is overloaded, and as before nobody goes until flow control has let that majority catch up.

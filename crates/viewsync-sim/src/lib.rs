@@ -20,6 +20,7 @@ mod nemesis;
 mod network;
 mod operator;
 mod oracle;
+mod ordeal;
 mod recovery;
 mod refusals;
 mod run;

@@ -16,6 +16,7 @@ use crate::layout::{LARGE_VIEW, Layout, Load};
 use crate::marks::{Mark, Verbosity, tell};
 use crate::nemesis::Nemesis;
 use crate::operator::Operator;
+use crate::ordeal::Ordeal;
 use crate::recovery::{Recovery, heal};
 use crate::surge::surge;
 use crate::violation::{Checked, Violation, require};
@@ -112,6 +113,14 @@ fn play(world: &mut World, dice: &mut Dice) -> Checked<Micros> {
         surge(world, dice)?;
         restore(world, operators, dice)?;
         longest = longest.max(bout(world, operators, dice, Opening::No)?);
+        come_to_rest(world, operators)?;
+    }
+    if world.layout().is_patient()
+        && dice.one_in(4)
+        && let Some(ordeal) = Ordeal::draw(world, dice)
+    {
+        longest = longest.max(ordeal.undergo(dice)?);
+        restore(world, operators, dice)?;
         come_to_rest(world, operators)?;
     }
     let named = world.reached().keys().any(|mark| mark.starts_with("two processes are running"));

@@ -311,3 +311,16 @@ fn a_path_that_fails_just_before_a_flush_costs_nobody_a_place() {
         assert_eq!(stage.views()[1..], [&everyone[..4]], "{bad:?}, patient: {is_patient}");
     }
 }
+
+/// Its pongs are prompt, so it is chosen again each time that the connection through it clogs.
+#[test]
+#[should_panic(expected = "the slow path is not used")]
+fn known_issue_a_relay_that_loses_large_packets_is_given_up_for_a_slow_path() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.set_paths(&[a], &[b], Path::Slow(80 * MS));
+    stage.chatter(&[a], SECOND);
+    stage.set_paths(&[c], &[a, b], Path::Narrow);
+    let message = stage.send_bytes(a, 20_000, false).unwrap();
+    stage.wait(5 * SECOND);
+    assert!(stage.has(b, message), "the slow path is not used");
+}

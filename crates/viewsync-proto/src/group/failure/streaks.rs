@@ -12,19 +12,24 @@ use crate::time::Time;
 pub(super) struct Streaks(BTreeMap<Rank, (Time, Duration)>);
 
 impl Streaks {
-    /// Returns those of `found` whose streak is long enough. While the group `is_overloaded`, a streak
-    /// goes on but does not grow, and counts against nobody.
+    /// While the group `is_overloaded`, a streak goes on but does not grow.
     ///
     /// A streak outlasts a short gap, since a throttled server forgets all opinions each time that it
     /// wakes. A longer stall ends it, since everyone may have shared that.
-    pub fn observe(&mut self, cx: &Context, found: Ranks, is_overloaded: bool) -> Ranks {
+    pub fn observe(&mut self, cx: &Context, found: Ranks, is_overloaded: bool) {
         self.0.retain(|_, (last, _)| cx.now - *last < cx.timing().opinion_lasts());
-        let has_lasted = |&rank: &Rank| {
+        for rank in found.iter() {
             let (last, counted) = self.0.entry(rank).or_insert((cx.now, Duration::ZERO));
             let gap = cx.now - std::mem::replace(last, cx.now);
             *counted += if is_overloaded { Duration::ZERO } else { gap };
-            !is_overloaded && *counted >= cx.timing().streak_borne()
+        }
+    }
+
+    /// Those whose streak is long enough.
+    pub fn complete(&self, cx: &Context) -> Ranks {
+        let is_complete = |&(last, counted): &(Time, Duration)| {
+            cx.now - last < cx.timing().opinion_lasts() && counted >= cx.timing().streak_borne()
         };
-        found.iter().filter(has_lasted).collect()
+        self.0.iter().filter(|(_, streak)| is_complete(streak)).map(|(&rank, _)| rank).collect()
     }
 }
