@@ -20,12 +20,15 @@ const BUFFER_BYTES: usize = 16 << 10;
 impl Network {
     pub(super) async fn connect_via(
         &self,
+        link: &mut Link<'_>,
         server: &Name,
         via: Option<&Relay>,
     ) -> io::Result<Socket> {
-        let mut stream = self.connect(via.map_or(server, |relay| &relay.server)).await?;
+        let first_hop = via.map_or(server, |relay| &relay.server);
+        let (mut stream, address) = link.unless_closed(self.connect(first_hop)).await?;
+        link.address = Some(address);
         if let Some(relay) = via {
-            stream.write_all(&relay.pass.to_bytes()).await?;
+            link.unless_closed(stream.write_all(&relay.pass.to_bytes())).await?;
         }
         Ok(Socket::new(stream, self.naps.clone()))
     }
@@ -43,10 +46,15 @@ impl Network {
         let (link, server) = Link::spliced(&self.shared, pass)?;
         drop(place);
         link.unless_closed(async {
-            let mut callee = timeout_at(deadline, self.connect(&server)).await??;
+            let (mut callee, address) = timeout_at(deadline, self.connect(&server)).await??;
             socket::keep_alive(&caller)?;
             socket::keep_alive(&callee)?;
-            copy_until_either_closes(&mut caller, &mut callee).await
+            let copied = copy_until_either_closes(&mut caller, &mut callee).await;
+            // A relay cannot see who has answered. But no handshake that fails lasts this long.
+            if Instant::now() > deadline {
+                address.confirm();
+            }
+            copied
         })
         .await
     }

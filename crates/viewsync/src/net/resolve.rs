@@ -1,7 +1,8 @@
 //! Turning a server's configured address into one to dial.
 //!
 //! A crash is recognised by a refused dial, so a dial must not wait for DNS. Answers are kept, and
-//! are looked up again in the background whenever a dial fails.
+//! are looked up again in the background whenever a dial fails. To connect is no success yet, since
+//! another server may have been given the address.
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
@@ -32,31 +33,32 @@ struct Lookup {
 }
 
 impl Resolver {
-    /// Tries `connect` on what `address` stands for, until it succeeds.
+    /// Tries `connect` on what `address` stands for, until it succeeds. The address that is used then
+    /// counts as wrong unless it is confirmed.
     pub async fn try_each<T, F>(
         &self,
         server: &Name,
         address: &str,
         connect: impl Fn(SocketAddr) -> F,
-    ) -> io::Result<T>
+    ) -> io::Result<(T, Unconfirmed)>
     where
         F: Future<Output = io::Result<T>>,
     {
         if let Ok(literal) = address.parse() {
-            return connect(literal).await;
+            return Ok((connect(literal).await?, Unconfirmed { host: None, index: None }));
         }
         let host = self.host(server, address);
         let addresses = host.addresses().await?;
         // Also covers a dial that the node gives up on, which simply drops this future.
-        let mut unless_connected = LookUpOnDrop(Some(&host));
+        let mut unconfirmed = Unconfirmed { host: Some(host.clone()), index: None };
         let mut failure = io::Error::from(ErrorKind::HostUnreachable);
         for _ in &addresses {
             let index = host.first.fetch_add(1, Relaxed);
             match connect(addresses[index % addresses.len()]).await {
                 Ok(connection) => {
                     host.first.store(index, Relaxed);
-                    unless_connected.0 = None;
-                    return Ok(connection);
+                    unconfirmed.index = Some(index);
+                    return Ok((connection, unconfirmed));
                 }
                 // A refusal at one address says more than having no route to another.
                 Err(_) if failure.kind() == ErrorKind::ConnectionRefused => {}
@@ -113,10 +115,57 @@ impl Host {
     }
 }
 
-struct LookUpOnDrop<'a>(Option<&'a Arc<Host>>);
+/// An answer that has yet to lead to the right server. If it is dropped, the name is looked up again,
+/// and the next dial begins with the next address.
+pub(super) struct Unconfirmed {
+    host: Option<Arc<Host>>,
+    /// Of the address that connected.
+    index: Option<usize>,
+}
 
-impl Drop for LookUpOnDrop<'_> {
+impl Unconfirmed {
+    pub fn confirm(mut self) {
+        self.host = None;
+    }
+}
+
+impl Drop for Unconfirmed {
     fn drop(&mut self) {
-        self.0.inspect(|host| host.look_up());
+        let Some(host) = &self.host else { return };
+        if let Some(index) = self.index {
+            let _ = host.first.compare_exchange(index, index.wrapping_add(1), Relaxed, Relaxed);
+        }
+        host.look_up();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Dials a name whose kept answer is ports 1 and 2, and for which a lookup gives port 3.
+    /// Something listens at each. Returns the port of the next dial, before and after any lookup.
+    async fn next_ports(is_confirmed: bool) -> [u16; 2] {
+        let (resolver, server) = (Resolver::default(), "a".parse().unwrap());
+        let host = resolver.host(&server, "localhost:3");
+        let stale = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        host.lookup.send_modify(|lookup| lookup.found = stale.into());
+        let connect = |address: SocketAddr| async move { Ok(address.port()) };
+        let (port, unconfirmed) = resolver.try_each(&server, "localhost:3", connect).await.unwrap();
+        assert_eq!(port, 1);
+        if is_confirmed {
+            unconfirmed.confirm()
+        } else {
+            drop(unconfirmed)
+        }
+        let before = stale[host.first.load(Relaxed) % stale.len()].port();
+        host.lookup.subscribe().wait_for(|lookup| !lookup.running).await.unwrap();
+        [before, resolver.try_each(&server, "localhost:3", connect).await.unwrap().0]
+    }
+
+    #[tokio::test]
+    async fn an_address_that_connects_is_kept_only_if_the_right_server_is_there() {
+        assert_eq!(next_ports(true).await, [1, 1]);
+        assert_eq!(next_ports(false).await, [2, 3]);
     }
 }
