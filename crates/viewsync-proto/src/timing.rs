@@ -21,8 +21,9 @@ pub(crate) const LONGEST_EVICT_AFTER: Duration = Duration::from_secs(3600);
 /// How long an operator's `init` or `force` stays in effect.
 pub const ORDER_LASTS: Duration = Duration::from_secs(10);
 
-/// How long a dial may take to connect. It bounds how long a healed cut goes unnoticed.
-pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a dial may take to connect. It bounds how long a healed cut goes unnoticed. So a
+/// driver should also end a dial whose handshake has had bytes unacknowledged for this long.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest that a dialler waits between connecting and being answered. A driver should give a
 /// caller this long to finish TLS.
 pub const LONGEST_HANDSHAKE: Duration = Duration::from_secs(16);
@@ -513,7 +514,7 @@ mod tests {
     #[test]
     fn a_healed_cut_brings_a_view_within_the_five_seconds() {
         let timing = Timing::default();
-        // The cut swallows a dial just before it heals, and the next waits out its back-off.
+        // The cut swallows a dial or its handshake just before it heals, and the next waits out its back-off.
         let reconnection = CONNECT_TIMEOUT + SLOWEST_REDIAL;
         // Questions are answered, and the majority that has come back waits for the rest.
         let regrouping = timing.beat + timing.long_wait();

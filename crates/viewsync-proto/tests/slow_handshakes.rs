@@ -50,3 +50,11 @@ fn patience(connects: &[bool]) -> Vec<u64> {
 fn only_a_peer_whose_host_answers_is_given_ever_longer() {
     assert_eq!(patience(&[true, true, true, true, false, false, true]), [4, 8, 16, 16, 2, 2, 4]);
 }
+
+/// A TCP proxy acknowledges bytes that it never passes on, and so looks just like a starved peer.
+#[test]
+#[should_panic(expected = "a heal may go unnoticed for over five seconds")]
+fn known_issue_a_handshake_that_a_proxy_swallows_does_not_outlast_the_heal() {
+    let longest = patience(&[true; 4]).into_iter().max().unwrap();
+    assert!(longest < 5, "a heal may go unnoticed for over five seconds");
+}
