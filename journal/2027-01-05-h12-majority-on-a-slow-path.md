@@ -8,6 +8,7 @@
 - A relay that loses power closes nothing. While its connection was open, a direct dial had only 200 ms for its handshake, which TLS on that path cannot meet.
 
 **The fixes.** The detector works out the round trip within which it can reach a majority of its own view, leaving out members that have crashed or are no longer heard. Members that are so far away get twice that, and nearer ones no more than before.
+It goes by the latest pongs. A first version went by the fastest on each connection, and the simulator found that this misses a path which becomes slow as the third member dies.
 A direct dial gets the ordinary time for its handshake once the relayed connection has been silent for a second.
 
 **Tests.** The story `a_majority_that_is_joined_only_by_a_slow_path_goes_on_when_its_relay_dies`, in which both have many near peers in other groups, fails without the first fix.

@@ -8,6 +8,9 @@ When the throttled server was cut off instead, it neither refused nor answered.
 **The fix.** `stall.rs` gives each wait one second that stalls can excuse. One stall uses up at most 250 ms of it, however long it is, so a machine that is suspended still accuses nobody when it wakes.
 Any answer restores the second, even one that is too late to end the silence, so servers that are all starved and answer slowly do not begin to accuse each other.
 
+A server also forgot every opinion after each stall. If answers took longer than it ran, it then never held those of a majority at once, which the simulator's new ordeals found.
+An opinion is now only aged by the length of the stall, and no longer counts as keeping up.
+
 Two simpler rules were rejected. To subtract the stalled time takes ten seconds at full patience. To stop excusing a second after the first wake accuses everyone when a long shared stall follows a short one.
 
 **Tests.** In the stories' `lasting_faults.rs`, these fail without the fix: `a_member_that_is_stalled_again_and_again_still_finds_another_silent`, `a_member_that_is_stalled_again_and_again_refuses_sends_once_it_is_cut_off`

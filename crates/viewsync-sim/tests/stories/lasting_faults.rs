@@ -261,7 +261,9 @@ fn one_path_that_loses_large_packets_costs_nobody_a_place() {
 fn a_majority_that_is_joined_only_by_a_slow_path_goes_on_when_its_relay_dies() {
     let faults: [fn(&mut Stage, usize); 2] =
         [|stage, it| stage.crash(it), |stage, it| stage.vanish(it)];
-    for (fault, one_way) in faults.into_iter().flat_map(|it| [(it, 120 * MS), (it, 200 * MS)]) {
+    // Without a lead, it is their first connection that has become slow.
+    let paths = [(120 * MS, 2 * SECOND), (200 * MS, 2 * SECOND), (140 * MS, 0)];
+    for (fault, (one_way, lead)) in faults.into_iter().flat_map(|it| paths.map(|path| (it, path))) {
         // The two have many near peers in another group, which say nothing of how far these are.
         let mut layout = Layout::plain(11, Delivery::OnReceipt);
         layout.groups[0].0 = vec![0, 1, 2];
@@ -270,8 +272,8 @@ fn a_majority_that_is_joined_only_by_a_slow_path_goes_on_when_its_relay_dies() {
         let (mut stage, [a, b, c]) = (Stage::from::<3>(layout).0, [0, 1, 2]);
         stage.set_load(Some(STEADY));
         stage.set_paths(&[a], &[b], Path::Slow(one_way));
-        stage.until(|stage| stage.relay_between(a, b) == Some(c));
-        stage.wait(2 * SECOND);
+        stage.wait(lead);
+        assert_eq!(stage.relay_between(a, b), (lead > 0).then_some(c));
         fault(&mut stage, c);
         stage.until_view_of(&[a, b]);
         stage.wait(2 * SECOND);

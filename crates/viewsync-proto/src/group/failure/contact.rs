@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::stall::{Excused, Stall};
 use crate::time::Time;
 use crate::timing::Timing;
-use crate::wire::Opinion;
+use crate::wire::{Opinion, Pace};
 
 #[derive(Clone, Default)]
 pub(super) struct Contact {
@@ -80,6 +80,11 @@ impl Contact {
     /// This server has been stalled, so the silence that it has seen proves little.
     pub fn restart_clock(&mut self, stall: Stall, timing: Timing) {
         self.owed_since = self.owed_since.map(|since| self.excused.restart(since, stall, timing));
-        (self.opinion, self.asked_at) = (None, None);
+        self.asked_at = None;
+        // Its opinion may have waited in the socket all that time, and it may have shared the stall.
+        self.opinion.take_if(|_| stall.length >= timing.opinion_lasts());
+        if let Some((at, opinion)) = &mut self.opinion {
+            (*at, opinion.pace) = (*at - stall.length, opinion.pace.max(Pace::Strained));
+        }
     }
 }

@@ -14,7 +14,7 @@ pub(super) struct Streaks(BTreeMap<Rank, (Time, Duration)>);
 impl Streaks {
     /// While the group `is_overloaded`, a streak goes on but does not grow.
     ///
-    /// A streak outlasts a short gap, since a throttled server forgets all opinions each time that it
+    /// A streak outlasts a short gap, since a throttled server may have no fresh opinions when it
     /// wakes. A longer stall ends it, since everyone may have shared that.
     pub fn observe(&mut self, cx: &Context, found: Ranks, is_overloaded: bool) {
         self.0.retain(|_, (last, _)| cx.now - *last < cx.timing().opinion_lasts());
