@@ -80,7 +80,9 @@ impl Directory {
         let (client, reply) = oneshot::channel();
         match self.place(&request.key) {
             Some(place) => {
-                drop(place.queues[traffic as usize].send(Job::new(request, account, client)))
+                let job =
+                    Job::new(request, account, client).taking_turns(traffic == Traffic::Reads);
+                drop(place.queues[traffic as usize].send(job));
             }
             None => drop(client.send(self.homeless(&request.key))),
         }

@@ -5,7 +5,7 @@
 //!
 //! A batch whose fate is in doubt is set aside. Only later requests for its own keys wait for it.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use viewsync::ViewId;
 use viewsync::owners::{Assignment, Term};
 use viewsync_resp::Account;
 
+use crate::backlog::{Backlog, OfClient};
 use crate::forwarding::Trip;
 use crate::ledger::BatchId;
 use crate::op::{Replies, Reply, error};
@@ -35,13 +36,21 @@ pub struct Job {
     request: Request,
     deadline: Instant,
     account: Arc<Account>,
+    takes_turns: bool,
     /// `None` once it has been answered.
     client: Option<oneshot::Sender<Reply>>,
 }
 
 impl Job {
     pub fn new(request: Request, account: Arc<Account>, client: oneshot::Sender<Reply>) -> Job {
-        Job { request, deadline: Instant::now() + PATIENCE, account, client: Some(client) }
+        let deadline = Instant::now() + PATIENCE;
+        Job { request, deadline, account, takes_turns: false, client: Some(client) }
+    }
+
+    /// Lets it pass other clients' requests. That is for a queue of reads alone: a client that has timed
+    /// out expects a write on its new connection to follow the one on its old.
+    pub fn taking_turns(self, takes_turns: bool) -> Job {
+        Job { takes_turns, ..self }
     }
 
     fn is_awaited(&self) -> bool {
@@ -65,10 +74,16 @@ impl Job {
     }
 }
 
+impl OfClient for Job {
+    fn client(&self) -> usize {
+        if self.takes_turns { Arc::as_ptr(&self.account).addr() } else { 0 }
+    }
+}
+
 /// The requests for one partition.
 #[derive(Default)]
 struct Lane {
-    waiting: VecDeque<Job>,
+    waiting: Backlog<Job>,
     sent: Vec<Job>,
     /// With a batch, or with the pause after one that was turned back.
     busy: bool,
@@ -172,7 +187,7 @@ impl<'a> Queue<'a> {
 
     /// Has all that wait sorted afresh, behind these. Each key's requests stay in their order.
     fn unsort(&mut self, first: Vec<Job>) {
-        let waiting = self.lanes.iter_mut().flat_map(|lane| lane.waiting.drain(..));
+        let waiting = self.lanes.iter_mut().flat_map(|lane| lane.waiting.drain());
         self.unsorted.splice(..0, first.into_iter().chain(self.held.drain(..)).chain(waiting));
     }
 
@@ -182,7 +197,9 @@ impl<'a> Queue<'a> {
             return;
         }
         let too_late = Instant::now() + TOO_LATE_TO_SEND;
-        while let Some(mut job) = lane.waiting.pop_front() {
+        while lane.sent.len() < lane.waiting.batch_limit()
+            && let Some(mut job) = lane.waiting.pop_front()
+        {
             if job.deadline <= too_late {
                 job.answer(self.shard.unavailable());
             } else if self.keys_in_doubt.contains(&job.request.key) {
@@ -236,6 +253,7 @@ impl<'a> Queue<'a> {
         };
         if replies.iter().any(Option::is_some) {
             lane.pause = Duration::ZERO;
+            lane.waiting.note_answered(replies.len(), lane.sent.len());
         } else if !lane.sent.is_empty() {
             (lane.busy, lane.pause) = (true, longer(lane.pause));
             let pause = lane.pause;

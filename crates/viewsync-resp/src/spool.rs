@@ -26,7 +26,7 @@ pub(crate) struct Spool<'a, W> {
     line: &'a Line,
     account: Option<Arc<Account>>,
     stall: Duration,
-    /// Oldest first, in blocks of [`BUFFER_BYTES`].
+    /// Oldest first. All but the last were filled.
     kept: VecDeque<(BytesMut, Charge)>,
     /// Something is unwritten, and the client has taken nothing since it was last waited for.
     is_deaf: bool,
@@ -98,6 +98,8 @@ impl<'a, W: AsyncWrite + Unpin> Spool<'a, W> {
 
     fn keep(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         self.is_deaf = true;
+        // A large value is freed next, and the allocator can reuse its memory only for a block of its size.
+        let block_bytes = bytes.len().max(BUFFER_BYTES);
         while !bytes.is_empty() {
             match self.kept.back_mut() {
                 Some((block, _)) if block.len() < block.capacity() => {
@@ -107,9 +109,9 @@ impl<'a, W: AsyncWrite + Unpin> Spool<'a, W> {
                     bytes = rest;
                 }
                 _ => {
-                    let charge = self.account.as_ref().and_then(|it| it.charge(BUFFER_BYTES));
+                    let charge = self.account.as_ref().and_then(|it| it.charge(block_bytes));
                     let charge = charge.ok_or(io::ErrorKind::OutOfMemory)?;
-                    self.kept.push_back((BytesMut::with_capacity(BUFFER_BYTES), charge));
+                    self.kept.push_back((BytesMut::with_capacity(block_bytes), charge));
                 }
             }
         }
