@@ -1,10 +1,11 @@
 //! Ownership of keys. A member's application runs only while a test steps it, so any of them can be stalled.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use tokio::time::timeout;
 use viewsync::owners::{Decision, MAX_DECISION_BYTES, Owners, Policy, Stage, Term, Update};
-use viewsync::{Bytes, Origin, Refusal, SendError, SnapshotWriter, Uncommitted, View};
+use viewsync::{Bytes, Origin, Refusal, SendError, SnapshotWriter, Uncommitted, View, ViewId};
 
 use crate::harness::*;
 
@@ -39,16 +40,28 @@ impl App {
 
     /// Takes every update that there is.
     async fn step(&mut self) {
-        while let Ok(update) = timeout(Duration::from_millis(1), self.owners.next()).await {
-            match update.unwrap() {
-                Update::Apply(it) | Update::SnapshotPart(it) => self.applied.push(it),
-                Update::Reset => self.applied.clear(),
-                Update::SnapshotWanted(it) => self.snapshots.push((it, self.applied.clone())),
-                Update::Minority => self.is_in_minority = true,
-                Update::View(_) | Update::Primary | Update::Excluded => self.is_in_minority = false,
-                Update::Moved(term) => assert_eq!(self.term(), Some(term)),
-            }
+        while let Some(update) = self.next().await {
+            self.handle(update);
         }
+        self.send_snapshots();
+    }
+
+    async fn next(&mut self) -> Option<Update> {
+        timeout(Duration::from_millis(1), self.owners.next()).await.ok().map(Option::unwrap)
+    }
+
+    fn handle(&mut self, update: Update) {
+        match update {
+            Update::Apply(it) | Update::SnapshotPart(it) => self.applied.push(it),
+            Update::Reset => self.applied.clear(),
+            Update::SnapshotWanted(it) => self.snapshots.push((it, self.applied.clone())),
+            Update::Minority => self.is_in_minority = true,
+            Update::View(_) | Update::Primary | Update::Excluded => self.is_in_minority = false,
+            Update::Moved(term) => assert_eq!(self.term(), Some(term)),
+        }
+    }
+
+    fn send_snapshots(&mut self) {
         if !self.withholds_snapshots {
             self.snapshots.drain(..).for_each(|(writer, state)| writer.send(state));
         }
@@ -245,4 +258,54 @@ async fn an_epoch_that_has_lost_nothing_has_a_decision_that_only_its_dead_owner_
         .await;
     assert_eq!(apps[0].view().unwrap().origin, Origin::NothingLost);
     apps.iter().for_each(|it| assert_eq!(it.applied, ["1"]));
+}
+
+/// What each member held as each view began.
+type Replicas = HashMap<ViewId, Vec<Bytes>>;
+
+/// The owner decides in bursts, and every member takes only a few of the updates that wait for it.
+async fn limp(apps: &mut [App], dice: &mut fastrand::Rng, replicas: &mut Replicas) {
+    for app in apps {
+        if app.is_owner() && app.owners.unapplied(app.term().unwrap()).next().is_none() {
+            let burst = if dice.bool() { 1 } else { dice.usize(..60) };
+            (0..burst).for_each(|_| drop(app.decide(&dice.u64(..).to_string())));
+        }
+        // A joiner that was as slow as the owner would never catch up.
+        let most = if app.view().is_some() { dice.usize(..4) } else { usize::MAX };
+        for _ in 0..most {
+            let Some(update) = app.next().await else { break };
+            if let Update::View(view) = &update {
+                let others = replicas.entry(view.id).or_insert_with(|| app.applied.clone());
+                assert!(app.applied == *others, "{} differs from the others in {view:?}", app.name);
+            }
+            app.handle(update);
+        }
+        app.send_snapshots();
+    }
+}
+
+#[tokio::test]
+async fn slow_members_and_their_joiners_begin_every_view_with_the_same_replica() {
+    let names = ["a", "b", "c"];
+    for (seed, policy) in [(1, committed as fn(&View) -> Policy), (2, stable)] {
+        let (dice, replicas) = (&mut fastrand::Rng::with_seed(seed), &mut Replicas::new());
+        let mut cluster = Cluster::of(&names).with_settings(PATIENT_MS, 64);
+        let mut apps = form(&mut cluster, &names, policy).await;
+        for victim in names {
+            apps.retain(|app| app.name != victim);
+            cluster.crash(victim);
+            for is_back in [false, true] {
+                if is_back {
+                    apps.push(App::start(&mut cluster, victim, policy).await);
+                }
+                let enough = apps[0].applied.len() + 10;
+                soon(async {
+                    while !share_a_view(&apps) || apps[0].applied.len() < enough {
+                        limp(&mut apps, dice, replicas).await;
+                    }
+                })
+                .await;
+            }
+        }
+    }
 }
