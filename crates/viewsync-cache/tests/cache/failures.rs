@@ -183,6 +183,19 @@ fn a_group_that_may_have_lost_data_waits_for_an_operator() {
     (0..3).for_each(|server| fleet.client(server).transcript("GET seat => bob"));
 }
 
+/// An operator who took it for a refusal would refill the group again, over live sales.
+#[test]
+fn a_resume_that_may_yet_take_effect_is_answered_in_doubt() {
+    let fleet = Fleet::start(3, &format!("{THREE}\nsettings.evict_after_ms = 4000"));
+    fleet.until(0..3, ALL_THREE);
+    let mut operator = fleet.client(0);
+    // It waits in their connections, and they deliver it when they wake.
+    [1, 2].into_iter().for_each(|server| fleet.signal(server, "STOP"));
+    operator.transcript("RESUME g => INDOUBT...");
+    [1, 2].into_iter().for_each(|server| fleet.signal(server, "CONT"));
+    eventually("it to be repeated", || operator.say("RESUME g") == "OK");
+}
+
 /// The operator says that two servers are gone, when they are only paused.
 #[test]
 fn two_primaries_stop_selling_when_they_meet_and_the_one_that_is_kept_halts() {
