@@ -44,6 +44,21 @@ impl Trip<'_> {
         }
     }
 
+    /// Has the owner refuse a batch that was given up on, should it still arrive. Returns whether the
+    /// owner has either done that or had already dealt with the batch.
+    pub async fn fence(self, id: BatchId) -> bool {
+        let owner = [self.assignment.owner(self.term).server.clone()];
+        let accept = |_: &_, answer| match answer {
+            Answer::Fate(Fate::Applied(_) | Fate::NotApplied | Fate::Forgotten) => Some(()),
+            _ => None,
+        };
+        tokio::select! {
+            biased;
+            () = self.shard.canvass(&owner, || Question::Fate(self.term, id), accept) => true,
+            () = self.wait(PATIENCE) => false,
+        }
+    }
+
     /// Waits for so long, unless the term ends first.
     pub async fn wait(self, longest: Duration) {
         let mut routes = self.shard.route.subscribe();

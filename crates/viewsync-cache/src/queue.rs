@@ -3,7 +3,8 @@
 //! Whatever arrives meanwhile makes up the next. So the further behind a server is, the less each
 //! request costs it, and requests for one key keep their order without waiting for each other.
 //!
-//! A batch whose fate is in doubt is set aside. Only later requests for its own keys wait for it.
+//! A batch whose fate is in doubt is set aside. Only later requests for its own keys wait for it. If it is
+//! given up on, it may still be on its way, so nothing more goes to that owner until the owner has fenced it off.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -94,7 +95,15 @@ struct Lane {
 struct Arrival {
     assignment: Arc<Assignment>,
     term: Term,
-    replies: Result<Replies, BatchId>,
+    end: End,
+}
+
+enum End {
+    /// Requests that have no reply here are to be sent again.
+    Replies(Replies),
+    InDoubt(BatchId),
+    /// A batch that was given up on can no longer overtake a later one.
+    Fenced(BatchId),
 }
 
 struct Queue<'a> {
@@ -106,11 +115,13 @@ struct Queue<'a> {
     /// One for each busy lane.
     under_way: FuturesUnordered<BoxFuture<'a, Arrival>>,
     /// The batches in doubt, the search for each one's fate, and their keys.
-    set_aside: Vec<(BatchId, Vec<Job>)>,
+    set_aside: Vec<(BatchId, Term, Vec<Job>)>,
     searches: FuturesUnordered<BoxFuture<'a, (BatchId, Option<Replies>)>>,
     keys_in_doubt: HashSet<Bytes>,
     /// Later requests for those keys.
     held: Vec<Job>,
+    /// The batches whose fate nobody could tell, until they are fenced off or their views are over.
+    given_up: Vec<(BatchId, Term)>,
     first_origin: u64,
     batches: u64,
 }
@@ -147,7 +158,7 @@ pub async fn run(shard: &Shard, mut inbox: mpsc::UnboundedReceiver<Job>) {
 impl<'a> Queue<'a> {
     fn new(shard: &'a Shard) -> Queue<'a> {
         let (view, lanes, unsorted, under_way, batches) = Default::default();
-        let (set_aside, searches, keys_in_doubt, held) = Default::default();
+        let (set_aside, searches, keys_in_doubt, held, given_up) = Default::default();
         let first_origin = new_origin();
         Queue {
             shard,
@@ -159,6 +170,7 @@ impl<'a> Queue<'a> {
             searches,
             keys_in_doubt,
             held,
+            given_up,
             first_origin,
             batches,
         }
@@ -174,6 +186,8 @@ impl<'a> Queue<'a> {
         match route {
             Route::Minority => self.fail_waiting(|_| true),
             Route::Primary(assignment) if self.view == view => {
+                // A route that merely lacks the term may be out of date, or from a takeover that fails.
+                self.given_up.retain(|(_, term)| term.view >= assignment.view().id);
                 self.lanes.resize_with(assignment.terms().len(), Lane::default);
                 for job in self.unsorted.drain(..) {
                     let partition = assignment.term_of(&job.request.key).partition;
@@ -195,6 +209,9 @@ impl<'a> Queue<'a> {
         let (lane, mut bytes) = (&mut self.lanes[usize::from(term.partition)], 0);
         if lane.busy || lane.waiting.is_empty() {
             return;
+        }
+        if let Some(&(id, _)) = self.given_up.iter().find(|(_, its)| *its == term) {
+            return self.fence(assignment.clone(), term, id);
         }
         let too_late = Instant::now() + TOO_LATE_TO_SEND;
         while lane.sent.len() < lane.waiting.batch_limit()
@@ -222,14 +239,24 @@ impl<'a> Queue<'a> {
         let (shard, assignment) = (self.shard, assignment.clone());
         self.under_way.push(Box::pin(async move {
             let replies = Trip { shard, assignment: &assignment, term }.carry(batch).await;
-            Arrival { assignment, term, replies }
+            Arrival { assignment, term, end: replies.map_or_else(End::InDoubt, End::Replies) }
+        }));
+    }
+
+    fn fence(&mut self, assignment: Arc<Assignment>, term: Term, id: BatchId) {
+        let shard = self.shard;
+        self.lanes[usize::from(term.partition)].busy = true;
+        self.under_way.push(Box::pin(async move {
+            let is_fenced = Trip { shard, assignment: &assignment, term }.fence(id).await;
+            let end = if is_fenced { End::Fenced(id) } else { End::Replies(Replies::new()) };
+            Arrival { assignment, term, end }
         }));
     }
 
     /// A ledger keeps only an origin's latest batch, so one that is in doubt keeps its origin to itself.
     fn next_id(&mut self, partition: u8) -> BatchId {
         let mut origin = self.first_origin;
-        while self.set_aside.iter().any(|(id, _)| (id.origin, id.partition) == (origin, partition))
+        while self.set_aside.iter().any(|(id, ..)| (id.origin, id.partition) == (origin, partition))
         {
             origin = origin.wrapping_add(1);
         }
@@ -237,14 +264,15 @@ impl<'a> Queue<'a> {
         BatchId { origin, partition, number: self.batches }
     }
 
-    fn finish(&mut self, Arrival { assignment, term, replies }: Arrival) {
+    fn finish(&mut self, Arrival { assignment, term, end }: Arrival) {
         let (shard, lane) = (self.shard, &mut self.lanes[usize::from(term.partition)]);
         lane.busy = false;
-        let replies = match replies {
-            Ok(replies) => replies,
-            Err(id) => {
+        let replies = match end {
+            End::Replies(replies) => replies,
+            End::Fenced(id) => return self.given_up.retain(|(it, _)| it.number != id.number),
+            End::InDoubt(id) => {
                 self.keys_in_doubt.extend(lane.sent.iter().map(|job| job.request.key.clone()));
-                self.set_aside.push((id, std::mem::take(&mut lane.sent)));
+                self.set_aside.push((id, term, std::mem::take(&mut lane.sent)));
                 return self.searches.push(Box::pin(async move {
                     let fate = Trip { shard, assignment: &assignment, term }.fate(id);
                     (id, timeout(PATIENCE, fate).await.ok().flatten())
@@ -259,7 +287,7 @@ impl<'a> Queue<'a> {
             let pause = lane.pause;
             self.under_way.push(Box::pin(async move {
                 Trip { shard, assignment: &assignment, term }.wait(pause).await;
-                Arrival { assignment, term, replies: Ok(Replies::new()) }
+                Arrival { assignment, term, end: End::Replies(Replies::new()) }
             }));
         }
         let unanswered = answer_all(lane.sent.drain(..), replies);
@@ -268,12 +296,14 @@ impl<'a> Queue<'a> {
 
     /// `None` if nobody knows what became of the batch.
     fn resolve(&mut self, id: BatchId, replies: Option<Replies>) {
-        let place = self.set_aside.iter().position(|(it, _)| it.number == id.number);
-        let (_, mut jobs) = self.set_aside.swap_remove(place.expect("each search has its batch"));
+        let place = self.set_aside.iter().position(|(it, ..)| it.number == id.number);
+        let (_, term, mut jobs) =
+            self.set_aside.swap_remove(place.expect("each search has its batch"));
         for job in &jobs {
             self.keys_in_doubt.remove(&job.request.key);
         }
         if replies.is_none() {
+            self.given_up.push((id, term));
             jobs.drain(..).for_each(|mut job| job.abandon(self.shard));
         }
         self.unsort(answer_all(jobs, replies.unwrap_or_default()));
@@ -283,7 +313,7 @@ impl<'a> Queue<'a> {
         let now = Instant::now();
         let cut_short = PATIENCE - route.holds_for();
         self.fail_waiting(|job| job.deadline <= now + cut_short);
-        let in_doubt = self.set_aside.iter_mut().flat_map(|(_, jobs)| jobs);
+        let in_doubt = self.set_aside.iter_mut().flat_map(|(.., jobs)| jobs);
         let sent = self.lanes.iter_mut().flat_map(|lane| &mut lane.sent).chain(in_doubt);
         sent.filter(|job| job.deadline <= now + cut_short).for_each(|job| job.abandon(self.shard));
     }
@@ -315,15 +345,4 @@ fn answer_all(jobs: impl IntoIterator<Item = Job>, replies: Replies) -> Vec<Job>
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn processes_that_start_at_the_same_instant_draw_different_origins() {
-        let first_origin = || {
-            fastrand::seed(1);
-            new_origin()
-        };
-        assert_ne!(first_origin(), first_origin());
-    }
-}
+mod tests;

@@ -1,0 +1,128 @@
+//! A queue whose batches the test can hold up on their way, beside the only member of its group.
+
+use std::future::poll_fn;
+use std::net::TcpListener;
+use std::task::Poll;
+
+use viewsync::{Fleet, Server};
+
+use super::*;
+use crate::op::Op;
+use crate::peers::Peers;
+use crate::replica::Replica;
+use crate::unread::Unread;
+use crate::wire::{Answer, Question};
+
+/// The fleet's other server, `off`, has this socket, and never says a word.
+async fn serving_alone() -> (Arc<Shard>, TcpListener) {
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let fleet = Fleet::builder("test").auto_init(true).group("g", ["a"]);
+    let fleet = fleet.server("a", "127.0.0.1:1").listen("a", "127.0.0.1:0");
+    let fleet = fleet.server("off", silent.local_addr().unwrap()).build().unwrap();
+    let (server, group) = (Server::start(fleet, "a").await.unwrap(), "g".parse().unwrap());
+    let replica = Replica::join(&server, &group).unwrap();
+    let (peers, corrections) = (Peers::open(server).0, mpsc::unbounded_channel().0);
+    let shard = Arc::new(Shard::new(group, peers, corrections, Arc::default()));
+    *shard.replica() = Some(replica);
+    let member = shard.clone();
+    tokio::spawn(poll_fn(move |cx| {
+        let mut replica = member.replica();
+        let replica = replica.as_mut().unwrap();
+        while let Poll::Ready(Some(update)) = replica.poll_next(cx) {
+            replica.handle(update).unwrap();
+            member.set_route(replica.route());
+        }
+        Poll::<()>::Pending
+    }));
+    shard.assignment().await.unwrap();
+    (shard, silent)
+}
+
+fn add(key: &'static str, by: i64) -> Request {
+    Request { key: key.into(), op: Op::Incr { by }, by_operator: false }
+}
+
+fn account() -> Arc<Account> {
+    Arc::new(Unread::default()).open()
+}
+
+impl Queue<'_> {
+    fn submit(&mut self, request: Request) -> oneshot::Receiver<Reply> {
+        let (client, reply) = oneshot::channel();
+        self.unsorted.push(Job::new(request, account(), client));
+        self.advance(&self.shard.route());
+        reply
+    }
+
+    /// Makes a batch of the request, which is in doubt and has yet to reach its owner.
+    fn hold_up(&mut self, request: Request) -> (Batch, oneshot::Receiver<Reply>) {
+        let assignment = self.shard.route().assignment().unwrap().clone();
+        let (term, id) = (assignment.term_of(&request.key), self.next_id(0));
+        let (client, reply) = oneshot::channel();
+        self.advance(&self.shard.route());
+        self.lanes[0].sent.push(Job::new(request.clone(), account(), client));
+        self.finish(Arrival { assignment, term, end: End::InDoubt(id) });
+        // No question about it gets through either.
+        self.searches.clear();
+        (Batch { id: Some(id), requests: vec![request] }, reply)
+    }
+
+    async fn run_until(&mut self, mut reply: oneshot::Receiver<Reply>) -> Reply {
+        loop {
+            self.advance(&self.shard.route());
+            tokio::select! {
+                reply = &mut reply => return reply.unwrap(),
+                Some(arrival) = self.under_way.next() => self.finish(arrival),
+                Some((id, replies)) = self.searches.next() => self.resolve(id, replies),
+            }
+        }
+    }
+}
+
+fn is_in_doubt(reply: Reply) -> bool {
+    matches!(reply, Reply::Error(text) if text.starts_with("INDOUBT"))
+}
+
+/// While a write of another key is in doubt, batches take a spare origin, and an origin fences only its own.
+#[tokio::test]
+async fn a_write_that_was_given_up_on_never_lands_after_the_next_write_of_its_key() {
+    for has_spare_origin in [true, false] {
+        let (shard, _silent) = serving_alone().await;
+        let (mut queue, assignment) = (Queue::new(&shard), shard.assignment().await.unwrap());
+        let other = has_spare_origin.then(|| queue.hold_up(add("other", 1)));
+        let (first, reply) = queue.hold_up(add("seat", 10));
+        queue.resolve(first.id.unwrap(), None);
+        assert!(is_in_doubt(reply.await.unwrap()));
+        match other {
+            Some((batch, _)) => queue.resolve(batch.id.unwrap(), None),
+            None => drop(queue.hold_up(add("other", 1))),
+        }
+
+        let second = queue.submit(add("seat", 1));
+        assert_eq!(queue.run_until(second).await, Reply::Integer(1));
+        let late = shard.answer(Question::Execute(assignment.term_of(b"seat"), first)).await;
+        assert!(matches!(late, Answer::Retry), "the earlier write took effect after the later");
+        assert!(queue.given_up.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_was_given_up_on_is_remembered_until_a_route_is_from_a_later_view() {
+    let (shard, _silent) = serving_alone().await;
+    let mut queue = Queue::new(&shard);
+    let (now, id) = (shard.assignment().await.unwrap().term_of(b"seat"), queue.next_id(0));
+    let in_view = |number| Term { view: ViewId { number, ..now.view }, ..now };
+    let current = [now, Term { number: 1, ..now }, in_view(now.view.number + 1)];
+    queue.given_up.extend(current.iter().chain([&in_view(0)]).map(|&term| (id, term)));
+    queue.advance(&shard.route());
+    assert!(queue.given_up.iter().map(|(_, term)| *term).eq(current));
+}
+
+#[test]
+fn processes_that_start_at_the_same_instant_draw_different_origins() {
+    let first_origin = || {
+        fastrand::seed(1);
+        new_origin()
+    };
+    assert_ne!(first_origin(), first_origin());
+}
