@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
 use viewsync::Origin;
 use viewsync::owners::{Assignment, Term};
@@ -18,29 +19,68 @@ const LONGEST_BETWEEN_REPORTS: Duration = Duration::from_millis(100);
 
 /// Where a batch goes.
 #[derive(Clone, Copy)]
-pub struct Trip<'a> {
-    pub shard: &'a Shard,
+pub struct Trip<'s, 'a> {
+    pub shard: &'s Shard,
     pub assignment: &'a Assignment,
     pub term: Term,
 }
 
-impl Trip<'_> {
-    /// Hands a batch to its owner, once. If it has writes that may or may not have happened, the error
-    /// is its id.
-    pub async fn carry(self, batch: Batch) -> Result<Replies, BatchId> {
-        let (id, owner) = (batch.id, &self.assignment.owner(self.term).server);
-        let answer = tokio::select! {
+/// A batch with writes that may or may not have happened.
+pub struct Doubt<'s> {
+    pub id: BatchId,
+    /// The question that carries it, if that has yet to be answered or to fail.
+    pub asked: Option<BoxFuture<'s, Answer>>,
+}
+
+/// What the owner's answer says of a batch, if anything.
+fn replies_in(answer: Answer) -> Option<Replies> {
+    match answer {
+        Answer::Replies(replies) => Some(replies),
+        Answer::Retry | Answer::Unreachable => Some(Replies::new()),
+        _ => None,
+    }
+}
+
+impl<'s> Trip<'s, '_> {
+    /// Hands a batch to its owner, once.
+    pub async fn carry(self, batch: Batch) -> Result<Replies, Doubt<'s>> {
+        let (Trip { shard, term, .. }, id) = (self, batch.id);
+        let owner = self.assignment.owner(term).server.clone();
+        let mut asked: BoxFuture<'s, Answer> =
+            Box::pin(async move { shard.ask(&owner, Question::Execute(term, batch)).await });
+        let (replies, asked) = tokio::select! {
             biased;
-            answer = self.shard.ask(owner, Question::Execute(self.term, batch)) => answer,
-            () = self.wait(PATIENCE) => Answer::Lost,
+            answer = &mut asked => match answer {
+                Answer::Replies(replies) => return Ok(replies),
+                other => (replies_in(other), None),
+            },
+            () = self.wait(PATIENCE) => (None, Some(asked)),
         };
-        if let Answer::Replies(replies) = answer {
-            return Ok(replies);
-        }
-        self.shard.doubt.notify_one();
+        shard.doubt.notify_one();
         match id {
-            Some(id) if !matches!(answer, Answer::Retry | Answer::Unreachable) => Err(id),
+            Some(id) if replies.is_none() => Err(Doubt { id, asked }),
             _ => Ok(Replies::new()),
+        }
+    }
+
+    /// Finds out what became of a batch that is in doubt. `None` if there is no telling.
+    ///
+    /// After a loss no member can speak for an old term. But the batch may never have left this server, or its
+    /// owner may be about to turn it back, so the question that carries it is heard out.
+    pub async fn resolve(self, Doubt { id, asked }: Doubt<'s>) -> Option<Replies> {
+        let mut fate = std::pin::pin!(self.fate(id));
+        let Some(mut asked) = asked else { return fate.await };
+        tokio::select! {
+            biased;
+            answer = &mut asked => match replies_in(answer) {
+                None => fate.await,
+                known => known,
+            },
+            known = &mut fate => match known {
+                // With no majority in reach, errors are promised promptly.
+                None if !self.shard.route().refuses() => replies_in(asked.await),
+                known => known,
+            },
         }
     }
 
@@ -91,7 +131,7 @@ impl Trip<'_> {
 
     /// Finds out what became of writes that their owner did not answer. While the term lasts only
     /// the owner can say, and afterwards any member can. `None` if there is no telling.
-    pub async fn fate(self, id: BatchId) -> Option<Replies> {
+    async fn fate(self, id: BatchId) -> Option<Replies> {
         let Trip { shard, term, .. } = self;
         let accept = |_: &_, answer| match answer {
             Answer::Fate(Fate::Applied(replies)) => Some(Some(replies)),

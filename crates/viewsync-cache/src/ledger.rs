@@ -134,8 +134,12 @@ impl Ledger {
     }
 
     pub fn fate_after(&self, view: ViewId, id: BatchId) -> Fate {
-        let saw_it_all = self.views.is_some_and(|(first, now)| (first..now).contains(&view));
-        if saw_it_all { self.look_up(id) } else { Fate::Unknown }
+        match self.views {
+            Some((first, now)) if (first..now).contains(&view) => self.look_up(id),
+            // Every member has the same beginning, from a snapshot if need be, so waiting would not help.
+            Some((first, _)) if view < first => Fate::Forgotten,
+            _ => Fate::Unknown,
+        }
     }
 
     /// For a batch whose term is over.
@@ -173,7 +177,7 @@ mod tests {
         ledger.enter(view(3));
         assert_eq!(ledger.fate_after(view(2), id(7, 1)), Fate::Applied(ok()));
         assert_eq!(ledger.fate_after(view(2), id(7, 2)), Fate::NotApplied);
-        assert_eq!(ledger.fate_after(view(1), id(7, 2)), Fate::Unknown);
+        assert_eq!(ledger.fate_after(view(1), id(7, 2)), Fate::Forgotten);
     }
 
     #[test]
@@ -197,7 +201,7 @@ mod tests {
         ledger.enter(view(1));
         (0..=MAX_RECORDS as u64).for_each(|origin| ledger.record(id(origin, 1), ok()));
         ledger.enter(view(2));
-        assert_eq!(ledger.fate_after(view(1), id(0, 1)), Fate::Unknown);
+        assert_eq!(ledger.fate_after(view(1), id(0, 1)), Fate::Forgotten);
     }
 
     #[test]

@@ -21,7 +21,7 @@ use viewsync::owners::{Assignment, Term};
 use viewsync_resp::Account;
 
 use crate::backlog::{Backlog, OfClient};
-use crate::forwarding::Trip;
+use crate::forwarding::{Doubt, Trip};
 use crate::ledger::BatchId;
 use crate::op::{Replies, Reply, error};
 use crate::shard::{Shard, longer};
@@ -92,16 +92,16 @@ struct Lane {
 }
 
 /// How a lane's batch, or its pause, has ended.
-struct Arrival {
+struct Arrival<'a> {
     assignment: Arc<Assignment>,
     term: Term,
-    end: End,
+    end: End<'a>,
 }
 
-enum End {
+enum End<'a> {
     /// Requests that have no reply here are to be sent again.
     Replies(Replies),
-    InDoubt(BatchId),
+    InDoubt(Doubt<'a>),
     /// A batch that was given up on can no longer overtake a later one.
     Fenced(BatchId),
 }
@@ -113,7 +113,7 @@ struct Queue<'a> {
     lanes: Vec<Lane>,
     unsorted: Vec<Job>,
     /// One for each busy lane.
-    under_way: FuturesUnordered<BoxFuture<'a, Arrival>>,
+    under_way: FuturesUnordered<BoxFuture<'a, Arrival<'a>>>,
     /// The batches in doubt, the search for each one's fate, and their keys.
     set_aside: Vec<(BatchId, Term, Vec<Job>)>,
     searches: FuturesUnordered<BoxFuture<'a, (BatchId, Option<Replies>)>>,
@@ -264,17 +264,18 @@ impl<'a> Queue<'a> {
         BatchId { origin, partition, number: self.batches }
     }
 
-    fn finish(&mut self, Arrival { assignment, term, end }: Arrival) {
+    fn finish(&mut self, Arrival { assignment, term, end }: Arrival<'a>) {
         let (shard, lane) = (self.shard, &mut self.lanes[usize::from(term.partition)]);
         lane.busy = false;
         let replies = match end {
             End::Replies(replies) => replies,
             End::Fenced(id) => return self.given_up.retain(|(it, _)| it.number != id.number),
-            End::InDoubt(id) => {
+            End::InDoubt(doubt) => {
+                let id = doubt.id;
                 self.keys_in_doubt.extend(lane.sent.iter().map(|job| job.request.key.clone()));
                 self.set_aside.push((id, term, std::mem::take(&mut lane.sent)));
                 return self.searches.push(Box::pin(async move {
-                    let fate = Trip { shard, assignment: &assignment, term }.fate(id);
+                    let fate = Trip { shard, assignment: &assignment, term }.resolve(doubt);
                     (id, timeout(PATIENCE, fate).await.ok().flatten())
                 }));
             }

@@ -4,12 +4,14 @@ use std::future::poll_fn;
 use std::net::TcpListener;
 use std::task::Poll;
 
-use viewsync::{Fleet, Server};
+use futures_util::FutureExt;
+use viewsync::{Fleet, Server, View};
 
 use super::*;
 use crate::op::Op;
 use crate::peers::Peers;
 use crate::replica::Replica;
+use crate::state::encode;
 use crate::unread::Unread;
 use crate::wire::{Answer, Question};
 
@@ -61,7 +63,7 @@ impl Queue<'_> {
         let (client, reply) = oneshot::channel();
         self.advance(&self.shard.route());
         self.lanes[0].sent.push(Job::new(request.clone(), account(), client));
-        self.finish(Arrival { assignment, term, end: End::InDoubt(id) });
+        self.finish(Arrival { assignment, term, end: End::InDoubt(Doubt { id, asked: None }) });
         // No question about it gets through either.
         self.searches.clear();
         (Batch { id: Some(id), requests: vec![request] }, reply)
@@ -116,6 +118,29 @@ async fn a_batch_that_was_given_up_on_is_remembered_until_a_route_is_from_a_late
     queue.given_up.extend(current.iter().chain([&in_view(0)]).map(|&term| (id, term)));
     queue.advance(&shard.route());
     assert!(queue.given_up.iter().map(|(_, term)| *term).eq(current));
+}
+
+#[tokio::test]
+async fn a_write_that_was_never_sent_is_not_in_doubt_when_its_route_turns_out_to_be_from_before_a_loss()
+ {
+    let (shard, silent) = serving_alone().await;
+    let now = shard.assignment().await.unwrap();
+    let mut old = View::clone(now.view());
+    (old.id.epoch.round, old.members[0].server) = (1, "off".parse().unwrap());
+    let old = postcard::from_bytes(&encode(&(old, now.settle_at(), vec![0u32]))).unwrap();
+    shard.set_route(Route::Primary(Arc::new(old)));
+
+    let mut queue = Queue::new(&shard);
+    let reply = queue.submit(add("seat", 1));
+    assert!(queue.under_way.next().now_or_never().is_none(), "it is dialling the old owner");
+    shard.set_route(Route::Primary(now));
+    let arrival = queue.under_way.next().await.unwrap();
+    queue.finish(arrival);
+    if let Some(Some((id, replies))) = queue.searches.next().now_or_never() {
+        queue.resolve(id, replies);
+    }
+    drop(silent);
+    assert_eq!(queue.run_until(reply).await, Reply::Integer(1));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crate::failures::StopOnDrop;
-use crate::fleet::{COMMITTED, Fleet, eventually};
+use crate::fleet::{COMMITTED, Fleet, at_each_stage, eventually};
 
 /// No test waits for as long as this group does.
 const PATIENT: &str = "groups.g.roster = ['s0', 's1', 's2']\nsettings.evict_after_ms = 600000";
@@ -83,19 +83,19 @@ fn assert_waits_for_every_member(toml: &str) {
 
 #[test]
 fn writes_in_doubt_hold_up_no_other_key_once_their_server_has_found_the_group() {
-    wake_two_epochs_later(|fleet| fleet.client(3).transcript("GET seat:0 => nil"));
+    let find = |fleet: &Fleet| fleet.client(3).transcript("GET seat:0 => nil");
+    at_each_stage(|stage| wake_two_epochs_later(stage, find));
 }
 
 #[test]
-#[ignore = "a known fault, in about one run of twelve: see \"After a loss\" in docs/cache.md"]
 fn writes_in_doubt_hold_up_no_other_key() {
-    wake_two_epochs_later(|_| {});
+    at_each_stage(|stage| wake_two_epochs_later(stage, |_| {}));
 }
 
 /// Nobody can say what became of writes from two epochs ago, nor that nobody can.
-fn wake_two_epochs_later(first: impl FnOnce(&Fleet)) {
-    let mut fleet =
-        Fleet::start(4, "groups.g = { roster = ['s0', 's1', 's2'], app.on_loss = 'carry_on' }");
+fn wake_two_epochs_later(stage: &str, first: impl FnOnce(&Fleet)) {
+    let toml = "groups.g.roster = ['s0', 's1', 's2']\ngroups.g.app.on_loss = 'carry_on'";
+    let mut fleet = Fleet::start(4, &format!("{toml}\n{stage}"));
     fleet.until(0..3, "members=3");
     let mut outsider = fleet.client(3);
     assert_eq!(fleet.sell(3, "ann"), ["nil"]);

@@ -1,0 +1,21 @@
+# P3: a write that was never sent got `INDOUBT`
+
+**How it showed.** A server outside a group, idle or paused since before a loss, answered `INDOUBT` to 9 to 11 of its first 30 writes, at once or after 10 s, although the group was healthy.
+`writes_in_doubt_hold_up_no_other_key` failed for this, and was ignored.
+
+**Cause.** When it heard of the new view, `Trip::carry` dropped the question that carried the batch and called the batch lost, even if that question was still dialling the old owner, or was about to be turned back by a new process at that address.
+No member can speak for a view from before a loss. If a later epoch had lost nothing, they all said `Unknown` until the search timed out.
+
+**Fix.** The question now goes with the batch when it is set aside, and runs beside the search. If no member can tell, its own outcome decides: a batch that was not delivered, or was turned back, is sent to the new owner.
+A ledger says `Forgotten` for a view before its first, so a batch that really is in doubt is answered at once.
+
+A batch that is written into a connection to a machine that has since lost its power was really sent, and after a loss it still gets `INDOUBT`. An unused connection is closed after five seconds.
+
+**Tests.** `a_write_that_was_never_sent_is_not_in_doubt_when_its_route_turns_out_to_be_from_before_a_loss` is deterministic, and fails without the fix. `writes_in_doubt_hold_up_no_other_key` is no longer ignored.
+
+**Cost.** After a loss, a write that is in doubt is answered only once its connection has failed, or its dial has. No format changes.
+
+## Tests that changed
+
+- `writes_in_doubt_hold_up_no_other_key` and its sibling have the same steps, and run at both settings of `answer_at`.
+- Two tests in `ledger.rs` expect `Forgotten` in place of `Unknown` for a view before the ledger's first. Neither says that the batch was not applied, which is what they guard against.
