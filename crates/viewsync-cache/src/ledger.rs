@@ -28,7 +28,7 @@ pub struct BatchId {
 }
 
 impl BatchId {
-    fn lane(&self) -> (u64, u8) {
+    pub fn lane(&self) -> (u64, u8) {
         (self.origin, self.partition)
     }
 }

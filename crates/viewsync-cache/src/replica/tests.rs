@@ -3,17 +3,19 @@
 use std::future::poll_fn;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use viewsync::Fleet;
 
 use super::*;
+use crate::op::MAX_VALUE_BYTES;
 
-fn fleet_of_three() -> Arc<Fleet> {
-    let mut text = String::from(
+fn fleet_of_three(app: &str) -> Arc<Fleet> {
+    let mut text = format!(
         "cluster = 'test'\nauto_init = true\n\
          settings.evict_after_ms = 20000\ngroups.g.roster = ['a', 'b', 'c']\n\
-         groups.g.app.answer_at = 'stable'\n",
+         groups.g.app = {{ {app} }}\n",
     );
     for (name, port) in ["a", "b", "c"].iter().zip(viewsync_ops::free_ports(3).unwrap()..) {
         text += &format!("servers.{name}.address = '127.0.0.1:{port}'\n");
@@ -59,7 +61,7 @@ fn has_members(count: usize) -> impl Fn(&Member) -> bool {
 
 #[test]
 fn at_stable_a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_it() {
-    let fleet = fleet_of_three();
+    let fleet = fleet_of_three("answer_at = 'stable'");
     // A server crashes when its runtime is dropped.
     let (survivors, doomed) = (Runtime::new().unwrap(), Runtime::new().unwrap());
     let mut c = doomed.block_on(Member::join(fleet.clone(), "c"));
@@ -96,4 +98,86 @@ fn at_stable_a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_i
         }
     };
     survivors.block_on(async { timeout(Duration::from_secs(60), test).await }).unwrap();
+}
+
+/// At committed, filled with keys that the first of the members owns. Also returns a batch that deletes them all.
+async fn full_group() -> ([Member; 3], Term, Batch) {
+    let fleet = fleet_of_three("answer_at = 'committed', max_memory_mib = 3");
+    let join = |name| Member::join(fleet.clone(), name);
+    let mut members = [join("a").await, join("b").await, join("c").await];
+    join_all(members.iter_mut().map(|it| it.run_until(has_members(3)))).await;
+    members.sort_by_key(|it| it.own_key().0.partition);
+    let (term, mut deletes) = (members[0].own_key().0, Vec::new());
+    let keys = (0..).map(|key| Bytes::from(format!("{key}")));
+    let keys = Vec::from_iter(keys.filter(|key| members[0].0.term_of(key) == Some(term)).take(25));
+    for key in keys {
+        let value = vec![0; MAX_VALUE_BYTES].into();
+        let op = Op::Set { value, only_if_exists: None, ttl_ms: None, return_old: false };
+        let requests = vec![Request { key: key.clone(), op, by_operator: false }];
+        let set = members[0].0.answer(Question::Execute(term, Batch { id: None, requests }));
+        assert!(matches!(answer_among(&mut members, set).await, Answer::Replies(_)));
+        deletes.push(Request { key, op: Op::Del, by_operator: false });
+    }
+    // The others apply a decision when the next says that it is settled.
+    let read =
+        members[0].0.answer(Question::Execute(term, Batch { id: None, requests: Vec::new() }));
+    answer_among(&mut members, read).await;
+    join_all(members.iter_mut().map(|it| it.run_until(|it| it.0.state.store.keys() == 25))).await;
+    let id = BatchId { origin: 7, partition: term.partition, number: 1 };
+    (members, term, Batch { id: Some(id), requests: deletes })
+}
+
+async fn answer_among(members: &mut [Member], pending: Pending) -> Answer {
+    tokio::select! {
+        answer = timeout(Duration::from_secs(60), pending) => answer.unwrap(),
+        _ = join_all(members.iter_mut().map(Member::run)) => unreachable!("they run for ever"),
+    }
+}
+
+/// The third member would otherwise answer the client's next write with `OOM`.
+#[tokio::test]
+async fn a_delete_that_empties_a_full_group_is_not_answered_until_every_member_has_it() {
+    let (mut members, term, deletes) = full_group().await;
+    let ([owner, second, _], id) = (&mut members, deletes.id.unwrap());
+    let mut deleted = owner.0.answer(Question::Execute(term, deletes));
+    tokio::select! {
+        () = owner.run_until(|it| it.0.state.store.keys() == 0) => {}
+        () = second.run() => {}
+    }
+    let mut fate = owner.0.answer(Question::Fate(term, id));
+    assert!((&mut deleted).now_or_never().is_none(), "the delete was answered");
+    assert!((&mut fate).now_or_never().is_none(), "the delete was confirmed");
+
+    assert!(matches!(answer_among(&mut members, deleted).await, Answer::Replies(_)));
+    assert!(matches!(answer_among(&mut members, fate).await, Answer::Fate(Fate::Applied(_))));
+}
+
+#[tokio::test]
+async fn a_new_owner_does_not_confirm_such_a_delete_since_it_cannot_tell_who_has_it() {
+    let (mut members, term, deletes) = full_group().await;
+    let ([owner, successor, witness], id) = (&mut members, deletes.id.unwrap());
+    drop(owner.0.answer(Question::Execute(term, deletes)));
+    successor.run_until(|it| it.0.coming().sum::<isize>() < 0).await;
+    while !successor.0.owners.has_outlived(term) {
+        successor.0.owners.suspect(term);
+        let both = async { tokio::join!(successor.run(), witness.run()) };
+        let _ = timeout(Duration::from_millis(50), both).await;
+    }
+    let told = successor.0.answer(Question::Fate(term, id)).await;
+    assert!(matches!(told, Answer::Fate(Fate::Unknown)), "the delete was confirmed");
+
+    tokio::select! {
+        () = owner.run_until(|it| it.0.owners.has_outlived(term)) => {}
+        _ = async { tokio::join!(successor.run(), witness.run()) } => {}
+    }
+    let fate = owner.0.answer(Question::Fate(term, id));
+    assert!(matches!(answer_among(&mut members, fate).await, Answer::Fate(Fate::Applied(_))));
+}
+
+#[tokio::test]
+async fn a_write_whose_marker_finds_no_room_is_not_answered_as_if_it_needed_none() {
+    let ([mut owner, _second, _third], term, deletes) = full_group().await;
+    while owner.0.owners.announce(term.view, &[0; 1000]).is_ok() {}
+    while owner.0.send_marker(term.view).is_some() {}
+    assert!(!owner.0.spread_if_nearly_full(term, deletes.id, -1).await);
 }
