@@ -6,13 +6,13 @@ use std::task::Poll;
 
 use futures_util::FutureExt;
 use viewsync::{Fleet, Server, View};
+use viewsync_resp::Unread;
 
 use super::*;
 use crate::op::Op;
 use crate::peers::Peers;
 use crate::replica::Replica;
 use crate::state::encode;
-use crate::unread::Unread;
 use crate::wire::{Answer, Question};
 
 /// The fleet's other server, `off`, has this socket, and never says a word.
@@ -45,7 +45,7 @@ fn add(key: &'static str, by: i64) -> Request {
 }
 
 fn account() -> Arc<Account> {
-    Arc::new(Unread::default()).open()
+    Unread::new(1 << 20).open()
 }
 
 impl Queue<'_> {
