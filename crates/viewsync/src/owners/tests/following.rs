@@ -165,8 +165,10 @@ impl Follower {
         (it, view)
     }
 
+    /// Pending only if there is no update, and not because the task has had its turn.
     fn poll(&mut self) -> Poll<Option<Update>> {
-        self.owners.poll_next(&mut Context::from_waker(Waker::noop()))
+        let next = std::pin::pin!(tokio::task::unconstrained(self.owners.next()));
+        next.poll(&mut Context::from_waker(Waker::noop()))
     }
 
     /// The application was busy while all of these arrived, and now takes every update that there is.
@@ -372,6 +374,26 @@ async fn nobody_owns_anything_in_a_view_until_the_last_ones_decisions_have_been_
     // Decisions are tied to their view. One that was not would be ignored.
     it.handle(Step::Message(me.clone(), entry(&first, 0, 1, 0, b"\0late")));
     assert!(it.owners.owns(term) && it.unapplied() == 0);
+}
+
+/// On one thread, the protocol's driver is such a task, and a server that it cannot run looks dead.
+#[tokio::test]
+async fn other_tasks_run_while_a_long_run_of_settled_decisions_is_applied() {
+    const DECISIONS: u64 = 100_000;
+    let (mut it, template) = Follower::start().await;
+    let view = view_like(&template, ViewId::default(), 3);
+    let from_owner = |index, settled| {
+        Step::Message(view.members[0].clone(), entry(&view, 0, index, settled, b"\0write"))
+    };
+    it.enter(&view);
+    it.catch_up(&Vec::from_iter((1..=DECISIONS).map(|index| from_owner(index, 0))), None);
+    it.script.send(from_owner(DECISIONS + 1, DECISIONS)).unwrap();
+    tokio::task::yield_now().await;
+    let other = tokio::spawn(async {});
+    for _ in 0..DECISIONS {
+        assert!(matches!(it.owners.next().await, Some(Update::Apply(_))));
+    }
+    assert!(other.is_finished(), "no other task ran");
 }
 
 /// Otherwise a takeover would wait for some other partition's reminder.
