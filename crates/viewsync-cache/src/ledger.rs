@@ -7,7 +7,7 @@
 //!
 //! An origin has one batch under way for each partition, so only the latest needs to be remembered.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use viewsync::owners::Decision;
@@ -16,7 +16,11 @@ use viewsync::{Uncommitted, ViewId};
 use crate::op::{Replies, Reply};
 
 const MAX_REPLY_BYTES: usize = 8 << 20;
+/// A batch's replies are large if they come to this much.
+const LARGE_BYTES: usize = 16 << 10;
+/// Beyond this many records, those from before the last few views are dropped.
 const MAX_RECORDS: usize = 1 << 16;
+const RECENT_VIEWS: usize = 8;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct BatchId {
@@ -55,11 +59,53 @@ pub enum Page {
 pub struct Ledger {
     /// The first view that the records cover from its start, and the current one.
     views: Option<(ViewId, ViewId)>,
-    /// By origin and partition: the latest batch delivered, and its replies unless they were dropped.
-    applied: HashMap<(u64, u8), (u64, Option<Replies>)>,
-    reply_bytes: usize,
+    /// The last few views that this member has entered, each with the serial of the last record before it.
+    recent: VecDeque<(ViewId, u64)>,
+    serial: u64,
+    kept: Kept,
+    /// By origin and partition: the latest batch delivered.
+    applied: HashMap<(u64, u8), Record>,
     /// Likewise, as an owner in this term: the highest number seen, and the latest update sent.
     seen: HashMap<(u64, u8), (u64, Option<Decision>)>,
+}
+
+struct Record {
+    number: u64,
+    /// Higher for each record that this ledger is given.
+    serial: u64,
+    /// Unless they were dropped.
+    replies: Option<Replies>,
+}
+
+/// The records that still have their replies. Small and large are apart, so that a burst of large replies
+/// does not push out a small one that is about to be asked for.
+#[derive(Default)]
+struct Kept {
+    by_serial: [BTreeMap<u64, (u64, u8)>; 2],
+    bytes: [usize; 2],
+}
+
+impl Kept {
+    fn add(&mut self, lane: (u64, u8), record: &Record) {
+        let bytes = size(&record.replies);
+        let class = usize::from(bytes >= LARGE_BYTES);
+        self.by_serial[class].extend(record.replies.as_ref().map(|_| (record.serial, lane)));
+        self.bytes[class] += bytes;
+    }
+
+    fn remove(&mut self, record: &Record) {
+        let bytes = size(&record.replies);
+        let class = usize::from(bytes >= LARGE_BYTES);
+        self.by_serial[class].remove(&record.serial);
+        self.bytes[class] -= bytes;
+    }
+
+    /// While there are too many: the oldest of whichever kind takes more room.
+    fn next_to_drop(&self) -> Option<(u64, u8)> {
+        let [small, large] = self.bytes;
+        let oldest = self.by_serial[usize::from(large > small)].values().next();
+        oldest.copied().filter(|_| small + large > MAX_REPLY_BYTES)
+    }
 }
 
 fn size(replies: &Option<Replies>) -> usize {
@@ -69,11 +115,18 @@ fn size(replies: &Option<Replies>) -> usize {
 
 impl Ledger {
     pub fn enter(&mut self, view: ViewId) {
-        if self.applied.len() > MAX_RECORDS {
-            *self = Ledger::default();
-        }
         self.seen.clear();
         self.views = Some((self.views.map_or(view, |(first, _)| first), view));
+        self.recent.push_back((view, self.serial));
+        if self.recent.len() == RECENT_VIEWS
+            && let Some((oldest, serial)) = self.recent.pop_front()
+            && self.applied.len() > MAX_RECORDS
+        {
+            // A batch with no record is called not applied, so earlier views can no longer be spoken for.
+            self.views = Some((oldest, view));
+            let dropped = self.applied.extract_if(|_, record| record.serial <= serial);
+            dropped.for_each(|(_, record)| self.kept.remove(&record));
+        }
     }
 
     pub fn end_term(&mut self, partition: u8) {
@@ -98,11 +151,15 @@ impl Ledger {
         self.insert(id, Some(replies));
     }
 
+    /// Oldest first, so that a joiner drops replies in the same order.
     pub fn pages(&self) -> Vec<Page> {
-        let records = self.applied.iter().map(|(&(origin, partition), (number, replies))| {
-            Page::Record(BatchId { origin, partition, number: *number }, replies.clone())
+        let mut records = Vec::from_iter(&self.applied);
+        records.sort_unstable_by_key(|(_, record)| record.serial);
+        let pages = records.into_iter().map(|(&(origin, partition), record)| {
+            let id = BatchId { origin, partition, number: record.number };
+            Page::Record(id, record.replies.clone())
         });
-        records.chain([Page::Views(self.views)]).collect()
+        pages.chain([Page::Views(self.views)]).collect()
     }
 
     pub fn restore(&mut self, page: Page) {
@@ -113,13 +170,15 @@ impl Ledger {
     }
 
     fn insert(&mut self, id: BatchId, replies: Option<Replies>) {
-        self.reply_bytes += size(&replies);
-        let old = self.applied.insert(id.lane(), (id.number, replies));
-        self.reply_bytes -= old.map_or(0, |(_, replies)| size(&replies));
-        while self.reply_bytes > MAX_REPLY_BYTES
-            && let Some((_, largest)) = self.applied.values_mut().max_by_key(|(_, it)| size(it))
-        {
-            self.reply_bytes -= size(&largest.take());
+        self.serial += 1;
+        let record = Record { number: id.number, serial: self.serial, replies };
+        self.kept.add(id.lane(), &record);
+        if let Some(old) = self.applied.insert(id.lane(), record) {
+            self.kept.remove(&old);
+        }
+        while let Some(record) = self.kept.next_to_drop().and_then(|it| self.applied.get_mut(&it)) {
+            self.kept.remove(record);
+            record.replies = None;
         }
     }
 
@@ -145,8 +204,10 @@ impl Ledger {
     /// For a batch whose term is over.
     pub fn look_up(&self, id: BatchId) -> Fate {
         match self.applied.get(&id.lane()) {
-            Some((number, Some(replies))) if *number == id.number => Fate::Applied(replies.clone()),
-            Some((number, _)) if *number >= id.number => Fate::Forgotten,
+            Some(Record { number, replies: Some(replies), .. }) if *number == id.number => {
+                Fate::Applied(replies.clone())
+            }
+            Some(record) if record.number >= id.number => Fate::Forgotten,
             _ => Fate::NotApplied,
         }
     }
@@ -196,12 +257,41 @@ mod tests {
     }
 
     #[test]
-    fn a_ledger_that_has_started_over_speaks_for_no_earlier_view() {
-        let mut ledger = Ledger::default();
-        ledger.enter(view(1));
-        (0..=MAX_RECORDS as u64).for_each(|origin| ledger.record(id(origin, 1), ok()));
-        ledger.enter(view(2));
-        assert_eq!(ledger.fate_after(view(1), id(0, 1)), Fate::Forgotten);
+    fn the_newest_record_is_kept_whatever_its_size() {
+        for (old, new) in [(100, 100_000), (100_000, 100_001), (100_000, 100), (100, 101)] {
+            let mut ledger = Ledger::default();
+            let of_size = |bytes| vec![Some(Reply::Value(vec![0; bytes].into()))];
+            let origins = (2 * MAX_REPLY_BYTES / old) as u64;
+            (1..=origins).for_each(|origin| ledger.record(id(origin, 1), of_size(old)));
+            ledger.record(id(0, 1), of_size(new));
+            assert!(ledger.look_up(id(0, 1)) == Fate::Applied(of_size(new)), "{old} and {new}");
+            assert_eq!(ledger.look_up(id(1, 1)), Fate::Forgotten);
+            let held: usize = ledger.applied.values().map(|it| size(&it.replies)).sum();
+            assert!(held <= MAX_REPLY_BYTES);
+        }
+    }
+
+    #[test]
+    fn a_full_ledger_speaks_for_recent_views_and_never_for_one_whose_records_it_has_dropped() {
+        let mut donor = Ledger::default();
+        donor.enter(view(1));
+        (0..=MAX_RECORDS as u64).for_each(|origin| donor.record(id(origin, 1), ok()));
+        let mut joiner = Ledger::default();
+        donor.pages().into_iter().for_each(|page| joiner.restore(page));
+        for mut ledger in [donor, joiner] {
+            for number in 2..=RECENT_VIEWS as u64 {
+                ledger.enter(view(number));
+                ledger.record(id(0, number), ok());
+                assert_eq!(ledger.fate_after(view(1), id(1, 1)), Fate::Applied(ok()));
+                assert_eq!(ledger.fate_after(view(1), id(u64::MAX, 1)), Fate::NotApplied);
+            }
+            let last = RECENT_VIEWS as u64;
+            ledger.enter(view(last + 1));
+            assert_eq!(ledger.applied.len(), 1);
+            assert_eq!(ledger.fate_after(view(1), id(1, 1)), Fate::Forgotten);
+            assert_eq!(ledger.fate_after(view(last), id(0, last)), Fate::Applied(ok()));
+            assert_eq!(ledger.fate_after(view(last), id(1, 2)), Fate::NotApplied);
+        }
     }
 
     #[test]
