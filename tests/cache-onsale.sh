@@ -27,3 +27,11 @@ target/release/viewsync-onsale history "$runs/brief" --answer-at committed --bri
 target/release/viewsync-onsale history "$runs/stable" --answer-at stable --faults 9 --operations 50000 --rate 3000
 "$runs/porcupine" "$runs/stable/history.jsonl"
 target/release/viewsync-onsale sale "$runs/stable-sale" --answer-at stable --faults 9 --operations 50000 --rate 3000
+
+# Keys that are overwritten once and then left alone, while servers join from donors that are behind.
+for stage in committed stable; do
+  cold=(--cold --answer-at "$stage" --faults 6 --operations 20000)
+  target/release/viewsync-onsale sale "$runs/cold-sale-$stage" "${cold[@]}" --rate 1500
+  target/release/viewsync-onsale history "$runs/cold-$stage" "${cold[@]}" --rate 3000
+  "$runs/porcupine" "$runs/cold-$stage/history.jsonl"
+done

@@ -23,6 +23,15 @@ enum Fault {
     /// Paused, and cut off until a while after it wakes, as a migrated virtual machine can be. It
     /// then has clients waiting, and no way to know that it has been replaced.
     Strand,
+    /// Killed, and restarted while its likely donor is paused, so that it is given the snapshot of a member that is behind.
+    Rejoin,
+}
+
+#[derive(Clone, Copy)]
+pub enum Mix {
+    Usual,
+    Brief,
+    Rejoins,
 }
 
 const ROUND: [Fault; 9] = {
@@ -42,6 +51,9 @@ const BRIEF_ROUND: [Fault; 5] = {
 const BRIEF_HOLD_MS: std::ops::Range<u64> = 20..120;
 const BRIEFLY_STRANDED_FOR: Duration = Duration::from_millis(30);
 
+const REJOIN_HOLD_MS: std::ops::Range<u64> = 100..400;
+const DONOR_PAUSED_FOR: Duration = Duration::from_millis(100);
+
 /// Which server is being harmed, or was last.
 #[derive(Clone, Default)]
 pub struct Victim(Arc<AtomicUsize>);
@@ -55,15 +67,16 @@ impl Victim {
 pub async fn inflict(
     cluster: &mut Cluster,
     faults: usize,
-    brief: bool,
+    mix: Mix,
     seed: u64,
     aim: &Victim,
 ) -> anyhow::Result<()> {
     let mut random = fastrand::Rng::with_seed(seed);
     let began = Instant::now();
-    let (round, hold_ms, stranded_for) = match brief {
-        true => (&BRIEF_ROUND[..], BRIEF_HOLD_MS, BRIEFLY_STRANDED_FOR),
-        false => (&ROUND[..], HOLD_MS, STRANDED_FOR),
+    let (round, hold_ms, stranded_for) = match mix {
+        Mix::Rejoins => (&[Fault::Rejoin][..], REJOIN_HOLD_MS, Duration::ZERO),
+        Mix::Brief => (&BRIEF_ROUND[..], BRIEF_HOLD_MS, BRIEFLY_STRANDED_FOR),
+        Mix::Usual => (&ROUND[..], HOLD_MS, STRANDED_FOR),
     };
     for (number, fault) in (1..=faults).zip(round.iter().cycle()) {
         sleep(Duration::from_millis(random.u64(100..500))).await;
@@ -72,11 +85,13 @@ pub async fn inflict(
         let victim = *victim.context("no server owns any keys")?;
         let others: Vec<usize> = (0..HOSTS).filter(|&host| host != victim).collect();
         let hold = Duration::from_millis(random.u64(hold_ms.clone()));
+        // A donor is one of the younger members, and the last victim is the youngest.
+        let donor = Some(aim.get()).filter(|&last| last != victim).unwrap_or(others[0]);
         aim.0.store(victim, Ordering::Relaxed);
 
         let at = began.elapsed().as_secs_f64();
         match fault {
-            Fault::Kill => cluster.kill(victim).await?,
+            Fault::Kill | Fault::Rejoin => cluster.kill(victim).await?,
             Fault::Pause => cluster.signal(victim, "STOP").await?,
             Fault::Deafen => network::cut(&others, &[victim]).await?,
             Fault::Mute => network::cut(&[victim], &others).await?,
@@ -89,6 +104,12 @@ pub async fn inflict(
         sleep(hold).await;
         match fault {
             Fault::Kill => cluster.restart(victim)?,
+            Fault::Rejoin => {
+                cluster.signal(donor, "STOP").await?;
+                cluster.restart(victim)?;
+                sleep(DONOR_PAUSED_FOR).await;
+                cluster.signal(donor, "CONT").await?;
+            }
             Fault::Pause => cluster.signal(victim, "CONT").await?,
             Fault::Cut | Fault::Deafen | Fault::Mute => network::heal().await?,
             Fault::Strand => {

@@ -23,6 +23,11 @@ const KEYS: usize = 1000;
 const MAX_OVERLAP: usize = 16;
 /// An operation with no answer overlaps all that follow it, so keys also retire with age.
 const OPERATIONS_PER_KEY: u64 = 100;
+/// How many newer cold keys there are when one is overwritten, and at most when it is read.
+const COLD_OVERWRITE_LAG: u64 = 200;
+const COLD_READ_LAG: u64 = 3000;
+/// Reads stray a little, so that some keys are read twice, and through different servers.
+const COLD_READ_SPREAD: u64 = 2;
 
 /// A key in use. Each operation in flight holds a clone of its name.
 #[derive(Clone, Default)]
@@ -65,6 +70,20 @@ fn choose_command(random: &mut fastrand::Rng, key: &str, number: u64) -> String 
     }
 }
 
+/// Each key is written, overwritten a moment later, and then only read, some joins later. A key that is written
+/// often heals at its next write, and so hides a joiner that has an old value.
+fn choose_cold_command(random: &mut fastrand::Rng, number: u64) -> String {
+    let newest = number / 3;
+    match number % 3 {
+        0 => format!("SET cold{newest} 1"),
+        1 => format!("SET cold{} 2", newest.saturating_sub(COLD_OVERWRITE_LAG)),
+        _ => format!(
+            "GET cold{}",
+            newest.saturating_sub(COLD_READ_LAG) + random.u64(..COLD_READ_SPREAD)
+        ),
+    }
+}
+
 /// `None` if the operation is promised to have had no effect. If it had one, the check fails.
 async fn perform(via: Arc<FrontEnd>, line: String, began: Instant) -> Option<Operation> {
     let words: Vec<&str> = line.split(' ').collect();
@@ -82,6 +101,7 @@ async fn perform(via: Arc<FrontEnd>, line: String, began: Instant) -> Option<Ope
 pub async fn run(
     load: &Load,
     seed: u64,
+    cold: bool,
     path: &Path,
     faults: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
@@ -90,7 +110,10 @@ pub async fn run(
     let mut keys = vec![Key::default(); KEYS];
     let start = |via, number, _| {
         let key = keys[random.usize(..KEYS)].take(number);
-        let command = choose_command(&mut random, &key, number);
+        let command = match cold {
+            true => choose_cold_command(&mut random, number),
+            false => choose_command(&mut random, &key, number),
+        };
         async move {
             let _in_flight = key;
             perform(via, command, began).await

@@ -19,7 +19,7 @@ use clap::Parser;
 use tokio::runtime::{Builder, Handle};
 
 use crate::cluster::{Cluster, System};
-use crate::faults::Victim;
+use crate::faults::{Mix, Victim};
 use crate::load::Load;
 
 /// Test viewsync-cache or Redis Cluster under kills, pauses and cuts, in a private network
@@ -49,6 +49,9 @@ struct Args {
     /// Make every fault too brief for an eviction, so that at committed keys change owner inside a view
     #[arg(long)]
     brief: bool,
+    /// Write each key twice and then leave it alone, while servers restart beside a donor that is behind
+    #[arg(long, conflicts_with = "brief")]
+    cold: bool,
     /// Go on until there have been this many faults...
     #[arg(long, default_value_t = 100)]
     faults: usize,
@@ -90,7 +93,12 @@ async fn run(args: Args, is_sale: bool, clients: &Handle) -> anyhow::Result<()> 
         Cluster::start(args.system, program, &args.answer_at, args.dir.clone()).await?;
 
     let victim = Victim::default();
-    let faults = faults::inflict(&mut cluster, args.faults, args.brief, args.seed, &victim);
+    let mix = match (args.cold, args.brief) {
+        (true, _) => Mix::Rejoins,
+        (_, true) => Mix::Brief,
+        _ => Mix::Usual,
+    };
+    let faults = faults::inflict(&mut cluster, args.faults, mix, args.seed, &victim);
     let load = |front_ends, patience| Load {
         threads: clients.clone(),
         rate: args.flat_out.is_none().then_some(args.rate),
@@ -101,11 +109,18 @@ async fn run(args: Args, is_sale: bool, clients: &Handle) -> anyhow::Result<()> 
     };
     println!("{:?}, {} faults, seed {}", args.system, args.faults, args.seed);
     if is_sale {
-        sale::run(&load(sale::FRONT_ENDS, sale::PATIENCE), args.seed, &victim, faults).await?;
+        sale::run(&load(sale::FRONT_ENDS, sale::PATIENCE), args.seed, args.cold, &victim, faults)
+            .await?;
     } else {
         let path = args.dir.join("history.jsonl");
-        history::run(&load(history::FRONT_ENDS, history::PATIENCE), args.seed, &path, faults)
-            .await?;
+        history::run(
+            &load(history::FRONT_ENDS, history::PATIENCE),
+            args.seed,
+            args.cold,
+            &path,
+            faults,
+        )
+        .await?;
     }
     cluster.until_whole().await
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
+use futures_util::future::Either;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,9 @@ pub const FRONT_ENDS: usize = 8;
 pub const PATIENCE: Duration = Duration::from_secs(1);
 pub const RETRY_AFTER: Duration = Duration::from_millis(50);
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+/// Begins the value of a seat that is held and not yet bought.
+const HOLD: &str = "held:";
+const PAYING_TAKES: Duration = Duration::from_millis(200);
 
 type Seat = u64;
 pub type Buyer = u64;
@@ -81,8 +85,33 @@ fn choose_seat(random: &mut fastrand::Rng, claim: u64) -> Seat {
     }
 }
 
-async fn claim(via: Arc<FrontEnd>, seat: Seat, buyer: Buyer, due: Instant, aim: Victim) -> Claim {
-    let (key, name) = (format!("seat:{seat}"), buyer.to_string());
+/// The buyer holds a seat of its own, and then overwrites the hold. Nothing writes to the seat again, so
+/// a member that is left with the hold keeps it.
+async fn hold_and_buy(via: Arc<FrontEnd>, buyer: Buyer, due: Instant, aim: Victim) -> Claim {
+    let mut held = claim(via.clone(), buyer, buyer, format!("{HOLD}{buyer}"), due, aim).await;
+    if held.won == Some(true) {
+        sleep(PAYING_TAKES).await;
+        held.won = None;
+        while held.won.is_none() && due.elapsed() < GIVE_UP_AFTER {
+            // A hold that has vanished is a loss too, which the seat map will show.
+            match via.route(&["SET", &format!("seat:{buyer}"), &buyer.to_string(), "XX"]).await.1 {
+                Ok(_) => held.won = Some(true),
+                Err(_) => sleep(RETRY_AFTER).await,
+            }
+        }
+    }
+    held
+}
+
+async fn claim(
+    via: Arc<FrontEnd>,
+    seat: Seat,
+    buyer: Buyer,
+    name: String,
+    due: Instant,
+    aim: Victim,
+) -> Claim {
+    let key = format!("seat:{seat}");
     let (mut won, mut failures) = (None, Vec::new());
     while won.is_none() && due.elapsed() < GIVE_UP_AFTER {
         let victim = aim.get();
@@ -105,6 +134,7 @@ async fn holder(via: &FrontEnd, seat: Seat) -> anyhow::Result<Option<Buyer>> {
     let began = Instant::now();
     loop {
         match via.route(&["GET", &format!("seat:{seat}")]).await.1 {
+            Ok(Some(name)) if name.starts_with(HOLD) => return Ok(None),
             Ok(holder) => return Ok(holder.map(|name| name.parse()).transpose()?),
             Err(_) if began.elapsed() < GIVE_UP_AFTER => sleep(RETRY_AFTER).await,
             Err(failure) => return Err(anyhow!("cannot read seat {seat}: {failure:?}")),
@@ -116,6 +146,7 @@ async fn holder(via: &FrontEnd, seat: Seat) -> anyhow::Result<Option<Buyer>> {
 pub async fn run(
     load: &Load,
     seed: u64,
+    cold: bool,
     aim: &Victim,
     faults: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
@@ -124,8 +155,13 @@ pub async fn run(
     let mut micros = Histogram::<u64>::new(3)?;
     let mut failures: [BTreeMap<String, u64>; 2] = Default::default();
     let (began, mut unanswered) = (Instant::now(), 0);
-    let start =
-        |via, buyer, due| claim(via, choose_seat(&mut random, buyer), buyer, due, aim.clone());
+    let start = |via, buyer: Buyer, due| match cold {
+        true => Either::Left(hold_and_buy(via, buyer, due, aim.clone())),
+        false => {
+            let seat = choose_seat(&mut random, buyer);
+            Either::Right(claim(via, seat, buyer, buyer.to_string(), due, aim.clone()))
+        }
+    };
     let record = |claim: Claim| {
         let told = seats.entry(claim.seat).or_default();
         match claim.won {
