@@ -15,13 +15,14 @@ use crate::replica::Replica;
 use crate::state::encode;
 use crate::wire::{Answer, Question};
 
-/// The fleet's other server, `off`, has this socket, and never says a word.
+/// Another server, `off`, has this socket, and never says a word.
 async fn serving_alone() -> (Arc<Shard>, TcpListener) {
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     let fleet = Fleet::builder("test").auto_init(true).group("g", ["a"]);
     let fleet = fleet.server("a", "127.0.0.1:1").listen("a", "127.0.0.1:0");
-    let fleet = fleet.server("off", silent.local_addr().unwrap()).build().unwrap();
+    let fleet = fleet.build().unwrap();
     let (server, group) = (Server::start(fleet, "a").await.unwrap(), "g".parse().unwrap());
+    server.introduce("off".parse().unwrap(), silent.local_addr().unwrap().to_string());
     let replica = Replica::join(&server, &group).unwrap();
     let (peers, corrections) = (Peers::open(server).0, mpsc::unbounded_channel().0);
     let shard = Arc::new(Shard::new(group, peers, corrections, Arc::default()));
@@ -36,7 +37,7 @@ async fn serving_alone() -> (Arc<Shard>, TcpListener) {
         }
         Poll::<()>::Pending
     }));
-    shard.assignment().await.unwrap();
+    timeout(Duration::from_secs(60), shard.assignment()).await.unwrap();
     (shard, silent)
 }
 
