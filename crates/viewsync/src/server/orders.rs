@@ -36,6 +36,21 @@ impl Server {
     /// [`Order`](crate::Order) is false and the group is running out of reach, there will be two
     /// primaries. They both stop when they meet.
     pub async fn found(&self, group: &Name, plan: Plan) -> Result<(), Error> {
+        let noted_epoch = || self.notes().get(group).and_then(|it| Some(it.legible()?.as_of.epoch));
+        let before = noted_epoch();
+        // The files may move the group on at once, so that the founder is never seen in its primary.
+        // But it notes an epoch only once that is live.
+        self.see_through(group, plan).await.or_else(|error| match error {
+            Error::Order(OrderError::NotJoined) | Error::PlanChanged
+                if noted_epoch().is_some_and(|epoch| Some(epoch) != before) =>
+            {
+                Ok(())
+            }
+            error => Err(error),
+        })
+    }
+
+    async fn see_through(&self, group: &Name, plan: Plan) -> Result<(), Error> {
         let mut unheard: Vec<Name> = plan.participants.keys().cloned().collect();
         let id = {
             let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
@@ -53,6 +68,7 @@ impl Server {
             let status = status.ok_or(OrderError::NotJoined)?;
             match status.phase {
                 Phase::Primary => return Ok(()),
+                Phase::Left => return Err(OrderError::NotJoined.into()),
                 Phase::Seeking | Phase::Minority if !has_order && unheard.is_empty() => {
                     return Err(Error::PlanChanged);
                 }

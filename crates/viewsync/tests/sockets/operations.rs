@@ -362,3 +362,25 @@ async fn a_server_of_another_version_holds_up_an_order() {
     eventually(|| plan(&cluster, &["a"], init(&[])).is_err()).await;
     assert!(plan(&cluster, &["a"], init(&[UNVERIFIED_CALLER])).is_ok());
 }
+
+#[tokio::test]
+async fn an_order_has_succeeded_although_its_founder_has_left_the_group_since() {
+    let mut cluster =
+        Cluster::of(&["a", "b"]).with(|fleet| fleet.auto_init(false).group(GROUP, ["a"]));
+    let a = cluster.start("a").await;
+    let (founder, group) = (cluster.server("a").clone(), GROUP.parse().unwrap());
+    // Nobody looks at the outcome until the group has started and moved on.
+    let mut found = Box::pin(founder.found(&group, plan(&cluster, &["a"], init(&[])).unwrap()));
+    std::future::poll_fn(|cx| {
+        assert!(found.as_mut().poll(cx).is_pending());
+        std::task::Poll::Ready(())
+    })
+    .await;
+    a.view_of(&["a"]).await;
+
+    cluster.change(|fleet| fleet.group(GROUP, ["b"]));
+    let _b = cluster.start("b").await;
+    cluster.reload("a").unwrap();
+    eventually(|| founder.status().groups.is_empty()).await;
+    soon(found).await.unwrap();
+}
