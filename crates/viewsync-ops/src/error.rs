@@ -25,6 +25,12 @@ pub enum Error {
          [auth] operator_token_file (`viewsync certs` makes the files), or `insecure = true`"
     )]
     Exposed(SocketAddr),
+    /// A reload would leave the client port open to anybody who can reach it.
+    #[error(
+        "the client port {0} is not on the loopback address, so the fleet file needs [auth] \
+         client_token_file, or `insecure = true`"
+    )]
+    ClientPortExposed(SocketAddr),
     /// A reload would move the operator port.
     #[error("this server's `http` address cannot change while it runs: restart it")]
     PortMoved,

@@ -133,6 +133,12 @@ impl Operations {
         self.port.reloader().prepare_again(heard)
     }
 
+    /// Says where the program serves clients. Off the loopback address, a reload is then refused
+    /// unless its file has a token for them, or is `insecure`.
+    pub fn guard_client_port(&self, address: SocketAddr) {
+        self.port.reloader().guard_client_port(address);
+    }
+
     /// Makes `/readyz` fail from now on. Call it before [`Server::shutdown`].
     pub fn begin_leaving(&self) {
         self.port.begin_leaving();

@@ -16,7 +16,7 @@ use crate::error::Error;
 /// What came of a reload that was not refused.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reloaded {
-    /// Of the servers and groups in the file that was read, before the application prepared it.
+    /// Of the servers, groups and settings in the file that was read, before the application prepared it.
     fingerprint: u32,
 }
 
@@ -47,7 +47,13 @@ fn fingerprint(fleet: &Fleet) -> u32 {
         let configuration = serde_json::to_string(&fleet.configuration(&spec.name));
         format!("{} {};", spec.name, configuration.expect("a configuration has no maps"))
     });
-    (servers.chain(groups).chain([fleet.app().to_string()]).flat_map(String::into_bytes))
+    // Paths differ between machines, so only whether they are set can be compared.
+    let auth = fleet.auth();
+    let paths =
+        [fleet.tls_dir(), auth.client_token_file.as_deref(), auth.operator_token_file.as_deref()];
+    let switches = (paths.map(|it| it.is_some()), fleet.insecure(), fleet.auto_init());
+    let rest = serde_json::json!([switches, fleet.allow_plaintext(), fleet.settings()]).to_string();
+    (servers.chain(groups).chain([fleet.app().to_string(), rest]).flat_map(String::into_bytes))
         .fold(0x811c_9dc5, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
 }
 
@@ -61,6 +67,8 @@ pub(crate) struct Reloader {
     port: Option<SocketAddr>,
     /// Its `http` in the first fleet, if the port came from there. A later fleet may lack this server.
     http_at_start: Option<Option<String>>,
+    /// Where the program serves clients, if anybody but its own machine can reach that.
+    exposed_client_port: Option<SocketAddr>,
     token: Option<Token>,
     refused: bool,
 }
@@ -83,8 +91,15 @@ impl Reloader {
             file,
             port,
             http_at_start: port_is_from_fleet.then_some(http),
+            exposed_client_port: None,
             refused: false,
         })
+    }
+
+    pub(crate) fn guard_client_port(&mut self, port: SocketAddr) {
+        if !port.ip().to_canonical().is_loopback() {
+            self.exposed_client_port = Some(port);
+        }
     }
 
     /// What operators must present, if anything.
@@ -178,6 +193,10 @@ impl Reloader {
             return Err(Error::PortMoved);
         }
         self.server.check_reload(wanted)?;
+        let is_open = wanted.auth().client_token_file.is_none() && !wanted.insecure();
+        if let Some(port) = self.exposed_client_port.filter(|_| is_open) {
+            return Err(Error::ClientPortExposed(port));
+        }
         self.port.map_or(Ok(()), |port| check_guarded(wanted, port))
     }
 }

@@ -71,7 +71,7 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<()> {
         listener.bind_unix(path)?;
     }
     if let Some(address) = &address {
-        listener.bind_tcp(address).await?;
+        service.operations().guard_client_port(listener.bind_tcp(address).await?);
     }
 
     let seats = Arc::new(Seats::new(server.clone(), limits));
@@ -116,6 +116,8 @@ fn security(server: &Server) -> anyhow::Result<Security> {
 /// Never returns: clients are served until the server has shut down, and a little longer.
 async fn follow_reloads(server: &Server, gate: Gate) {
     let mut fleets = server.watch_fleet();
+    // A reload may have come while the port was being opened.
+    fleets.mark_changed();
     while fleets.changed().await.is_ok() {
         if let Err(error) = security(server).and_then(|new| Ok(gate.replace(new)?)) {
             tracing::error!("the clients' old token stays in force: {error:#}");

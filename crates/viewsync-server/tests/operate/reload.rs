@@ -201,3 +201,18 @@ fn reload_succeeds_only_once_the_new_roster_is_on_every_members_disk() {
     let note = fs::read_to_string(cluster.path("data-b/g.note")).unwrap();
     assert!(note.contains(r#""roster":["a","b","c"]"#), "{note}");
 }
+
+#[test]
+fn reload_fails_if_a_server_has_missed_a_change_to_who_may_use_its_ports() {
+    let mut cluster = Cluster::new("ab", &[NO_EVICTION, &channel("g", "ab")]);
+    fs::write(cluster.path("some.token"), "secret").unwrap();
+    cluster.copy_fleet_to('b');
+    cluster.start_all("ab");
+    cluster.wait_until_whole();
+    for line in ["insecure = true", "auth.client_token_file = 'some.token'"] {
+        cluster.write_fleet("ab", &[line, "\n", NO_EVICTION, &channel("g", "ab")]);
+        cluster.run("reload").expect(1, &["1 of 2 servers reloaded", "b read a file with other"]);
+        cluster.copy_fleet_to('b');
+        cluster.run("reload").expect(0, &["2 of 2 servers reloaded"]);
+    }
+}

@@ -87,3 +87,18 @@ fn a_flood_of_strangers_disturbs_no_view() {
         assert_eq!(newcomer.call(&send), STABLE);
     });
 }
+
+#[test]
+fn a_reload_that_would_leave_the_client_port_open_is_refused_whole() {
+    let mut cluster = Cluster::prepare(1, "insecure = true");
+    let exposed = cluster.command(0).args(["--client-listen", "0.0.0.0:0"]).spawn().unwrap();
+    cluster.servers.push(exposed);
+    let socket = eventually("the socket", || UnixStream::connect(cluster.path("s0")).ok());
+    Client::new(socket).call("PING");
+
+    cluster.configure("");
+    cluster.signal(0, Signal::HUP);
+    let log = || std::fs::read_to_string(cluster.path("s0.log")).unwrap();
+    eventually("the verdict", || log().contains("client_token_file").then_some(()));
+    assert!(log().contains("reload refused"), "{}", log());
+}
