@@ -7,8 +7,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::time::{MissedTickBehavior, interval};
-use viewsync::AppState;
 use viewsync::owners::Update;
+use viewsync::{AppState, Name, Server};
 
 use crate::finding;
 use crate::health;
@@ -33,19 +33,30 @@ pub async fn run(shard: &Shard, metrics: &Metrics) -> anyhow::Result<()> {
     let mut fleets = server.watch_fleet();
     loop {
         fleets.mark_unchanged();
-        if !server.groups().contains(&shard.name) {
-            fleets.changed().await?;
-            continue;
-        }
-        *shard.replica() = match Replica::join(server, &shard.name) {
-            Err(viewsync::Error::Stopped) => return Ok(()),
-            joined => Some(joined?),
+        let joined = server.groups().contains(&shard.name).then(|| join(server, &shard.name));
+        *shard.replica() = match joined {
+            None | Some(Ok(None)) => {
+                fleets.changed().await?;
+                continue;
+            }
+            Some(Err(viewsync::Error::Stopped)) => return Ok(()),
+            Some(joined) => joined?,
         };
         tokio::select! {
             ended = Stay { shard, reported: Mutex::default() }.follow(metrics) => ended?,
             never = finding::learn_what_the_file_lacks(shard) => match never {},
         }
         shard.replica().take().into_iter().for_each(|mut replica| replica.state.reset());
+    }
+}
+
+/// `None` if no roster lists this server. A reload runs on another thread, and can take the group away
+/// just before it is joined.
+fn join(server: &Server, group: &Name) -> Result<Option<Replica>, viewsync::Error> {
+    use viewsync::{Error, JoinError};
+    match Replica::join(server, group) {
+        Err(Error::UnknownGroup(_) | Error::Join(JoinError::NotOnRoster { .. })) => Ok(None),
+        joined => joined.map(Some),
     }
 }
 
@@ -121,5 +132,22 @@ impl Stay<'_> {
 
     fn with_replica<T>(&self, act: impl FnOnce(&mut Replica) -> T) -> T {
         act(self.shard.replica().as_mut().expect("the replica is there for the whole stay"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_group_that_a_reload_has_just_taken_away_does_not_end_the_server() {
+        let address = format!("127.0.0.1:{}", viewsync_ops::free_ports(1).unwrap());
+        let fleet =
+            viewsync::Fleet::builder("test").server("a", address).server("b", "127.0.0.1:1");
+        let server =
+            Server::start(fleet.group("moved", ["b"]).build().unwrap(), "a").await.unwrap();
+        for group in ["moved", "deleted"] {
+            assert!(matches!(join(&server, &group.parse().unwrap()), Ok(None)), "{group}");
+        }
     }
 }

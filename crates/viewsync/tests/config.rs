@@ -108,3 +108,17 @@ fn groups_wait_for_init_unless_the_file_says_otherwise_even_on_loopback() {
     assert!(!fleet().build().unwrap().auto_init());
     assert!(fleet().auto_init(true).build().unwrap().auto_init());
 }
+
+#[test]
+fn a_file_that_is_nested_too_deeply_for_the_stack_is_refused() {
+    let nested = |depth: usize| {
+        let open = format!("{{y{}=", ".y".repeat(depth)).repeat(depth);
+        format!("app{} = {open}1{}\n{SMALL}", ".x".repeat(depth), "}".repeat(depth))
+    };
+    Fleet::from_toml(&nested(4)).unwrap();
+    let error = Fleet::from_toml(&nested(70)).unwrap_err().to_string();
+    assert!(error.starts_with("line 1: tables and lists are nested more than"), "{error}");
+
+    let wide = format!("app.a = [{}]\napp.b = '{}'\n", "1.5, [1], ".repeat(200), "{.[".repeat(200));
+    Fleet::from_toml(&(wide + SMALL)).unwrap();
+}

@@ -44,6 +44,10 @@ impl ConfigError {
         ConfigError { file: Some(path.to_owned()), ..self }
     }
 
+    pub(super) fn at_offset(self, text: &str, offset: usize) -> ConfigError {
+        ConfigError { line: Some(line_at(text, offset)), ..self }
+    }
+
     /// Adds the line on which `text` sets this error's key.
     pub(super) fn located_in(self, text: &str) -> ConfigError {
         let offset =
