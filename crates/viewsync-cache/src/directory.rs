@@ -24,6 +24,9 @@ pub struct Directory {
     groups: BTreeMap<Name, (Arc<Shard>, Queues)>,
     /// A key goes to the first whose share has it.
     places: Vec<Place>,
+    /// The shares that the file gives. Any group may have been removed since it was seen, so these
+    /// say whom else to ask.
+    filed: Vec<(Share, Arc<Shard>)>,
 }
 
 #[derive(Clone)]
@@ -31,7 +34,7 @@ pub struct Place {
     share: Share,
     pub shard: Arc<Shard>,
     queues: Queues,
-    /// The group has been seen with this share, and is in the fleet file.
+    /// The group has been seen with this share, and the fleet file agrees.
     pub is_certain: bool,
 }
 
@@ -45,12 +48,17 @@ impl Directory {
     /// the file leaves out may have been removed, so it yields to one that is in the file and running.
     pub fn sort_keys(&mut self, fleet: &Fleet) -> anyhow::Result<()> {
         let (mut seen, mut guessed) = (Vec::new(), Vec::new());
+        self.filed.clear();
+        for (group, (shard, _)) in &self.groups {
+            let wanted = fleet.group(group).map(GroupSettings::wanted).transpose()?;
+            self.filed.extend(wanted.map(|wanted| (wanted.share, shard.clone())));
+        }
         for (group, (shard, queues)) in &self.groups {
-            let (shard, queues, spec) = (shard.clone(), queues.clone(), fleet.group(group));
+            let (shard, queues) = (shard.clone(), queues.clone());
             if let Some(share) = shard.share() {
-                seen.push(Place { share, shard, queues, is_certain: spec.is_some() });
-            } else if let Some(spec) = spec {
-                let share = GroupSettings::wanted(spec)?.share;
+                let is_certain = self.is_as_filed(group, &share);
+                seen.push(Place { share, shard, queues, is_certain });
+            } else if let Some(share) = self.filed_share(group).cloned() {
                 guessed.push(Place { share, shard, queues, is_certain: false });
             }
         }
@@ -59,8 +67,39 @@ impl Directory {
         Ok(())
     }
 
+    fn filed_share(&self, group: &Name) -> Option<&Share> {
+        self.filed.iter().find(|(_, shard)| shard.name == *group).map(|(share, _)| share)
+    }
+
+    /// Whether the file has this group with this prefix, and gives none of these keys to another.
+    fn is_as_filed(&self, group: &Name, share: &Share) -> bool {
+        let mut others = self.filed.iter().filter(|(_, shard)| shard.name != *group);
+        self.filed_share(group).is_some_and(|filed| {
+            filed == share
+                || filed.prefix == share.prefix && !others.any(|(it, _)| it.overlaps(share))
+        })
+    }
+
     pub fn place(&self, key: &[u8]) -> Option<&Place> {
         self.places.iter().find(|place| place.share.contains(key))
+    }
+
+    /// The group that the file gives this key to.
+    pub fn filed_under(&self, key: &[u8]) -> Option<Arc<Shard>> {
+        self.filed.iter().find(|(share, _)| share.contains(key)).map(|(_, shard)| shard.clone())
+    }
+
+    /// This group has just been found running. Shares do not overlap, so another that was once seen with
+    /// some of its keys has been removed since. One answer does not overrule the file, though.
+    pub fn supersede(&self, found: &Name) {
+        let Some(share) = self.shard(found).and_then(|shard| shard.share()) else { return };
+        for other in self.shards().filter(|it| it.name != *found && it.is_outside()) {
+            let is_stale =
+                |old: Share| old.overlaps(&share) && !self.is_as_filed(&other.name, &old);
+            if other.share().is_some_and(is_stale) {
+                other.forget();
+            }
+        }
     }
 
     pub fn shard(&self, group: &str) -> Option<&Arc<Shard>> {

@@ -132,3 +132,29 @@ fn delivery_changes_by_reload_and_fails_no_request() {
         eventually("the group to agree", agreed);
     });
 }
+
+/// The eight servers that s0 asks in any case are all down.
+#[test]
+fn a_server_that_knew_a_removed_group_finds_the_one_that_follows_it() {
+    let file = |name: &str, server: usize, prefix: &str| {
+        let app = format!("{{ prefix = '{prefix}', on_loss = 'carry_on' }}");
+        format!("auto_init = false\ngroups.{name} = {{ roster = ['s{server}'], app = {app} }}")
+    };
+    for (name, prefix) in [("h", "x:"), ("g", "y:")] {
+        let mut fleet = Fleet::stopped(10, 0, &file("g", 0, "x:"));
+        fleet.restart(0);
+        fleet.until([0], "group_g");
+        fleet.force("g", &[]);
+        fleet.client(0).transcript("SET x:1 old => OK");
+        fleet.reload([0], "auto_init = false");
+        assert!(fleet.post(0, "/remove", r#"{"group": "g"}"#).starts_with("HTTP/1.1 200"));
+
+        fleet.reload([0], &file(name, 9, prefix));
+        fleet.restart(9);
+        fleet.until([9], &format!("group_{name}"));
+        fleet.force(name, &[]);
+        fleet.client(9).transcript(&format!("SET {prefix}1 ann => OK"));
+        let read = || fleet.client(0).say(&format!("GET {prefix}1")) == "ann";
+        eventually("s0 to find the new group", read);
+    }
+}
