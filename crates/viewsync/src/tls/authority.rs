@@ -8,6 +8,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SanType,
 };
+use rustls::pki_types::CertificateDer;
 use viewsync_proto::Name;
 
 use super::files::{self, AUTHORITY, TlsError};
@@ -46,7 +47,8 @@ impl Authority {
         Ok(Authority { certificate_pem, issuer: Issuer::new(params, key) })
     }
 
-    /// Reads `ca.key`, and the first certificate in `ca.pem`.
+    /// Reads `ca.key`, and the certificate in `ca.pem` that is for that key. While the authority is
+    /// being changed, that file holds others too.
     pub fn load(dir: &Path) -> Result<Authority, TlsError> {
         let read =
             |path| std::fs::read_to_string(path).map_err(|error| TlsError::about(path, error));
@@ -55,8 +57,20 @@ impl Authority {
         let certificate_pem = read(&path)?;
         let key = KeyPair::from_pem(&read(&key_path)?)
             .map_err(|error| TlsError::about(&key_path, error))?;
-        let issuer = Issuer::from_ca_cert_pem(&certificate_pem, key)
-            .map_err(|error| TlsError::about(&path, error))?;
+        let is_for_key = |der: &CertificateDer<'_>| {
+            x509_parser::parse_x509_certificate(der).is_ok_and(|(_, it)| {
+                *it.public_key().subject_public_key.data == *key.public_key_raw()
+            })
+        };
+        let own =
+            files::read_certificates(&path)?.into_iter().find(is_for_key).ok_or_else(|| {
+                TlsError::about(
+                    &path,
+                    "holds no certificate for the key in ca.key: add that authority's",
+                )
+            })?;
+        let issuer =
+            Issuer::from_ca_cert_der(&own, key).map_err(|error| TlsError::about(&path, error))?;
         Ok(Authority { certificate_pem, issuer })
     }
 
@@ -145,4 +159,46 @@ fn params(
     params.not_before = (SystemTime::now().min(expires) - BACKDATING).into();
     params.not_after = expires.into();
     Ok(params)
+}
+
+#[cfg(test)]
+mod tests {
+    use x509_parser::extensions::ParsedExtension;
+
+    use super::*;
+
+    /// The key that a certificate says that it is for, and the one that it says has signed it.
+    fn key_identifiers(pem: &str) -> [Option<Vec<u8>>; 2] {
+        let (_, pem) = x509_parser::pem::parse_x509_pem(pem.as_bytes()).unwrap();
+        let (certificate, mut found) = (pem.parse_x509().unwrap(), [None, None]);
+        for extension in certificate.extensions() {
+            match extension.parsed_extension() {
+                ParsedExtension::SubjectKeyIdentifier(own) => found[0] = Some(own.0.to_vec()),
+                ParsedExtension::AuthorityKeyIdentifier(signer) => {
+                    found[1] = signer.key_identifier.as_ref().map(|it| it.0.to_vec());
+                }
+                _ => {}
+            }
+        }
+        found
+    }
+
+    #[test]
+    fn certificates_name_the_authority_whose_key_signs_them_wherever_it_is_in_the_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let fleet = Fleet::builder("c").server("a", "127.0.0.1:1").build().unwrap();
+        let [old, new] = [(); 2].map(|()| Authority::generate(fleet.cluster()).unwrap());
+        new.save(dir.path()).unwrap();
+        let path = files::certificate_path(dir.path(), AUTHORITY);
+
+        std::fs::write(&path, [&*old.certificate_pem, &new.certificate_pem].concat()).unwrap();
+        let loaded = Authority::load(dir.path()).unwrap();
+        let issued = loaded.issue(fleet.cluster(), &fleet.servers()[0], SystemTime::now() + DAY);
+        let [_, signer] = key_identifiers(&issued.unwrap().certificate_pem);
+        assert!(signer.is_some() && signer == key_identifiers(&new.certificate_pem)[0]);
+
+        std::fs::write(&path, &old.certificate_pem).unwrap();
+        let error = Authority::load(dir.path()).err().unwrap().to_string();
+        assert!(error.contains("no certificate for the key"), "{error}");
+    }
 }
