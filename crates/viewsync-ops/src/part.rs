@@ -30,7 +30,8 @@ impl Part {
             let phase = joined.map(|joined| joined.phase);
             let noted = || Some(&status.notes.get(&group)?.legible()?.configuration);
             let agreed = joined.and_then(|joined| joined.configuration.as_ref()).or_else(noted);
-            let is_listed = agreed.is_none_or(|agreed| agreed.lists(server.name()));
+            let is_listed = agreed.is_none_or(|agreed| agreed.lists(server.name()))
+                || joined.is_some_and(|joined| joined.is_missed);
             // Its note may also be of an earlier group of this name, which nobody will ever update.
             let is_retired = joined.is_some_and(|joined| {
                 let is_dropped = joined.wanted.as_ref().is_some_and(|it| !it.lists(server.name()));

@@ -31,6 +31,10 @@ pub struct GroupStatus {
     pub waiting_for: Vec<Wait>,
     /// What an operator may have to do before this server can be in a primary.
     pub needs: Option<Need>,
+    /// Whether it has no primary, and the newest roster that it has heard of lists it. That may be
+    /// newer than its own note.
+    #[serde(default)]
+    pub is_missed: bool,
     /// The servers that keep the group from reaching `wanted`. It goes on working meanwhile.
     pub move_waits_for: Vec<Wait>,
     /// How long the oldest event that the application has not acknowledged has been waiting.

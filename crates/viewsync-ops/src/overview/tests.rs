@@ -28,6 +28,7 @@ fn status(phase: Phase, number: u64, members: &str, waits: &[(char, Why)]) -> Gr
         configuration: Some(configuration.into()),
         wanted: None,
         needs: None,
+        is_missed: false,
         move_waits_for: Vec::new(),
         phase,
         me: None,

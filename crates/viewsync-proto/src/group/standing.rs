@@ -106,9 +106,11 @@ impl Group {
             Role::Left => (Phase::Left, Vec::new()),
         };
         let is_fed = phase == Phase::Learning && !waiting_for.is_empty();
-        let mut needs = None;
+        let (mut needs, mut is_missed) = (None, false);
         if !self.has_primary() && phase != Phase::Left && !is_fed {
-            let (mut more, need) = self.recovery.obstacles(&self.standing(cx));
+            let own = self.standing(cx);
+            let (mut more, need) = self.recovery.obstacles(&own);
+            is_missed = self.recovery.is_on_agreed_roster(&own) == Some(true);
             more.retain(|wait| waiting_for.iter().all(|known| known.server != wait.server));
             waiting_for.append(&mut more);
             needs = need;
@@ -125,6 +127,7 @@ impl Group {
             state_as_of: self.app.inbox.state().map(|state| state.view),
             waiting_for,
             needs,
+            is_missed,
             move_waits_for: self.membership().map_or_else(Vec::new, Membership::move_waits_for),
             lag_ms: self.app.inbox.lag(cx.now).as_millis() as u64,
             oldest_unstable_ms: self.app.outbox.oldest_unstable(cx.now).as_millis() as u64,

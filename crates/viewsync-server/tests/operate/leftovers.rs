@@ -115,3 +115,22 @@ fn force_goes_by_the_files_if_the_whole_roster_of_the_newest_note_is_lost() {
     cluster.run_typing(cluster.advised("g", "force g --gone a,b"), "g\n").expect(0, &plan);
     cluster.wait_for("g", |g| members(g) == "def");
 }
+
+#[test]
+fn a_server_whose_old_note_leaves_it_out_is_not_ready_while_the_agreed_roster_lists_it() {
+    let mut cluster =
+        Cluster::formed("abcdef", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    let note = cluster.path("data-c/g.note");
+    let as_a_member = std::fs::read(&note).unwrap();
+    write_roster(&cluster, "ab");
+    cluster.run("reload").expect(0, &[]);
+    let retired = || std::fs::read(&note).ok().filter(|it| *it != as_a_member);
+    let retired = eventually("c has noted that it is retired", retired);
+    write_roster(&cluster, "abc");
+    cluster.run("reload").expect(0, &[]);
+
+    cluster.kill_together("abc");
+    std::fs::write(&note, retired).unwrap();
+    cluster.start_all("bc");
+    eventually("c is not ready", || cluster.get('c', "/readyz").filter(|it| it.0 == 503));
+}

@@ -107,7 +107,11 @@ impl Notes {
         let _writing = lock(&self.writing);
         lock(&self.unwritten).remove(group);
         let mut files = self.files().into_iter().filter(|(owner, _)| owner == group);
-        files.try_for_each(|(_, path)| std::fs::remove_file(path))
+        // Unless the directory is synced, a loss of power can bring a removed group back.
+        files.try_for_each(|(_, path)| {
+            std::fs::remove_file(path)?;
+            File::open(&self.dir)?.sync_all()
+        })
     }
 
     /// The groups whose latest note has yet to reach the disk.
