@@ -9,10 +9,10 @@
 - Small commands may borrow only half of the shared memory, so that pipelined sends in a stuck group leave room for the large commands of others.
 - Each seat has a reserve of 4 MiB, from which its connection borrows in place of the shared memory.
 - Short replies in a row are encoded at once and share one lease (`viewsync-resp/src/outlet.rs`). So over 400,000 of them fit behind a `READ`, where 65,536 events may be unacknowledged and 16,384 tickets open.
+- If the reserve runs out all the same, with events unacknowledged, the waiting `READ` answers `FULL`. So no mix of commands behind it can deadlock.
 
-**Tests.** In `crates/viewsync-server/tests/sidecar/waits.rs`: `large_sends_that_wait_for_room_hold_up_neither_their_member_nor_another_group`, `a_member_is_served_while_others_hold_all_the_shared_memory` and
+**Tests.** In `crates/viewsync-server/tests/sidecar/waits.rs`: `large_sends_that_wait_for_room_hold_up_neither_their_member_nor_another_group`, `a_member_is_served_while_others_hold_all_the_shared_memory`,
+`a_read_gives_way_when_acknowledgements_cannot_be_read_for_the_replies_behind_it` and
 `acknowledgements_take_effect_however_many_replies_wait_behind_a_read`. Each fails without the fix.
 
 **Cost.** `SEND` has a new error, `FULL`, once 64 MiB of large sends wait for one group, which is where they used to exhaust the shared memory. A sidecar may hold 128 MiB more, and 4 MiB for each seat.
-
-**What is left.** A member that puts over 4 MiB of other replies behind a `READ` with no `TIMEOUT`, such as large `ECHO`s, is still not read from until an event comes.

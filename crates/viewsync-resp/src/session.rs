@@ -4,7 +4,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use crate::command::{Command, CommandSpec};
-use crate::intake::Reserve;
+use crate::reserve::Reserve;
 use crate::unread::Account;
 use crate::value::Value;
 

@@ -253,6 +253,21 @@ async fn a_close_is_seen_during_any_wait_and_behind_unread_commands() {
     until(&counts.dropped, waits.len()).await;
 }
 
+/// The close stays in the client's kernel, behind the commands for which the server has no room.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "a close is seen during every wait")]
+async fn known_issue_a_close_behind_a_full_socket_is_seen_within_seconds() {
+    let (address, counts, _) = serve(Limits::default(), None).await;
+    let mut client = Client::connect(address).await;
+    client.write("stuck\r\n").await;
+    let more = "PING\r\n".repeat(10_000);
+    while timeout(Duration::from_secs(1), client.write(&more)).await.is_ok() {}
+    drop(client);
+    let seen = timeout(Duration::from_secs(12), until(&counts.dropped, 1)).await;
+    assert!(seen.is_ok(), "a close is seen during every wait");
+}
+
 #[tokio::test]
 async fn a_client_that_has_closed_only_its_own_side_is_served_for_as_long_as_replies_come() {
     let limits = Limits { command_bytes: 1 << 10, pipeline_bytes: 2 << 10, ..Limits::default() };

@@ -36,7 +36,7 @@ impl Session for Client {
     }
 
     fn reserve(&self) -> Option<Reserve> {
-        self.streams.values().next().map(|stream| stream.reserve.clone())
+        self.streams.values().next().map(Stream::reserve)
     }
 
     async fn call(&mut self, command: Command) -> Reply {

@@ -30,13 +30,13 @@ pub struct Stream {
     submitted: mpsc::UnboundedSender<Outcomes>,
     tickets: Arc<Semaphore>,
     last_ticket: u64,
-    pub reserve: Reserve,
 }
 
 /// What a read in progress shares with the commands that start meanwhile.
 struct Shared {
     seats: Arc<Seats>,
     membership: Arc<Membership>,
+    reserve: Reserve,
     ledger: Mutex<Ledger>,
     source: tokio::sync::Mutex<Source>,
 }
@@ -74,14 +74,18 @@ impl Stream {
             shared: Arc::new(Shared {
                 seats,
                 membership,
+                reserve,
                 ledger: Mutex::default(),
                 source: source.into(),
             }),
             submitted: sender,
             tickets: Arc::new(Semaphore::new(MAX_TICKETS)),
             last_ticket: 0,
-            reserve,
         }
+    }
+
+    pub fn reserve(&self) -> Reserve {
+        self.shared.reserve.clone()
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -172,7 +176,8 @@ impl Shared {
     }
 
     async fn read(&self, batch: Batch) -> Result<Vec<Value>, Value> {
-        if self.ledger.lock().unwrap().unacknowledged.len() >= MAX_UNACKNOWLEDGED {
+        let unacknowledged = self.ledger.lock().unwrap().unacknowledged.len();
+        if unacknowledged >= MAX_UNACKNOWLEDGED {
             return Err(Value::error("FULL too many events are unacknowledged: ACK, and retry"));
         }
         let mut source = self.source.lock().await;
@@ -180,6 +185,10 @@ impl Shared {
             biased;
             first = self.take(&mut source) => Some(first.ok_or_else(not_joined)?),
             () = batch.expired() => None,
+            // The next event may be waiting for an `ACK` that cannot be read until this is answered.
+            () = self.reserve.exhausted(), if unacknowledged > 0 => {
+                return Err(Value::error("FULL too many replies wait behind this READ: retry"));
+            }
         };
         let (mut events, mut bytes) = (Vec::new(), 0);
         while let Some((event, size)) = taken.take() {

@@ -7,7 +7,7 @@ use bytes::BytesMut;
 use viewsync::MAX_MESSAGE_BYTES;
 use viewsync_resp::{Value, encode_command};
 
-use crate::client::{Client, PATIENCE, STABLE, eventually};
+use crate::client::{Client, PATIENCE, STABLE, assert_error, eventually};
 use crate::cluster::{Cluster, NO_EVICTION};
 use crate::replica::Replica;
 
@@ -94,6 +94,21 @@ fn acknowledgements_take_effect_however_many_replies_wait_behind_a_read() {
     sender.start("SEND g two");
     assert!(matches!(member.reply(), Some(Value::Array(_))));
     (0..=MOST_UNACKNOWLEDGED).for_each(|_| assert_eq!(member.reply(), Some(Value::OK)));
+}
+
+#[test]
+fn a_read_gives_way_when_acknowledgements_cannot_be_read_for_the_replies_behind_it() {
+    let (cluster, mut member) = with_a_member("");
+    let mut sender = cluster.connect(0);
+    sender.start("SEND g one");
+    let Value::Array(read) = member.call("READ g") else { panic!("no events") };
+    let Value::Integer(position) = read[0] else { panic!("no position") };
+
+    member.start("READ g");
+    member.write(&echo(10_000).repeat(450));
+    member.start(&format!("ACK g {position}"));
+    assert_error(member.reply(), "FULL");
+    assert_eq!(sender.reply(), Some(STABLE));
 }
 
 #[test]
