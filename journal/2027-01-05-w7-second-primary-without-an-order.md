@@ -40,6 +40,7 @@ No rule on what those servers hold can tell the two apart. Each has an expected 
   - The cache: `restarting_each_server_with_such_a_file_moves_no_key_even_on_empty_disks`.
   - Sockets: `a_group_that_was_started_again_by_mistake_stops_when_it_meets_the_old_state`, where the rules must let that order through. Also `tests/cache-refill.sh`, which now runs `init` and `force`.
 - The seeded runs' operator also gives `force` for `NoSurvivor`, and for `FewNotes` if any note is missing. It checks both against the simulator's own records. The five seconds still run from the healing, not from the order.
+  Orders are no longer excused, so it gives none while a server of the last roster is paused with its state, as it already gave none while a member was. It would have had to call such a server gone, had any answer named it. Seed 7500680 showed that.
 - `a_sleeper_and_two_wiped_servers_make_a_second_primary_only_if_no_file_names_the_new_roster` expected the bug. The stories in `evidence.rs` replace it.
 - `a_founder_asks_for_a_force_although_retired_servers_that_it_does_not_ask_know_better` has another opening, since its old one now needs `force` by anybody's count. Its assertions are the same.
 - `a_few_notes_take_a_force_unless_a_view_is_left_or_the_group_starts_by_itself` stated the old rule, and is replaced. Eight tests of other rules in `recovery/tests.rs`, and one in `overview/tests.rs`, planned from rebooted servers. Their servers now set `auto_init`.

@@ -149,9 +149,15 @@ impl Operator {
     pub fn order(&mut self, world: &mut World) -> Option<Vec<usize>> {
         let gone = self.silent(world);
         let paused: Vec<_> = world.servers().filter(|it| !world.is_running(*it)).collect();
+        let last_roster = world.agreed_roster(self.group);
         let is_at_work = |server| {
+            // A survivor on the last roster forms the group anew when it wakes.
+            let may_found =
+                |it: &GroupStatus| it.state_as_of.is_some() && last_roster.contains(&server);
             world.holds_order(server, self.group)
-                || world.status(server, self.group).is_some_and(|it| is_member(&it))
+                || world
+                    .status(server, self.group)
+                    .is_some_and(|it| is_member(&it) || may_found(&it))
         };
         if paused.into_iter().any(is_at_work) || gone.iter().any(|it| world.is_alive(*it)) {
             return None;
