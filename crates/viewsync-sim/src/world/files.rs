@@ -43,9 +43,10 @@ impl Records {
         self.note().legible().map(|note| &*note.configuration).into_iter().chain(&self.file)
     }
 
-    /// The servers that any note which it has ever written names.
-    pub fn ever_named(&self) -> impl Iterator<Item = &Name> {
-        self.written.iter().flat_map(|note| &note.configuration.roster)
+    /// The servers on the notes that it has written, and that its disk has lost.
+    pub fn named_by_lost_notes(&self) -> impl Iterator<Item = &Name> {
+        let is_lost = |note: &&Note| !self.disk.iter().any(|it| it.legible() == Some(*note));
+        self.written.iter().filter(is_lost).flat_map(|note| &note.configuration.roster)
     }
 
     /// Whether the server would join the group.

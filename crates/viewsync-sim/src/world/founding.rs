@@ -18,9 +18,10 @@ use crate::violation::{Checked, broken, require};
 /// What the servers that took part in a founder's first round had when they answered.
 #[derive(Default)]
 pub(super) struct Participants {
-    /// The servers that their notes, views and files named.
-    named: BTreeSet<Name>,
-    /// The servers that their notes had ever named, lost notes included.
+    /// Their notes, and those that their views would make.
+    notes: Vec<Note>,
+    in_files: BTreeSet<Name>,
+    /// The servers on the notes that they had lost.
     once_named: BTreeSet<Name>,
     /// Those of them that had a legible note.
     with_note: BTreeSet<Name>,
@@ -31,6 +32,15 @@ pub(super) struct Participants {
 }
 
 impl Participants {
+    /// A note names nobody once another tells of a later view of its epoch.
+    fn name(&self, server: &Name) -> bool {
+        let is_current = |old: &&Note| {
+            !self.notes.iter().any(|it| it.as_of.epoch == old.as_of.epoch && it.as_of > old.as_of)
+        };
+        self.in_files.contains(server)
+            || self.notes.iter().filter(is_current).any(|note| note.configuration.lists(server))
+    }
+
     /// Whether old backups hid this server from them, and nothing else was amiss on that roster.
     fn were_restored_from_before(&self, unnamed: &Name, roster: &[Name]) -> bool {
         self.once_named.contains(unnamed)
@@ -47,10 +57,12 @@ impl World {
             let has_state = status.as_ref().is_some_and(|it| it.state_as_of.is_some());
             let (view, name) = (status.and_then(|it| it.view), &self.servers[server].name);
             let records = &self.servers[server].seats[group].records;
-            let rosters = records.rosters().chain(view.as_ref().map(|view| &*view.configuration));
             let all = self.participants.entry((ballot.clone(), group)).or_default();
-            all.named.extend(rosters.flat_map(|it| it.roster.iter().cloned()));
-            all.once_named.extend(records.ever_named().cloned());
+            all.notes.extend(
+                records.note().legible().cloned().into_iter().chain(view.as_ref().map(Note::of)),
+            );
+            all.in_files.extend(records.file.iter().flat_map(|it| it.roster.iter().cloned()));
+            all.once_named.extend(records.named_by_lost_notes().cloned());
             all.with_note.extend(records.note().legible().map(|_| name.clone()));
             all.survivors.extend(has_state.then(|| name.clone()));
             all.app_settings.extend(records.file.as_ref().map(|file| file.app.clone()));
@@ -63,7 +75,7 @@ impl World {
         let Some(participants) = self.participants.get(&(epoch.to_string(), group)) else {
             broken!("epoch-justified", "{} begins, and nobody was asked", first.id);
         };
-        let mut unnamed = last.iter().filter(|server| !participants.named.contains(*server));
+        let mut unnamed = last.iter().filter(|server| !participants.name(server));
         if unnamed.any(|it| participants.were_restored_from_before(it, &first.configuration.roster))
         {
             tell!("== {epoch} breaks the assumption: the last view's roster is {last:?}");

@@ -432,3 +432,17 @@ fn one_file_with_other_settings_for_the_application_puts_them_in_doubt() {
     let b = b.with(|it| Arc::make_mut(it.wanted.as_mut().unwrap()).app = "halt".into());
     assert!(auto_plan(&[a, b]).app_settings_in_doubt);
 }
+
+#[test]
+fn a_note_that_is_replaced_within_its_epoch_names_its_servers_only_to_an_order() {
+    let survivor = witness("a", "abc", "abc");
+    let with = |c| [survivor.clone(), rebooted("b", "abc"), c];
+    let replaced = rebooted("c", "abc").noting(id(1, 1), "abcx");
+    assert_eq!(plan(&with(replaced.clone()), None).founder, name("a"));
+    assert_eq!(obstacle(&with(replaced.clone()), force("")), absent("x Silent, c OldNote"));
+
+    // Only a clock says which of two epochs came first, and a file is never replaced.
+    let earlier_epoch = replaced.clone().noting(id(0, 1), "abcx");
+    assert_eq!(obstacle(&with(earlier_epoch), None), absent("x Silent, c OldNote"));
+    assert_eq!(obstacle(&with(replaced.wanting("abcx")), None).0, Cause::Absent);
+}
