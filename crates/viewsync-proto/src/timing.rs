@@ -447,6 +447,11 @@ impl Timing {
     /// server asks the whole roster, so at the usual pace a waiting group costs far more than an idle one.
     pub const SLOWER_BEFORE_INIT: u32 = 50;
 
+    /// How long a server with no primary gives its roster to answer, before it follows a mere caller (300 ms).
+    pub fn look_before_heeding_callers(self) -> Duration {
+        3 * self.beat
+    }
+
     /// How long each of a founder's two rounds may take (1 s).
     pub fn founding_round_timeout(self) -> Duration {
         10 * self.beat

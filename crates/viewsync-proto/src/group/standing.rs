@@ -48,8 +48,12 @@ impl Group {
         servers.filter(|_| !self.has_left())
     }
 
+    /// Whether its views, its note or its file name this server, or lead to an answer that does.
+    /// To have called is not enough, since any server of the fleet may.
     pub(super) fn knows(&self, server: &Name) -> bool {
-        self.peers().any(|peer| peer == server)
+        self.history.servers().any(|it| it == server)
+            || self.wanted.as_ref().is_some_and(|wanted| wanted.lists(server))
+            || self.recovery.survey.traces(server)
     }
 
     pub fn timing(&self) -> Timing {

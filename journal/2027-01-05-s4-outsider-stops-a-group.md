@@ -1,0 +1,33 @@
+# S4: a server on no roster stopped a group for good, or was sent its state
+
+**How it showed.** A server that was under `[servers]` and on no roster sent `Prepare` with the ballot 2^64-1, and `Confirm`, to each member. They gave up their places, and no later ballot could outbid that one.
+With an ordinary ballot and a first view that had the outsider on its roster, it was sent a whole snapshot.
+
+**Cause.** Recovery obeyed anyone. The earlier check took the group's identity as a password, and went when recovery was rewritten. It cannot come back in that form, since retired servers must now tell their notes, and so the identity, to founders that they have never heard of.
+
+**Fix.** A server is *known* if the own view, note or file names it, or the answers of known servers do. To have called no longer counts.
+
+- `Group::screen` drops `Prepare` and `Confirm` from an unknown server while there is a primary in sight, and always drops its `Split`.
+- An unknown server's `Claim` is answered but proves nothing. A real rival sends claims only to servers that it names, so the answer stops that side.
+- An unknown server's view is neither followed nor entered until the roster in the own file has answered or has had 300 ms to, nor while one of them is in a primary. Otherwise an outsider could capture any
+  member that restarts, and stop the rest through it. A server that holds state never enters an unknown server's first view.
+- A voter refuses a round more than 2^50 ms ahead of its clock, and a founder ignores such a round in an answer. The limit grows with time, so every promise can be outbid.
+
+The promise in docs/promises.md is again that a peer "can disrupt the groups that it is in".
+
+**Still open.** A server of the roster that can reach no primary listens to any caller, and can be captured. It sees just what it would if it had slept through a move, and the new roster were calling.
+`known_issue_a_server_that_finds_no_primary_follows_an_outsider_that_poses_as_one` shows it. To close it needs signed views.
+
+**Tests.** The other six in `viewsync-proto/src/outsider_tests.rs`. Each failed before the fix.
+
+**Cost.** If only one of two primaries names a server of the other, only that one stops by itself. The other goes on as the only primary, while `status` fails and asks for a choice. Before, both stopped.
+A server that has just started, and whose file names none of a group's members, may begin to learn 300 ms later if another server of its roster is down.
+
+**Attempts that failed.** At first a server heeded callers only once the whole roster of its file had answered. Five seeds of 6,000 then never recovered (771001587 is one), since a forced first view listed a blank
+server whose file named nobody alive. Keeping that rule for holders of state broke `a_member_that_slept_through_a_move_is_found_by_servers_that_it_never_knew`.
+The wait alone, which grows with `evict_after_ms`, broke `replacing_every_server_in_one_edit_under_load_keeps_the_data`.
+
+## Tests that changed
+
+`a_split_on_disjoint_rosters_waits_for_an_operator` demanded that a healthy group stop at the word of a server that none of its rosters or files named, which is this bug. It now demands that the side
+which names the other stops within five seconds, then names that server in one file of the other side, and from there demands all that it did before.
