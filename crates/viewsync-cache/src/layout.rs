@@ -11,6 +11,9 @@ use viewsync::owners::Stage;
 use viewsync::{Configuration, GroupSpec, Name, toml};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+/// Far more groups than any fleet has. It keeps the sums of a share that came from a peer in range.
+const MOST_PARTS: usize = 1 << 24;
+
 /// A group's `app` table.
 #[derive(Clone, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -58,7 +61,10 @@ impl GroupSettings {
     fn from_agreed(app: &[u8]) -> anyhow::Result<GroupSettings> {
         let mut table: toml::Table = toml::from_str(str::from_utf8(app)?)?;
         table.entry("answer_at").or_insert("committed".into());
-        Ok(table.try_into()?)
+        let settings: GroupSettings = table.try_into()?;
+        let Share { before, after, .. } = settings.share;
+        anyhow::ensure!(before.max(after) < MOST_PARTS, "no fleet has a share like that");
+        Ok(settings)
     }
 }
 

@@ -89,7 +89,10 @@ impl<'a> Plan<'a> {
             prefixes.insert(group.name.clone(), GroupSettings::wanted(group)?.prefix);
         }
         for (group, configuration) in &census.started {
-            held.push((group, GroupSettings::agreed(configuration)?.share));
+            // A group whose settings cannot be read is halted, and is asked to take the file's.
+            let by_file = || prefixes.contains_key(group).then(|| Share::of(group, &prefixes));
+            let agreed = GroupSettings::agreed(configuration).ok().map(|it| it.share);
+            held.extend(agreed.or_else(by_file).map(|share| (group, share)));
         }
         let by_file = prefixes.keys().map(|group| (group.clone(), Share::of(group, &prefixes)));
         let mut shares: BTreeMap<_, _> = by_file.collect();

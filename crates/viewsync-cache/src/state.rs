@@ -54,12 +54,14 @@ impl State {
         free_elsewhere(std::mem::take(self));
     }
 
-    /// Every view of an epoch tells how the epoch began, but it is news only once.
-    pub fn enter(&mut self, view: &View, settings: &GroupSettings) {
-        self.share.get_or_insert_with(|| settings.share.clone());
+    /// Every view of an epoch tells how the epoch began, but it is news only once. There are no
+    /// settings if the view's cannot be read.
+    pub fn enter(&mut self, view: &View, settings: Option<&GroupSettings>) {
+        self.share = self.share.take().or_else(|| Some(settings?.share.clone()));
         let formed_anew = self.epoch.replace(view.id.epoch) != Some(view.id.epoch);
         // An old note may say to carry on although every file has since been changed to halt.
-        let halts = settings.on_loss == OnLoss::Halt || view.app_settings_in_doubt;
+        let halts =
+            settings.is_none_or(|it| it.on_loss == OnLoss::Halt) || view.app_settings_in_doubt;
         self.halted |= formed_anew && view.origin == Origin::MayHaveLost && halts;
         if formed_anew && view.origin != Origin::NothingLost {
             self.ledger = Ledger::default();
@@ -111,7 +113,7 @@ impl State {
     pub fn restore(&mut self, part: &[u8]) -> anyhow::Result<()> {
         match postcard::from_bytes(part)? {
             SnapshotPart::Header { share, epoch, halted } => {
-                (self.share, self.epoch, self.halted) = (share, epoch, halted);
+                (self.share, self.epoch, self.halted) = (share, epoch, self.halted || halted);
             }
             SnapshotPart::Ledger(page) => self.ledger.restore(page),
             SnapshotPart::Records(records) => {

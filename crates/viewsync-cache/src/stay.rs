@@ -43,7 +43,7 @@ pub async fn run(shard: &Shard, metrics: &Metrics) -> anyhow::Result<()> {
             Some(joined) => joined?,
         };
         tokio::select! {
-            ended = Stay { shard, reported: Mutex::default() }.follow(metrics) => ended?,
+            () = Stay { shard, reported: Mutex::default() }.follow(metrics) => {}
             never = finding::learn_what_the_file_lacks(shard) => match never {},
         }
         shard.replica().take().into_iter().for_each(|mut replica| replica.state.reset());
@@ -62,13 +62,13 @@ fn join(server: &Server, group: &Name) -> Result<Option<Replica>, viewsync::Erro
 
 impl Stay<'_> {
     /// Returns when the server has left the group.
-    async fn follow(self, metrics: &Metrics) -> anyhow::Result<()> {
+    async fn follow(self, metrics: &Metrics) {
         let gauges = metrics.group(&self.shard.name);
         let mut sweeps = interval(SWEEP_EVERY);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                ended = poll_fn(|cx| self.with_replica(|replica| self.poll(cx, replica))) => return ended,
+                () = poll_fn(|cx| self.with_replica(|replica| self.poll(cx, replica))) => return,
                 _ = sweeps.tick() => self.with_replica(|replica| {
                     if replica.sweep() {
                         sweeps.reset_after(SWEEP_AGAIN_AFTER);
@@ -80,14 +80,14 @@ impl Stay<'_> {
         }
     }
 
-    fn poll(&self, cx: &mut Context<'_>, replica: &mut Replica) -> Poll<anyhow::Result<()>> {
+    fn poll(&self, cx: &mut Context<'_>, replica: &mut Replica) -> Poll<()> {
         while let Some(update) = ready!(replica.poll_next(cx)) {
-            self.handle(replica, update)?;
+            self.handle(replica, update);
         }
-        Poll::Ready(Ok(()))
+        Poll::Ready(())
     }
 
-    fn handle(&self, replica: &mut Replica, update: Update) -> anyhow::Result<()> {
+    fn handle(&self, replica: &mut Replica, update: Update) {
         let was_halted = replica.state.halted;
         let is_view = matches!(update, Update::View(_));
         let moves = is_view
@@ -95,7 +95,7 @@ impl Stay<'_> {
                 update,
                 Update::Moved(_) | Update::Minority | Update::Primary | Update::Excluded
             );
-        replica.handle(update)?;
+        replica.handle(update);
         if moves {
             self.shard.set_route(match replica.route() {
                 Route::Minority if self.is_shrinking_to_one(replica) => Route::Loading,
@@ -108,7 +108,6 @@ impl Stay<'_> {
         if is_view || replica.state.halted != was_halted {
             self.report(replica);
         }
-        Ok(())
     }
 
     /// Reporting wakes the protocol's driver, so an idle server must not do it at every sweep.

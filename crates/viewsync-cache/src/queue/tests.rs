@@ -32,7 +32,7 @@ async fn serving_alone() -> (Arc<Shard>, TcpListener) {
         let mut replica = member.replica();
         let replica = replica.as_mut().unwrap();
         while let Poll::Ready(Some(update)) = replica.poll_next(cx) {
-            replica.handle(update).unwrap();
+            replica.handle(update);
             member.set_route(replica.route());
         }
         Poll::<()>::Pending

@@ -35,7 +35,7 @@ impl Member {
         while !done(self) {
             let update =
                 timeout(Duration::from_millis(10), poll_fn(|cx| self.0.poll_next(cx))).await;
-            update.into_iter().for_each(|update| self.0.handle(update.unwrap()).unwrap());
+            update.into_iter().for_each(|update| self.0.handle(update.unwrap()));
         }
     }
 

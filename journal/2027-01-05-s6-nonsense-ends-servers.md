@@ -1,0 +1,20 @@
+# S6: a peer's nonsense ended servers, or made one loop
+
+**How it showed, and why.**
+
+1. A first view whose `app` was not TOML ended every cache that installed it. It was in their notes by then, so the census failed at each later start too.
+2. Two bytes that a member broadcast could not be decoded, and ended every other cache in its group. A snapshot part was treated alike.
+3. An answer to a lookup with `share.before = 2^64-1` panicked when the share was written back into the fleet.
+4. With an `evict_after` of 200.001 ms, `Links::rescues` gave a deadline less than a microsecond away. That rounded to now, so `Node::poll` never returned.
+
+**Fix.** `Replica::handle` cannot fail. Whatever it cannot read halts that group at that server and is logged, and the other groups go on. To skip it would be wrong between builds, where it may be a sale.
+A view with unreadable settings gives the group no share of the keys, and a snapshot's header does not lift a halt. For a note with unreadable settings the plan takes the file's share, so the server starts and the members ask for
+readable settings again. A share of 2^24 parts or more is unreadable. A rescue is waited for only if its time is after now.
+
+**Tests.** Each failed before the fix: the four in `viewsync-cache/src/replica/nonsense_tests.rs`, and `a_rescue_that_is_less_than_a_microsecond_away_is_not_waited_for` in `link/heartbeat.rs`.
+
+**Cost.** A faulty member can halt its group until an operator refills and resumes it. Before, it ended the processes, and so every group on them.
+
+## Tests that changed
+
+`replica/tests.rs` and `queue/tests.rs` no longer unwrap the result of `handle`, which has none.
