@@ -152,10 +152,13 @@ pub(crate) fn offer(cx: &mut Context, view: &View, streams: &Streams, to: Rank, 
 }
 
 /// Only for a member that is wedged, and so neither delivers nor acknowledges what it takes.
+/// Nobody asked for it, so it gets only the room of one view. Whatever the cut needs beyond that is fetched.
 pub(crate) fn take_offer(streams: &mut Streams, me: Rank, pieces: Pieces) -> Result<(), Malformed> {
     for piece in pieces {
         let piece = piece?;
-        if Rank::from(piece.tag) != me {
+        if Rank::from(piece.tag) != me
+            && streams.has_room_for_offers(chunk::cost_of(MAX_CHUNK_BYTES))
+        {
             take(streams, piece)?;
         }
     }

@@ -121,12 +121,54 @@ fn an_offer_is_taken_but_for_chunks_in_the_members_own_name() {
     assert_eq!(streams.all_held(), [1, 2]);
 }
 
+/// With the smallest budget, nearly all that a member may hold is the allowance for large messages.
+fn small_streams() -> (Rig, Streams, usize) {
+    let (rig, budget_bytes) = (Rig::new(10, A), 1 << 20);
+    let streams = Streams::new(&rig.view, budget_bytes as u64 / 4);
+    (rig, streams, budget_bytes + (10 + 3) * MAX_MESSAGE_BYTES)
+}
+
 #[test]
-fn offers_without_end_are_malformed_before_they_outgrow_the_budget() {
-    let mut streams = Rig::new(2, A).streams(&[]);
-    let take = |number| {
-        take_offer(&mut streams, A, Arrival::of(&[(B, number)], MAX_MESSAGE_BYTES).pieces())
-    };
-    assert_eq!((2..200).try_for_each(take), Err(Malformed("a cut is larger than any window")));
+fn offers_without_end_are_dropped_before_they_outgrow_the_budget() {
+    let (_, mut streams, allowed) = small_streams();
+    for number in 2..200 {
+        let _ =
+            take_offer(&mut streams, A, Arrival::of(&[(B, number)], MAX_MESSAGE_BYTES).pieces());
+    }
+    assert!((10 * MAX_MESSAGE_BYTES..=allowed).contains(&streams.bytes()), "{}", streams.bytes());
+}
+
+fn fetch_without_end(rig: &mut Rig, streams: &mut Streams) -> Result<(), Malformed> {
+    let mut repair = Repair::new(&rig.proposal(&vec![200; streams.len()], B));
+    (2..200).try_for_each(|number| {
+        let arrival = Arrival::of(&[(B, number)], MAX_MESSAGE_BYTES);
+        repair.handle_repair(&rig.cx(), streams, &name(B), arrival.pieces())
+    })
+}
+
+/// A true cut may need two large chunks of each sender, so a forged one cannot be refused any sooner.
+#[test]
+#[should_panic(expected = "promise 6")]
+fn known_issue_a_forged_cut_outgrows_a_small_budget() {
+    let (mut rig, mut streams, allowed) = small_streams();
+    let _ = fetch_without_end(&mut rig, &mut streams);
+    assert!(streams.bytes() <= allowed, "promise 6 allows less than {}", streams.bytes());
+}
+
+#[test]
+fn a_cut_without_end_is_malformed_before_it_outgrows_the_default_budget() {
+    let mut rig = Rig::new(2, A);
+    let mut streams = rig.streams(&[]);
+    let fetched = fetch_without_end(&mut rig, &mut streams);
+    assert_eq!(fetched, Err(Malformed("a cut is larger than any window")));
     assert_eq!(streams.bytes() >> 20, 37, "twice a window, its history and two large chunks");
+}
+
+#[test]
+#[should_panic(expected = "a server spoke as another")]
+fn known_issue_a_member_forges_the_sender_of_a_message() {
+    let mut fetcher = Fetcher::new(|rig| rig.proposal(&[1, 1, 2, 1], B));
+    // `C` has sent nothing. Had it sent this and died, the very same bytes would come from `B`.
+    fetcher.receive(B, &[(C, 2)], 8);
+    assert_eq!(fetcher.streams.held(C), Streams::VIEW_CHUNK, "a server spoke as another");
 }
