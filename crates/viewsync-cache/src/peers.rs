@@ -5,8 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use hashbrown::HashMap;
 use tokio::time::timeout;
 use viewsync::{AskError, Channel, Inbox, Name, Server};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::replica::Pending;
 use crate::state::encode;
@@ -63,18 +65,90 @@ fn decode(encoded: &[u8]) -> Option<(Option<&str>, Question)> {
 /// Replies to each question when its answer is ready, so that one stalled group holds up no other.
 /// Returns when the server has stopped.
 pub async fn serve(mut inbox: Inbox, answer: impl Fn(Option<&str>, Question) -> Pending) {
-    let mut replies = FuturesUnordered::new();
+    let (mut replies, mut in_hand) = (FuturesUnordered::new(), InHand::default());
     loop {
         tokio::select! {
             biased;
-            Some(()) = replies.next() => {}
+            Some(room) = replies.next() => in_hand.give_back(room),
             request = inbox.next() => {
                 let Some(request) = request else { return };
-                let pending = decode(&request.payload).map(|(group, question)| answer(group, question));
-                replies.extend(pending.map(|pending| async move {
+                let Some((group, question)) = decode(&request.payload) else { continue };
+                let Some(room) = in_hand.take(group, request.payload.len()) else {
+                    request.reply(encode(&Answer::Retry));
+                    continue;
+                };
+                let pending = answer(group, question);
+                replies.push(async move {
                     request.reply(encode(&timeout(PATIENCE, pending).await.unwrap_or(Answer::Lost)));
-                }));
+                    room
+                });
             }
         }
+    }
+}
+
+/// The bytes of the questions that wait for their answers, by a hash of their group's name. Only a group
+/// that this server is in keeps any waiting.
+#[derive(Default)]
+struct InHand(HashMap<u64, usize>);
+
+/// One question's part of that.
+struct Room {
+    group: u64,
+    bytes: usize,
+}
+
+impl InHand {
+    const MOST_BYTES_FOR_A_GROUP: usize = 32 << 20;
+    /// Covers a question's timer and its futures.
+    const OVERHEAD_BYTES: usize = 1024;
+
+    fn take(&mut self, group: Option<&str>, question_bytes: usize) -> Option<Room> {
+        let group = xxh3_64(group.unwrap_or_default().as_bytes());
+        let (held, bytes) =
+            (self.0.entry(group).or_default(), question_bytes + Self::OVERHEAD_BYTES);
+        (*held + bytes <= Self::MOST_BYTES_FOR_A_GROUP).then(|| {
+            *held += bytes;
+            Room { group, bytes }
+        })
+    }
+
+    fn give_back(&mut self, Room { group, bytes }: Room) {
+        let held = self.0.remove(&group).unwrap_or_default();
+        self.0.extend((held > bytes).then(|| (group, held - bytes)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use viewsync::Fleet;
+
+    use super::*;
+    use crate::replica::at_once;
+
+    #[tokio::test]
+    async fn a_stalled_group_takes_only_so_many_questions_and_holds_up_no_other() {
+        let fleet = Fleet::builder("c").server("a", "127.0.0.1:1").listen("a", "127.0.0.1:0");
+        let server = Server::start(fleet.group("g", ["a"]).build().unwrap(), "a").await.unwrap();
+        let ((peers, inbox), taken) = (Peers::open(server.clone()), Arc::new(AtomicUsize::new(0)));
+        let counted = taken.clone();
+        tokio::spawn(serve(inbox, move |group, _| match group {
+            Some("stalled") => {
+                counted.fetch_add(1, Relaxed);
+                Box::pin(pending())
+            }
+            _ => at_once(Answer::Replies(Vec::new())),
+        }));
+
+        let large = Question::Locate(vec![0; 250_000].into());
+        for _ in 0..400 {
+            peers.channel.send(server.name(), encode(&(Some("stalled"), &large)));
+            let answer = peers.ask(server.name(), "other".parse().ok().as_ref(), &large).await;
+            assert!(matches!(answer, Answer::Replies(_)));
+        }
+        assert!((100..=134).contains(&taken.load(Relaxed)), "{taken:?} are in hand");
     }
 }

@@ -53,6 +53,12 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The budget and what it may be overshot by, as in promise 6.
+    pub(crate) fn most_group_bytes(&self, members: usize) -> usize {
+        let in_queues = if self.group_budget_bytes < 4 << 20 { 3 } else { 0 };
+        self.group_budget_bytes.saturating_add((members + in_queues) * MAX_MESSAGE_BYTES)
+    }
+
     /// Unstable chunks of one view. A flush can leave two views' worth: half of the budget.
     pub(crate) fn window_bytes(&self) -> u64 {
         self.group_budget_bytes as u64 / 4

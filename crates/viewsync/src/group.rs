@@ -155,6 +155,13 @@ impl Group {
         self.0.signals.left.clone().await;
     }
 
+    /// As if this server had been excluded.
+    pub(crate) fn resign(&self) {
+        if let Some(mut state) = self.0.server.lock() {
+            state.node.resign(self.0.server.now(), self.0.id);
+        }
+    }
+
     #[inline]
     fn send_now(&self, payload: &[u8], tie: Option<ViewId>) -> Result<Receipt, SendError> {
         pace::count_message();

@@ -33,6 +33,12 @@ impl Log {
         self.entries.iter()
     }
 
+    /// What it holds. This takes a walk over all of it.
+    pub fn bytes(&self) -> usize {
+        let early = self.early.iter().map(|it| size_of_val(it) + it.2.len());
+        self.entries.iter().map(|it| size_of_val(it) + it.len()).chain(early).sum()
+    }
+
     pub fn insert(&mut self, term: u32, place: Place, payload: Bytes) {
         self.append_or_keep(term, place, payload);
         while let Some(&(term, opening, _)) = self.early.iter().find(|(term, place, _)| {

@@ -1,11 +1,14 @@
 //! Ownership of keys. A member's application runs only while a test steps it, so any of them can be stalled.
 
 use std::collections::HashMap;
+use std::future::pending;
 use std::time::Duration;
 
 use tokio::time::timeout;
 use viewsync::owners::{Decision, MAX_DECISION_BYTES, Owners, Policy, Stage, Term, Update};
-use viewsync::{Bytes, Origin, Refusal, SendError, SnapshotWriter, Uncommitted, View, ViewId};
+use viewsync::{
+    Bytes, Event, Origin, Outcome, Refusal, SendError, SnapshotWriter, Uncommitted, View, ViewId,
+};
 
 use crate::harness::*;
 
@@ -308,4 +311,45 @@ async fn slow_members_and_their_joiners_begin_every_view_with_the_same_replica()
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_member_whose_logs_outgrow_the_budget_gives_up_its_place() {
+    let mut cluster = Cluster::of(&["a", "b"]).with_settings(EVICT_AFTER_MS, 8);
+    let honest = cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
+    let mut owners = Owners::join(&honest, GROUP).unwrap();
+    let faulty = cluster.boot("b", cluster.fleet_of("b")).await.unwrap();
+    let (group, mut events) = faulty.join(GROUP).unwrap();
+    let view = soon(async {
+        loop {
+            tokio::select! {
+                event = events.next() => if let Some(Event::View { view, .. }) = event { break view.id },
+                _ = owners.next() => {}
+            }
+        }
+    })
+    .await;
+    tokio::spawn(async move { while events.next().await.is_some() {} });
+
+    // An entry of a term that never opens: its kind, its term, and its place in the log.
+    let head = (0u8, Term { view, partition: 0, number: 9 }, 1u64, 0u64, false);
+    let mut entry = postcard::to_extend(&head, Vec::new()).unwrap();
+    entry.resize(250_000, 0);
+    let flood = async {
+        for _ in 0..400 {
+            let Ok(receipt) = group.send(&entry).await else { return pending().await };
+            if receipt.await != Outcome::Stable {
+                return pending().await;
+            }
+        }
+    };
+    let excluded = async { while !matches!(owners.next().await, Some(Update::Excluded)) {} };
+    soon(async {
+        tokio::select! {
+            biased;
+            () = excluded => {}
+            () = flood => panic!("it has kept 100 MB, with a budget of 8 MiB"),
+        }
+    })
+    .await;
 }

@@ -1,0 +1,23 @@
+# S7: a peer took memory without limit
+
+**How it showed, and why.**
+
+1. A server in no group had a cache pass large questions on to itself, and never answered: 778 MiB in a second. A channel counts only what has not been read, and the cache read everything at once.
+2. A member broadcast entries for a term that never opened: 522 MiB in three seconds. `Owners` had acknowledged them, so the window did not count them.
+3. A member sent a share's worth in each of a run of views, and answered no barrier: 257 MiB with a budget of 64. Only senders kept the rule that a new view gives no new window.
+4. Likewise with forged decisions, each with a cut of one window: 585 MiB.
+
+**Fix.**
+
+1. `peers::serve` holds at most 32 MiB of questions for each group, and says `Retry` beyond that, before anything has been done. So a stalled group fills only its own part.
+   A question is passed on only to a member of the server's own view, which also ends the entries that made-up names left in `Problems`.
+2. `owners/audit.rs` measures the logs now and then. Once they hold 16 MiB more than the budget, the member gives up its place, as if excluded. To drop entries would make logs differ.
+3. A member gives up its place once its inbox holds more than promise 6 allows. That covers the fourth too.
+
+**Tests.** Each failed before the fix: `a_stalled_group_takes_only_so_many_questions_and_holds_up_no_other` in the cache's `peers.rs`, `a_member_whose_logs_outgrow_the_budget_gives_up_its_place` in the library's `owners.rs`,
+and `no_run_of_forged_views_outgrows_the_budget` in `viewsync-proto`.
+
+**What is left.** The inbox is checked after a cut has been queued, so within one poll it may be over by that cut. The logs of `Owners` are bounded beside the budget, and not within it.
+A member that lies can still fill the *store* with well-formed keys, or a joiner with a snapshot that never ends, since `max_memory_mib` is checked only by whoever decides a write.
+
+**Cost.** A member that lies can make the others give up their places. An honest owner with more than a budget of unsettled decisions would do the same.
