@@ -3,7 +3,7 @@
 //! A frame's head is a run of variable-length integers. Changing or inventing those one by one,
 //! with real views and members pasted in, gets past the decoder without a copy of the wire's types.
 
-use viewsync_proto::View;
+use viewsync_proto::{Name, Time, View};
 
 use crate::input::Input;
 
@@ -83,6 +83,23 @@ pub fn invent(real: &[u8], view: Option<&View>, serial: u64, input: &mut Input) 
     // Zeros complete almost any head that was cut short. Thirteen of them are also an empty piece.
     body.resize(body.len() + 13 * input.below(4), 0);
     body
+}
+
+/// How many kinds of frame [`link_frame`] makes.
+pub const LINK_KINDS: usize = 9;
+
+/// A frame that belongs to no group: a ping, a pong, a seek, an offer, or one of the five direct messages.
+pub fn link_frame(about: &Name, now: Time, input: &mut Input) -> Vec<u8> {
+    let kind = input.below(LINK_KINDS) as u8;
+    let (about, number) = (postcard::to_stdvec(about).unwrap(), encode(input.number()));
+    let asked_at = encode(now.as_micros().wrapping_sub(input.number()));
+    match kind {
+        0 | 1 => [vec![kind], encode(u64::from(input.number() as u32))].concat(),
+        2 => [vec![3], about, asked_at].concat(),
+        3 => [vec![4], about, asked_at, number].concat(),
+        5 => [vec![5, 1], encode(1), number, piece(0, input)].concat(),
+        _ => [vec![5, kind - 4], number, piece(0, input)].concat(),
+    }
 }
 
 fn relative_of(view: &View, input: &mut Input) -> View {

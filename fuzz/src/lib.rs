@@ -3,11 +3,13 @@
 mod client;
 mod forge;
 mod input;
+mod outsiders;
 mod peers;
 mod text;
 mod world;
 
 pub use client::client;
+pub use outsiders::outsiders;
 pub use peers::{frames, nonsense};
 pub use text::{config, resp};
 

@@ -61,14 +61,14 @@ pub fn nonsense(data: &[u8]) {
 
 /// Sits on every wire. Both tables go by kind of message, so that votes get as much attention as data.
 #[derive(Default)]
-struct Meddler<'a> {
-    latest: [Option<Packet>; KINDS],
+pub struct Meddler<'a> {
+    pub latest: [Option<Packet>; KINDS],
     /// How to alter the next frames of this kind.
     traps: [Option<&'a [u8]>; KINDS],
 }
 
 impl Meddler<'_> {
-    fn watch(&mut self, world: &mut World, steps: usize) {
+    pub fn watch(&mut self, world: &mut World, steps: usize) {
         for _ in 0..steps {
             world.step();
             let armed = self.traps;
@@ -126,10 +126,14 @@ fn act(world: &mut World, input: &mut Input) {
 /// Replays a real frame or builds on one, on its own path or another, once or in a flood.
 fn inject(world: &mut World, real: &Packet, input: &mut Input) {
     let size = world.servers.len();
-    let (from, to) = match input.below(2) {
+    let path = match input.below(2) {
         0 => (real.from, real.to.0),
         _ => (input.below(size), input.below(size)),
     };
+    forge_on(world, path, real, input);
+}
+
+pub fn forge_on(world: &mut World, (from, to): (usize, usize), real: &Packet, input: &mut Input) {
     let Some(end) = world.wire(from, to) else { return };
     let (copies, how) = (if input.below(16) == 0 { FLOOD } else { 1 }, input.below(3));
     let recipe = input.0;

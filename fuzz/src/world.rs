@@ -1,12 +1,12 @@
 //! A live group in memory, whose frames can be seen and changed on their way.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use viewsync_proto::{
-    Action, Closed, Config, Configuration, ConnectionId, Delivery, Event, FirstStart, GroupConfig,
-    GroupId, MAX_MESSAGE_BYTES, Name, Node, Settings, Time, View,
+    Action, Closed, Config, Configuration, ConnectionId, Delivery, Envelope, Event, FirstStart,
+    GroupConfig, GroupId, MAX_MESSAGE_BYTES, Name, Node, Relay, Settings, Time, View,
 };
 
 const BUDGET_BYTES: usize = 64 << 10;
@@ -14,7 +14,9 @@ const STEP: Duration = Duration::from_micros(200);
 
 pub struct World {
     pub now: Time,
+    /// Every server of the fleet. Only the first `size` are on the group's roster.
     pub roster: Vec<Name>,
+    size: usize,
     pub servers: Vec<Server>,
     /// Oldest first.
     pub in_flight: VecDeque<Packet>,
@@ -22,6 +24,9 @@ pub struct World {
     pub view: Option<Arc<View>>,
     /// Both directions of every connection.
     wires: Vec<(End, End)>,
+    /// Pairs of servers between which only a relay gets anything through, and the ends that have one.
+    dead_paths: BTreeSet<(usize, usize)>,
+    relayed: BTreeSet<End>,
     delivery: Delivery,
     starts: u64,
 }
@@ -48,9 +53,21 @@ pub struct Packet {
 
 impl World {
     pub fn new(size: usize, delivery: Delivery) -> World {
+        World::of(size, size, delivery)
+    }
+
+    /// One more server is in the fleet, and has a group of its own.
+    pub fn with_outsider(size: usize, delivery: Delivery) -> World {
+        World::of(size, size + 1, delivery)
+    }
+
+    fn of(size: usize, servers: usize, delivery: Delivery) -> World {
         let mut world = World {
             now: Time::default(),
-            roster: (0..size).map(|index| format!("s{index}").parse().unwrap()).collect(),
+            roster: (0..servers).map(|index| format!("s{index}").parse().unwrap()).collect(),
+            size,
+            dead_paths: BTreeSet::new(),
+            relayed: BTreeSet::new(),
             servers: Vec::new(),
             in_flight: VecDeque::new(),
             view: None,
@@ -58,7 +75,7 @@ impl World {
             delivery,
             starts: 0,
         };
-        world.servers = (0..size).map(|index| world.boot(index)).collect();
+        world.servers = (0..servers).map(|index| world.boot(index)).collect();
         world
     }
 
@@ -69,11 +86,14 @@ impl World {
         let wall_clock = Default::default();
         let config = Config { cluster, server, seed: self.starts, wall_clock, settings };
         let mut node = Node::new(config, self.now);
+        node.set_fleet(self.now, self.roster.clone());
+        let (members, outsiders) = self.roster.split_at(self.size);
+        let (name, roster) = if index < self.size { ("g", members) } else { ("h", outsiders) };
         let config = GroupConfig {
-            name: "g".parse().unwrap(),
+            name: name.parse().unwrap(),
             wanted: Some(Configuration {
                 delivery: self.delivery,
-                ..Configuration::new(self.roster.clone())
+                ..Configuration::new(roster.to_vec())
             }),
             note: Default::default(),
             first_start: FirstStart::ByItself { neighbours: Vec::new() },
@@ -99,6 +119,18 @@ impl World {
         }
     }
 
+    /// What a dead path has swallowed is gone, so its connections are reset when it is mended.
+    pub fn kill_or_mend_path(&mut self, one: usize, other: usize) {
+        let path = [(one, other), (other, one)];
+        if !self.dead_paths.contains(&path[0]) {
+            return self.dead_paths.extend(path);
+        }
+        self.dead_paths.retain(|it| !path.contains(it));
+        let wires = self.wires.iter().filter(|(near, far)| (near.0, far.0) == path[0]);
+        let ends: Vec<End> = wires.map(|&(near, _)| near).collect();
+        self.disconnect(|end| ends.contains(&end));
+    }
+
     pub fn disconnect(&mut self, matches: impl Fn(End) -> bool) {
         let broken = self.wires.extract_if(.., |(near, far)| matches(*near) || matches(*far));
         for (near, _) in broken {
@@ -115,7 +147,13 @@ impl World {
 
     pub fn deliver(&mut self, (to, connection): End, body: &[u8]) {
         let frame = [&(body.len() as u32).to_le_bytes(), body].concat();
-        self.servers[to].node.handle_bytes(self.now, connection, &frame);
+        let node = &mut self.servers[to].node;
+        node.handle_bytes(self.now, connection, &frame);
+        while let Some(direct) = node.poll_direct() {
+            if let Envelope::Request(_, number) = direct.envelope {
+                node.send_direct(self.now, connection, Envelope::Reply(number), &direct.payload);
+            }
+        }
     }
 
     /// Delivers what is in flight, and has every server answer it. If nothing is in flight, time
@@ -129,7 +167,8 @@ impl World {
         }
         self.now = next;
         for Packet { from, to, body } in std::mem::take(&mut self.in_flight) {
-            if !self.servers[from].cut_off && !self.servers[to.0].cut_off {
+            let is_lost = self.dead_paths.contains(&(from, to.0)) && !self.relayed.contains(&to);
+            if !is_lost && !self.servers[from].cut_off && !self.servers[to.0].cut_off {
                 self.deliver(to, &body);
             }
         }
@@ -146,7 +185,9 @@ impl World {
         self.servers[index].node.poll(self.now);
         while let Some(action) = self.servers[index].node.poll_action() {
             match action {
-                Action::Dial { connection, server, .. } => self.dial((index, connection), &server),
+                Action::Dial { connection, server, via } => {
+                    self.dial((index, connection), &server, via)
+                }
                 Action::Close(connection) => self.disconnect(|end| end == (index, connection)),
                 Action::Transmit(connection) => self.transmit((index, connection)),
                 _ => {}
@@ -160,7 +201,9 @@ impl World {
             match event {
                 Event::View { view, me } => {
                     assert_eq!(view.members[me].server, self.roster[index]);
-                    self.view = Some(view);
+                    if index < self.size {
+                        self.view = Some(view);
+                    }
                 }
                 Event::Messages(mut batch) | Event::Replay(mut batch) => {
                     assert!(batch.remaining() > 0);
@@ -177,15 +220,32 @@ impl World {
         }
     }
 
-    fn dial(&mut self, near: End, server: &Name) {
+    /// Whether a relay takes this pass, and for this server.
+    fn splices(&mut self, Relay { server: relay, pass }: &Relay, server: &Name) -> bool {
+        let Some(at) = self.roster.iter().position(|name| name == relay) else { return false };
+        let node = &mut self.servers[at].node;
+        let splice = node.begin_splice(*pass);
+        splice.iter().for_each(|(id, _)| node.handle_closed(self.now, *id, Closed::Broken));
+        splice.is_some_and(|(_, to)| to == *server)
+    }
+
+    fn dial(&mut self, near: End, server: &Name, via: Option<Relay>) {
+        if via.as_ref().is_some_and(|relay| !self.splices(relay, server)) {
+            return self.servers[near.0].node.handle_closed(self.now, near.1, Closed::Broken);
+        }
         let up =
             self.roster.iter().position(|name| name == server).filter(|&to| !self.servers[to].down);
         let Some(to) = up else {
             return self.servers[near.0].node.handle_closed(self.now, near.1, Closed::Refused);
         };
+        if via.is_none() && self.dead_paths.contains(&(near.0, to)) {
+            return;
+        }
         let far = (to, self.servers[to].node.handle_accepted(self.now, None));
         self.servers[near.0].node.handle_connected(self.now, near.1);
         self.wires.extend([(near, far), (far, near)]);
+        self.relayed.retain(|end| ![near, far].contains(end));
+        self.relayed.extend([near, far].into_iter().filter(|_| via.is_some()));
     }
 
     fn transmit(&mut self, from: End) {

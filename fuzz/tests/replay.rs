@@ -36,6 +36,11 @@ fn nonsense() {
 }
 
 #[test]
+fn outsiders() {
+    check("outsiders", viewsync_fuzz::outsiders);
+}
+
+#[test]
 fn resp() {
     check("resp", viewsync_fuzz::resp);
 }

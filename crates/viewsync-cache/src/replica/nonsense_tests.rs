@@ -69,3 +69,54 @@ fn a_note_whose_settings_cannot_be_read_does_not_keep_a_server_from_starting() {
         assert_eq!(fleet.group("g").unwrap().app, by_file.group("g").unwrap().app);
     }
 }
+
+/// Replaces a few of its bytes with integers that are small, or at the edge of their types.
+fn alter(dice: &mut fastrand::Rng, mut bytes: Vec<u8>) -> Vec<u8> {
+    for _ in 0..dice.usize(..3) {
+        let numbers = [dice.u64(..8), dice.u64(..8), 1 << 32, 1 << 63, u64::MAX - 1, u64::MAX];
+        let (at, number) = (dice.usize(..bytes.len()), dice.choice(numbers).unwrap());
+        bytes.splice(at..=at, encode(&number));
+    }
+    bytes
+}
+
+fn any_question(dice: &mut fastrand::Rng, term: Term, id: BatchId) -> Question {
+    let (value, ttl_ms) = (Bytes::from_static(b"1"), Some(1000));
+    let set = Op::Set { value, only_if_exists: None, ttl_ms, return_old: true };
+    let (ttl, expire) = (Op::Ttl { in_seconds: dice.bool() }, Op::Expire { ttl_ms: 1 });
+    let op = dice.choice([set, ttl, expire, Op::Get, Op::Del, Op::Incr { by: 1 }]).unwrap();
+    let request = Request { key: Bytes::from_static(b"k"), op, by_operator: true };
+    match dice.u8(..8) {
+        0 => Question::Fate(term, id),
+        1 => Question::Overdue(term),
+        _ => Question::Execute(term, Batch { id: Some(id), requests: vec![request; 2] }),
+    }
+}
+
+#[tokio::test]
+async fn no_altered_message_snapshot_or_question_panics_a_replica() {
+    let mut replica = serving().await;
+    let term = replica.term_of(b"k").unwrap();
+    for seed in 0..std::env::var("NONSENSE_SEEDS").map_or(20_000, |it| it.parse().unwrap()) {
+        let mut dice = fastrand::Rng::with_seed(seed);
+        let id = BatchId { origin: seed, partition: 0, number: 1 };
+        let record = Record::new(b"k", &Entry { value: "1".into(), expires_ms: Some(1) });
+        if dice.u8(..4) == 0 {
+            let (written, answers) = (vec![record], Some((id, vec![Some(Reply::Integer(1))])));
+            let update = Message::Update { growth: 1, written, removed: Vec::new(), answers };
+            replica.handle(Update::Apply(alter(&mut dice, encode(&update)).into()));
+        } else if dice.u8(..4) == 0 {
+            let part = encode(&(1u8, vec![record]));
+            replica.handle(Update::SnapshotPart(alter(&mut dice, part).into()));
+        }
+        let question = encode(&any_question(&mut dice, term, id));
+        if let Ok(question) = postcard::from_bytes(&alter(&mut dice, question)) {
+            drop(replica.answer(question));
+        }
+        replica.sweep();
+        tokio::task::yield_now().await;
+        while let Some(update) = std::future::poll_fn(|cx| replica.poll_next(cx)).now_or_never() {
+            replica.handle(update.unwrap());
+        }
+    }
+}

@@ -407,3 +407,47 @@ async fn the_timer_is_brought_forward_and_never_put_back() {
         assert_eq!(it.owners.timer.as_ref().unwrap().deadline(), in_hours(expected));
     }
 }
+
+/// A record that decodes, and whose numbers are small or at the edge of their types.
+fn absurd_record(dice: &mut fastrand::Rng, view: ViewId) -> Bytes {
+    let mut number = || match dice.u8(..12) {
+        0 => u64::MAX - dice.u64(..2),
+        _ => dice.u64(..4),
+    };
+    let view = ViewId { number: view.number + u64::from(number() == u64::MAX), ..view };
+    let term = Term { view, partition: number() as u8, number: number() as u32 };
+    let place = Place { index: number(), settled: number(), opens: number() == 0 };
+    let headers = [Header::Fence(term), Header::Fenced(term, number()), Header::Entry(term, place)];
+    encode(&headers[dice.usize(..6).min(2)], &[0, 0][..dice.usize(..=2)])
+}
+
+#[tokio::test]
+async fn no_run_of_absurd_records_panics_a_member_or_a_learner() {
+    let (mut follower, template) = Follower::start().await;
+    for seed in 0..std::env::var("NONSENSE_SEEDS").map_or(2000, |it| it.parse().unwrap()) {
+        let mut dice = fastrand::Rng::with_seed(seed);
+        let id = ViewId { number: seed, ..ViewId::default() };
+        let view = view_like(&template, id, dice.usize(1..=5));
+        if dice.u8(..4) > 0 {
+            follower.script.send(Step::View(view.clone())).unwrap();
+        } else {
+            let mut logs = encode(&follower.owners.core.logs, &[]).to_vec();
+            let at = dice.usize(..logs.len());
+            logs.splice(at..=at, encode(&dice.choice([0, 1, u64::MAX]).unwrap(), &[]));
+            let parts = [logs.into(), Bytes::new()].map(Step::SnapshotPart);
+            let steps = [Step::Reset].into_iter().chain(parts).chain([Step::SnapshotEnd]);
+            steps.for_each(|step| follower.script.send(step).unwrap());
+        }
+        for _ in 0..40 {
+            let (from, record) =
+                (dice.choice(&view.members).unwrap(), absurd_record(&mut dice, id));
+            follower.script.send(Step::Message(from.clone(), record)).unwrap();
+            while follower.poll().is_ready() {}
+            let terms = follower.owners.assignment().into_iter().flat_map(|it| it.terms());
+            if let Some(term) = dice.choice(Vec::from_iter(terms)) {
+                follower.owners.suspect(term);
+                drop(follower.owners.decide(term, Bytes::new()));
+            }
+        }
+    }
+}
