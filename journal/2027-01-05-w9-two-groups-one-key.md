@@ -17,6 +17,7 @@
 `status --json` has a new state, the census has three new fields, and `start_vetoes` takes the order.
 
 **What is left.** The third rule is not applied to `force`, which says that the group has run before, and must not wait on unrelated servers. It is still refused if any file describes a silent group with a related prefix.
+So a `force` of a group that nobody remembers can overlap a silent group that no file describes, and `known_issue_force_of_a_group_that_nobody_remembers_overlooks_a_silent_group_in_no_file` shows it. To close it, `status` would have to print every silent server of a cache under `--gone`. That was not tried.
 
 ## Tests that changed
 

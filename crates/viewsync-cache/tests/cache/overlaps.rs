@@ -117,3 +117,17 @@ fn status_fails_while_two_running_groups_hold_the_same_keys() {
         assert!(group.remedy.unwrap().advice.contains("some of the same keys"));
     }
 }
+
+/// Every file has dropped g, which runs on the silent s1. `init` is refused for that silence.
+#[test]
+#[should_panic(expected = "a group may not start on keys that a silent group may hold")]
+fn known_issue_force_of_a_group_that_nobody_remembers_overlooks_a_silent_group_in_no_file() {
+    let mut fleet = Fleet::stopped(2, 0, "");
+    start(&mut fleet, 1, &format!("{TOLD}{}", group("g", 1, "x:")), "g");
+    fleet.force("g", &[]);
+    fleet.signal(1, "STOP");
+    start(&mut fleet, 0, &format!("{TOLD}{}", group("h", 0, "x:")), "h");
+    assert_says(fleet.veto(&init(&[]), &["h"]), "s1 did not answer");
+    let veto = fleet.veto(&force(), &["h"]);
+    assert!(veto.is_some(), "a group may not start on keys that a silent group may hold");
+}
