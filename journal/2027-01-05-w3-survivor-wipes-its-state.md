@@ -8,7 +8,7 @@ Three of five members crashed and restarted, so a founded an epoch alone. b had 
 
 A learner's application is reset when the snapshot begins to arrive, and any number of survivors could begin at once against a view of one.
 
-## Fix, which narrows the window
+## The first fix: taking turns
 
 `join/turns.rs`. A learner says whether it holds a state. A member that is alone in its view declines a holder while any other learner has a turn.
 
@@ -16,16 +16,31 @@ A learner's application is reset when the snapshot begins to arrive, and any num
 - A server with no state never waits, and only its first attempt keeps others waiting. So one that restarts for ever does not keep the holders out.
 - A holder that sees a roster server with no state waits up to 500 ms before it asks, so that it does not win the race to the founder.
 
+## The second fix: holding the whole snapshot
+
+`join/stash.rs`. A survivor that learns from a lone founder keeps the snapshot's parts in an eighth of its budget, and beyond that in a second spill file. Its application is reset only once the last has come.
+It needs a file of its own, since the feed mixes parts with the chunks that follow them, and a spill is a queue.
+
+- After the reset it finishes loading even if the founder has gone.
+- Meanwhile its standing gives the state that it is loading, and says that it has not joined. So recovery waits for it, and `force` is refused unless another server has as good a state.
+- If the snapshot does not fit, or the disk takes nothing for 1.5 s, the attempt ends with the old state intact. The next takes the snapshot as it comes, or the server would never return. Turns still protect that one.
+
+Learners of a larger view are left as they were. For their states to matter, every member of that view would have to crash during the transfer.
+
 ## Tests
 
 `survivors::servers_with_no_state_learn_from_a_lone_founder_before_a_survivor_does` and `survivors_learn_from_a_lone_founder_one_at_a_time` crash the founder at eleven moments of the transfer, and fail without the fix.
 `learners_that_are_stuck_or_never_finish_keep_a_survivor_out_only_for_a_while` holds the time limits.
+`a_survivor_has_its_old_state_or_the_founders_whenever_the_founder_crashes` and `nothing_forms_anew_while_the_only_state_is_being_loaded_even_by_force` fail without the second fix.
 
 ## Cost
 
 - Format: `Transfer::Relearn` is a new variant at the end.
-- After a group forms anew, the survivors other than the founder are back one transfer later than before, or up to 2.5 s later behind a stuck learner.
+- After a group forms anew, the survivors other than the founder are back one transfer later than before, or up to 2.5 s later behind a stuck learner. Each loads its snapshot after the transfer, and no longer during it. One that does not fit is sent twice, in part.
+- An application that hangs while it loads the only state holds up recovery until it goes on, or is restarted.
+- `GroupConfig` in `viewsync-proto` has a new field, `snapshot_spill`.
 
 ## What is left
 
-If the only other survivor has nobody to go before it, it is still reset while the founder is the only copy: `known_issue_the_only_other_survivor_is_reset_before_it_has_the_whole_snapshot`.
+A survivor with no room for the snapshot is still reset while the founder is the only copy, if nobody can go before it. That takes a snapshot above 1 GiB, a broken disk, no `data_dir` and a snapshot above an eighth of the budget,
+or a budget below 16 MiB with parts of the largest size. `known_issue_a_survivor_with_no_room_is_reset_before_it_has_the_whole_snapshot` shows it. Only an application that can hold two states at once could do better.

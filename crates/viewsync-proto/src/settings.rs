@@ -69,6 +69,11 @@ impl Settings {
         self.group_budget_bytes / 4
     }
 
+    /// What a learner keeps in memory of a snapshot that it holds back from its application.
+    pub(crate) fn stash_bytes(&self) -> usize {
+        self.group_budget_bytes / 8
+    }
+
     /// Views that wait for a stuck application. Past this, its member gives up its place.
     pub(crate) fn queued_view_bytes(&self) -> usize {
         self.group_budget_bytes / 8
@@ -117,6 +122,9 @@ pub struct GroupConfig {
     /// Where a learner puts messages that pile up behind a snapshot. Without one, a join starts
     /// over when they outgrow the budget.
     pub spill: Option<Box<dyn Spill>>,
+    /// Where a survivor holds a lone founder's snapshot until it has all of it. Without one, a snapshot
+    /// that outgrows an eighth of the budget resets the application as it begins to arrive.
+    pub snapshot_spill: Option<Box<dyn Spill>>,
 }
 
 /// How a group that no server remembers comes to start.

@@ -373,6 +373,11 @@ impl Timing {
         5 * self.beat
     }
 
+    /// How long a learner waits for its disk to take more of a snapshot (1.5 s). Its turn lasts longer.
+    pub fn stash_timeout(self) -> Duration {
+        15 * self.beat
+    }
+
     /// How often a learner asks whether its spill has been read back from disk (1 ms).
     pub fn spill_poll_interval(self) -> Duration {
         self.beat / 100

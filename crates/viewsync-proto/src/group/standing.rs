@@ -68,7 +68,11 @@ impl Group {
             Role::Learner(learner, _) => learner.committed_in().map(|_| learner.me()),
             _ => self.me(),
         };
-        let (view, state) = (self.history.newest(), self.app.inbox.state());
+        let loading = match &self.role {
+            Role::Learner(learner, _) => learner.loading(&self.app.inbox),
+            _ => None,
+        };
+        let (view, state) = (self.history.newest(), self.app.inbox.state().or(loading));
         let bare = cx.bare_standing(self.records());
         let known = view.map(|it| it.id).into_iter().chain(state.map(|it| it.view));
         let standing = Standing {
@@ -81,7 +85,9 @@ impl Group {
             },
             held: state.map(|mark| self.recovery.held_state(mark)),
             // One that is leaving will neither found an epoch nor be a member of it.
-            has_joined: self.has_primary() || self.departure.asked_at().is_none(),
+            // One that is loading a whole snapshot can do neither yet, and is waited for.
+            has_joined: self.has_primary()
+                || self.departure.asked_at().is_none() && loading.is_none(),
             is_moving: self.membership().is_some_and(Membership::is_moving),
             highest_round: known.map(|id| id.epoch.round).fold(bare.highest_round, u64::max),
             ..bare
@@ -155,5 +161,6 @@ impl Group {
             + self.app.outbox.waiting_bytes()
             + self.donor.bytes()
             + self.backlog.bytes()
+            + self.stash.bytes()
     }
 }

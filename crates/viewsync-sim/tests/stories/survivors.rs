@@ -96,9 +96,13 @@ fn a_founder_replays_nothing_that_a_successor_may_have_left_out_of_a_safe_view()
     assert!(!stage.has(survivor, dropped));
 }
 
-/// A group with a stable sale, whose snapshots take the better part of a second.
+/// A group with a stable sale, whose snapshots take about a second and do not fit in memory.
 fn with_a_large_state<const N: usize>() -> (Stage, MessageId) {
-    let layout = Layout { snapshot_ballast: 6 << 20, ..Layout::plain(N, Delivery::OnReceipt) };
+    with_a_large_state_in::<N>(Layout::plain(N, Delivery::OnReceipt))
+}
+
+fn with_a_large_state_in<const N: usize>(layout: Layout) -> (Stage, MessageId) {
+    let layout = Layout { snapshot_ballast: 10 << 20, ..layout };
     let (mut stage, everyone) = Stage::from::<N>(layout);
     let sale = stage.send_until_stable(0);
     stage.set_paths(&everyone, &everyone, Path::Slow(20 * MS));
@@ -156,15 +160,66 @@ fn learners_that_are_stuck_or_never_finish_keep_a_survivor_out_only_for_a_while(
     assert!(stage.number_at(1).is_some());
 }
 
-/// With nobody else to go first, the other survivor is reset while the founder is the only copy.
-#[test]
-#[should_panic(expected = "a survivor keeps its state until it has another")]
-fn known_issue_the_only_other_survivor_is_reset_before_it_has_the_whole_snapshot() {
-    let (mut stage, sale) = with_a_large_state::<5>();
+/// Two of five survive, and nobody else can go first. Returns once the founder has begun to feed the other.
+fn feed_the_only_other_survivor(layout: Layout) -> (Stage, MessageId) {
+    let (mut stage, sale) = with_a_large_state_in::<5>(layout);
     let gone = [2, 3, 4];
     gone.into_iter().for_each(|server| stage.crash(server));
     stage.wait(2 * SECOND);
     assert!(stage.force(0, &gone));
+    stage.until_it(0, "began to feed a learner");
+    (stage, sale)
+}
+
+fn with_a_disk(servers: usize) -> Layout {
+    Layout { spill_records: Some(10_000), ..Layout::plain(servers, Delivery::OnReceipt) }
+}
+
+#[test]
+fn a_survivor_has_its_old_state_or_the_founders_whenever_the_founder_crashes() {
+    for span in (1..30).map(|step| step * 100 * MS) {
+        let (mut stage, sale) = feed_the_only_other_survivor(with_a_disk(5));
+        stage.set_pace(1, 0, 2 * MS);
+        stage.wait(span);
+        lose(&mut stage, &[0]);
+        [2, 3, 4].into_iter().for_each(|server| stage.start(server, Disk::Kept));
+        stage.heal();
+        stage.wait(3 * SECOND);
+        stage.until_view_of(&[0, 1, 2, 3, 4]);
+        assert!(stage.has(1, sale), "{KEEPS_ITS_STATE}, after {span} µs");
+    }
+}
+
+#[test]
+fn nothing_forms_anew_while_the_only_state_is_being_loaded_even_by_force() {
+    let (mut stage, sale) = feed_the_only_other_survivor(with_a_disk(5));
+    stage.until_it(1, "a learner holds a whole snapshot");
+    stage.set_pace(1, 0, MS);
+    stage.until(|stage| !stage.has(1, sale));
+    stage.set_pace(1, 0, NEVER);
+    lose(&mut stage, &[0]);
+    [2, 3, 4].into_iter().for_each(|server| stage.start(server, Disk::Kept));
+    stage.wait(5 * SECOND);
+    assert!(stage.epochs() == 2 && !stage.force(0, &[]));
+
+    stage.set_pace(1, 0, 0);
+    stage.heal();
+    stage.until_view_of(&[0, 1, 2, 3, 4]);
+    assert!(stage.has(0, sale));
+}
+
+#[test]
+fn a_survivor_with_no_room_for_the_whole_snapshot_rejoins_all_the_same() {
+    let (mut stage, sale) = feed_the_only_other_survivor(Layout::plain(5, Delivery::OnReceipt));
+    stage.until_view_of(&[0, 1]);
+    assert!(stage.has(1, sale));
+}
+
+/// The snapshot is larger than an eighth of the budget, and there is no disk to hold it.
+#[test]
+#[should_panic(expected = "a survivor keeps its state until it has another")]
+fn known_issue_a_survivor_with_no_room_is_reset_before_it_has_the_whole_snapshot() {
+    let (mut stage, sale) = feed_the_only_other_survivor(Layout::plain(5, Delivery::OnReceipt));
     stage.until_it(0, "began to feed a learner");
     stage.wait(200 * MS);
     lose(&mut stage, &[0]);

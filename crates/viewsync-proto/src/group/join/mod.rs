@@ -7,8 +7,10 @@ mod donor;
 mod donor_tests;
 mod feed;
 mod learner;
+mod stash;
 mod turns;
 
 pub(crate) use backlog::Backlog;
 pub(crate) use donor::Donor;
 pub(crate) use learner::{Learner, Lesson};
+pub(crate) use stash::Stash;
