@@ -5,7 +5,7 @@
 **Cause.** A queue freed a batch's keys when it gave the batch up. An owner refuses an old batch only if it has seen a later one from the same origin, and a queue takes a spare origin while another batch is in doubt.
 So the two writes could have different origins, either way round.
 
-**Fix.** The queue remembers each batch that it gives up, with its term. Before it sends anything more in that term, reads included, it asks the owner for the batch's fate, which makes the owner refuse the batch from then on. Only a definite
+**Fix.** The queue remembers each batch that it gives up, with its term. Before it sends anything more in that term, including the reads that follow a write, it asks the owner for the batch's fate, which makes the owner refuse the batch from then on. Only a definite
 answer counts. A batch is forgotten once it has that answer, or once the route is from a later view, since nothing more can then be applied in its own. A route that merely lacks the term does not count, as it may come from a member that lags.
 
 **Tests.** `a_write_that_was_given_up_on_never_lands_after_the_next_write_of_its_key` plays both orders of origins, and fails without the fix. `a_batch_that_was_given_up_on_is_remembered_until_a_route_is_from_a_later_view` covers the pruning.

@@ -100,6 +100,10 @@ fn at_stable_a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_i
     survivors.block_on(async { timeout(Duration::from_secs(60), test).await }).unwrap();
 }
 
+fn set(bytes: usize) -> Op {
+    Op::Set { value: vec![0; bytes].into(), only_if_exists: None, ttl_ms: None, return_old: false }
+}
+
 /// At committed, filled with keys that the first of the members owns. Also returns a batch that deletes them all.
 async fn full_group() -> ([Member; 3], Term, Batch) {
     let fleet = fleet_of_three("answer_at = 'committed', max_memory_mib = 3");
@@ -111,11 +115,10 @@ async fn full_group() -> ([Member; 3], Term, Batch) {
     let keys = (0..).map(|key| Bytes::from(format!("{key}")));
     let keys = Vec::from_iter(keys.filter(|key| members[0].0.term_of(key) == Some(term)).take(25));
     for key in keys {
-        let value = vec![0; MAX_VALUE_BYTES].into();
-        let op = Op::Set { value, only_if_exists: None, ttl_ms: None, return_old: false };
-        let requests = vec![Request { key: key.clone(), op, by_operator: false }];
-        let set = members[0].0.answer(Question::Execute(term, Batch { id: None, requests }));
-        assert!(matches!(answer_among(&mut members, set).await, Answer::Replies(_)));
+        let requests =
+            vec![Request { key: key.clone(), op: set(MAX_VALUE_BYTES), by_operator: false }];
+        let written = members[0].0.answer(Question::Execute(term, Batch { id: None, requests }));
+        assert!(matches!(answer_among(&mut members, written).await, Answer::Replies(_)));
         deletes.push(Request { key, op: Op::Del, by_operator: false });
     }
     // The others apply a decision when the next says that it is settled.
@@ -180,4 +183,35 @@ async fn a_write_whose_marker_finds_no_room_is_not_answered_as_if_it_needed_none
     while owner.0.owners.announce(term.view, &[0; 1000]).is_ok() {}
     while owner.0.send_marker(term.view).is_some() {}
     assert!(!owner.0.spread_if_nearly_full(term, deletes.id, -1).await);
+}
+
+/// The second owner sees the room that the first is still waiting to report, and so does not wait itself.
+#[tokio::test]
+#[should_panic(expected = "OOM must take account of every write that has been answered")]
+async fn known_issue_at_committed_oom_can_overlook_a_delete_that_was_answered_beside_a_larger_one()
+{
+    let (mut members, term, deletes) = full_group().await;
+    let on_own_key = |member: &mut Member, number, op| {
+        let (term, key) = member.own_key();
+        let id = Some(BatchId { origin: 8, partition: term.partition, number });
+        let requests = vec![Request { key, op, by_operator: false }];
+        member.0.answer(Question::Execute(term, Batch { id, requests }))
+    };
+    let written = on_own_key(&mut members[1], 1, set(50_000));
+    answer_among(&mut members, written).await;
+
+    let [first, second, _] = &mut members;
+    drop(first.0.answer(Question::Execute(term, deletes)));
+    tokio::select! {
+        () = second.run_until(|it| it.0.state.store.keys() == 1) => {}
+        () = first.run() => {}
+    }
+    let deleted = on_own_key(second, 2, Op::Del);
+    answer_among(&mut members[..2], deleted).await;
+    let written = on_own_key(&mut members[2], 1, set(50_000));
+    let answer = answer_among(&mut members, written).await;
+    assert!(
+        matches!(answer, Answer::Replies(replies) if replies == [Some(Reply::Ok)]),
+        "OOM must take account of every write that has been answered"
+    );
 }
