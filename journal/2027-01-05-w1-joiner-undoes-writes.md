@@ -9,7 +9,11 @@ yet applied, and which are newer than its snapshot. The logs begin the snapshot.
 **Fix.** `Core::take_settled` gives nothing from `Reset` until `SnapshotEnd`, or until `View`, since a first start has no snapshot. It costs nothing, and changes no format.
 
 **Tests.** In `crates/viewsync/src/owners/tests/following.rs`, `a_joiner_is_given_the_whole_snapshot_before_what_its_donor_had_yet_to_apply` tells the story, and
-`a_member_a_joiner_and_a_founder_all_come_to_the_same_state` finds it among its seeds. Both fail without the fix.
+`a_member_a_joiner_and_a_founder_all_come_to_the_same_state` finds it among its seeds. Over sockets, with real snapshots,
+`slow_members_and_their_joiners_begin_every_view_with_the_same_replica` restarts each of three slow members at both stages, and compares whole replicas at every view. All three fail without the fix.
+
+**Why nothing caught it.** Every check used keys that were hot, which heal at their next write, or written once. `viewsync-onsale` now has `--cold`, for both the on-sale and Porcupine's histories: each key is overwritten once
+and then left alone, while servers restart beside a paused donor. `tests/cache-onsale.sh` runs both at both stages, beside its earlier runs.
 
 ## Tests that changed
 

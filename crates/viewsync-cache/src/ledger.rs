@@ -258,7 +258,7 @@ mod tests {
 
     #[test]
     fn the_newest_record_is_kept_whatever_its_size() {
-        for (old, new) in [(100, 100_000), (100_000, 100_001), (100_000, 100), (100, 101)] {
+        for (old, new) in [(100_000, 100_001), (100_000, 100), (100, 100_000), (100, 101)] {
             let mut ledger = Ledger::default();
             let of_size = |bytes| vec![Some(Reply::Value(vec![0; bytes].into()))];
             let origins = (2 * MAX_REPLY_BYTES / old) as u64;

@@ -287,6 +287,16 @@ async fn limp(apps: &mut [App], dice: &mut fastrand::Rng, replicas: &mut Replica
     }
 }
 
+/// The others hold a burst of decisions, and the one message that settles them all is on its way.
+async fn leave_a_burst_unapplied(apps: &mut [App]) {
+    run_until(apps, |apps| apps.iter().any(App::is_owner)).await;
+    let owner = apps.iter().position(App::is_owner).unwrap();
+    (0..20).for_each(|number| drop(apps[owner].decide(&number.to_string())));
+    let last = apps[owner].decide("last");
+    assert_eq!(outcome(apps, last).await, Ok(()));
+    drop(apps[owner].decide(""));
+}
+
 #[tokio::test]
 async fn slow_members_and_their_joiners_begin_every_view_with_the_same_replica() {
     let names = ["a", "b", "c"];
@@ -299,7 +309,12 @@ async fn slow_members_and_their_joiners_begin_every_view_with_the_same_replica()
             cluster.crash(victim);
             for is_back in [false, true] {
                 if is_back {
+                    leave_a_burst_unapplied(&mut apps).await;
                     apps.push(App::start(&mut cluster, victim, policy).await);
+                    // Its request for a snapshot arrives while the others are not running.
+                    for _ in 0..dice.usize(50..150) {
+                        apps[2].step().await;
+                    }
                 }
                 let enough = apps[0].applied.len() + 10;
                 soon(async {
