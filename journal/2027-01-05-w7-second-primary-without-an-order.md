@@ -45,3 +45,4 @@ No rule on what those servers hold can tell the two apart. Each has an expected 
 - `a_founder_asks_for_a_force_although_retired_servers_that_it_does_not_ask_know_better` has another opening, since its old one now needs `force` by anybody's count. Its assertions are the same.
 - `a_few_notes_take_a_force_unless_a_view_is_left_or_the_group_starts_by_itself` stated the old rule, and is replaced. Eight tests of other rules in `recovery/tests.rs`, and one in `overview/tests.rs`, planned from rebooted servers. Their servers now set `auto_init`.
 - Nine Spin searches that must find a violation now set `AUTO_INIT=1`. At their sizes the new rule alone prevents the violation, or another comes first.
+- Planted mistake 29, which ignores the servers that files name, now does harm only beside restored disks. A story catches it, where seeds did. Mistake 50 is rewritten for the new rule.
