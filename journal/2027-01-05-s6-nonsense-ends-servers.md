@@ -15,6 +15,12 @@ readable settings again. A share of 2^24 parts or more is unreadable. A rescue i
 
 **Cost.** A faulty member can halt its group until an operator refills and resumes it. Before, it ended the processes, and so every group on them.
 
+## The fuzzers
+
+They had never reached relays, direct messages, outsiders, the cache's messages or the records of `Owners`. The target `outsiders` now covers the first three, and seeded tests in the two crates cover the rest.
+The test of `Owners` found that a donor's log with an `applied` near 2^64 overflowed, which panics in a build with overflow checks. Such logs are no longer taken up: `a_donors_log_that_is_longer_than_any_can_be_is_not_taken_up`.
+After that, 200,000 seeds of each found nothing. `outsiders` has been run on random inputs only, without coverage.
+
 ## Tests that changed
 
 `replica/tests.rs` and `queue/tests.rs` no longer unwrap the result of `handle`, which has none.

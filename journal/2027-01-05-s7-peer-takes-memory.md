@@ -19,5 +19,6 @@ and `no_run_of_forged_views_outgrows_the_budget` in `viewsync-proto`.
 
 **What is left.** The inbox is checked after a cut has been queued, so within one poll it may be over by that cut. The logs of `Owners` are bounded beside the budget, and not within it.
 A member that lies can still fill the *store* with well-formed keys, or a joiner with a snapshot that never ends, since `max_memory_mib` is checked only by whoever decides a write.
+`known_issue_a_member_that_lies_fills_the_store_beyond_its_limit` shows that. No fix has been tried: members apply writes in different orders, and a learner does not know the limit.
 
 **Cost.** A member that lies can make the others give up their places. An honest owner with more than a budget of unsettled decisions would do the same.

@@ -70,6 +70,21 @@ fn a_note_whose_settings_cannot_be_read_does_not_keep_a_server_from_starting() {
     }
 }
 
+/// Only the member that decides a write checks that there is room for it.
+#[tokio::test]
+#[should_panic(expected = "a peer exhausted this server's memory")]
+async fn known_issue_a_member_that_lies_fills_the_store_beyond_its_limit() {
+    let mut replica = serving().await;
+    replica.settings.max_memory_mib = 1;
+    let entry = Entry { value: vec![0; 100_000].into(), expires_ms: None };
+    for key in 0..1000_u32 {
+        let written = vec![Record::new(&key.to_le_bytes(), &entry)];
+        let update = Message::Update { growth: 0, written, removed: Vec::new(), answers: None };
+        replica.handle(Update::Apply(encode(&update).into()));
+    }
+    assert!(replica.state.store.bytes() < 80 << 20, "a peer exhausted this server's memory");
+}
+
 /// Replaces a few of its bytes with integers that are small, or at the edge of their types.
 fn alter(dice: &mut fastrand::Rng, mut bytes: Vec<u8>) -> Vec<u8> {
     for _ in 0..dice.usize(..3) {

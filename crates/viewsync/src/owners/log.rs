@@ -33,6 +33,11 @@ impl Log {
         self.entries.iter()
     }
 
+    /// Whether a donor could have come by it. Only then is its arithmetic in range.
+    pub fn is_possible(&self) -> bool {
+        self.applied < u64::MAX / 2 && self.early.iter().all(|(term, ..)| *term > self.term)
+    }
+
     /// What it holds. This takes a walk over all of it.
     pub fn bytes(&self) -> usize {
         let early = self.early.iter().map(|it| size_of_val(it) + it.2.len());

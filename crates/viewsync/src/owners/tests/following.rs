@@ -451,3 +451,13 @@ async fn no_run_of_absurd_records_panics_a_member_or_a_learner() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_donors_log_that_is_longer_than_any_can_be_is_not_taken_up() {
+    let (mut follower, _) = Follower::start().await;
+    let mut endless = Log::default();
+    endless.applied = u64::MAX;
+    let logs = encode(&Logs { view: ViewId::default(), by_partition: vec![endless] }, &[]);
+    follower.restore(&mut fastrand::Rng::with_seed(1), &[logs, Bytes::new()]);
+    assert!(follower.owners.core.logs.by_partition.is_empty());
+}
