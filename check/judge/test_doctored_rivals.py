@@ -128,6 +128,7 @@ class Doctored(Trial):
         retire = line(2, "file", servers=["a", "b"], rosters={"g": ["a", "b"]})
         self.assertFalse(broken(retire, command(8, "force", "g")))
         self.assertTrue(broken(retire))
+        self.assertTrue(broken(retire, command(8, "force", "g", said="Participants: a (91c4), c (3f0b)")))
         self.assertTrue(broken(command(8, "force", "g")))
         self.assertTrue(broken(retire, command(2.5, "force", "g")))
         self.assertTrue(broken(retire, command(8, "force", "g", expect=[1])))

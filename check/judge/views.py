@@ -1,5 +1,6 @@
 """Views, epochs, barriers, state transfer and the five-second deadlines."""
 
+import re
 from collections import Counter, defaultdict
 from itertools import pairwise
 
@@ -179,11 +180,21 @@ def _follows(history: History, old: list[Stay], founder: Stay, gone: list[str], 
 
 
 def _given_up(history: History, stay: Stay, last: Stay, founder: Stay) -> bool:
-    """Whether an operator forced the group after the old epoch's last view, with that server off the roster."""
-    timeline, group = history.timeline, history.group
+    """Whether an operator forced the group after the old epoch's last view, with that server off the roster.
+
+    `force` keeps the best state of those that take part, so nobody can have asked that server.
+    """
+    timeline, group, server = history.timeline, history.group, stay.member.process.server
+    asked = any(
+        line["arguments"][:2] == ["force", group.name]
+        and line["status"] == 0
+        and last.t < line["began"] < founder.t
+        and re.search(rf"Participants:.*\b{server} \(", line["said"])
+        for line in timeline.lines["command"]
+    )
     forced = any(last.t < t < founder.t for t in timeline.orders(group, ("force",)))
-    retired = stay.member.process.server not in timeline.staying(group, stay.t, founder.t)
-    return forced and retired and founder.origin == "may-have-lost"
+    retired = server not in timeline.staying(group, stay.t, founder.t)
+    return forced and retired and not asked and founder.origin == "may-have-lost"
 
 
 def _stable_by_the_end(history: History, epoch: list[Stay]) -> Counter:
