@@ -24,10 +24,10 @@ const MAX_OVERLAP: usize = 16;
 /// An operation with no answer overlaps all that follow it, so keys also retire with age.
 const OPERATIONS_PER_KEY: u64 = 100;
 /// How many newer cold keys there are when one is overwritten, and at most when it is read.
-const COLD_OVERWRITE_LAG: u64 = 200;
-const COLD_READ_LAG: u64 = 3000;
+const COLD_OVERWRITE_LAG: i64 = 200;
+const COLD_READ_LAG: i64 = 3000;
 /// Reads stray a little, so that some keys are read twice, and through different servers.
-const COLD_READ_SPREAD: u64 = 2;
+const COLD_READ_SPREAD: i64 = 2;
 
 /// A key in use. Each operation in flight holds a clone of its name.
 #[derive(Clone, Default)]
@@ -73,14 +73,12 @@ fn choose_command(random: &mut fastrand::Rng, key: &str, number: u64) -> String 
 /// Each key is written, overwritten a moment later, and then only read, some joins later. A key that is written
 /// often heals at its next write, and so hides a joiner that has an old value.
 fn choose_cold_command(random: &mut fastrand::Rng, number: u64) -> String {
-    let newest = number / 3;
+    // Signed, so that the first commands go to keys of their own, and do not crowd onto one.
+    let newest = (number / 3) as i64;
     match number % 3 {
         0 => format!("SET cold{newest} 1"),
-        1 => format!("SET cold{} 2", newest.saturating_sub(COLD_OVERWRITE_LAG)),
-        _ => format!(
-            "GET cold{}",
-            newest.saturating_sub(COLD_READ_LAG) + random.u64(..COLD_READ_SPREAD)
-        ),
+        1 => format!("SET cold{} 2", newest - COLD_OVERWRITE_LAG),
+        _ => format!("GET cold{}", newest - COLD_READ_LAG + random.i64(0..COLD_READ_SPREAD)),
     }
 }
 

@@ -22,6 +22,7 @@ pub const RETRY_AFTER: Duration = Duration::from_millis(50);
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
 /// Begins the value of a seat that is held and not yet bought.
 const HOLD: &str = "held:";
+const HOLD_MS: &str = "600";
 const PAYING_TAKES: Duration = Duration::from_millis(200);
 
 type Seat = u64;
@@ -32,6 +33,7 @@ struct Claim {
     buyer: Buyer,
     /// `None` if the buyer never found out.
     won: Option<bool>,
+    has_lapsed: bool,
     took: Duration,
     /// Each failed attempt, and whether its server was the one being harmed.
     failures: Vec<(bool, Failure)>,
@@ -86,16 +88,17 @@ fn choose_seat(random: &mut fastrand::Rng, claim: u64) -> Seat {
 }
 
 /// The buyer holds a seat of its own, and then overwrites the hold. Nothing writes to the seat again, so
-/// a member that is left with the hold keeps it.
+/// an owner that is left with the hold removes the seat everywhere when that runs out.
 async fn hold_and_buy(via: Arc<FrontEnd>, buyer: Buyer, due: Instant, aim: Victim) -> Claim {
     let mut held = claim(via.clone(), buyer, buyer, format!("{HOLD}{buyer}"), due, aim).await;
     if held.won == Some(true) {
         sleep(PAYING_TAKES).await;
         held.won = None;
         while held.won.is_none() && due.elapsed() < GIVE_UP_AFTER {
-            // A hold that has vanished is a loss too, which the seat map will show.
             match via.route(&["SET", &format!("seat:{buyer}"), &buyer.to_string(), "XX"]).await.1 {
-                Ok(_) => held.won = Some(true),
+                // A hold may rightly have run out. That buyer is told nothing that the seat map could belie.
+                Ok(None) => return Claim { has_lapsed: true, ..held },
+                Ok(Some(_)) => held.won = Some(true),
                 Err(_) => sleep(RETRY_AFTER).await,
             }
         }
@@ -117,8 +120,10 @@ async fn claim(
         let victim = aim.get();
         // An earlier attempt may have won, so a retry must also ask who has the seat.
         let retry = !failures.is_empty();
-        let words = ["SET", &key, &name, "NX", "GET"];
-        match via.route(&words[..if retry { 5 } else { 4 }]).await {
+        let mut words = vec!["SET", &key, &name, "NX"];
+        words.extend(retry.then_some("GET"));
+        words.extend(["PX", HOLD_MS].into_iter().filter(|_| name.starts_with(HOLD)));
+        match via.route(&words).await {
             (_, Ok(holder)) if retry => won = Some(holder.is_none_or(|holder| holder == name)),
             (_, Ok(status)) => won = Some(status.is_some()),
             (host, Err(failure)) => {
@@ -127,7 +132,7 @@ async fn claim(
             }
         }
     }
-    Claim { seat, buyer, won, took: due.elapsed(), failures }
+    Claim { seat, buyer, won, has_lapsed: false, took: due.elapsed(), failures }
 }
 
 async fn holder(via: &FrontEnd, seat: Seat) -> anyhow::Result<Option<Buyer>> {
@@ -167,7 +172,7 @@ pub async fn run(
         match claim.won {
             Some(true) => told.winners.push(claim.buyer),
             Some(false) => told.losers.push(claim.buyer),
-            None => unanswered += 1,
+            None => unanswered += u64::from(!claim.has_lapsed),
         }
         micros.record(claim.took.as_micros() as u64).expect("the histogram grows as needed");
         for (at_victim, failure) in claim.failures {
