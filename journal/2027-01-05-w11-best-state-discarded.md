@@ -22,7 +22,7 @@
 - In `recovery/tests.rs`: `force_puts_the_holder_of_the_best_state_back_on_the_roster_or_is_refused` and `no_order_chooses_between_states_that_only_the_clocks_have_put_in_order`.
 - The oracle no longer excuses an older state after a wrong clock.
 - `spec/reconfiguration.pml` has both rules, as `force_keeps_state` and `order_is_known`, and `founder_keeps_state` fails without either. It no longer excuses a participant's state. The two probes that showed these losses are gone.
-  Three older rules now only keep a group available, so the searches without `above_all_known` and `rehouse_needs_no_founder` are expected to hold.
+  Some older rules now only keep a group available, so the searches without `above_all_known` and `rehouse_needs_no_founder` are expected to hold.
 
 ## Cost
 
