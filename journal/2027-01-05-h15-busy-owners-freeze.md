@@ -6,4 +6,4 @@
 
 **Fix.** It hands out what is already settled before it polls the partitions, and counts each decision towards the task's turn, as events are counted. When the turn is over it reads its notes, polls the partitions once, and yields. It costs nothing.
 
-**Test.** `other_tasks_run_while_a_long_run_of_settled_decisions_is_applied` fails without the fix.
+**Test.** `other_tasks_run_while_a_long_run_of_settled_decisions_is_applied` fails without the fix, for want of yielding. In the review's reproduction the longest freeze is now 28 ms.

@@ -9,7 +9,9 @@ No member can speak for a view from before a loss. If a later epoch had lost not
 **Fix.** The question now goes with the batch when it is set aside, and runs beside the search. If no member can tell, its own outcome decides: a batch that was not delivered, or was turned back, is sent to the new owner.
 A ledger says `Forgotten` for a view before its first, so a batch that really is in doubt is answered at once.
 
-A batch that is written into a connection to a machine that has since lost its power was really sent, and after a loss it still gets `INDOUBT`. An unused connection is closed after five seconds.
+**What is left.** A batch that is written into a dead connection was really sent, and after a loss it still gets `INDOUBT`. That happens if the old owner's machine lost its power within the last five seconds,
+or if this server has just woken from a pause and has yet to read that the connection was closed. The check from outside saw the second once in three scenes, about 30 ms after the server woke.
+The likely cure, which has not been tried, is to ask an owner that has not been heard from lately for the route before sending it a write. That costs such a write a round trip.
 
 **Tests.** `a_write_that_was_never_sent_is_not_in_doubt_when_its_route_turns_out_to_be_from_before_a_loss` is deterministic, and fails without the fix. `writes_in_doubt_hold_up_no_other_key` is no longer ignored.
 

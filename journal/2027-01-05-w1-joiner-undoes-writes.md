@@ -14,6 +14,8 @@ yet applied, and which are newer than its snapshot. The logs begin the snapshot.
 
 **Why nothing caught it.** Every check used keys that were hot, which heal at their next write, or written once. `viewsync-onsale` now has `--cold`, for both the on-sale and Porcupine's histories: each key is overwritten once
 and then left alone, while servers restart beside a paused donor. `tests/cache-onsale.sh` runs both at both stages, beside its earlier runs.
+The bug needs heavy load to show this way. With `--cold --answer-at committed --faults 40 --flat-out 4000`, the on-sale lost 11 of 630,851 sales without the fix, and none of 610,998 with it (one run each).
+At 4,000 to 9,000 a second, three runs of 25 restarts missed it, so the short runs in CI would too. The three tests above are what guard against it there.
 
 ## Tests that changed
 
