@@ -48,6 +48,8 @@ pub(crate) const REDIAL_UNANSWERED: Duration = Duration::from_secs(1);
 /// A peer that there is data for is pinged once nothing has come from it for this long. It does not
 /// grow with patience, since it leads to a relay and not to an eviction.
 pub(crate) const UNHEARD_IN_USE: Duration = Duration::from_millis(500);
+/// It is pinged this often even if it is heard, since a slow path is never silent.
+pub(crate) const UNTESTED_IN_USE: Duration = Duration::from_secs(1);
 /// Peers that no group watches are pinged this often, so that a flush finds the path to them warm.
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(8);
 

@@ -56,7 +56,8 @@ impl Links {
         if self.is_barred(server) {
             return Reach::Unreachable;
         }
-        let is_quiet = |peer: &Peer| now - peer.heard_at >= self.timing.beat;
+        let is_quiet =
+            |peer: &Peer| now - peer.heard_at >= self.timing.beat || peer.is_due_a_test(now);
         let silent_for = match self.peers.get(server).is_some_and(is_quiet) {
             true => self.watch(now, server),
             false => Duration::ZERO,

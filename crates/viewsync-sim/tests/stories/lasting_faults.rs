@@ -326,3 +326,24 @@ fn known_issue_a_relay_that_loses_large_packets_is_given_up_for_a_slow_path() {
     stage.wait(5 * SECOND);
     assert!(stage.has(b, message), "the slow path is not used");
 }
+
+/// Congestion leaves every server so patient that no answer on these paths is ever overdue.
+#[test]
+fn slow_paths_are_gone_around_just_after_the_whole_network_was_slow() {
+    for (congestion, delay) in [20, 60, 140].into_iter().flat_map(|it| [(it, 250), (it, 330)]) {
+        let (mut stage, ranks @ [root, b, c, d, ..]) = Stage::of::<12>();
+        stage.set_load(Some(STEADY));
+        stage.set_paths(&ranks, &ranks, Path::Slow(congestion * MS));
+        stage.wait(2 * SECOND);
+        stage.heal();
+        [b, c, d].into_iter().for_each(|it| stage.set_path(root, it, Path::Slow(delay * MS)));
+        stage.wait(3 * SECOND);
+        let slowest = ranks.map(|sender| stage.time_to_stable(sender)).into_iter().max().unwrap();
+        let relays = [b, c, d].map(|it| stage.relay_between(root, it));
+        assert!(
+            slowest < delay * MS && relays.iter().all(Option::is_some),
+            "{delay} ms after {congestion} ms: stable in {slowest} µs, through {relays:?}"
+        );
+        assert_eq!(stage.views().len(), 1);
+    }
+}

@@ -100,4 +100,5 @@ fn a_closed_view_that_overshoots_is_freed_as_soon_as_the_next_is_stable() {
 #[should_panic(expected = "over its budget")]
 fn known_issue_a_sender_overshoots_its_share_by_only_one_message() {
     changes_view_under_the_largest_messages::<40>(8 * BUDGET_BYTES);
+    changes_view_under_the_largest_messages::<40>(BUDGET_BYTES);
 }

@@ -151,7 +151,8 @@ fn learners_that_are_stuck_or_never_finish_keep_a_survivor_out_only_for_a_while(
     let (mut stage, _) = with_a_large_state::<5>();
     lose(&mut stage, &[2, 3, 4]);
     [2, 3].into_iter().for_each(|server| stage.set_pace(server, 0, NEVER));
-    stage.until_it(0, "began to feed a learner");
+    // All three have begun, so that no request races with the first restart.
+    (0..3).for_each(|_| stage.until_it(0, "began to feed a learner"));
     for _ in 0..10 {
         stage.restart(4, Disk::Kept);
         stage.wait(400 * MS);
