@@ -38,7 +38,7 @@ Learners of a larger view are left as they were. For their states to matter, eve
 - Format: `Transfer::Relearn` is a new variant at the end.
 - After a group forms anew, the survivors other than the founder are back one transfer later than before, or up to 2.5 s later behind a stuck learner. Each loads its snapshot after the transfer, and no longer during it. One that does not fit is sent twice, in part.
 - An application that hangs while it loads the only state holds up recovery until it goes on, or is restarted.
-- `GroupConfig` in `viewsync-proto` has a new field, `snapshot_spill`.
+- `Spill` in `viewsync-proto` has a new provided method, `for_snapshots`. A driver that leaves it out holds back only what fits in memory.
 
 ## What is left
 

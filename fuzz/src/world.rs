@@ -98,7 +98,6 @@ impl World {
             note: Default::default(),
             first_start: FirstStart::ByItself { neighbours: Vec::new() },
             spill: None,
-            snapshot_spill: None,
         };
         let group = node.join(self.now, config).unwrap();
         Server {

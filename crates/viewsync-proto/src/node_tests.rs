@@ -21,14 +21,8 @@ fn running() -> (Node, ViewId, Time) {
     );
     let wanted = Some(Configuration::new([name("a")]));
     let first_start = FirstStart::ByItself { neighbours: Vec::new() };
-    let config = GroupConfig {
-        name: name("g"),
-        wanted,
-        note: Default::default(),
-        first_start,
-        spill: None,
-        snapshot_spill: None,
-    };
+    let config =
+        GroupConfig { name: name("g"), wanted, note: Default::default(), first_start, spill: None };
     let group = node.join(now, config).unwrap();
     node.set_fleet(now, ["a", "b", "stranger"].map(name));
     let mut taken = 0;

@@ -37,14 +37,7 @@ impl Victim {
 
     pub fn join(&mut self, roster: &str, first_start: FirstStart) {
         let (wanted, note) = (Some(Configuration::new(names(roster))), Default::default());
-        let config = GroupConfig {
-            name: name("g"),
-            wanted,
-            note,
-            first_start,
-            spill: None,
-            snapshot_spill: None,
-        };
+        let config = GroupConfig { name: name("g"), wanted, note, first_start, spill: None };
         self.group = self.node.join(self.now, config).unwrap();
         self.wait(Duration::from_millis(10));
     }

@@ -122,9 +122,6 @@ pub struct GroupConfig {
     /// Where a learner puts messages that pile up behind a snapshot. Without one, a join starts
     /// over when they outgrow the budget.
     pub spill: Option<Box<dyn Spill>>,
-    /// Where a survivor holds a lone founder's snapshot until it has all of it. Without one, a snapshot
-    /// that outgrows an eighth of the budget resets the application as it begins to arrive.
-    pub snapshot_spill: Option<Box<dyn Spill>>,
 }
 
 /// How a group that no server remembers comes to start.
@@ -154,4 +151,10 @@ pub trait Spill: Send {
     fn clear(&mut self);
     /// What it holds in memory, on the way to the disk or back. This counts against the budget.
     fn memory_bytes(&self) -> usize;
+    /// An empty queue of its own, in which a survivor holds a lone founder's snapshot until it has all
+    /// of it. It may keep a quarter as much in memory as this one. Without one, a snapshot that
+    /// outgrows an eighth of the budget resets the application as it begins to arrive.
+    fn for_snapshots(&self) -> Option<Box<dyn Spill>> {
+        None
+    }
 }

@@ -36,14 +36,8 @@ impl Mesh {
             );
             let wanted = Some(Configuration::new(names.clone()));
             let first_start = FirstStart::ByItself { neighbours: Vec::new() };
-            let config = GroupConfig {
-                name,
-                wanted,
-                note: Default::default(),
-                first_start,
-                spill: None,
-                snapshot_spill: None,
-            };
+            let config =
+                GroupConfig { name, wanted, note: Default::default(), first_start, spill: None };
             let group = node.join(now, config).unwrap();
             (node, group)
         };

@@ -22,14 +22,7 @@ fn patience(connects: &[bool]) -> Vec<u64> {
     let (wanted, first_start) = (Some(Configuration::new(roster)), FirstStart::WhenTold);
     node.join(
         now,
-        GroupConfig {
-            name: name("g"),
-            wanted,
-            note: Default::default(),
-            first_start,
-            spill: None,
-            snapshot_spill: None,
-        },
+        GroupConfig { name: name("g"), wanted, note: Default::default(), first_start, spill: None },
     )
     .unwrap();
 

@@ -32,7 +32,7 @@ type Open = dyn Fn() -> io::Result<Box<dyn Store>> + Send + Sync;
 pub(super) struct WriteBehind(Arc<Shared>);
 
 struct Shared {
-    open: Box<Open>,
+    open: Arc<Open>,
     /// How much of the front of the queue is kept in memory. It is all that the reader gets for each
     /// time that the thread is scheduled, which on a busy machine is not often.
     read_ahead_bytes: usize,
@@ -95,7 +95,7 @@ impl WriteBehind {
         read_ahead_bytes: usize,
         open: impl Fn() -> io::Result<Box<dyn Store>> + Send + Sync + 'static,
     ) -> Self {
-        let open = Box::new(open);
+        let open = Arc::new(open);
         WriteBehind(Arc::new(Shared {
             open,
             read_ahead_bytes,
@@ -151,6 +151,11 @@ impl Spill for WriteBehind {
     fn memory_bytes(&self) -> usize {
         let queue = &self.0.lock().queue;
         queue.front_bytes + queue.back_bytes
+    }
+
+    fn for_snapshots(&self) -> Option<Box<dyn Spill>> {
+        let open = self.0.open.clone();
+        Some(Box::new(WriteBehind::new(self.0.read_ahead_bytes / 4, move || open())))
     }
 }
 
@@ -322,6 +327,16 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn the_queue_for_snapshots_shares_no_record_with_the_first() {
+        let mut first = spill_to(&Arc::default());
+        let mut second = first.for_snapshots().unwrap();
+        fill(&mut first);
+        assert!(second.push(&record(99)));
+        first.clear();
+        assert_eq!(second.pop(), Poll::Ready(Some(record(99))));
     }
 
     #[test]

@@ -153,8 +153,6 @@ impl Server {
         let note = self.notes().remove(&name).unwrap_or_default();
         let budget_bytes = (self.fleet().settings().group_budget_mib as usize) << 20;
         let spill = self.0.data_dir.as_ref().map(|dir| dir.spill(budget_bytes));
-        // This one reads less far ahead, since it has a smaller part of the budget.
-        let snapshot_spill = self.0.data_dir.as_ref().map(|dir| dir.spill(budget_bytes / 4));
 
         let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
         // Read under the lock, so that a reload cannot pass this group by.
@@ -164,8 +162,7 @@ impl Server {
             return Err(unknown());
         }
         let first_start = fleet.first_start(group);
-        let config =
-            GroupConfig { name: name.clone(), wanted, note, first_start, spill, snapshot_spill };
+        let config = GroupConfig { name: name.clone(), wanted, note, first_start, spill };
         let (id, signals) = state.join(self.0.hold.now(), config)?;
         self.0.news.notify_one();
         let group = Group::new(self.0.hold.clone(), id, name, signals);
