@@ -10,9 +10,12 @@ Only the founder's file was read, as it was when the group was joined. The cache
 
 - It is off unless a file sets it. `dev` and the examples do.
 - Every participant that has joined must agree (`all_start_by_themselves`), and a reload takes effect at once.
-- A server whose roster has no legible note agrees only for five seconds after a roll call (`recovery/auto_init.rs`, and `server/roll_call.rs` in the library). Every server of its file must answer and set `auto_init`.
+- A server whose roster has no legible note agrees only for half a minute after a roll call (`recovery/auto_init.rs`, and `server/roll_call.rs` in the library). Every server of its file must answer and set `auto_init`.
   None off the roster may have a note of the group, or be about to join it. In the cache, none may have a part in a group whose share overlaps, started or not (`Application::are_rivals`).
 - The roll call begins only when the whole roster has joined. The file's first server makes it on behalf of all who are waiting, over connections that close after five seconds. For each founder to ask 600 servers would have taken some 50,000 connections.
+
+The first version kept its askers waiting for the next roll, polled the roster at full pace meanwhile, and needed every answer within five seconds. With 300 or 600 servers on four cores, no group ever started.
+So the first server now hands out its last roll at once, a call waits up to 30 s for late answers, and a group that waits for one polls as slowly as one that waits for `init`. A server ignores a roll that lacks its own present wish, so of two rivals at least one sees the other.
 
 The review suggested that a cache group should not start by itself if any other group is remembered. Then a new fleet's first group would have stopped the other 149, so shares are compared instead.
 

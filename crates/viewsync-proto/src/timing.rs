@@ -54,7 +54,7 @@ pub(crate) const UNTESTED_IN_USE: Duration = Duration::from_secs(1);
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(8);
 
 /// How long a server may go on starting a group by itself after its neighbours knew nothing of it.
-pub(crate) const START_PERMITTED_FOR: Duration = Duration::from_secs(5);
+pub(crate) const START_PERMITTED_FOR: Duration = Duration::from_secs(30);
 
 /// A connection that was made for direct messages is closed this long after the last.
 pub(crate) const CALL_LASTS: Duration = Duration::from_secs(5);

@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use viewsync_proto::{Configuration, GroupId, Name, SavedNote};
 
 use super::NotesAtStart;
-use crate::channel::{Channel, Inbox, Request};
+use crate::channel::{Channel, Inbox};
 use crate::config::Fleet;
 use crate::state::Hold;
 
@@ -26,21 +26,26 @@ const CHANNEL: &str = "viewsync: roll call";
 const YOUR_GROUPS: &[u8] = b"your groups";
 const EVERY_SERVERS_GROUPS: &[u8] = b"every server's groups";
 
-const LOOK_EVERY: Duration = Duration::from_millis(25);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// The least time between two calls. It doubles while a group stays unstarted, but stays well below
 /// the time for which a start is permitted, so that the permits of a roster overlap.
 const SHORTEST_REST: Duration = Duration::from_millis(100);
 const LONGEST_REST: Duration = Duration::from_secs(2);
 /// How long one call waits for the last of its answers.
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
-/// Any more askers are turned down, and ask again.
-const MOST_WAITING: usize = 4096;
+const ANSWER_WITHIN: Duration = Duration::from_secs(30);
+/// How long a server that gives no answer is left before it is asked again.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// How long the first server hands out a roll.
+const ROLL_LASTS: Duration = Duration::from_secs(15);
 
 /// Whether a group with the first configuration may not start beside another group with the second.
 pub(super) type AreRivals = Arc<dyn Fn(&Configuration, &Configuration) -> bool + Send + Sync>;
 
 /// A group that a server remembers or is about to join, and its configuration if that is known.
 type Trace = (Name, Option<Configuration>);
+
+/// The last roll that this server has called for others, encoded, and when it was complete.
+type Latest = watch::Sender<Option<(Instant, Bytes)>>;
 
 /// What the servers answered.
 #[derive(Default, Serialize, Deserialize)]
@@ -55,7 +60,7 @@ impl Roll {
     /// The roll of this whole fleet. It is empty if the first server gives none.
     async fn of(fleet: &Fleet, channel: &Channel) -> Roll {
         let everyone: Vec<Name> = fleet.servers().iter().map(|spec| spec.name.clone()).collect();
-        let answer = timeout(2 * ANSWER_WITHIN, channel.ask(&everyone[0], EVERY_SERVERS_GROUPS));
+        let answer = timeout(ANSWER_WITHIN, channel.ask(&everyone[0], EVERY_SERVERS_GROUPS));
         match answer.await.ok().and_then(|it| postcard::from_bytes::<Roll>(&it.ok()?).ok()) {
             Some(roll) => roll.call(channel, everyone).await,
             None => Roll::default(),
@@ -91,17 +96,22 @@ impl Roll {
     /// Why the group may not start. What its own roster has of it is for the protocol to judge.
     fn objection(
         &self,
+        me: &Name,
         group: &Name,
         wanted: &Configuration,
         neighbours: &[Name],
         are_rivals: &AreRivals,
     ) -> Option<String> {
         if self.asked.is_empty() {
-            return Some(
-                "the file's first server does not answer, or does not set auto_init".into(),
-            );
+            return Some("the file's first server has given no roll yet".into());
         } else if let Some(server) = neighbours.iter().find(|it| !self.present.contains(*it)) {
             return Some(format!("{server} does not answer, or does not set auto_init"));
+        }
+        // Rolls are called one after another. So if each of two rivals is on the roll that it goes by,
+        // the later roll has them both.
+        let own = (group.clone(), Some(wanted.clone()));
+        if !self.traces.iter().any(|(trace, holders)| *trace == own && holders.contains(me)) {
+            return Some("the last roll is older than this server's file".into());
         }
         self.traces.iter().find_map(|((other, configuration), holders)| {
             if other == group {
@@ -129,10 +139,10 @@ impl RollCall {
     /// Runs until the server has stopped.
     pub async fn run(self) {
         let (channel, inbox) = Channel::open(self.hold.clone(), self.me.clone(), CHANNEL);
-        let (askers, waiting) = mpsc::channel(MOST_WAITING);
+        let (latest, is_wanted) = (watch::Sender::new(None), Notify::new());
         tokio::select! {
-            () = self.answer(inbox, askers) => {}
-            () = self.call_for_others(&channel, waiting) => {}
+            () = self.answer(inbox, &latest, &is_wanted) => {}
+            () = self.call_for_others(&channel, &latest, &is_wanted) => {}
             () = self.ask_for_own_groups(&channel) => {}
         }
     }
@@ -147,12 +157,20 @@ impl RollCall {
     }
 
     /// A server whose file does not set `auto_init` gives no answer, and so no group starts by itself.
-    async fn answer(&self, mut inbox: Inbox, askers: mpsc::Sender<Request>) {
+    async fn answer(&self, mut inbox: Inbox, latest: &Latest, is_wanted: &Notify) {
         while let Some(request) = inbox.next().await {
             match &request.payload[..] {
                 _ if !self.fleet().auto_init() => {}
                 YOUR_GROUPS => request.reply(encode(&self.traces())),
-                EVERY_SERVERS_GROUPS => drop(askers.try_send(request)),
+                // Nobody is kept waiting for the next roll, since hundreds of waiting askers would
+                // take all of this server's time with their pings.
+                EVERY_SERVERS_GROUPS => {
+                    is_wanted.notify_one();
+                    let latest = latest.borrow().clone();
+                    if let Some((_, roll)) = latest.filter(|(at, _)| at.elapsed() < ROLL_LASTS) {
+                        request.reply(roll);
+                    }
+                }
                 _ => {}
             }
         }
@@ -170,14 +188,13 @@ impl RollCall {
         notes.keys().chain(wanted).collect::<BTreeSet<_>>().into_iter().map(trace).collect()
     }
 
-    /// One call serves everyone who asked before it began.
-    async fn call_for_others(&self, channel: &Channel, mut waiting: mpsc::Receiver<Request>) {
-        let mut askers = Vec::new();
-        while waiting.recv_many(&mut askers, MOST_WAITING).await > 0 {
+    async fn call_for_others(&self, channel: &Channel, latest: &Latest, is_wanted: &Notify) {
+        loop {
+            is_wanted.notified().await;
             let everyone = self.fleet().servers().iter().map(|spec| spec.name.clone()).collect();
             let roll = encode(&Roll::default().call(channel, everyone).await);
-            askers.drain(..).for_each(|asker| asker.reply(roll.clone()));
-            sleep(SHORTEST_REST).await;
+            latest.send_replace(Some((Instant::now(), roll)));
+            sleep(ASK_AGAIN_AFTER).await;
         }
     }
 
@@ -223,7 +240,7 @@ impl RollCall {
     ) {
         for (id, group, neighbours) in ready {
             let Some(wanted) = fleet.configuration(&group) else { continue };
-            match roll.objection(&group, &wanted, &neighbours, &self.are_rivals) {
+            match roll.objection(&self.me, &group, &wanted, &neighbours, &self.are_rivals) {
                 Some(why) if objections.get(&group) == Some(&why) => {}
                 Some(why) => {
                     tracing::info!(%group, "the group cannot start by itself: {why}");
@@ -247,7 +264,7 @@ async fn insist(channel: &Channel, server: &Name) -> Bytes {
     loop {
         match channel.ask(server, YOUR_GROUPS).await {
             Ok(answer) => return answer,
-            Err(_) => sleep(SHORTEST_REST).await,
+            Err(_) => sleep(ASK_AGAIN_AFTER).await,
         }
     }
 }

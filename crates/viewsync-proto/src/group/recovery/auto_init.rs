@@ -22,10 +22,6 @@ impl AutoInit {
         self.permitted_at = Some(now);
     }
 
-    pub(super) fn is_set(&self) -> bool {
-        self.first_start != FirstStart::WhenTold
-    }
-
     /// A note on the roster says whom to ask. Without one, the group may be on any server at all.
     pub(super) fn agrees(&self, now: Time, own: &Standing, survey: &Survey) -> bool {
         let FirstStart::ByItself { neighbours } = &self.first_start else { return false };
@@ -35,14 +31,18 @@ impl AutoInit {
     }
 
     /// To ask a whole fleet is dear, so it is left until the rest of the roster is ready.
-    pub(super) fn neighbours_to_ask(&self, own: &Standing, survey: &Survey) -> &[Name] {
+    pub(super) fn neighbours_to_ask(&self, now: Time, own: &Standing, survey: &Survey) -> &[Name] {
         let (FirstStart::ByItself { neighbours }, Some(wanted)) = (&self.first_start, &own.wanted)
         else {
             return &[];
         };
         let has_joined = |server: &Name| *server == own.server || survey.has_answer_from(server);
         let is_due = wanted.roster.iter().all(has_joined) && !roster_has_a_note(own, survey);
-        if is_due { neighbours } else { &[] }
+        if is_due && self.permitted_at.is_none_or(|at| now - at > START_PERMITTED_FOR / 2) {
+            neighbours
+        } else {
+            &[]
+        }
     }
 }
 
