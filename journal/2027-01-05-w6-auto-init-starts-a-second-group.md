@@ -25,6 +25,9 @@ The review suggested that a cache group should not start by itself if any other 
 **The cost.** A loopback fleet needs `init` or the setting. Under `auto_init`, any server of the file that is down, or does not set it, holds up every first start, and `status` then offers `init`. So does a retired server's note of a group of that name or share.
 The roll call is two new questions on a channel of its own. An older build declines them, so a mixed fleet needs `init`. No existing encoding has changed. The first server is believed about the others' answers.
 
+A first start is also dearer. On four cores, every group of a cache of 200 servers sold after 3 s, and of 300 after 19 s. **With 600 servers on four cores none did within a minute**, where it had taken 6 s: those cores are saturated while the whole fleet waits,
+and the first server gets only its share of them. A fleet that is so short of processors needs `init`.
+
 **What is left.** A fleet that sets `auto_init` still takes the loss of every disk for a first start. It cannot see a group that runs only on servers which its files lack. And it forms a remembered group anew with no survivor: see W7.
 
 ## Tests that changed
