@@ -108,6 +108,9 @@ fn force_goes_by_the_files_if_the_whole_roster_of_the_newest_note_is_lost() {
         Cluster::formed("abcdef", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
     write_roster(&cluster, "ab");
     cluster.run("reload").expect(0, &[]);
+    // `reload` does not wait for this, and until then c has a state, which `force` would keep.
+    let has_left = |(_, status): &(u16, String)| status.contains(r#""groups":[]"#);
+    eventually("c has dropped its state", || cluster.get('c', "/status").filter(has_left));
     cluster.kill_together("ab");
     write_roster(&cluster, "def");
     cluster.run("reload --no-wait").expect(3, &["no answer from a, b"]);
