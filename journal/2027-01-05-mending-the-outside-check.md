@@ -40,6 +40,6 @@ Each is `check/run short` on two cores of its own, with the audit. The first six
 | Keep the silent server of the queue's tests out of their fleet file | 2203293848 | held |
 | Have the outside check demand that force keep a retired participant's state | 329464728, 373127797 | held |
 | Wait for a retired server to drop its state before the test of force by the files kills its roster | 306741979 | held |
-| the same | 1660528759 | **failed**: `slow-links`, for one slow link of the fleet `quiet`, in both of its groups. Meanwhile a server waited 263 ms for a processor, a client was saturated, and the machine's load was over 80 on 32 cores. Starvation is the likely cause, and is not proved. **The failure stands** |
+| the same | 1660528759 | **failed**: `slow-links`, for one slow link of the fleet `quiet`, in both of its groups. The path was relayed after 0.4 s and stayed so, and sends were quick for 4 s. Then they slowed, and the clients made only a third as many. Meanwhile a server waited 263 ms for a processor, a client was saturated, and the machine's load was over 80 on 32 cores. Starvation is the likely cause, and is not proved. **The failure stands** |
 
 The full form has not been run with these changes.
