@@ -99,3 +99,72 @@ fn a_server_that_was_gone_and_returns_with_only_its_note_is_admitted_and_no_long
     stage.until_view_of(&everyone);
     assert_eq!(stage.view().called_gone().count(), 0);
 }
+
+/// More orders than a view carries, each of which calls the founder of the one before it gone.
+#[test]
+fn truthful_orders_never_stop_the_group() {
+    let (mut stage, everyone @ [_, _, _], []) = Stage::with_spares();
+    let sale = stage.send_until_stable(everyone[0]);
+    for survivor in everyone.into_iter().cycle().take(12) {
+        let gone: Vec<_> = everyone.into_iter().filter(|it| *it != survivor).collect();
+        gone.iter().for_each(|server| stage.crash(*server));
+        stage.wait(SECOND);
+        assert!(stage.force(0, &gone));
+        stage.until_view_of(&[survivor]);
+        gone.iter().for_each(|server| stage.start(*server, Disk::Kept));
+        stage.wait_despite_the_operator(3 * SECOND);
+        stage.until_view_of(&everyone);
+    }
+    assert!(everyone.into_iter().all(|server| stage.has(server, sale)));
+}
+
+/// The servers that were gone come back to learn, and the forced side crashes at every point of that.
+#[test]
+fn a_server_that_was_gone_and_has_learnt_from_the_forced_side_is_of_that_side() {
+    for (step, sleeps) in (0..40).flat_map(|step| [(step, false), (step, true)]) {
+        let (mut stage, everyone @ [a, b, c, d, e], []) = Stage::with_spares();
+        [a, b, c].into_iter().for_each(|server| stage.crash(server));
+        stage.wait(SECOND);
+        assert!(stage.force(0, &[a, b, c]));
+        stage.until_view_of(&[d, e]);
+        if sleeps {
+            stage.pause(e, false);
+        }
+        [a, b, c].into_iter().for_each(|server| stage.start(server, Disk::Kept));
+        stage.wait(step * step * 100);
+        stage.restart(d, Disk::Kept);
+        stage.wait(SECOND);
+        stage.resume(e);
+        stage.wait_despite_the_operator(5 * SECOND);
+        for server in everyone {
+            assert_ne!(stage.status(server, 0).unwrap().needs, Some(Need::Choice), "step {step}");
+        }
+        stage.until_view_of(&everyone);
+    }
+}
+
+#[test]
+fn whichever_side_is_discarded_the_other_goes_on_and_survives_its_next_recovery() {
+    for keeps_the_forced_side in [false, true] {
+        let (mut stage, everyone @ [a, b, c, d, e], []) = Stage::with_spares();
+        let sale = force_without(&mut stage, &[a, b, c], &[d, e]);
+        [b, c].into_iter().for_each(|server| stage.crash(server));
+        stage.wait_despite_the_operator(SECOND);
+        stage.heal();
+        assert_both_sides_wait(&mut stage, &[a, d, e]);
+
+        let (kept, discarded) = if keeps_the_forced_side { (d, vec![a]) } else { (a, vec![d, e]) };
+        for server in discarded {
+            stage.restart(server, Disk::Empty);
+            stage.wait_despite_the_operator(SECOND);
+        }
+        [b, c].into_iter().for_each(|server| stage.start(server, Disk::Empty));
+        stage.wait_despite_the_operator(SECOND);
+        stage.force_as_asked();
+        stage.until_view_of(&everyone);
+        everyone.iter().filter(|it| **it != kept).for_each(|it| stage.restart(*it, Disk::Kept));
+        stage.wait_despite_the_operator(5 * SECOND);
+        stage.until_view_of(&everyone);
+        assert!(everyone.iter().all(|it| stage.has(*it, sale) != keeps_the_forced_side));
+    }
+}
