@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use viewsync::owners::Stage;
-use viewsync::{Configuration, GroupSpec, Name, toml};
+use viewsync::{Configuration, GroupSpec, Name};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Far more groups than any fleet has. It keeps the sums of a share that came from a peer in range.
@@ -59,7 +59,7 @@ impl GroupSettings {
     /// `answer_at` comes from a build whose default was `committed`, and which may be in the same view.
     /// [`crate::plan`] always writes it.
     fn from_agreed(app: &[u8]) -> anyhow::Result<GroupSettings> {
-        let mut table: toml::Table = toml::from_str(str::from_utf8(app)?)?;
+        let mut table = viewsync::app_table(app)?;
         table.entry("answer_at").or_insert("committed".into());
         let settings: GroupSettings = table.try_into()?;
         let Share { before, after, .. } = settings.share;
@@ -184,5 +184,15 @@ mod tests {
             let have_a_key = keys.iter().any(|key| is_in_both(key.as_bytes()));
             assert!(one.overlaps(other) || !have_a_key, "{one:?} and {other:?}");
         }
+    }
+
+    /// Any admitted server can put such a table in its answer to a lookup.
+    #[test]
+    fn an_agreed_table_that_is_nested_too_deeply_for_the_stack_is_refused() {
+        let open = format!("{{y{}=", ".y".repeat(70)).repeat(28);
+        let app = format!("x={open}1{}", "}".repeat(28));
+        assert!(app.len() <= viewsync::MAX_APP_BYTES);
+        let error = GroupSettings::from_agreed(app.as_bytes()).err().unwrap().to_string();
+        assert!(error.contains("nested more than"), "{error}");
     }
 }

@@ -122,3 +122,11 @@ fn a_file_that_is_nested_too_deeply_for_the_stack_is_refused() {
     let wide = format!("app.a = [{}]\napp.b = '{}'\n", "1.5, [1], ".repeat(200), "{.[".repeat(200));
     Fleet::from_toml(&(wide + SMALL)).unwrap();
 }
+
+#[test]
+fn brackets_of_the_wrong_kind_do_not_hide_how_deeply_a_file_is_nested() {
+    let level = format!("{{]\n{} = ", ["k"; 55].join("."));
+    let text = format!("cluster = 'c'\n[app]\nx = {}1", level.repeat(78));
+    let error = Fleet::from_toml(&text).unwrap_err().to_string();
+    assert!(error.contains("nested more than 64 deep"), "{error}");
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Configuration, GroupStatus, Name, Wait, toml};
+use viewsync::{Configuration, GroupStatus, Name, Wait};
 
 use crate::words::{few, word};
 
@@ -54,8 +54,7 @@ pub fn differences(from: &Configuration, to: &Configuration) -> Vec<String> {
         changes.push(format!("change evict_after_ms from {old} to {new}"));
     }
     if from.app != to.app {
-        let table =
-            |it: &Configuration| toml::from_slice::<toml::Table>(&it.app).unwrap_or_default();
+        let table = |it: &Configuration| viewsync::app_table(&it.app).unwrap_or_default();
         let (old, new) = (table(from), table(to));
         let keys: BTreeSet<_> = old.keys().chain(new.keys()).collect();
         let changed = keys.into_iter().filter(|key| old.get(*key) != new.get(*key));

@@ -116,7 +116,7 @@ fn is_channel(server: &Server, group: &Name) -> bool {
 }
 
 fn agrees_on_channel(agreed: &Configuration) -> bool {
-    toml::from_slice(&agreed.app).is_ok_and(|app| says_channel(&app))
+    viewsync::app_table(&agreed.app).is_ok_and(|app| says_channel(&app))
 }
 
 fn says_channel(app: &toml::Table) -> bool {

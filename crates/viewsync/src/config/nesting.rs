@@ -9,19 +9,23 @@ use super::error::ConfigError;
 const MOST_LEVELS: usize = 64;
 
 pub(super) fn check(text: &str) -> Result<(), ConfigError> {
-    // The level just inside each bracket that is open.
+    // For each bracket that is open, what closes it, and the level just inside it.
     let (mut open, mut level) = (Vec::new(), 0);
     for token in toml_parser::Source::new(text).lex() {
         match token.kind() {
             TokenKind::Dot => level += 1,
-            TokenKind::LeftSquareBracket | TokenKind::LeftCurlyBracket => {
+            TokenKind::LeftSquareBracket => {
                 level += 1;
-                open.push(level);
+                open.push((TokenKind::RightSquareBracket, level));
             }
-            TokenKind::RightSquareBracket | TokenKind::RightCurlyBracket => _ = open.pop(),
-            TokenKind::Comma => level = open.last().copied().unwrap_or(level),
+            TokenKind::LeftCurlyBracket => {
+                level += 1;
+                open.push((TokenKind::RightCurlyBracket, level));
+            }
+            TokenKind::Comma => level = open.last().map_or(level, |(_, inside)| *inside),
             TokenKind::Newline if open.is_empty() => level = 0,
-            _ => {}
+            // The parser goes on building after an error, so a bracket of the wrong kind closes nothing.
+            kind => _ = open.pop_if(|(closer, _)| *closer == kind),
         }
         if level > MOST_LEVELS {
             let problem = format!("tables and lists are nested more than {MOST_LEVELS} deep");
@@ -29,4 +33,12 @@ pub(super) fn check(text: &str) -> Result<(), ConfigError> {
         }
     }
     Ok(())
+}
+
+/// Reads a [`Configuration`](crate::Configuration)'s `app` table. It may have come from a peer, so this
+/// bounds its nesting, as for a file.
+pub fn app_table(app: &[u8]) -> Result<toml::Table, ConfigError> {
+    let text = str::from_utf8(app).map_err(|error| ConfigError::new(error.to_string()))?;
+    check(text)?;
+    toml::from_str(text).map_err(|error| ConfigError::from_toml(&error, text))
 }
