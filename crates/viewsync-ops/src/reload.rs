@@ -18,6 +18,9 @@ use crate::error::Error;
 pub struct Reloaded {
     /// Of the servers, groups and settings in the file that was read, before the application prepared it.
     fingerprint: u32,
+    /// The [checksums](Token::checksum) of the tokens that it now demands of clients and of operators.
+    #[serde(default)]
+    pub tokens: [Option<u16>; 2],
 }
 
 impl Reloaded {
@@ -125,15 +128,15 @@ impl Reloader {
 
     fn try_reload(&mut self) -> Result<Reloaded, Error> {
         let file = Fleet::load(self.file.as_ref().ok_or(Error::NoFleetFile)?)?;
-        let reloaded = Reloaded { fingerprint: fingerprint(&file) };
         let wanted = self.accept(&file, &self.own_census())?;
         self.check(&wanted)?;
         let token = operator_token(&wanted, self.port)?;
-        wanted.auth().client_token()?;
+        let tokens =
+            [&wanted.auth().client_token()?, &token].map(|it| Some(it.as_ref()?.checksum()));
         let _home = self.home.enter();
         self.server.reload(wanted)?;
         self.token = token;
-        Ok(reloaded)
+        Ok(Reloaded { fingerprint: fingerprint(&file), tokens })
     }
 
     /// A dry run. The file comes from another machine, so none of the paths in it is opened.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use viewsync::{Name, Phase};
-use viewsync_ops::{Client, GroupOverview, RequestError, Survey};
+use viewsync::{Fleet, Name, Phase, Token};
+use viewsync_ops::{Client, GroupOverview, Reloaded, RequestError, Survey};
 
 use super::plan::{Plan, Target};
 use super::target::{self, LOOK_EVERY, RunningFleet, TROUBLE};
@@ -38,21 +38,28 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 
     let replies = client.reload(&servers).await;
     let (mut refused, mut unreachable, mut differing) = (Vec::new(), Vec::new(), Vec::new());
+    let (tokens, mut other_tokens) = (expected_tokens(client.fleet(), &replies), Vec::new());
     for (server, reply) in &replies {
         match reply {
             Ok(reloaded) if !reloaded.agrees_with(client.fleet()) => differing.push(server),
+            Ok(reloaded) if reloaded.tokens != tokens => other_tokens.push(server),
             Ok(_) => {}
             Err(RequestError::Refused(why)) => refused.push((server, why)),
             Err(RequestError::Unreachable(why)) => unreachable.push((server, why)),
         }
     }
-    let reloaded = replies.len() - refused.len() - unreachable.len() - differing.len();
+    let failed = refused.len() + differing.len() + other_tokens.len();
+    let reloaded = replies.len() - failed - unreachable.len();
     say(format_args!("{reloaded} of {} reloaded", count(replies.len(), "server")));
     if !differing.is_empty() {
         let servers = few(&differing, 8);
         say(format_args!(
             "{servers} read a file with other servers, groups or settings: copy this one there"
         ));
+    }
+    if !other_tokens.is_empty() {
+        let servers = few(&other_tokens, 8);
+        say(format_args!("{servers} read another token: give every machine the same token files"));
     }
     say_problems("refused by", refused.iter().copied());
     say_problems("no answer from", unreachable.iter().copied());
@@ -61,12 +68,29 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     targets.retain(|_, target| target.concerns.iter().any(|server| servers.contains(server)));
     let is_finished =
         args.no_wait || follow(&client, targets, Duration::from_secs(args.wait.into())).await;
-    Ok(if !refused.is_empty() || !differing.is_empty() {
+    Ok(if failed > 0 {
         ExitCode::FAILURE
     } else if !unreachable.is_empty() || !is_finished {
         TROUBLE.into()
     } else {
         ExitCode::SUCCESS
+    })
+}
+
+/// The checksums of the operator's own tokens. An operator need not have that of the clients, and then
+/// the servers must at least agree.
+fn expected_tokens(
+    fleet: &Fleet,
+    replies: &BTreeMap<Name, Result<Reloaded, RequestError>>,
+) -> [Option<u16>; 2] {
+    let agreeing = replies.values().flatten().filter(|it| it.agrees_with(fleet));
+    let own = [fleet.auth().client_token(), fleet.auth().operator_token()];
+    std::array::from_fn(|which| match &own[which] {
+        Ok(token) => token.as_ref().map(Token::checksum),
+        Err(_) => {
+            let theirs: Vec<_> = agreeing.clone().map(|it| it.tokens[which]).collect();
+            *theirs.iter().max_by_key(|one| theirs.iter().filter(|it| it == one).count())?
+        }
     })
 }
 

@@ -216,3 +216,33 @@ fn reload_fails_if_a_server_has_missed_a_change_to_who_may_use_its_ports() {
         cluster.run("reload").expect(0, &["2 of 2 servers reloaded"]);
     }
 }
+
+#[test]
+fn reload_fails_if_a_server_has_missed_a_new_token() {
+    let mut cluster = Cluster::new("abc", &[]);
+    let use_token = |cluster: &Cluster, file: &str| {
+        let line = format!("auth.client_token_file = '{file}'\n");
+        cluster.write_fleet("abc", &[&line, NO_EVICTION, &channel("g", "abc")]);
+    };
+    for file in ["b.token", "shared.token"] {
+        fs::write(cluster.path(file), "old").unwrap();
+    }
+    use_token(&cluster, "b.token");
+    cluster.copy_fleet_to('b');
+    use_token(&cluster, "shared.token");
+    cluster.copy_fleet_to('a');
+    cluster.copy_fleet_to('c');
+    cluster.start_all("abc");
+    cluster.wait_until_whole();
+
+    fs::write(cluster.path("shared.token"), "new").unwrap();
+    for operators in ["shared.token", "missing.token"] {
+        use_token(&cluster, operators);
+        cluster.run("reload").expect(1, &["2 of 3 servers reloaded", "b read another token"]);
+    }
+    fs::write(cluster.path("b.token"), "new\n").unwrap();
+    cluster.run("reload").expect(0, &["3 of 3 servers reloaded"]);
+
+    fs::write(cluster.path("missing.token"), "newer").unwrap();
+    cluster.run("reload").expect(1, &["a, b, c read another token"]);
+}

@@ -28,6 +28,12 @@ impl Token {
         self.0.as_bytes().ct_eq(offered).into()
     }
 
+    /// Sixteen bits of a hash, which tell two tokens apart but are too few to find one by guessing.
+    pub fn checksum(&self) -> u16 {
+        let hash = ring::digest::digest(&ring::digest::SHA256, self.0.as_bytes());
+        u16::from_be_bytes([hash.as_ref()[0], hash.as_ref()[1]])
+    }
+
     /// The secret itself, for presenting it.
     pub fn reveal(&self) -> &str {
         &self.0
