@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{bail, ensure};
-use viewsync::{Configuration, Fleet, GroupSpec, Name, Order, toml};
+use viewsync::{Configuration, Fleet, GroupSpec, Name, toml};
 use viewsync_ops::{Application, Census, few};
 
 use crate::layout::{GroupSettings, Share};
@@ -148,8 +148,8 @@ impl<'a> Plan<'a> {
             if let Some(holder) = holder.or_else(|| overlapping(&self.planned, group, share)) {
                 return Some(format!("group {group} would take keys that {holder} holds"));
             } else if self.held.iter().any(|(it, held)| *it == group && held == share) {
-                // It takes no key that it did not have.
-                return None;
+                // It takes no key that it did not have, but it may have been given up since.
+                return doubt(&self.successors(&silent, share), group, share);
             }
             doubt(&silent, group, share)
                 .or_else(|| rivalry(&rivals, group, share))
@@ -171,6 +171,12 @@ impl<'a> Plan<'a> {
         specs.map(|spec| Ok((&spec.name, GroupSettings::wanted(spec)?.prefix))).collect()
     }
 
+    /// Of these silent groups, those to which the operator's file gives some keys of this share.
+    fn successors(&self, silent: &[(&'a Name, String)], share: &Share) -> Vec<(&'a Name, String)> {
+        let overlaps = |group: &Name| self.shares.get(group).is_some_and(|it| it.overlaps(share));
+        silent.iter().filter(|(group, _)| overlaps(group)).cloned().collect()
+    }
+
     /// The groups of this server's own file that another operator may be starting just now. Each of
     /// two such orders asks the other's servers, so at least the later one is refused.
     fn rivals(&self, running: &'a Fleet) -> anyhow::Result<Vec<(&'a Name, Share)>> {
@@ -180,10 +186,10 @@ impl<'a> Plan<'a> {
 
     /// A server that does not answer may be running a group that no file describes any more.
     fn unheard_servers(&self, running: &Fleet) -> Option<String> {
-        let Some(Order::Init { absent }) = &self.census.order else { return None };
+        let Census { answered, absent, order, .. } = self.census;
+        let heard = [answered, absent, order.as_ref()?.excused()];
         let servers = self.file.servers().iter().chain(running.servers()).map(|spec| &spec.name);
-        let unheard =
-            servers.filter(|it| !self.census.answered.contains(*it) && !absent.contains(*it));
+        let unheard = servers.filter(|it| heard.iter().all(|heard| !heard.contains(*it)));
         let unheard = Some(few(unheard.collect::<BTreeSet<_>>(), 8)).filter(|it| !it.is_empty())?;
         Some(format!(
             "{unheard} did not answer, and may be running a group with the same keys: bring them back, \

@@ -29,6 +29,10 @@ pub struct Census {
     pub planned: BTreeMap<Name, Arc<Configuration>>,
     /// The order that would start them.
     pub order: Option<Order>,
+    /// Silent servers that the order does not name, but that the operator vouches are running no group
+    /// in conflict with those.
+    #[serde(default)]
+    pub absent: BTreeSet<Name>,
 }
 
 impl Census {

@@ -24,6 +24,7 @@ use crate::census::Census;
 use crate::error::Error;
 use crate::reload::{Preview, Reloaded};
 use crate::requests::{DryRun, Founding, Inquiry, Removal};
+use crate::start_vetoes::vetoed_for_silence;
 use crate::survey::Survey;
 
 /// Few enough to fit a limit of 1,024 open files, and enough that 600 dead servers take five
@@ -34,7 +35,7 @@ const MAX_ANSWER_BYTES: usize = 16 << 20;
 /// Orders for different groups may all go to one server, which takes only so many connections.
 const ORDERS_AT_ONCE: usize = 32;
 /// How many servers are tried in turn, for a question that any can answer.
-const MOST_JUDGES: usize = 3;
+pub(crate) const MOST_JUDGES: usize = 3;
 /// The longest that [`Server::found`] waits for a group to form.
 const FORMING_TAKES: Duration = Duration::from_secs(10);
 
@@ -121,6 +122,8 @@ impl Client {
                 }
             }
         }
+        let stopped = first.groups.into_iter().collect();
+        survey.vetoed_for_silence = vetoed_for_silence(self, &survey, stopped).await;
         survey
     }
 

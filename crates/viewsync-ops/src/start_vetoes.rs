@@ -3,12 +3,12 @@
 //! This is what keeps two groups of the cache from holding one key. Servers do not watch each other's
 //! groups, so only a command that has surveyed the fleet can tell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use viewsync::{Name, Order};
 
 use crate::census::Census;
-use crate::client::{Client, RequestError};
+use crate::client::{Client, MOST_JUDGES, RequestError};
 use crate::reload::Preview;
 use crate::survey::Survey;
 
@@ -18,6 +18,7 @@ pub async fn start_vetoes(
     client: &Client,
     survey: &Survey,
     order: &Order,
+    absent: &[Name],
     groups: &[Name],
 ) -> BTreeMap<Name, String> {
     let planned = |group: &Name| {
@@ -27,6 +28,7 @@ pub async fn start_vetoes(
         starting: groups.iter().cloned().collect(),
         planned: groups.iter().filter_map(planned).collect(),
         order: Some(order.clone()),
+        absent: absent.iter().cloned().collect(),
         ..Census::of(survey)
     };
     let previews = ask_everyone(client, &mut census).await;
@@ -41,6 +43,26 @@ pub async fn start_vetoes(
         Some((group.clone(), other_files.chain(vetoes).next()?))
     };
     groups.iter().filter_map(veto).collect()
+}
+
+/// Of these groups, those that may be forced only once the operator has vouched for every silent server.
+pub(crate) async fn vetoed_for_silence(
+    client: &Client,
+    survey: &Survey,
+    mut starting: BTreeSet<Name>,
+) -> BTreeSet<Name> {
+    let census = Census::of(survey);
+    starting.retain(|group| !census.silent.is_empty() && !census.has_started(group));
+    let bare = Census { starting, order: Some(Order::Force { gone: [].into() }), ..census };
+    let vouched = Census { absent: bare.silent.clone(), ..bare.clone() };
+    for judge in bare.answered.iter().filter(|_| !bare.starting.is_empty()).take(MOST_JUDGES) {
+        let ask = async |census| client.preview([judge], census).await.remove(judge)?.ok();
+        let Some(before) = ask(&bare).await else { continue };
+        let Some(after) = ask(&vouched).await else { continue };
+        let vetoed = before.start_vetoes.into_keys();
+        return vetoed.filter(|group| !after.start_vetoes.contains_key(group)).collect();
+    }
+    BTreeSet::new()
 }
 
 /// A server that stops answering may have had a veto, so the rest judge again with that one as silent.

@@ -18,6 +18,8 @@ pub struct Survey {
     pub standings: BTreeMap<Name, Vec<Standing>>,
     /// The running groups that their application says should not run side by side, and why.
     pub conflicts: BTreeMap<Name, String>,
+    /// The groups that their application lets `force` start only if it names every silent server.
+    pub vetoed_for_silence: BTreeSet<Name>,
 }
 
 impl Survey {

@@ -173,12 +173,23 @@ impl Fleet {
 
     /// The same for any order.
     pub fn veto(&self, order: &viewsync::Order, groups: &[&str]) -> Option<String> {
+        self.veto_without(&[], order, groups)
+    }
+
+    /// The same with `--absent`, for a `force`.
+    pub fn veto_without(
+        &self,
+        absent: &[&str],
+        order: &viewsync::Order,
+        groups: &[&str],
+    ) -> Option<String> {
+        let absent: Vec<_> = absent.iter().map(|server| server.parse().unwrap()).collect();
         let fleet = viewsync::Fleet::load(self.dir.path().join("fleet.toml")).unwrap();
         let client = viewsync_ops::Client::new(fleet, Duration::from_secs(3)).unwrap();
         let groups: Vec<_> = groups.iter().map(|group| group.parse().unwrap()).collect();
         let vetoes = async {
             let survey = client.survey().await;
-            viewsync_ops::start_vetoes(&client, &survey, order, &groups).await
+            viewsync_ops::start_vetoes(&client, &survey, order, &absent, &groups).await
         };
         tokio::runtime::Runtime::new().unwrap().block_on(vetoes).remove(&groups[0])
     }

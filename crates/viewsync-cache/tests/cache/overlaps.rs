@@ -118,16 +118,47 @@ fn status_fails_while_two_running_groups_hold_the_same_keys() {
     }
 }
 
-/// Every file has dropped g, which runs on the silent s1. `init` is refused for that silence.
+/// Every file has dropped g, which runs on the silent s1.
 #[test]
-#[should_panic(expected = "a group may not start on keys that a silent group may hold")]
-fn known_issue_force_of_a_group_that_nobody_remembers_overlooks_a_silent_group_in_no_file() {
+fn force_of_a_group_that_nobody_remembers_needs_every_server_to_answer_or_be_named() {
     let mut fleet = Fleet::stopped(2, 0, "");
     start(&mut fleet, 1, &format!("{TOLD}{}", group("g", 1, "x:")), "g");
     fleet.force("g", &[]);
     fleet.signal(1, "STOP");
     start(&mut fleet, 0, &format!("{TOLD}{}", group("h", 0, "x:")), "h");
     assert_says(fleet.veto(&init(&[]), &["h"]), "s1 did not answer");
-    let veto = fleet.veto(&force(), &["h"]);
-    assert!(veto.is_some(), "a group may not start on keys that a silent group may hold");
+    assert_says(fleet.veto(&force(), &["h"]), "s1 did not answer");
+
+    fleet.kill(1);
+    let command = fleet.status().groups.remove(0).remedy.unwrap().command;
+    assert_eq!(command.as_deref(), Some("viewsync force h --absent s1"));
+    assert_eq!(fleet.veto_without(&["s1"], &force(), &["h"]), None);
+
+    // Once it is remembered it takes no new keys, so its recovery waits for no unrelated server.
+    fleet.force("h", &[]);
+    eventually("the note", || fleet.dir.path().join("data/s0/h.note").exists());
+    fleet.kill(0);
+    start(&mut fleet, 0, &format!("{TOLD}{}", group("h", 0, "x:")), "h");
+    let command = fleet.status().groups.remove(0).remedy.unwrap().command;
+    assert_eq!(command.as_deref(), Some("viewsync force h"));
+    assert_eq!(fleet.veto(&force(), &["h"]), None);
+}
+
+/// s0 was down while g was given up, and h has had its keys since.
+#[test]
+fn force_of_a_remembered_group_is_refused_if_the_file_gives_its_keys_to_a_silent_one() {
+    let mut fleet = Fleet::stopped(2, 0, "");
+    let old = format!("{TOLD}{}", group("g", 0, "x:"));
+    start(&mut fleet, 0, &old, "g");
+    fleet.force("g", &[]);
+    eventually("the note", || fleet.dir.path().join("data/s0/g.note").exists());
+    fleet.kill(0);
+    let new = format!("{TOLD}{}", group("h", 1, "x:"));
+    start(&mut fleet, 1, &new, "h");
+    fleet.force("h", &[]);
+    fleet.signal(1, "STOP");
+
+    start(&mut fleet, 0, &old, "g");
+    fleet.configure(&new);
+    assert_says(fleet.veto(&force(), &["g"]), "group h may hold some of the keys of g");
 }

@@ -37,7 +37,9 @@ impl Remedy {
                 obstacle.waiting_for.push(wait);
             }
         }
-        let names = gone.iter().map(|server| &**server).collect::<Vec<_>>().join(",");
+        let absent = survey.unreachable.keys().filter(|server| !gone.contains(*server));
+        let absent = as_argument(absent.filter(|_| survey.vetoed_for_silence.contains(group)));
+        let names = as_argument(gone.iter());
         let forced = survey.judge(group, fleet, Some(&Order::Force { gone }));
         let advice = explain_obstacle(&obstacle);
         let Ok(plan) = forced else { return Remedy { advice, command: None, risk: None } };
@@ -49,6 +51,10 @@ impl Remedy {
         if !names.is_empty() {
             condition = format!("{names} will never be back");
             command += &format!(" --gone {names}");
+        }
+        if !absent.is_empty() {
+            condition += &format!(", and no group with the same data is on {absent}");
+            command += &format!(" --absent {absent}");
         }
         if obstacle.cause == Cause::NotStarted {
             condition = format!("it has run before, and {condition}");
@@ -141,6 +147,10 @@ impl Remedy {
         let risk = format!("A restart loses whatever only {founder} holds.");
         Remedy { advice, command: None, risk: Some(risk) }
     }
+}
+
+fn as_argument<'a>(servers: impl Iterator<Item = &'a Name>) -> String {
+    servers.map(|server| &**server).collect::<Vec<_>>().join(",")
 }
 
 /// The groups besides this one in which a server holds state.

@@ -19,6 +19,10 @@ pub struct Args {
     /// The servers that are gone for good: switched off, and not just out of reach
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     gone: Vec<Name>,
+    /// Other servers that do not answer, and hold no group with the same data. A cache asks for
+    /// these if no server remembers the group
+    #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
+    absent: Vec<Name>,
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,
@@ -26,7 +30,9 @@ pub struct Args {
     target: RunningFleet,
 }
 
-pub async fn run(Args { group: name, gone, yes, target }: Args) -> anyhow::Result<ExitCode> {
+pub async fn run(
+    Args { group: name, gone, absent, yes, target }: Args,
+) -> anyhow::Result<ExitCode> {
     let client = target.client()?;
     let (fleet, order) = (client.fleet(), Order::Force { gone: gone.iter().cloned().collect() });
     let (group, survey) = look(&client, &name).await?;
@@ -50,7 +56,7 @@ pub async fn run(Args { group: name, gone, yes, target }: Args) -> anyhow::Resul
         self::plan(&group, fleet, &survey, &order)? == plan,
         "a server has changed since the plan was made, so nothing was done: run this again"
     );
-    let vetoes = start_vetoes(&client, &survey, &order, std::slice::from_ref(&name)).await;
+    let vetoes = start_vetoes(&client, &survey, &order, &absent, std::slice::from_ref(&name)).await;
     ensure!(vetoes.is_empty(), "{name} may not start: {}", vetoes[&name]);
 
     let (founder, origin) = (plan.founder.clone(), plan.origin);

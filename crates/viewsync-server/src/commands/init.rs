@@ -52,7 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (Outcome { running, mut plans, mut failed }, survey) =
         prepare(&client, &args, &order).await?;
     let planned: Vec<Name> = plans.keys().cloned().collect();
-    failed.extend(start_vetoes(&client, &survey, &order, &planned).await);
+    failed.extend(start_vetoes(&client, &survey, &order, &[], &planned).await);
     plans.retain(|group, _| !failed.contains_key(group));
 
     let mut started = Vec::new();
