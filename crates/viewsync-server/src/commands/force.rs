@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{anyhow, bail, ensure};
 use tokio::time::Instant;
-use viewsync::{Fleet, Name, Order, Origin, Plan, Why};
+use viewsync::{Fleet, Name, Order, Origin, Plan, UNVERIFIED_CALLER, Why};
 use viewsync_ops::{GroupOverview, Overview, Survey, explain_obstacle, start_vetoes};
 
 use super::order::{SECOND_LOOK_AFTER, check_names, say_plan};
@@ -70,6 +70,7 @@ pub async fn run(
         Origin::NothingLost => format!("{name} has a primary; nothing was lost."),
         _ => format!("{name} has a primary; applications are told that data may have been lost."),
     });
+    let gone: Vec<_> = gone.iter().filter(|it| &***it != UNVERIFIED_CALLER).collect();
     if !gone.is_empty() {
         say(format_args!(
             "Now take {} off the roster in every file, and reload. Until then, any later recovery \
