@@ -12,3 +12,8 @@ When a lookup finds a group running, any uncertain share that overlaps it is for
 **Cost.** A server outside a group, whose file gives some of that group's keys to another, makes one lookup a second while it has requests for them.
 
 **An attempt that failed.** Pacing lookups by the file's group made a key of a group that the file leaves out wait behind the lookup for its sibling. `a_group_that_the_file_leaves_out_keeps_its_keys_through_reloads_and_restarts` caught that, and the pacing is as it was.
+
+## Attempts to break it
+
+An independent reviewer reran both of the review's reproductions, which no longer show the bug. Lying answers to a lookup were only traced by reading. One can make a server forget a share that its file does not bear out, which the next lookup may find again, and an owner still refuses any key outside its own share.
+One could also carry an `app` table that was nested too deeply to parse, which the entry for H16's reloads describes.

@@ -15,3 +15,7 @@
 **Tests.** `an_order_has_succeeded_although_its_founder_has_left_the_group_since`, and `force_is_not_refused_for_files_that_its_plan_does_not_use`.
 
 **Cost.** None.
+
+## Attempts to break it
+
+An independent reviewer read both fixes, and found nothing wrong with the first. The second removed a check that had kept `force` from reviving a group on keys that the file gives to a silent one. That is mended, and the journal's entry for W9 has the test.

@@ -9,3 +9,7 @@
 **Test.** `certificates_name_the_authority_whose_key_signs_them_wherever_it_is_in_the_file`.
 
 **Cost.** None.
+
+## Attempts to break it
+
+An independent reviewer read the fix, and reran the review's reproduction, which no longer shows the bug. Nothing was found.

@@ -11,4 +11,13 @@ Both programs tell their `Operations` where they serve clients, and a reload or 
 
 **Cost.** The operator's file must name the same tokens as the servers', though it need not be able to read the clients'. The fingerprint differs from that of earlier builds.
 
-**What is left.** The contents of token files are not compared, since an operator need not have the clients' token. A server that has missed a new token file keeps the old token.
+**What was left.** The contents of token files were at first not compared. The reviewer below closed that.
+
+## Attempts to break it
+
+An independent reviewer read the fix, and reran both of the review's reproductions, which no longer show the bug.
+
+**A server that had missed a new token file kept the old token, and `reload` exited with 0.** A reload's answer now has 16 bits of the SHA-256 of each token. `reload` compares them with the operator's own tokens or, if it cannot read the clients', with those of the other servers.
+Only somebody who may reload sees them, and they are too few to find a token by guessing offline. `reload_fails_if_a_server_has_missed_a_new_token` fails without the comparison.
+
+**Cost.** One new token in 65,536 has the checksum of the old one. A fleet that gives each server its own token for clients now fails `reload`. If the operator cannot read the clients' token and every server has missed the new one, nothing can tell. The library names `ring`, which it already had through `rustls`.

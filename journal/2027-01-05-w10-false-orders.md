@@ -29,3 +29,13 @@ And (3) `init` started a second primary although the first one's servers kept ca
 ## Tests that changed
 
 `a_founder_that_slept_between_its_rounds_founds_nothing` calls a sleeper gone that has the only state. It expected the sleeper to be overwritten, which is this bug. It still demands that no epoch is founded, and now that all three servers stop.
+
+## Attempts to break it
+
+An independent reviewer reran the review's three reproductions, which no longer show the bug, and did not break the fix.
+
+- **False splits.** Three new stories in `false_orders.rs` all held. They give twelve truthful orders in a row; crash the founder at 40 moments while the servers that were gone learn from it, with and without a sleeper; and discard each side in turn, and then recover again.
+  By reading, a sleeper off the roster that outlasts a restart of the whole forced side is taken for another history, and holds up the next recovery until it is restarted. It stops no running group.
+- **A stranger** posed as a server to three real servers, fifty times a second. `status` stayed well, and the group recovered from a crashed majority by itself. `status` then printed no `force` command, but said what to name, and `force --gone b,c,unverified-caller` worked.
+  So a stranger can make an operator type the command, and cannot block it. That was left, since the caller may be a real server that is running the group. `force` no longer advises taking that name off the roster.
+- **The changed test** still demands that the sleeper founds no epoch, and what it gave up is the overwriting that was the bug. It is as strict.

@@ -39,3 +39,8 @@ Each asserted that `force` gives the state up, which is this bug, and now assert
 - `status_and_force_say_that_a_state_off_the_roster_is_given_up`, now `..._is_kept`, in `viewsync-server`.
 
 The simulator's operator also discards the states of older epochs when a server asks for a choice between states of one identity.
+
+## A test that this fix made unsteady
+
+`force_goes_by_the_files_if_the_whole_roster_of_the_newest_note_is_lost` failed 15 runs of 36 on busy cores. It killed the roster as soon as `reload` returned, when the retired server might still hold its state, which `force` now rightly keeps.
+The test is about a retired server that has only its note, so an independent reviewer made it wait until the state is dropped. Its assertions are unchanged, and it passed 36 runs of 36 with six copies on three cores. `status_and_force_say_that_a_state_off_the_roster_is_kept` has the other case.

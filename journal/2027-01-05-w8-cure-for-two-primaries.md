@@ -14,3 +14,7 @@ A side that is still serving would take its restarted servers back, so in that c
 ## Tests that changed
 
 `two_primaries_stop_and_say_so_until_one_side_is_discarded` looks for the new words in place of the old.
+
+## Attempts to break it
+
+An independent reviewer read the advice and reran the review's reproduction, which no longer shows the bug. The story `whichever_side_is_discarded_the_other_goes_on_and_survives_its_next_recovery` follows the cure for one group, one restart at a time and for either side, and held.

@@ -16,8 +16,7 @@
 **Cost.** A cache's `init` needs `--absent` for every server that is down, and a stale file that gives the keys to another unstarted group blocks it until it is corrected. A survey makes one more request.
 `status --json` has a new state, the census has three new fields, and `start_vetoes` takes the order.
 
-**What is left.** The third rule is not applied to `force`, which says that the group has run before, and must not wait on unrelated servers. It is still refused if any file describes a silent group with a related prefix.
-So a `force` of a group that nobody remembers can overlap a silent group that no file describes, and `known_issue_force_of_a_group_that_nobody_remembers_overlooks_a_silent_group_in_no_file` shows it. To close it, `status` would have to print every silent server of a cache under `--gone`. That was not tried.
+**What was left.** The third rule was at first not applied to `force`. The reviewer below closed that.
 
 ## Tests that changed
 
@@ -25,3 +24,25 @@ So a `force` of a group that nobody remembers can overlap a silent group that no
 - The outside check starts a cache with one server late. Its last `init` must now be refused without `--absent`, and succeed with it.
 - The review's reproduction of the first cause runs `init` while a retired server is switched off, which the third rule now refuses. With `--absent` added to that one step it shows the bug before this fix, and not after.
   `force_is_judged_by_the_share_that_its_plan_takes_from_a_retired_servers_note` plays the same case.
+
+## Attempts to break it
+
+An independent reviewer read the fix, and reran the review's three reproductions. Two no longer show the bug, and the third is discussed last.
+
+**A `force` of a group that nobody remembers overlapped a silent group that no file described.** This was the expected failure, and real processes showed it too. The third rule now holds for any order that gives a group keys which its servers do not remember it having.
+`force` takes `--absent` for those servers, since they need not be gone for good. `status` asks one server whether their silence is what stands in the way, and if so prints the command with them.
+The test is `force_of_a_group_that_nobody_remembers_needs_every_server_to_answer_or_be_named`.
+
+**A `force` of a remembered group overlapped a silent group that the file did describe.** A server that was down while g was given up still remembers it, and remembered keys were never doubted. The fix for O2 had removed the check of the file that covered this.
+Such a `force` is now refused if the operator's file gives some of its keys to a silent group. `force_of_a_remembered_group_is_refused_if_the_file_gives_its_keys_to_a_silent_one` failed before that.
+If the operator's file does not describe the silent group either, this is not noticed until it answers. Closing that would make every `force` of a cache group name every silent server of the fleet.
+
+**Cost.** `force` has a new flag, the census a new field, and a survey makes two more requests while a server is silent and a group is not remembered.
+Three cases of the earlier findings on recovery give a bare order while servers are silent, and so no longer hold as written: `routine/9` (`init`), and `rack_lost` and `false_split` (`force`).
+In each, the servers that answer see just what they see when a silent server runs a group that the files have dropped. That a silent server is on the roster of an unrelated group does not show that it runs no other. So no rule can allow these and refuse that.
+With `--absent` added, as `status` prints it, `rack_lost` and `false_split` were run and hold. The project's own tests of the three are `a_new_group_starts_and_serves_while_an_unrelated_one_is_down`,
+`a_group_whose_whole_roster_is_lost_is_forced_onto_others_as_status_says_and_sells` and, for the sidecar, `a_retired_server_with_the_state_of_an_earlier_life_is_no_second_primary`.
+
+**The reproduction that can no longer be played.** Its `init h` is refused while d is off. That is right: no server that answers can tell d from one that runs a dropped group, and `init_needs_every_server_of_any_file_to_answer_or_be_named` holds the refusal.
+With `--absent d` added, the reviewer saw 40 seats sold twice at 20d61ca, and the `force` refused now. The project's replacement demands that refusal and its reason, which is stricter than the script's check that nothing was sold twice.
+It fails when the plan's share is left out of the judgement. It calls the function that `force` calls, and not the command itself.

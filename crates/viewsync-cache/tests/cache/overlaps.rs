@@ -162,3 +162,23 @@ fn force_of_a_remembered_group_is_refused_if_the_file_gives_its_keys_to_a_silent
     fleet.configure(&new);
     assert_says(fleet.veto(&force(), &["g"]), "group h may hold some of the keys of g");
 }
+
+#[test]
+fn a_group_whose_whole_roster_is_lost_is_forced_onto_others_as_status_says_and_sells() {
+    let mut fleet = Fleet::stopped(2, 0, "");
+    let before = format!("{TOLD}{}", group("g", 0, "x:"));
+    start(&mut fleet, 0, &before, "g");
+    fleet.restart(1);
+    fleet.client(1);
+    fleet.init();
+    fleet.kill(0);
+    start(&mut fleet, 1, &format!("{TOLD}{}", group("g", 1, "x:")), "g");
+
+    let command = fleet.status().groups.remove(0).remedy.unwrap().command;
+    assert_eq!(command.as_deref(), Some("viewsync force g --absent s0"));
+    assert_eq!(fleet.veto_without(&["s0"], &force(), &["g"]), None);
+    fleet.force("g", &[]);
+    fleet.until([1], "members=1");
+    fleet.client(1).transcript("RESUME g => OK\nSET x:1 bob NX => OK");
+    fleet.until_ready([1]);
+}
