@@ -187,9 +187,7 @@ async fn a_write_whose_marker_finds_no_room_is_not_answered_as_if_it_needed_none
 
 /// The second owner sees the room that the first is still waiting to report, and so does not wait itself.
 #[tokio::test]
-#[should_panic(expected = "OOM must take account of every write that has been answered")]
-async fn known_issue_at_committed_oom_can_overlook_a_delete_that_was_answered_beside_a_larger_one()
-{
+async fn at_committed_oom_does_not_overlook_a_delete_that_was_answered_beside_a_larger_one() {
     let (mut members, term, deletes) = full_group().await;
     let on_own_key = |member: &mut Member, number, op| {
         let (term, key) = member.own_key();
@@ -209,9 +207,40 @@ async fn known_issue_at_committed_oom_can_overlook_a_delete_that_was_answered_be
     let deleted = on_own_key(second, 2, Op::Del);
     answer_among(&mut members[..2], deleted).await;
     let written = on_own_key(&mut members[2], 1, set(50_000));
-    let answer = answer_among(&mut members, written).await;
+    let mut answer = answer_among(&mut members, written).await;
+    // As its server would, for a request that comes back with no reply.
+    if matches!(&answer, Answer::Replies(replies) if *replies == [None]) {
+        let again = on_own_key(&mut members[2], 2, set(50_000));
+        answer = answer_among(&mut members, again).await;
+    }
     assert!(
         matches!(answer, Answer::Replies(replies) if replies == [Some(Reply::Ok)]),
         "OOM must take account of every write that has been answered"
     );
+}
+
+#[tokio::test]
+async fn a_refusal_that_may_be_withdrawn_is_neither_overtaken_nor_recorded() {
+    let (mut members, term, Batch { id, requests }) = full_group().await;
+    let key = requests[0].key.clone();
+    let shrink = members[0].0.answer(Question::Execute(
+        term,
+        Batch {
+            id: None,
+            requests: vec![Request { key: key.clone(), op: set(1), by_operator: false }],
+        },
+    ));
+    answer_among(&mut members, shrink).await;
+    members[0].0.settings.max_memory_mib = 1;
+
+    let ops = [set(0), set(1000), Op::Exists, Op::Del];
+    let requests = ops.map(|op| Request { key: key.clone(), op, by_operator: false }).into();
+    let written = members[0].0.answer(Question::Execute(term, Batch { id, requests }));
+    let Answer::Replies(replies) = answer_among(&mut members, written).await else {
+        panic!("the batch was not carried out");
+    };
+    let refusal = error("OOM group g has reached max_memory_mib");
+    assert_eq!(replies, [Reply::Ok, refusal, Reply::Integer(1)].map(Some));
+    let recorded = members[0].0.state.ledger.look_up(id.unwrap());
+    assert_eq!(recorded, Fate::Applied(vec![Some(Reply::Ok), None, None]));
 }
