@@ -9,9 +9,12 @@ No member can speak for a view from before a loss. If a later epoch had lost not
 **Fix.** The question now goes with the batch when it is set aside, and runs beside the search. If no member can tell, its own outcome decides: a batch that was not delivered, or was turned back, is sent to the new owner.
 A ledger says `Forgotten` for a view before its first, so a batch that really is in doubt is answered at once.
 
-**What is left.** A batch that is written into a dead connection was really sent, and after a loss it still gets `INDOUBT`. That happens if the old owner's machine lost its power within the last five seconds,
-or if this server has just woken from a pause and has yet to read that the connection was closed. The check from outside saw the second once in three scenes, about 30 ms after the server woke.
-The likely cure, which has not been tried, is to ask an owner that has not been heard from lately for the route before sending it a write. That costs such a write a round trip.
+**A second fix,** by an independent reviewer. A server that had just woken from a pause wrote into a connection whose close it had yet to read, and after a loss that write got `INDOUBT`.
+A server outside the group now asks the owner for the route before a write, if the owner has answered no question that was asked in the last second, and either the connection is already open or this server has been idle or paused. It sends the write only if that route has its term.
+That costs such a write one more round trip, and adds `Channel::is_connected` to the library. `an_outsider_that_wakes_after_a_loss_sends_no_write_into_a_closed_connection` fails without it.
+A first attempt tested only connections that were already open, and the check from outside still saw one `INDOUBT`, 102 ms after a server woke.
+
+A write that is sent to an owner within a second of its last answer can still be in doubt after a loss. It was then under way as the group lost its data, which is a cause that the manual gives.
 
 **Tests.** `a_write_that_was_never_sent_is_not_in_doubt_when_its_route_turns_out_to_be_from_before_a_loss` is deterministic, and fails without the fix. `writes_in_doubt_hold_up_no_other_key` is no longer ignored.
 

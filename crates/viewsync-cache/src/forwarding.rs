@@ -46,6 +46,10 @@ impl<'s> Trip<'s, '_> {
     pub async fn carry(self, batch: Batch) -> Result<Replies, Doubt<'s>> {
         let (Trip { shard, term, .. }, id) = (self, batch.id);
         let owner = self.assignment.owner(term).server.clone();
+        if id.is_some() && !self.finds_owner_there().await {
+            shard.doubt.notify_one();
+            return Ok(Replies::new());
+        }
         let mut asked: BoxFuture<'s, Answer> =
             Box::pin(async move { shard.ask(&owner, Question::Execute(term, batch)).await });
         let (replies, asked) = tokio::select! {
@@ -61,6 +65,23 @@ impl<'s> Trip<'s, '_> {
             Some(id) if replies.is_none() => Err(Doubt { id, asked }),
             _ => Ok(Replies::new()),
         }
+    }
+
+    /// A write that goes into a dead connection is in doubt, and after a loss it stays so. A server outside the
+    /// group knows of no such loss, so unless it has lately heard from the owner, it asks for the route first.
+    async fn finds_owner_there(self) -> bool {
+        let (shard, owner) = (self.shard, &self.assignment.owner(self.term).server);
+        if !shard.is_outside() || !shard.peers.is_unproven(owner) {
+            return true;
+        }
+        let answer = tokio::select! {
+            biased;
+            answer = shard.ask(owner, Question::Route) => answer,
+            () = self.wait(PATIENCE) => return false,
+        };
+        let Answer::Route(route) = answer else { return false };
+        route.assignment().into_iter().for_each(|heard| shard.hear(heard));
+        route.has(self.term)
     }
 
     /// Finds out what became of a batch that is in doubt. `None` if there is no telling.

@@ -1,15 +1,16 @@
 //! Questions to other cache servers, and theirs to this one, over the library's own connections.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hashbrown::HashMap;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use viewsync::{AskError, Channel, Inbox, Name, Server};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::contact::Contact;
 use crate::replica::Pending;
 use crate::state::encode;
 use crate::wire::{Answer, PATIENCE, Question};
@@ -17,12 +18,21 @@ use crate::wire::{Answer, PATIENCE, Question};
 pub struct Peers {
     pub server: Server,
     channel: Channel,
+    contact: Mutex<Contact>,
 }
 
 impl Peers {
     pub fn open(server: Server) -> (Arc<Peers>, Inbox) {
         let (channel, inbox) = server.channel("cache");
-        (Arc::new(Peers { server, channel }), inbox)
+        (Arc::new(Peers { server, channel, contact: Mutex::default() }), inbox)
+    }
+
+    /// Whether a question would go on a connection that may be dead, or be about to be replaced.
+    /// A busy server's fresh dial is trusted, or in a wide fleet nearly every write would wait for a test.
+    pub fn is_unproven(&self, peer: &Name) -> bool {
+        let (contact, now) = (self.contact.lock().unwrap(), Instant::now());
+        !contact.is_proven(peer, now)
+            && (contact.may_have_slept(now) || self.channel.is_connected(peer))
     }
 
     /// The group is the one that the question is about, if it is about one.
@@ -50,8 +60,12 @@ impl Peers {
     }
 
     async fn ask_encoded(&self, peer: &Name, encoded: Bytes) -> Answer {
+        let asked_at = Instant::now();
         match self.channel.ask(peer, encoded).await {
-            Ok(answer) => postcard::from_bytes(&answer).unwrap_or(Answer::Lost),
+            Ok(answer) => {
+                self.contact.lock().unwrap().note_answer(peer, asked_at);
+                postcard::from_bytes(&answer).unwrap_or(Answer::Lost)
+            }
             Err(AskError::NotDelivered | AskError::TooLarge) => Answer::Unreachable,
             Err(AskError::NoReply) => Answer::Lost,
         }

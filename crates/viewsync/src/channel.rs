@@ -106,6 +106,12 @@ impl Channel {
         }
     }
 
+    /// Whether a request would now go on a connection that is already open, and so may have died
+    /// unnoticed. If there is none, the server is dialled.
+    pub fn is_connected(&self, to: &Name) -> bool {
+        matches!(self.reach(to), Reach::Open(_))
+    }
+
     /// The quickest round trip on the present connection to this server, or zero if there is none.
     pub(crate) fn distance(&self, to: &Name) -> Duration {
         self.server.lock().map_or(Duration::ZERO, |state| state.node.distance(to))

@@ -9,9 +9,10 @@ use viewsync::{Fleet, Server, View};
 use viewsync_resp::Unread;
 
 use super::*;
+use crate::contact::PROOF_LASTS;
 use crate::op::Op;
-use crate::peers::Peers;
-use crate::replica::Replica;
+use crate::peers::{self, Peers};
+use crate::replica::{Replica, at_once};
 use crate::state::encode;
 use crate::wire::{Answer, Question};
 
@@ -39,6 +40,14 @@ async fn serving_alone() -> (Arc<Shard>, TcpListener) {
     }));
     timeout(Duration::from_secs(60), shard.assignment()).await.unwrap();
     (shard, silent)
+}
+
+/// A route from an earlier epoch, in which that server was the only member.
+fn before_a_loss(now: &Assignment, owner: &str) -> Route {
+    let mut old = View::clone(now.view());
+    (old.id.epoch.round, old.members[0].server) = (1, owner.parse().unwrap());
+    let old = postcard::from_bytes(&encode(&(old, now.settle_at(), vec![0u32]))).unwrap();
+    Route::Primary(Arc::new(old))
 }
 
 fn add(key: &'static str, by: i64) -> Request {
@@ -126,10 +135,7 @@ async fn a_write_that_was_never_sent_is_not_in_doubt_when_its_route_turns_out_to
  {
     let (shard, silent) = serving_alone().await;
     let now = shard.assignment().await.unwrap();
-    let mut old = View::clone(now.view());
-    (old.id.epoch.round, old.members[0].server) = (1, "off".parse().unwrap());
-    let old = postcard::from_bytes(&encode(&(old, now.settle_at(), vec![0u32]))).unwrap();
-    shard.set_route(Route::Primary(Arc::new(old)));
+    shard.set_route(before_a_loss(&now, "off"));
 
     let mut queue = Queue::new(&shard);
     let reply = queue.submit(add("seat", 1));
@@ -142,6 +148,45 @@ async fn a_write_that_was_never_sent_is_not_in_doubt_when_its_route_turns_out_to
     }
     drop(silent);
     assert_eq!(queue.run_until(reply).await, Reply::Integer(1));
+}
+
+/// Blocking the test's thread pauses this server, which then sends before it has read that the owner is gone.
+#[test]
+fn an_outsider_that_wakes_after_a_loss_sends_no_write_into_a_closed_connection() {
+    let doomed = tokio::runtime::Runtime::new().unwrap();
+    let address = format!("127.0.0.1:{}", viewsync_ops::free_ports(1).unwrap());
+    let fleet = Fleet::builder("test").server("a", "127.0.0.1:1").server("old", address.clone());
+    let fleet = fleet.group("g", ["a"]).build().unwrap();
+    let old = doomed.block_on(Server::start(fleet, "old")).unwrap();
+    let (old_peers, inbox) = Peers::open(old);
+    doomed.spawn(peers::serve(inbox, |_, _| at_once(Answer::Route(Route::Loading))));
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let (member, _silent) = serving_alone().await;
+        let (name, corrections) = (member.name.clone(), mpsc::unbounded_channel().0);
+        let outsider = Shard::new(name, member.peers.clone(), corrections, Arc::default());
+        let (now, owner) = (member.assignment().await.unwrap(), old_peers.server.name());
+        outsider.server.introduce(owner.clone(), address);
+        outsider.set_route(before_a_loss(&now, owner));
+        outsider
+            .canvass(
+                std::slice::from_ref(owner),
+                || Question::Route,
+                |_, it| matches!(it, Answer::Route(_)).then_some(()),
+            )
+            .await;
+
+        doomed.shutdown_background();
+        std::thread::sleep(PROOF_LASTS);
+        let mut queue = Queue::new(&outsider);
+        let reply = queue.submit(add("seat", 1));
+        assert!(queue.under_way.next().now_or_never().is_none(), "it is asking the old owner");
+        outsider.set_route(Route::Primary(now));
+        let arrival = queue.under_way.next().await.unwrap();
+        assert!(matches!(arrival.end, End::Replies(it) if it.is_empty()), "the write is in doubt");
+        drop(reply);
+    });
 }
 
 #[test]
