@@ -31,6 +31,8 @@ const EXPIRE_EVERY: Duration = Duration::from_millis(100);
 /// A request with less time left than this is refused. Sent, it might be under way at its deadline,
 /// and so be in doubt although every attempt had been turned back.
 const TOO_LATE_TO_SEND: Duration = Duration::from_millis(500);
+/// With this many batches given up on, those of other epochs than the latest one's are forgotten.
+const MANY_GIVEN_UP: usize = 256;
 
 /// A request, and the client that is waiting for it.
 pub struct Job {
@@ -187,7 +189,9 @@ impl<'a> Queue<'a> {
             Route::Minority => self.fail_waiting(|_| true),
             Route::Primary(assignment) if self.view == view => {
                 // A route that merely lacks the term may be out of date, or from a takeover that fails.
-                self.given_up.retain(|(_, term)| term.view >= assignment.view().id);
+                // So may one from another epoch, since a wrong clock can put epochs out of order.
+                let now = assignment.view().id;
+                self.given_up.retain(|(_, term)| term.view.epoch != now.epoch || term.view >= now);
                 self.lanes.resize_with(assignment.terms().len(), Lane::default);
                 for job in self.unsorted.drain(..) {
                     let partition = assignment.term_of(&job.request.key).partition;
@@ -304,6 +308,9 @@ impl<'a> Queue<'a> {
             self.keys_in_doubt.remove(&job.request.key);
         }
         if replies.is_none() {
+            if self.given_up.len() >= MANY_GIVEN_UP {
+                self.given_up.retain(|(_, its)| its.view.epoch == term.view.epoch);
+            }
             self.given_up.push((id, term));
             jobs.drain(..).for_each(|mut job| job.abandon(self.shard));
         }

@@ -42,10 +42,10 @@ async fn serving_alone() -> (Arc<Shard>, TcpListener) {
     (shard, silent)
 }
 
-/// A route from an earlier epoch, in which that server was the only member.
-fn before_a_loss(now: &Assignment, owner: &str) -> Route {
+/// A route from another epoch, in which that server was the only member.
+fn in_epoch(now: &Assignment, round: u64, owner: &str) -> Route {
     let mut old = View::clone(now.view());
-    (old.id.epoch.round, old.members[0].server) = (1, owner.parse().unwrap());
+    (old.id.epoch.round, old.members[0].server) = (round, owner.parse().unwrap());
     let old = postcard::from_bytes(&encode(&(old, now.settle_at(), vec![0u32]))).unwrap();
     Route::Primary(Arc::new(old))
 }
@@ -130,12 +130,29 @@ async fn a_batch_that_was_given_up_on_is_remembered_until_a_route_is_from_a_late
     assert!(queue.given_up.iter().map(|(_, term)| *term).eq(current));
 }
 
+/// A member that slept through a loss still hands out the old route, and a wrong clock makes that look later.
+#[tokio::test]
+async fn a_route_from_another_epoch_does_not_free_the_keys_of_a_batch_that_was_given_up_on() {
+    let (shard, _silent) = serving_alone().await;
+    let (mut queue, now) = (Queue::new(&shard), shard.assignment().await.unwrap());
+    let (first, _reply) = queue.hold_up(add("seat", 10));
+    queue.resolve(first.id.unwrap(), None);
+    queue.advance(&in_epoch(&now, u64::MAX, "off"));
+
+    // With another write in doubt, the next takes a spare origin, which does not fence the first off.
+    let _other = queue.hold_up(add("other", 1));
+    let second = queue.submit(add("seat", 1));
+    assert_eq!(queue.run_until(second).await, Reply::Integer(1));
+    let late = shard.answer(Question::Execute(now.term_of(b"seat"), first)).await;
+    assert!(matches!(late, Answer::Retry), "the earlier write took effect after the later");
+}
+
 #[tokio::test]
 async fn a_write_that_was_never_sent_is_not_in_doubt_when_its_route_turns_out_to_be_from_before_a_loss()
  {
     let (shard, silent) = serving_alone().await;
     let now = shard.assignment().await.unwrap();
-    shard.set_route(before_a_loss(&now, "off"));
+    shard.set_route(in_epoch(&now, 1, "off"));
 
     let mut queue = Queue::new(&shard);
     let reply = queue.submit(add("seat", 1));
@@ -168,7 +185,7 @@ fn an_outsider_that_wakes_after_a_loss_sends_no_write_into_a_closed_connection()
         let outsider = Shard::new(name, member.peers.clone(), corrections, Arc::default());
         let (now, owner) = (member.assignment().await.unwrap(), old_peers.server.name());
         outsider.server.introduce(owner.clone(), address);
-        outsider.set_route(before_a_loss(&now, owner));
+        outsider.set_route(in_epoch(&now, 1, owner));
         outsider
             .canvass(
                 std::slice::from_ref(owner),
