@@ -10,9 +10,9 @@ No member can speak for a view from before a loss. If a later epoch had lost not
 A ledger says `Forgotten` for a view before its first, so a batch that really is in doubt is answered at once.
 
 **A second fix,** by an independent reviewer. A server that had just woken from a pause wrote into a connection whose close it had yet to read, and after a loss that write got `INDOUBT`.
-A server outside the group now asks the owner for the route before a write, if the owner has answered no question that was asked in the last second, and either the connection is already open or this server has been idle or paused. It sends the write only if that route has its term.
+A server outside the group now asks the owner for the route before a write, for a second after it has itself been idle or paused, and whenever the owner has answered no question that was asked in the last second and the connection is already open. It sends the write only if that route has its term.
 That costs such a write one more round trip, and adds `Channel::is_connected` to the library. `an_outsider_that_wakes_after_a_loss_sends_no_write_into_a_closed_connection` fails without it.
-A first attempt tested only connections that were already open, and the check from outside still saw one `INDOUBT`, 102 ms after a server woke.
+A first attempt tested only connections that were already open, and the check from outside still saw one `INDOUBT`, 102 ms after a server woke. A second took any answer after the pause as proof, and it saw one more, after 14 ms.
 
 A write that is sent to an owner within a second of its last answer can still be in doubt after a loss. It was then under way as the group lost its data, which is a cause that the manual gives.
 

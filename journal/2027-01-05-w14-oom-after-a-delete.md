@@ -12,7 +12,7 @@
 Every member notes which batches changed the size of a nearly full group. Only the member that decided such a batch confirms it within the view, and only after a fresh marker is stable. At `stable` no marker is needed, so none is sent.
 
 **A second fix,** by an independent reviewer. Markers left a gap at `committed`: a lagging owner could hear of one owner's writes, and not of the deletes at another that had made room for them. No rule for when a delete waits can close that, short of every delete waiting for every member.
-So the owner that is about to say `OOM` now broadcasts a roll call, and every member broadcasts a reply. A member's broadcasts arrive in order, so with the last reply the owner has every decision that was answered before the request. If there is still no room, the refusal stands. Otherwise the request is sent again.
+So the owner that is about to say `OOM` now broadcasts a call for a head count, and every member broadcasts a reply. A member's broadcasts arrive in order, so with the last reply the owner has every decision that was answered before the request. If there is still no room, the refusal stands. Otherwise the request is sent again.
 Until then, later requests for the same key change nothing, and the ledger does not record the refusal. Its tests are `at_committed_oom_does_not_overlook_a_delete_that_was_answered_beside_a_larger_one`, which was the expected failure,
 and `a_refusal_that_may_be_withdrawn_is_neither_overtaken_nor_recorded`. Both fail without it.
 
@@ -20,4 +20,4 @@ and `a_refusal_that_may_be_withdrawn_is_neither_overtaken_nor_recorded`. Both fa
 `a_write_whose_marker_finds_no_room_is_not_answered_as_if_it_needed_none` (2). Each fails with its part of the fix taken out.
 
 **Cost.** At `committed`, deletes from a nearly full group wait for a stalled member, and so does such a write whose owner is the one that stalled. A batch with an `OOM` also waits for every member, and costs one small broadcast from each, though an owner has one call under way at a time.
-The cache's broadcasts have one more kind, `Roll`, which an earlier build cannot read. Nothing changes at `stable`.
+The cache's broadcasts have one more kind, `Count`, which an earlier build cannot read. Nothing changes at `stable`.

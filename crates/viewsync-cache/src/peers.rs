@@ -31,8 +31,8 @@ impl Peers {
     /// A busy server's fresh dial is trusted, or in a wide fleet nearly every write would wait for a test.
     pub fn is_unproven(&self, peer: &Name) -> bool {
         let (contact, now) = (self.contact.lock().unwrap(), Instant::now());
-        !contact.is_proven(peer, now)
-            && (contact.may_have_slept(now) || self.channel.is_connected(peer))
+        contact.may_have_slept(now)
+            || !contact.is_proven(peer, now) && self.channel.is_connected(peer)
     }
 
     /// The group is the one that the question is about, if it is about one.

@@ -5,11 +5,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use viewsync::{Epoch, Origin, SnapshotWriter, View};
 
+use crate::head_count::Count;
 use crate::layout::{GroupSettings, OnLoss, Share};
 use crate::ledger::{BatchId, Ledger, Page};
 use crate::op::Replies;
 use crate::record::Record;
-use crate::roll_call::Roll;
 use crate::store::Store;
 
 const SNAPSHOT_PART_BYTES: usize = 64 << 10;
@@ -30,7 +30,7 @@ pub enum Message {
     Resume,
     /// Changes nothing. Once it is stable, so is everything from earlier views.
     Marker,
-    Roll(Roll),
+    Count(Count),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,7 +79,7 @@ impl State {
                 answers.into_iter().for_each(|(id, replies)| self.ledger.record(id, replies));
             }
             Message::Resume => self.halted = false,
-            Message::Marker | Message::Roll(_) => {}
+            Message::Marker | Message::Count(_) => {}
         }
     }
 

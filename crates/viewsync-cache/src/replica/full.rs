@@ -1,12 +1,12 @@
-//! Refusals for want of room, which at committed stand only once a [roll call](crate::roll_call) bears them out.
+//! Refusals for want of room, which at committed stand only once a [head count](crate::head_count) bears them out.
 
 use bytes::Bytes;
 use hashbrown::HashSet;
 use viewsync::owners::Stage;
 
 use super::Replica;
+use crate::head_count::Count;
 use crate::op::Replies;
-use crate::roll_call::Roll;
 use crate::state::{Message, encode};
 
 /// A batch's requests that found no room, and its later ones for the same keys. None of them has changed
@@ -51,9 +51,9 @@ impl Replica {
         provisional: Provisional,
         mut replies: Replies,
     ) -> impl Future<Output = Replies> + use<> {
-        let wait = provisional.needs.map(|needs| (needs, self.roll_call.wait()));
-        if wait.is_some() && !self.roll_call.is_under_way() {
-            self.call_roll();
+        let wait = provisional.needs.map(|needs| (needs, self.head_count.wait()));
+        if wait.is_some() && !self.head_count.is_under_way() {
+            self.count_heads();
         }
         async move {
             if let Some((needs, room)) = wait
@@ -66,29 +66,29 @@ impl Replica {
     }
 
     /// A call or a reply may be refused, so every sweep calls again while anyone waits.
-    pub(super) fn call_roll(&mut self) {
-        if let Some((caller, number)) = self.rank().zip(self.roll_call.next_call()) {
-            self.send_roll(Roll::Call { caller, number });
+    pub(super) fn count_heads(&mut self) {
+        if let Some((caller, number)) = self.rank().zip(self.head_count.next_call()) {
+            self.send_count(Count::Call { caller, number });
         }
     }
 
-    pub(super) fn handle_roll(&mut self, roll: Roll) {
+    pub(super) fn handle_count(&mut self, count: Count) {
         let Some(me) = self.rank() else { return };
-        match roll {
-            Roll::Call { caller, number } => {
-                self.send_roll(Roll::Reply { caller, number, from: me });
+        match count {
+            Count::Call { caller, number } => {
+                self.send_count(Count::Reply { caller, number, from: me });
             }
-            Roll::Reply { caller, number, from } if caller == me => {
-                let waiters = self.roll_call.handle_reply(from, number);
+            Count::Reply { caller, number, from } if caller == me => {
+                let waiters = self.head_count.handle_reply(from, number);
                 if !waiters.is_empty() {
                     let room = self.room();
                     waiters.into_iter().for_each(|waiter| _ = waiter.send(room));
                 }
-                if !self.roll_call.is_under_way() {
-                    self.call_roll();
+                if !self.head_count.is_under_way() {
+                    self.count_heads();
                 }
             }
-            Roll::Reply { .. } => {}
+            Count::Reply { .. } => {}
         }
     }
 
@@ -96,8 +96,8 @@ impl Replica {
         self.view()?.members.iter().position(|member| member.server == self.name)
     }
 
-    fn send_roll(&self, roll: Roll) {
-        let message = encode(&Message::Roll(roll));
+    fn send_count(&self, count: Count) {
+        let message = encode(&Message::Count(count));
         self.view().map(|view| self.owners.announce(view.id, &message));
     }
 }

@@ -1,7 +1,7 @@
 //! How an owner makes sure that its group is full, before it refuses a write with `OOM`.
 //!
-//! At committed, an owner may have yet to hear of deletes that other owners have answered. So it calls the
-//! roll, and every member replies. A member's broadcasts arrive in order, so with the last reply the
+//! At committed, an owner may have yet to hear of deletes that other owners have answered. So it calls for a
+//! count, and every member replies. A member's broadcasts arrive in order, so with the last reply the
 //! caller has every decision that had been made before the call.
 
 use serde::{Deserialize, Serialize};
@@ -9,14 +9,14 @@ use tokio::sync::oneshot;
 
 /// Members are given by rank. It changes no state.
 #[derive(Serialize, Deserialize)]
-pub enum Roll {
+pub enum Count {
     Call { caller: usize, number: u64 },
     Reply { caller: usize, number: u64, from: usize },
 }
 
 /// One member's calls in one view.
 #[derive(Default)]
-pub struct RollCall {
+pub struct HeadCount {
     latest: u64,
     /// By rank, the latest call that each member has replied to.
     replied: Vec<u64>,
@@ -24,9 +24,9 @@ pub struct RollCall {
     waiting: Vec<(u64, oneshot::Sender<isize>)>,
 }
 
-impl RollCall {
-    pub fn new(members: usize) -> RollCall {
-        RollCall { replied: vec![0; members], ..RollCall::default() }
+impl HeadCount {
+    pub fn new(members: usize) -> HeadCount {
+        HeadCount { replied: vec![0; members], ..HeadCount::default() }
     }
 
     /// A call that is already under way will not do, since it may be older than the request.
@@ -73,14 +73,14 @@ mod tests {
 
     #[test]
     fn a_wait_ends_only_when_every_member_has_replied_to_a_later_call() {
-        let mut roll = RollCall::new(2);
-        let _early = roll.wait();
-        assert_eq!(roll.next_call(), Some(1));
-        let _late = roll.wait();
-        assert_eq!([(0, 1), (1, 1)].map(|(from, it)| roll.handle_reply(from, it).len()), [0, 1]);
-        assert_eq!((roll.is_under_way(), roll.next_call()), (false, Some(2)));
-        // A member's reply was refused, so the roll is called again.
-        assert_eq!((roll.handle_reply(0, 2).len(), roll.next_call()), (0, Some(3)));
-        assert_eq!((roll.handle_reply(1, 3).len(), roll.next_call()), (1, None));
+        let mut count = HeadCount::new(2);
+        let _early = count.wait();
+        assert_eq!(count.next_call(), Some(1));
+        let _late = count.wait();
+        assert_eq!([(0, 1), (1, 1)].map(|(from, it)| count.handle_reply(from, it).len()), [0, 1]);
+        assert_eq!((count.is_under_way(), count.next_call()), (false, Some(2)));
+        // A member's reply was refused, so the call is made again.
+        assert_eq!((count.handle_reply(0, 2).len(), count.next_call()), (0, Some(3)));
+        assert_eq!((count.handle_reply(1, 3).len(), count.next_call()), (1, None));
     }
 }
