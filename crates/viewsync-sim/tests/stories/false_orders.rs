@@ -168,3 +168,19 @@ fn whichever_side_is_discarded_the_other_goes_on_and_survives_its_next_recovery(
         assert!(everyone.iter().all(|it| stage.has(*it, sale) != keeps_the_forced_side));
     }
 }
+
+/// They are still under `[servers]`. Alone, the forced side would go on selling what they have sold.
+#[test]
+fn servers_that_were_called_gone_and_replaced_stop_the_forced_side_too() {
+    let (mut stage, [a, b, c], [d, e]) = Stage::with_spares();
+    stage.set_paths(&[a, b], &[d, e], Path::Cut);
+    let sale = force_without(&mut stage, &[a, b], &[c]);
+    [c, d, e].into_iter().for_each(|server| stage.set_roster(server, 0, &[c, d, e]));
+    stage.wait_despite_the_operator(10 * SECOND);
+    let view = stage.status(d, 0).unwrap().view.unwrap();
+    assert_eq!((view.members.len(), view.configuration.roster.len()), (3, 3));
+    stage.heal();
+
+    assert_both_sides_wait(&mut stage, &[a, b, c, d, e]);
+    assert!(stage.has(a, sale));
+}
