@@ -96,6 +96,12 @@ impl View {
         self.members.len() / 2 + 1
     }
 
+    /// How many bytes all senders together may have sent that are not yet stable. It is a quarter of the
+    /// smallest budget among the members.
+    pub fn window_bytes(&self) -> u64 {
+        self.window_bytes
+    }
+
     /// Where this member stands in [`View::members`].
     pub fn rank_of(&self, member: &Member) -> Option<usize> {
         self.members.iter().position(|listed| listed == member)

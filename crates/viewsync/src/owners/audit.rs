@@ -2,13 +2,23 @@
 //!
 //! A logged entry has been acknowledged, so the group's window no longer holds its sender back. One that is
 //! faulty could add entries that never settle. To drop any would make logs differ, so the member goes instead.
+//! A correct owner stops deciding well before that, however long its decisions take to settle.
 
-use viewsync_proto::{MAX_MEMBERS, MAX_MESSAGE_BYTES};
+use viewsync_proto::{MAX_MEMBERS, MAX_MESSAGE_BYTES, View};
 
 use super::log::Log;
 
 /// Covers what a log keeps beside an entry's bytes.
 const OVERHEAD_BYTES: usize = 64;
+/// A small window may be less than one decision.
+const SLACK_BYTES: u64 = 4 << 20;
+
+/// Whether an owner may add to these logs. Decisions that settle promptly fill only about one window, and one
+/// more may be on its way, which leaves the member with the smallest budget a window to spare.
+pub(super) fn has_room(view: &View, logs: &[Log]) -> bool {
+    let held: usize = logs.iter().map(Log::unapplied_bytes).sum();
+    (held as u64) < view.window_bytes().saturating_mul(2).saturating_add(SLACK_BYTES)
+}
 
 pub(super) struct Audit {
     limit_bytes: usize,

@@ -19,8 +19,15 @@ pub(super) struct Log {
     pub applied: u64,
     /// From the index after `applied`.
     entries: VecDeque<Bytes>,
+    /// Their cost. It is exact only in a log that began empty, as every member's did.
+    #[serde(skip)]
+    unapplied_bytes: usize,
     /// Of later terms. They wait until the log reaches the place where the next one opens.
     early: Vec<(u32, Place, Bytes)>,
+}
+
+fn cost(entry: &Bytes) -> usize {
+    size_of_val(entry) + entry.len()
 }
 
 impl Log {
@@ -33,6 +40,10 @@ impl Log {
         self.entries.iter()
     }
 
+    pub fn unapplied_bytes(&self) -> usize {
+        self.unapplied_bytes
+    }
+
     /// Whether a donor could have come by it. Only then is its arithmetic in range.
     pub fn is_possible(&self) -> bool {
         self.applied < u64::MAX / 2 && self.early.iter().all(|(term, ..)| *term > self.term)
@@ -41,7 +52,7 @@ impl Log {
     /// What it holds. This takes a walk over all of it.
     pub fn bytes(&self) -> usize {
         let early = self.early.iter().map(|it| size_of_val(it) + it.2.len());
-        self.entries.iter().map(|it| size_of_val(it) + it.len()).chain(early).sum()
+        self.entries.iter().map(cost).chain(early).sum()
     }
 
     pub fn insert(&mut self, term: u32, place: Place, payload: Bytes) {
@@ -50,6 +61,7 @@ impl Log {
             *term - 1 == self.term && place.opens && place.index <= self.len() + 1
         }) {
             self.entries.truncate(opening.index.saturating_sub(self.applied + 1) as usize);
+            self.unapplied_bytes = self.entries.iter().map(cost).sum();
             (self.term, self.opened_at) = (term, opening.index);
             for (term, place, payload) in std::mem::take(&mut self.early) {
                 self.append_or_keep(term, place, payload);
@@ -63,6 +75,7 @@ impl Log {
             self.early.push((term, place, payload));
         } else if term == self.term && place.index == self.len() + 1 {
             self.settled = self.settled.max(place.settled);
+            self.unapplied_bytes += cost(&payload);
             self.entries.push_back(payload);
         }
     }
@@ -71,6 +84,7 @@ impl Log {
     pub fn take_settled(&mut self) -> Option<Bytes> {
         let entry = (self.applied < self.settled).then(|| self.entries.pop_front())??;
         self.applied += 1;
+        self.unapplied_bytes = self.unapplied_bytes.saturating_sub(cost(&entry));
         Some(entry)
     }
 

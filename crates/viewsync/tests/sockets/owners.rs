@@ -368,3 +368,45 @@ async fn a_member_whose_logs_outgrow_the_budget_gives_up_its_place() {
     })
     .await;
 }
+
+/// The deputies take every message and confirm none, as when only their notes are held up.
+#[tokio::test]
+async fn an_owner_whose_decisions_do_not_settle_is_held_back_and_keeps_its_place() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]).with_settings(PATIENT_MS, 8);
+    let server = cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
+    let mut owners = Owners::join(&server, GROUP).unwrap();
+    for name in ["b", "c"] {
+        let deputy = cluster.boot(name, cluster.fleet_of(name)).await.unwrap();
+        let (_, mut events) = deputy.join(GROUP).unwrap();
+        tokio::spawn(async move { while events.next().await.is_some() {} });
+    }
+    while owners.assignment().is_none_or(|it| it.view().members.len() < 3) {
+        soon(owners.next()).await;
+    }
+    let term = owners.assignment().unwrap().terms().find(|it| owners.owns(*it)).unwrap();
+
+    let mut taken = 0;
+    while taken < 200 && owners.decide(term, vec![0; 250_000]).is_ok() {
+        taken += 1;
+        // Once this is stable the window is empty, so it is not the window that refuses a decision.
+        let mut marker = soon(async {
+            loop {
+                match owners.announce(term.view, b"marker") {
+                    Err(SendError::Full) => tokio::task::yield_now().await,
+                    sent => break sent.expect("an honest owner lost its place"),
+                }
+            }
+        })
+        .await;
+        let updates = async { while !matches!(owners.next().await, Some(Update::Excluded)) {} };
+        soon(async {
+            tokio::select! {
+                outcome = &mut marker => assert_eq!(outcome, Outcome::Stable, "it lost its place"),
+                () = updates => panic!("an honest owner lost its place"),
+            }
+        })
+        .await;
+    }
+    assert!((16..64).contains(&taken), "it took {taken} decisions");
+    assert!(owners.owns(term));
+}
