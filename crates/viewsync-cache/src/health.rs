@@ -7,10 +7,17 @@ use crate::op::{Reply, error};
 use crate::state::State;
 use crate::store::LARGEST_COST;
 
-/// It depends only on replicated state, so every member says the same, whichever keys it owns.
+/// It depends only on replicated state, so members that could read the same say the same, whichever keys they own.
 pub fn of(group: &Name, epoch: Epoch, state: &State, settings: &GroupSettings) -> AppState {
     let limit_mib = settings.max_memory_mib;
-    if state.halted {
+    if state.halted && state.skipped.may_differ_from_others() {
+        AppState::Halted(
+            "it has skipped data that it could not read, and not every member says the same, so \
+             RESUME will not open it. 1. Stop any member that is faulty, or is another program or \
+             build. 2. If only some members then report this, restart those, one at a time"
+                .into(),
+        )
+    } else if state.halted {
         AppState::Halted(format!(
             "data may have been lost, so only the operator is served. \
              1. Put the data back: redis-cli --user operator --pipe <FILE. \

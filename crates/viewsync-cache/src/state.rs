@@ -10,6 +10,7 @@ use crate::layout::{GroupSettings, OnLoss, Share};
 use crate::ledger::{BatchId, Ledger, Page};
 use crate::op::Replies;
 use crate::record::Record;
+use crate::skipped::Skipped;
 use crate::store::Store;
 
 const SNAPSHOT_PART_BYTES: usize = 64 << 10;
@@ -31,6 +32,11 @@ pub enum Message {
     /// Changes nothing. Once it is stable, so is everything from earlier views.
     Marker,
     Count(Count),
+    /// The [digest](Skipped::digest) of the member with this rank. One that has skipped nothing says nothing.
+    Skipped {
+        rank: usize,
+        digest: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,6 +44,7 @@ enum SnapshotPart {
     Header { share: Option<Share>, epoch: Option<Epoch>, halted: bool },
     Records(Vec<Record>),
     Ledger(Page),
+    Skipped(Skipped),
 }
 
 #[derive(Default)]
@@ -48,6 +55,7 @@ pub struct State {
     pub share: Option<Share>,
     /// Data may have been lost, and no operator has yet said to go on.
     pub halted: bool,
+    pub skipped: Skipped,
     epoch: Option<Epoch>,
 }
 
@@ -69,6 +77,7 @@ impl State {
             self.ledger = Ledger::default();
         }
         self.ledger.enter(view.id);
+        self.skipped.enter_view(view.members.len());
     }
 
     pub fn apply(&mut self, message: Message) {
@@ -78,8 +87,9 @@ impl State {
                 removed.iter().for_each(|key| self.store.remove(key));
                 answers.into_iter().for_each(|(id, replies)| self.ledger.record(id, replies));
             }
-            Message::Resume => self.halted = false,
+            Message::Resume => self.halted &= self.skipped.may_differ_from_others(),
             Message::Marker | Message::Count(_) => {}
+            Message::Skipped { rank, digest } => self.skipped.hear(rank, digest),
         }
     }
 
@@ -87,6 +97,7 @@ impl State {
     pub fn donate(&self, mut writer: SnapshotWriter) {
         let share = self.share.clone();
         let header = SnapshotPart::Header { share, epoch: self.epoch, halted: self.halted };
+        let skipped = self.skipped.digest().map(|_| SnapshotPart::Skipped(self.skipped.clone()));
         let pages = self.ledger.pages().into_iter().map(SnapshotPart::Ledger);
         let mut records = self.store.snapshot();
         let parts = std::iter::from_fn(move || {
@@ -100,7 +111,7 @@ impl State {
             (!part.is_empty()).then_some(SnapshotPart::Records(part))
         });
         tokio::spawn(async move {
-            let mut parts = std::iter::once(header).chain(pages).chain(parts);
+            let mut parts = std::iter::once(header).chain(skipped).chain(pages).chain(parts);
             while let Some(part) = parts.next() {
                 if writer.write(encode(&part)).await.is_err() {
                     // The joiner has gone, or has turned to another donor.
@@ -117,6 +128,7 @@ impl State {
             SnapshotPart::Header { share, epoch, halted } => {
                 (self.share, self.epoch, self.halted) = (share, epoch, self.halted || halted);
             }
+            SnapshotPart::Skipped(donors) => self.skipped.inherit(&donors),
             SnapshotPart::Ledger(page) => self.ledger.restore(page),
             SnapshotPart::Records(records) => {
                 records.into_iter().for_each(|record| self.store.insert(record));

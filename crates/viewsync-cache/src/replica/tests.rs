@@ -244,3 +244,43 @@ async fn a_refusal_that_may_be_withdrawn_is_neither_overtaken_nor_recorded() {
     let recorded = members[0].0.state.ledger.look_up(id.unwrap());
     assert_eq!(recorded, Fate::Applied(vec![Some(Reply::Ok), None, None]));
 }
+
+/// Has the first member send `RESUME`, and waits until every member has applied it.
+async fn resume(members: &mut [Member]) {
+    // The first marker is behind its sender's word of what it has skipped, and ahead of the order.
+    for at in 0..members.len() {
+        let view = members[at].0.view().unwrap().id;
+        let marker = once_stable(members[at].0.send_marker(view), Answer::Replies(Vec::new()));
+        run_all_until(members, marker).await;
+    }
+    let view = members[0].0.view().unwrap().id;
+    let resumed = members[0].0.answer(Question::Resume(view));
+    run_all_until(members, resumed).await;
+}
+
+async fn run_all_until(members: &mut [Member], answer: Pending) {
+    tokio::select! {
+        answer = answer => assert!(matches!(answer, Answer::Replies(_))),
+        _ = join_all(members.iter_mut().map(Member::run)) => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn resume_opens_no_replica_that_has_skipped_what_another_has_applied() {
+    let (fleet, mut members) = (fleet_of_three(""), Vec::new());
+    for name in ["a", "b", "c"] {
+        members.push(Member::join(fleet.clone(), name).await);
+    }
+    join_all(members.iter_mut().map(|it| it.run_until(has_members(3)))).await;
+    let halts = |members: &[Member]| Vec::from_iter(members.iter().map(|it| it.0.state.halted));
+    let unreadable = || Update::Apply(Bytes::from_static(b"\x7f"));
+
+    members[0].0.handle(unreadable());
+    resume(&mut members).await;
+    assert_eq!(halts(&members), [true, false, false], "a replica that lacks a sale serves");
+
+    // What nobody could read leaves them all alike.
+    members[1..].iter_mut().for_each(|it| it.0.handle(unreadable()));
+    resume(&mut members).await;
+    assert_eq!(halts(&members), [false; 3]);
+}
