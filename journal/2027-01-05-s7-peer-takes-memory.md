@@ -11,7 +11,7 @@
 
 1. `peers::serve` holds at most 32 MiB of questions for each group, and says `Retry` beyond that, before anything has been done. So a stalled group fills only its own part.
    A question is passed on only to a member of the server's own view, which also ends the entries that made-up names left in `Problems`.
-2. `owners/audit.rs` measures the logs now and then. Once they hold 16 MiB more than the budget, the member gives up its place, as if excluded. To drop entries would make logs differ.
+2. `owners/audit.rs` measures the logs now and then. Once they hold 32 MiB more than the budget, the member gives up its place, as if excluded. To drop entries would make logs differ.
 3. A member gives up its place once its inbox holds more than promise 6 allows. That covers the fourth too.
 
 **Tests.** Each failed before the fix: `a_stalled_group_takes_only_so_many_questions_and_holds_up_no_other` in the cache's `peers.rs`, `a_member_whose_logs_outgrow_the_budget_gives_up_its_place` in the library's `owners.rs`,

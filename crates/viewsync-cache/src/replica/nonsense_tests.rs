@@ -85,6 +85,21 @@ async fn known_issue_a_member_that_lies_fills_the_store_beyond_its_limit() {
     assert!(replica.state.store.bytes() < 80 << 20, "a peer exhausted this server's memory");
 }
 
+/// A learner is told the group's limit only with its first view.
+#[tokio::test]
+#[should_panic(expected = "a donor exhausted this server's memory")]
+async fn known_issue_a_donor_that_lies_sends_a_snapshot_beyond_the_limit() {
+    let mut replica = serving().await;
+    replica.settings.max_memory_mib = 1;
+    replica.handle(Update::Reset);
+    let entry = Entry { value: vec![0; 100_000].into(), expires_ms: None };
+    for key in 0..1000_u32 {
+        let records = (1u8, vec![Record::new(&key.to_le_bytes(), &entry)]);
+        replica.handle(Update::SnapshotPart(encode(&records).into()));
+    }
+    assert!(replica.state.store.bytes() < 80 << 20, "a donor exhausted this server's memory");
+}
+
 /// Replaces a few of its bytes with integers that are small, or at the edge of their types.
 fn alter(dice: &mut fastrand::Rng, mut bytes: Vec<u8>) -> Vec<u8> {
     for _ in 0..dice.usize(..3) {

@@ -39,6 +39,10 @@ impl Audit {
             return false;
         }
         self.unmeasured_bytes = 0;
-        logs.iter().map(Log::bytes).sum::<usize>() > self.limit_bytes
+        !self.allows(logs.iter().map(Log::bytes).sum())
+    }
+
+    pub fn allows(&self, log_bytes: usize) -> bool {
+        log_bytes <= self.limit_bytes
     }
 }

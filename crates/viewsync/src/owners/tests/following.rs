@@ -461,3 +461,17 @@ async fn a_donors_log_that_is_longer_than_any_can_be_is_not_taken_up() {
     follower.restore(&mut fastrand::Rng::with_seed(1), &[logs, Bytes::new()]);
     assert!(follower.owners.core.logs.by_partition.is_empty());
 }
+
+#[tokio::test]
+async fn a_donor_whose_logs_never_end_is_given_up_on() {
+    let (mut follower, _) = Follower::start().await;
+    let part = Step::SnapshotPart(vec![1; MAX_MESSAGE_BYTES].into());
+    follower.catch_up(&[Step::Reset], None);
+    follower.catch_up(&vec![part; (112 << 20) / MAX_MESSAGE_BYTES], None);
+
+    // The real group has this server as a member, so to give up is to be excluded.
+    let real = &mut follower._real_events;
+    let excluded = poll_fn(|cx| real.poll_next(cx).map(|it| matches!(it, Some(Event::Excluded))));
+    let excluded = tokio::time::timeout(Duration::from_secs(30), excluded).await;
+    assert_eq!(excluded, Ok(true), "it takes logs without end");
+}
