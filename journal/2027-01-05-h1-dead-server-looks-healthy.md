@@ -17,3 +17,8 @@ running, in no group, and passed its liveness probe, so nothing restarted it.
 
 **Cost.** A panic in a task that serves one client or one operator now ends the process too. That is a crash, which the protocol tolerates.
 `/healthz` takes the server's lock, on the server's own runtime, and gives 503 in the last moments of a graceful stop.
+
+## Attempts to break it
+
+An independent reviewer read the fix and reran both of the review's reproductions on the merged code. Neither showed. Neither program catches a panic anywhere, so the hook ends nothing that used to be survived on purpose.
+No other panic was tried.

@@ -16,3 +16,8 @@ That is within promise 6 at the default budget, and beyond it when the budget is
 ## Tests that changed
 
 `offers_without_end_are_malformed_before_they_outgrow_the_budget` expected the larger limit of offers. The new test demands the promised one, and `a_cut_without_end_is_malformed_before_it_outgrows_the_default_budget` makes the old demand of a fetch.
+
+## Attempts to break it
+
+An independent reviewer read the change and replayed the fuzzer's input, which passes. An offer that is dropped is only fetched later, so nothing is lost by it. The changed test is stricter for offers than the old one,
+and the old demand is kept for a fetch. No new input was tried.

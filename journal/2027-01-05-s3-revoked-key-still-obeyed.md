@@ -20,3 +20,9 @@ during a recovery, still names it. docs/security.md says so.
 
 **Cost.** A cache server outside a group cannot reach an owner that its file has dropped, and goes by way of another member until the group has moved. If its file drops all of them, it cannot serve
 those keys. A recovery that an old note leads to a barred server waits for `force --gone`, even if that server is running. After a reload, a cache whose file lacks a group's servers looks them up again.
+
+## Attempts to break it
+
+An independent reviewer reran the review's reproduction, whose three ways all fail, and ran six cache servers with TLS under load. One edit replaced a running server and deleted it, while another member was down.
+The move finished, and none of 28,982 sales was lost. The deleted server's key was turned away at every server: after the move, after the absent member had returned with a note that still named it and had caught up,
+and at once after each of two restarts. A restart with an old *file* was not run. That file lists the server, so it is let in there.

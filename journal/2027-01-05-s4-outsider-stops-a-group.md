@@ -31,3 +31,17 @@ The wait alone, which grows with `evict_after_ms`, broke `replacing_every_server
 
 `a_split_on_disjoint_rosters_waits_for_an_operator` demanded that a healthy group stop at the word of a server that none of its rosters or files named, which is this bug. It now demands that the side
 which names the other stops within five seconds, then names that server in one file of the other side, and from there demands all that it did before.
+
+## Attempts to break it
+
+An independent reviewer reran the review's reproduction, which no longer shows, and reviewed the decision on `Claim` together with W10's fix.
+
+**It broke there.** After a false `force --gone a,b`, with a and b replaced on the roster and still under `[servers]`, only a and b stopped when the sides met. The forced side went on, and could sell what they had sold.
+Before this fix both stopped. A claim or word of a split now also counts from a server that the view has as called gone: `servers_that_were_called_gone_and_replaced_stop_the_forced_side_too` failed without that.
+The cost is that such a server can stop the group until it is deleted from the file. 6,000 fresh seeds passed with it.
+
+What stays narrower than before is a side that has never named any server of the other, as after a mistaken `init` on other servers. It cannot tell that side from an outsider that lies. One side always stops, so
+the reviewer accepts that, and the change to `a_split_on_disjoint_rosters_waits_for_an_operator`, which keeps every later demand.
+
+By reading only: a large `evict_after_ms` lengthens the wait before a caller is heeded, which delays only a newcomer that names no member and has a silent server on its roster. An outsider that
+keeps claiming four high epochs can displace a real rival's claim, and so hide a split that a mistaken order has made.

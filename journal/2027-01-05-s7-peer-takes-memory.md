@@ -22,3 +22,14 @@ A member that lies can still fill the *store* with well-formed keys, or a joiner
 `known_issue_a_member_that_lies_fills_the_store_beyond_its_limit` shows that. No fix has been tried: members apply writes in different orders, and a learner does not know the limit.
 
 **Cost.** A member that lies can make the others give up their places. An honest owner with more than a budget of unsettled decisions would do the same.
+
+## Attempts to break it
+
+An independent reviewer reran the review's four reproductions, and none showed.
+
+**An honest owner could trip the audit.** Nothing held it back while its deputies took its decisions and their confirmations did not arrive, and every member measures the same logs. This was shown with deputies that
+never confirm, and not with a fault in a real network. `Owners::decide` now fails with `Full` while the logs hold two windows and 4 MiB: `an_owner_whose_decisions_do_not_settle_is_held_back_and_keeps_its_place` failed without that.
+The cost is that one partition in that state holds up the others' decisions until it settles. `View::window_bytes` is now public. The audit's allowance is 32 MiB, where the documents said 16.
+
+**The logs at the head of a snapshot had no limit.** A learner now gives up on them at the audit's: `a_donor_whose_logs_never_end_is_given_up_on`. The rest of a cache's snapshot still has none, which
+`known_issue_a_donor_that_lies_sends_a_snapshot_beyond_the_limit` shows. No fix was tried for that.
