@@ -389,15 +389,12 @@ async fn an_owner_whose_decisions_do_not_settle_is_held_back_and_keeps_its_place
     while taken < 200 && owners.decide(term, vec![0; 250_000]).is_ok() {
         taken += 1;
         // Once this is stable the window is empty, so it is not the window that refuses a decision.
-        let mut marker = soon(async {
-            loop {
-                match owners.announce(term.view, b"marker") {
-                    Err(SendError::Full) => tokio::task::yield_now().await,
-                    sent => break sent.expect("an honest owner lost its place"),
-                }
+        let mut marker = loop {
+            match owners.announce(term.view, b"marker") {
+                Err(SendError::Full) => tokio::task::yield_now().await,
+                sent => break sent.expect("an honest owner lost its place"),
             }
-        })
-        .await;
+        };
         let updates = async { while !matches!(owners.next().await, Some(Update::Excluded)) {} };
         soon(async {
             tokio::select! {
