@@ -51,7 +51,8 @@ impl<'a> Ordeal<'a> {
         let mut rest = dice.shuffled(world.servers_of(world.latest_view(0)?));
         let victim = rest.pop().filter(|_| rest.len() >= 2)?;
         let slow = Path::Slow(dice.between(20 * MS, 150 * MS));
-        // With longer stalls and shorter runs a server hardly runs, and has failed itself.
+        // Longer stalls and shorter runs are known issues, with stories in `lasting_faults.rs`, and so is
+        // a path that is twice as slow. Of three, two that are cut apart are no majority without the third.
         let handicaps = [
             Handicap::Throttled(dice.between(60 * MS, 95 * MS), dice.spread(15 * MS, SECOND)),
             Handicap::Throttled(dice.between(95 * MS, 150 * MS), dice.spread(110 * MS, SECOND)),

@@ -1,12 +1,16 @@
 //! A server that is listed in a decided view, and fetches the rest of the cut before it installs it.
 
+use std::collections::BTreeSet;
+
 use super::app::App;
 use super::context::Context;
 use super::flush::{ClosedView, Repair};
 use super::join::Donor;
 use crate::name::Name;
 use crate::ranks::Rank;
+use crate::stall::{Excused, Stall};
 use crate::time::Time;
+use crate::timing::Timing;
 use crate::view::ViewId;
 use crate::wire::{InView, Malformed, Opinion, Pieces, Tone};
 
@@ -17,17 +21,41 @@ pub(super) struct Installer {
     repair: Repair,
     flush_began: Time,
     began: Time,
-    /// When a fetch last had a fresh chance of succeeding.
-    hopeful_at: Time,
+    hope: Hope,
+}
+
+/// When a fetch last had a fresh chance of succeeding. Forming anew waits for it meanwhile, so only
+/// chunks give such chances without limit.
+#[derive(Default)]
+struct Hope {
+    since: Time,
+    /// When the last chunk came.
+    progressed_at: Time,
+    excused: Excused,
+    /// The servers whose connections have given it a chance since then.
+    connected: BTreeSet<Name>,
+}
+
+impl Hope {
+    fn new(now: Time) -> Hope {
+        Hope { since: now, progressed_at: now, ..Hope::default() }
+    }
 }
 
 impl Installer {
     pub fn for_survivor(now: Time, me: Rank, repair: Repair, flush_began: Time) -> Installer {
-        Installer { me, as_joiner: false, repair, flush_began, began: now, hopeful_at: now }
+        Installer { me, as_joiner: false, repair, flush_began, began: now, hope: Hope::new(now) }
     }
 
     pub fn for_joiner(now: Time, me: Rank, repair: Repair) -> Installer {
-        Installer { me, as_joiner: true, repair, flush_began: now, began: now, hopeful_at: now }
+        Installer {
+            me,
+            as_joiner: true,
+            repair,
+            flush_began: now,
+            began: now,
+            hope: Hope::new(now),
+        }
     }
 
     pub fn rank(&self) -> Rank {
@@ -38,9 +66,16 @@ impl Installer {
         self.flush_began
     }
 
-    /// A connection has opened, or this server has been stalled.
-    pub fn renew_hope(&mut self, now: Time) {
-        self.hopeful_at = now;
+    pub fn handle_reconnect(&mut self, now: Time, closed: &ClosedView, server: &Name) {
+        let views = [closed.view(), &closed.decision().next];
+        let may_hold_cut = views.iter().any(|view| view.rank_of_server(server).is_some());
+        if may_hold_cut && self.hope.connected.insert(server.clone()) {
+            (self.hope.since, self.hope.excused) = (now, Excused::default());
+        }
+    }
+
+    pub fn restart_clocks(&mut self, stall: Stall, timing: Timing) {
+        self.hope.since = self.hope.excused.restart(self.hope.since, stall, timing);
     }
 
     /// Answers a question about the view that it is fetching the cut for. A large cut may take
@@ -53,7 +88,7 @@ impl Installer {
     }
 
     pub fn is_hopeful(&self, cx: &Context) -> bool {
-        cx.now - self.hopeful_at < cx.timing().fetch_hopeless_after()
+        cx.now - self.hope.since < cx.timing().fetch_hopeless_after()
     }
 
     pub fn handle_repair(
@@ -79,7 +114,9 @@ impl Installer {
             closed.parts_mut().expect("a cut is kept until its successor has been installed");
         if !self.repair.poll(cx, view, streams) {
             let progressed_at = self.repair.progressed_at().unwrap_or(cx.now);
-            self.hopeful_at = self.hopeful_at.max(progressed_at);
+            if progressed_at > self.hope.progressed_at {
+                self.hope = Hope::new(progressed_at);
+            }
             let deadline = progressed_at + cx.timing().fetch_timeout();
             cx.wake_at(deadline);
             if cx.now >= deadline {
@@ -170,7 +207,12 @@ mod tests {
             scene.poll_after(wait);
             assert_eq!((scene.app.is_minority(), scene.is_hopeful()), (is_minority, is_hopeful));
         }
-        scene.installer.renew_hope(scene.rig.now);
-        assert!(scene.is_hopeful());
+        for (server, is_hopeful) in
+            [("stranger".parse().unwrap(), false), (name(A), true), (name(A), false)]
+        {
+            scene.installer.handle_reconnect(scene.rig.now, &scene.closed, &server);
+            assert_eq!(scene.is_hopeful(), is_hopeful);
+            scene.poll_after(2000);
+        }
     }
 }

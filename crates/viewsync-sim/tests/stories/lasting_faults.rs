@@ -1,6 +1,6 @@
 //! Faults that do not end. A majority that can talk goes on all the same, and a minority refuses.
 
-use viewsync_proto::Delivery;
+use viewsync_proto::{Delivery, MAX_MESSAGE_BYTES};
 use viewsync_sim::{Disk, Layout, Load, MS, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
@@ -97,6 +97,63 @@ fn a_long_shared_stall_is_excused_though_short_ones_came_just_before_it() {
     assert_eq!((stage.views().len(), stage.count("lost touch with members")), (1, 0));
 }
 
+/// The two that are returned are a majority of the next view, and all who held its cut have restarted.
+fn with_a_cut_that_nobody_holds() -> (Stage, [usize; 2], usize) {
+    let (mut stage, everyone @ [a, b, c, d, e]) =
+        Stage::with_wiring(|wiring| wiring.buffer_bytes = 64 << 10);
+    stage.set_paths(&everyone, &[b, c], Path::Slow(20 * MS));
+    for _ in 0..100 {
+        _ = stage.send_bytes(a, 60 << 10, false);
+        stage.wait(3 * MS);
+    }
+    [d, e].into_iter().for_each(|server| stage.leave(server, 0));
+    stage.until_anyone("decided");
+    stage.wait(200 * MS);
+    [a, d, e].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+    stage.heal();
+    stage.wait(SECOND);
+    assert_eq!(stage.epochs(), 1, "the two are waited for");
+    (stage, [b, c], a)
+}
+
+#[test]
+fn installers_that_are_stalled_again_and_again_give_up_a_cut_that_nobody_holds() {
+    for throttle in THROTTLES {
+        let (mut stage, installers, _) = with_a_cut_that_nobody_holds();
+        let has_formed_anew = |stage: &mut Stage| stage.epochs() == 2;
+        assert!(throttle_until(&mut stage, &installers, throttle, has_formed_anew), "{throttle:?}");
+    }
+}
+
+#[test]
+fn installers_whose_connections_come_and_go_give_up_a_cut_that_nobody_holds() {
+    let (mut stage, installers, other) = with_a_cut_that_nobody_holds();
+    for _ in 0..4 {
+        installers.into_iter().for_each(|server| stage.reset(server, other));
+        stage.wait(SECOND);
+    }
+    assert_eq!(stage.epochs(), 2);
+}
+
+#[test]
+fn a_learner_that_is_stalled_again_and_again_gives_up_a_donor_that_has_left() {
+    for throttle in THROTTLES {
+        // The second group keeps the link to the donor alive.
+        let mut layout = Layout::plain(4, Delivery::OnReceipt);
+        layout.groups.push((vec![0, 1, 2, 3], Delivery::OnReceipt));
+        let (mut stage, [.., learner]) = Stage::from::<4>(layout);
+        stage.restart(learner, Disk::Kept);
+        stage.leave(learner, 0);
+        stage.wait(2 * SECOND);
+        stage.join(learner, 0);
+        let donor = stage.until_anyone("began to feed a learner");
+        stage.abandon(donor, 0);
+        let feeds = stage.count("began to feed a learner");
+        let has_another = |stage: &mut Stage| stage.count("began to feed a learner") > feeds;
+        assert!(throttle_until(&mut stage, &[learner], throttle, has_another), "{throttle:?}");
+    }
+}
+
 /// Every application takes this long over a message, and is idle for two fifths of the time.
 fn at_work(pace: Micros) -> (Stage, [usize; 3]) {
     let (mut stage, everyone) = Stage::of();
@@ -133,6 +190,32 @@ fn a_hung_application_is_evicted_though_the_other_servers_are_throttled() {
     stage.set_pace(c, 0, NEVER);
     let has_view = |stage: &mut Stage| stage.views()[1..] == [[a, b]];
     assert!(throttle_until(&mut stage, &[a, b], THROTTLES[0], has_view));
+}
+
+/// Those that hardly run say that they lag, just as the hung one does, so the group seems overloaded.
+#[test]
+#[should_panic(expected = "the hung application stays")]
+fn known_issue_a_hung_application_is_evicted_though_the_other_servers_hardly_run() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.set_load(Some(STEADY));
+    let throttle = (140 * MS, 20 * MS);
+    assert!(!throttle_until(&mut stage, &[a, b], throttle, |stage| stage.views().len() > 1));
+    stage.set_pace(c, 0, NEVER);
+    let has_view = |stage: &mut Stage| stage.views()[1..] == [[a, b]];
+    assert!(throttle_until(&mut stage, &[a, b], throttle, has_view), "the hung application stays");
+}
+
+#[test]
+fn a_member_that_can_bear_its_load_keeps_its_place_though_the_others_are_quicker() {
+    for burst in [1, 30] {
+        let (mut stage, [a, _, c]) = at_work(60 * MS);
+        stage.set_pace(c, 0, 66 * MS);
+        for _ in 0..300 / burst {
+            (0..burst).for_each(|_| _ = stage.send(a));
+            stage.wait(burst * 67 * MS);
+        }
+        assert_eq!(stage.views().len(), 1, "in bursts of {burst}");
+    }
 }
 
 #[test]
@@ -243,6 +326,34 @@ fn a_member_that_answers_questions_but_passes_no_data_is_evicted() {
     assert_a_member_that_loses_large_packets_goes::<3>();
     assert_a_member_that_loses_large_packets_goes::<12>();
     assert_a_member_that_loses_large_packets_goes::<20>();
+}
+
+/// Each such stall may have been shared by the blamed member, and so begins the count again.
+#[test]
+#[should_panic(expected = "no send becomes stable")]
+fn known_issue_a_member_that_passes_no_data_is_evicted_though_the_others_often_stall_for_long() {
+    let (mut stage, ranks @ [_, sender, .., victim]) = Stage::of::<12>();
+    stage.set_paths(&[victim], &ranks, Path::Narrow);
+    let message = stage.send_bytes(sender, 20_000, false).unwrap();
+    let is_stable = |stage: &mut Stage| stage.is_stable(message);
+    let has_gone_on = throttle_until(&mut stage, &ranks[..11], (350 * MS, 650 * MS), is_stable);
+    assert!(has_gone_on, "no send becomes stable");
+}
+
+/// Every path carries 160 KB a second, so a chunk takes seconds to reach the members that are farthest.
+/// Only whole chunks are acknowledged, so to a sender that looks just like a member that gets nothing.
+#[test]
+#[should_panic(expected = "healthy members were evicted")]
+fn known_issue_a_network_that_is_thin_all_over_costs_nobody_a_place() {
+    let (mut stage, ranks @ [_, b, c, ..]) =
+        Stage::with_wiring::<12>(|wiring| wiring.buffer_bytes = 16 << 10);
+    stage.set_paths(&ranks, &ranks, Path::Slow(50 * MS));
+    stage.wait(3 * SECOND);
+    for _ in 0..100 {
+        [b, c].into_iter().for_each(|it| _ = stage.send_bytes(it, MAX_MESSAGE_BYTES, false));
+        stage.wait(200 * MS);
+    }
+    assert_eq!(stage.views().len(), 1, "healthy members were evicted");
 }
 
 #[test]

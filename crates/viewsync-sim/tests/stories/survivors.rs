@@ -161,6 +161,22 @@ fn learners_that_are_stuck_or_never_finish_keep_a_survivor_out_only_for_a_while(
     assert!(stage.number_at(1).is_some());
 }
 
+#[test]
+fn a_first_attempt_that_lasts_keeps_a_survivor_out_for_a_turn_after_it_ends() {
+    for lasts in [0, 200 * MS, 400 * MS] {
+        let (mut stage, _) = with_a_large_state::<5>();
+        lose(&mut stage, &[2, 3, 4]);
+        [2, 3].into_iter().for_each(|server| stage.set_pace(server, 0, NEVER));
+        (0..3).for_each(|_| stage.until_it(0, "began to feed a learner"));
+        stage.wait(lasts);
+        for _ in 0..10 {
+            stage.restart(4, Disk::Kept);
+            stage.wait(400 * MS);
+        }
+        assert!(stage.number_at(1).is_some(), "after an attempt of {lasts} µs");
+    }
+}
+
 /// Two of five survive, and nobody else can go first. Returns once the founder has begun to feed the other.
 fn feed_the_only_other_survivor(layout: Layout) -> (Stage, MessageId) {
     let (mut stage, sale) = with_a_large_state_in::<5>(layout);
