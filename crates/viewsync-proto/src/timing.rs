@@ -195,6 +195,11 @@ impl Timing {
         self.long_wait().max(patience).min(CONNECT_TIMEOUT) + (4 * way_round).min(CONNECT_TIMEOUT)
     }
 
+    /// How much older than a seek a relay's ping may be, for its pong to bring an offer (25 ms).
+    pub fn negligible_head_start(self) -> Duration {
+        self.beat / 4
+    }
+
     /// How long an offer to relay waits, in case a pong that is so long `owed` is just behind it
     /// (25 to 500 ms).
     pub fn offer_settles_after(self, owed: Duration) -> Duration {

@@ -259,6 +259,19 @@ fn a_majority_that_is_joined_by_an_outsider_turns_to_a_relay_on_its_roster() {
     }
 }
 
+/// It is asked again before each of its pongs has come.
+#[test]
+fn a_distant_server_of_the_roster_still_offers_to_relay() {
+    let (mut stage, [a, b, c, outsider]) = overlapping();
+    stage.crash(c);
+    stage.set_paths(&[a], &[b], Path::Cut);
+    stage.until(|stage| stage.relay_between(a, b) == Some(outsider));
+    stage.wait(2 * SECOND);
+    stage.set_paths(&[c], &[a, b], Path::Slow(150 * MS));
+    stage.start(c, Disk::Kept);
+    stage.until(|stage| stage.relay_between(a, b) == Some(c));
+}
+
 #[test]
 fn two_groups_that_need_different_relays_for_one_pair_both_become_whole() {
     let (mut stage, [a, b, c, d]) = overlapping();
@@ -456,5 +469,21 @@ fn slow_paths_are_gone_around_just_after_the_whole_network_was_slow() {
             "{delay} ms after {congestion} ms: stable in {slowest} µs, through {relays:?}"
         );
         assert_eq!(stage.views().len(), 1);
+    }
+}
+
+/// Every pong from the other site stands out, and yet no way round is any quicker.
+#[test]
+fn two_sites_that_are_far_apart_do_not_relay_for_each_other() {
+    for one_way in [60, 120, 180].map(|it| it * MS) {
+        let (mut stage, ranks) = Stage::of::<12>();
+        stage.set_load(Some(Load { gap: 20 * MS, ..STEADY }));
+        for step in 1..=10 {
+            stage.set_paths(&ranks[..6], &ranks[6..], Path::Slow(one_way * step / 10));
+            stage.wait(500 * MS);
+        }
+        let dials = stage.dials();
+        stage.wait(10 * SECOND);
+        assert_eq!((stage.dials() - dials, stage.views().len()), (0, 1), "{one_way} µs apart");
     }
 }
