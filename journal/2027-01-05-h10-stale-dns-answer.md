@@ -10,3 +10,8 @@ A relay cannot see who answered its dial, so it treats every splice that ends wi
 **The test.** `an_address_that_connects_is_kept_only_if_the_right_server_is_there`, in `net/resolve.rs`, fails if an address counts as right once it connects.
 
 **The cost.** One more lookup in the background for each handshake that fails, or that loses to the peer's own dial.
+
+## Attempts to break it
+
+An independent reviewer read the change and reran the review's reproduction, which no longer shows the bug. By the reading, a dial that only loses to the peer's own also moves on to the name's next address.
+If that one drops packets, the next dial takes two seconds more. That was not played.

@@ -20,3 +20,14 @@ The member rejoins whenever its snapshot gets through, and holds the group up fo
 
 **What is left.** A server that loses large packets can still be chosen as the relay for a slow path, again and again, since its pongs are prompt. That takes two faults at once and a handshake that is small enough to pass.
 `known_issue_a_relay_that_loses_large_packets_is_given_up_for_a_slow_path` shows it, and the ordeals leave that pair of faults out.
+
+## Attempts to break it
+
+An independent reviewer played 160 random cases with one to three such members, in views of 3 to 20. None lost a healthy member, or stalled for five seconds. The story fails without the rule. The review's reproduction no longer shows the bug. Three things were found, and all are open.
+
+- **The fix evicts healthy members on a very thin network.** With 320 KB a second on every path and two senders of the largest messages, a view of twelve fell to seven, where without the rule it stays whole. At 800 KB a second nobody went.
+  An attempt to excuse everyone while a majority's acknowledgements are slow too was taken back, since members were still evicted. A cure probably needs word of the bytes that have arrived, and not only of whole chunks.
+  The fix stays, since these members rejoin and the old bug was a hang for good. `known_issue_a_network_that_is_thin_all_over_costs_nobody_a_place` shows it.
+- If the others share a stall of 300 ms or more every second or so, the count never ends, and the hang is as before.
+  `known_issue_a_member_that_passes_no_data_is_evicted_though_the_others_often_stall_for_long` shows it. No fix was tried, since a count that outlasts such stalls would also hold them against healthy members.
+- Where all other paths were slow (60 to 200 ms each way) and that member's were quick, views of 5 and 12 hung or lost a healthy member. That was not traced, but it is the pair of faults of the known issue about relays above.

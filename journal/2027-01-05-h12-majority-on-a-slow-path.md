@@ -18,3 +18,8 @@ A direct dial gets the ordinary time for its handshake once the relayed connecti
 
 **What is left.** With the default `evict_after_ms`, a majority whose round trip is half a second or more still gets no view, since a ballot and the answers that end a minority must be quicker than that. It refuses sends meanwhile.
 A higher `evict_after_ms` mends it. `known_issue_a_majority_that_is_over_half_a_second_apart_goes_on` shows it.
+
+## Attempts to break it
+
+An independent reviewer played paths of 170 and 230 ms each way, and networks that were slow all over, against a crash and a loss of power in the simulator. The slowest recovery took 4.8 s. The story fails without the first fix.
+Neither of the review's reproductions shows the bug.

@@ -10,3 +10,8 @@ No reserves are chosen: the flush keeps those whom its coordinator reaches, and 
 **Tests.** `the_dead_are_dropped_though_more_are_cut_off_than_the_view_can_spare`, with each member in each place, and `the_dead_are_dropped_from_a_ring_in_which_every_member_is_cut_off` fail without the fix. Both are in the stories' `lasting_faults.rs`.
 
 **The cost.** Such a flush waits up to a second for members that its coordinator cannot reach.
+
+## Attempts to break it
+
+An independent reviewer cut a fifth to two thirds of the paths at random in simulated views of 5, 6 and 8, and then had a member crash, lose power or hang. In all 159 cases in which some survivor had direct paths to a majority, a send was stable within five seconds.
+Both stories fail without the fix. The review's reproduction no longer shows the bug.

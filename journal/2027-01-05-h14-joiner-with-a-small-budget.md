@@ -11,3 +11,7 @@ next view's window, so the view change after that admits it. The review suggeste
 **The test.** The story `a_joiner_with_a_far_smaller_budget_is_never_given_a_cut_that_it_cannot_hold`. Without the fix it fails with "a correct peer's frame was taken for malformed". The review's reproduction no longer shows the bug.
 
 **The cost.** Such a server takes one more view change, and one more probation, to join. If it dies between the two, the window stays narrow until the next view. No format changed.
+
+## Attempts to break it
+
+An independent reviewer restarted a server with 1, 4, 60, 127 and 128 MiB beside two with 256, under load in the simulator. Each was in within four seconds, with at most one view more. The story fails without the fix. The review's reproduction no longer shows the bug.

@@ -9,3 +9,7 @@
 **The test.** The story `failures_under_a_long_timeout_keep_a_server_out_no_longer_once_it_is_lowered`, which is the review's case, and panics without the fix.
 
 **The cost.** None.
+
+## Attempts to break it
+
+An independent reviewer took the clamp out, and found that the story still passes in a build without overflow checks. The unit test `a_lower_timeout_makes_no_more_strikes_than_the_most` now asserts the ceiling itself.

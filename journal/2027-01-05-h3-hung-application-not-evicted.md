@@ -17,3 +17,12 @@ A first version wanted the two seconds in one piece, and never evicted beside he
 
 **The cost.** Beside busy members a hung application holds up stability for about 2.6 s, where beside idle ones it is 0.6 s. A member that stays behind for that long is now evicted even if the others are near their own limit.
 While a majority lags without a break, or hardly runs, the group is overloaded, and as before nobody goes until flow control has let that majority catch up.
+
+## Attempts to break it
+
+An independent reviewer ran 144 simulated loads of 70 to 120% of capacity, steady and in bursts, with one member up to 30% slower, with and without the new rule. It evicted only members whose load was beyond their own capacity.
+Such a member rejoins and goes again, up to five times in 20 s. `a_member_that_can_bear_its_load_keeps_its_place_though_the_others_are_quicker` was added. The two stories fail without the rule. The review's reproduction no longer shows the bug.
+
+**Still open.** Servers that hardly run say that they lag, just as a hung application does, so while they are a majority it stays and nothing becomes stable.
+`known_issue_a_hung_application_is_evicted_though_the_other_servers_hardly_run` shows it. No fix was tried: opinions would have to tell the two apart.
+Shared stalls of 280 ms in every 560 also end streaks, and the eviction then took 5.6 s. That has the same cause as the known issue about long stalls under H11.

@@ -16,3 +16,9 @@ If two groups need different relays for one pair, they take the connection in tu
 ## Tests that changed
 
 `a_lasting_alarm_has_a_dead_path_tried_only_ten_times_a_second_from_each_end` got its lasting alarm from this very bug: the third member left, and stayed on the roster. It is now taken off the roster instead. The limits are the same.
+
+## Attempts to break it
+
+An independent reviewer made the roster's only relay 10 to 600 ms distant, or had it lose large packets, in the simulator. The other group of the pair lost no member, and its sends did not stall.
+From 150 ms each way the first group kept dropping and admitting members, where it used to be stopped, and at 600 ms the third stayed out. Both stories fail without the fix. The review's reproduction no longer shows the bug.
+The changed test is as strict: it has the same limits, and its lower limit shows that the alarm still lasts.

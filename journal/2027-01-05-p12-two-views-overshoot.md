@@ -9,3 +9,7 @@ The story `a_closed_view_that_overshoots_is_freed_as_soon_as_the_next_is_stable`
 
 **An attempt that was taken back.** Having the installer free all that every member of the next view holds kept the forty within the bound too. But since W4's fix a founder replays from those very chunks, which are held and not yet delivered.
 To lose them is worse than to overshoot, so the second cause stays open: `known_issue_a_sender_overshoots_its_share_by_only_one_message`. A cure would have promises say what is stable, so that the decision could free that much.
+
+## Attempts to break it
+
+An independent reviewer read the change, which frees only chunks that were already due to be freed, and saw the story fail without it. Nothing else was tried.

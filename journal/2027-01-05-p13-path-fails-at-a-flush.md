@@ -10,3 +10,8 @@ And where the path dropped packets silently, earned patience put off the search 
 **The test.** `a_path_that_fails_just_before_a_flush_costs_nobody_a_place`, in the stories' `lasting_faults.rs`, plays both kinds of path at both extremes of patience, and fails without either part of the fix.
 
 **The cost.** A real second crash inside a flush waits for a majority to report it, which is one more message delay. If the proposal comes first, it takes a second flush.
+
+## Attempts to break it
+
+An independent reviewer cut or rejected each direction of each path among four survivors, as the ballot began and as it was proposed. None of the 48 simulated cases lost a healthy member, and a second crash at either moment was over in 100 ms.
+The story fails without the search for a relay. The review's reproduction no longer shows the bug.

@@ -10,3 +10,8 @@ Nothing becomes stable without a majority, so forming anew waits for a leaver no
 **The test.** The story `a_leaver_stays_for_as_long_as_the_sends_that_it_has_taken_are_getting_through`. The review's test over sockets passes too.
 
 **The cost.** A graceful stop takes as long as the group needs to apply what the server had sent. A second SIGTERM still cuts that short.
+
+## Attempts to break it
+
+An independent reviewer had a simulated member leave with six seconds of work outstanding. All its sends became stable, and the story fails without the fix.
+When it was cut off meanwhile, or another member hung or crashed, it was gone within 1.3 s, and most of its sends were never reported stable. So a leave does not hang, but nor does it outlast a second in which nothing becomes stable.

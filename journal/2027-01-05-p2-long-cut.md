@@ -16,3 +16,8 @@ so on a thin link a large view would send the cut many times over.
 
 **Still open.** If the path cannot carry a sender's share in five seconds, no fetch is quick enough. Shares would have to be limited by what the slowest member takes, which has not been tried.
 `known_issue_a_view_comes_in_time_however_thin_the_path_to_a_survivor` shows it, with a budget of 256 MiB and 1.6 MB a second.
+
+## Attempts to break it
+
+An independent reviewer broke the fetcher's connection, paused it, or killed a holder in the middle of a long fetch, in twelve simulated cases. Each had a stable send within two seconds, and kept the fetcher. The story fails without the fix.
+The review's reproduction was not run again.

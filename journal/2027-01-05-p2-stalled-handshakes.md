@@ -14,3 +14,7 @@ That also ends a handshake with a machine that has rebooted in the middle of it,
 **What is left.** The option exists only on Linux. And a TCP proxy that acknowledges a handshake, never passes it on and never closes it looks just like a starved peer, so it can hold a dial for 16 s.
 To dial afresh beside the old handshake would mend that, but would give a starved server several times as many handshakes, which is what the doubling is there to prevent.
 `known_issue_a_handshake_that_a_proxy_swallows_does_not_outlast_the_heal` shows it.
+
+## Attempts to break it
+
+An independent reviewer read the change, found no way in which an open connection keeps the limit, and reran the review's reproduction, which no longer shows the bug.

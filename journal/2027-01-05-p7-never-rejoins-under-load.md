@@ -14,3 +14,7 @@ A donor also slows down for a learner that has been ready for half a second beyo
 In the review's reproduction the server now rejoins in 0.2 s.
 
 **The cost.** In the second case senders are slowed until the learner is admitted. In the first, a learner may be put forward while it is just too far behind, which costs a view change.
+
+## Attempts to break it
+
+An independent reviewer read both changes, and saw the second story fail without the donor's. The review's reproduction no longer shows the bug.

@@ -9,3 +9,7 @@
 **The test.** `a_dial_through_a_distant_relay_has_time_for_its_handshake`, in `link/relay.rs`, fails without the fix. The simulator has no TLS, so a story cannot show it.
 
 **The cost.** A distant relay that fails in the middle of a dial is given up later.
+
+## Attempts to break it
+
+An independent reviewer read the change and reran the review's reproduction, which no longer shows the bug. It was run again after the change to offers that is recorded under P16.

@@ -353,7 +353,7 @@ fn known_issue_a_member_that_passes_no_data_is_evicted_though_the_others_often_s
     assert!(has_gone_on, "no send becomes stable");
 }
 
-/// Every path carries 160 KB a second, so a chunk takes seconds to reach the members that are farthest.
+/// Every path carries 320 KB a second, so a chunk takes seconds to reach the members that are farthest.
 /// Only whole chunks are acknowledged, so to a sender that looks just like a member that gets nothing.
 #[test]
 #[should_panic(expected = "healthy members were evicted")]
