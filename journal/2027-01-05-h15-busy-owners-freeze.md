@@ -7,3 +7,7 @@
 **Fix.** It hands out what is already settled before it polls the partitions, and counts each decision towards the task's turn, as events are counted. When the turn is over it reads its notes, polls the partitions once, and yields. It costs nothing.
 
 **Test.** `other_tasks_run_while_a_long_run_of_settled_decisions_is_applied` fails without the fix, for want of yielding. In the review's reproduction the longest freeze is now 28 ms.
+
+## Attempts to break it
+
+An independent reviewer only read the change, and found no fault in it. `Log::insert` still scans the entries of later terms for each entry, which the review suspected of a similar freeze. That has been neither reproduced nor changed.

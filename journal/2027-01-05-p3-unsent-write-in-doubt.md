@@ -24,3 +24,8 @@ A write that is sent to an owner within a second of its last answer can still be
 
 - `writes_in_doubt_hold_up_no_other_key` and its sibling have the same steps, and run at both settings of `answer_at`.
 - Two tests in `ledger.rs` expect `Forgotten` in place of `Unknown` for a view before the ledger's first. Neither says that the batch was not applied, which is what they guard against.
+
+## Attempts to break it
+
+An independent reviewer reran the review's script, which passed, and the check from outside with outsiders that sleep through a loss. That showed two writes in doubt in one minute, which led to the second fix above.
+With that fix, the seed that had broken the second attempt ran for two minutes with none. `Trip::resolve` was only read, and no order of its two answers was found that repeats a write. The changed tests are as strict as they were.

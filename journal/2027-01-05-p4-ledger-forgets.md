@@ -14,3 +14,8 @@ A joiner is not told of the views that pass while it catches up, so it counts al
 ## Tests that changed
 
 - `a_ledger_that_has_started_over_speaks_for_no_earlier_view` demanded the forgetting that was the bug. The second test above replaces it, and still demands that the records go, and that their view is then not spoken for.
+
+## Attempts to break it
+
+An independent reviewer reran the review's two scripts, which passed, and read `Ledger::enter` for joiners, founders and epochs that are out of order. No way was found to have a dropped record called not applied.
+The test that replaced `a_ledger_that_has_started_over_speaks_for_no_earlier_view` is as strict about that, and covers a joiner too.

@@ -21,3 +21,9 @@ At 4,000 to 9,000 a second, three runs of 25 restarts missed it, so the short ru
 
 - `following.rs` had a loop of its own in place of `poll_next`, which applied everything after each event, so no donor was ever behind. It now scripts the events, and takes updates from
   `poll_next` itself, with backlogs of random length. Its seeds and assertions are the same, and it also demands that some donors were behind.
+
+## Attempts to break it
+
+An independent reviewer reran the review's two scripts, at `committed` and at `stable`, and neither showed the bug. With the guard taken out, both tests in `following.rs` failed; the test over sockets was not tried that way.
+The reviewer read the paths for a second `Reset` in the middle of a snapshot, a first start, a founder's replays and a learner that passes views, and found no way for a decision to precede a part.
+The new `following.rs` keeps its assertions and goes through more of the real code, so it is stricter.

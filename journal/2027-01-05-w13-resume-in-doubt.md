@@ -8,3 +8,7 @@
 outside the group refresh its route, which may be what is out of date. It costs nothing.
 
 **Test.** `a_resume_that_may_yet_take_effect_is_answered_in_doubt` gets `TRYAGAIN` without the fix.
+
+## Attempts to break it
+
+An independent reviewer reran the review's script, which passed, and read `Shard::resume` and the owner's side of it. `TRYAGAIN` comes only of a question that was not delivered or a broadcast that was refused. No fault was found.

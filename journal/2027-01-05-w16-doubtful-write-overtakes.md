@@ -11,3 +11,12 @@ answer counts. A batch is forgotten once it has that answer, or once the route i
 **Tests.** `a_write_that_was_given_up_on_never_lands_after_the_next_write_of_its_key` plays both orders of origins, and fails without the fix. `a_batch_that_was_given_up_on_is_remembered_until_a_route_is_from_a_later_view` covers the pruning.
 
 **Cost.** One more round trip to the owner for each batch that was given up, before that partition's next requests. No format changes.
+
+## Attempts to break it
+
+An independent reviewer **broke it** in a unit test. Batches that were given up on were forgotten once a route had a greater view id. A wrong clock can give an older epoch the greater id, and a member that slept through the loss still hands out that route,
+after which the old write landed behind the new one. A batch is now forgotten for a later view of its own epoch, and otherwise only when 256 have piled up.
+`a_route_from_another_epoch_does_not_free_the_keys_of_a_batch_that_was_given_up_on` fails without that.
+
+The review's script can no longer be played as it stands, since the outsider's first requests do not go through its proxy. Presumably they use the connection that a member made while the group was starting (W6).
+A copy that first waits 7 s shows the bug at 20d61ca at both settings, and at neither with the fix.

@@ -16,7 +16,7 @@ Now `Plan::fleet` always writes `answer_at` into the table that a server asks fo
 
 - By default, every write waits for a member that stalls, until it wakes or is evicted (`evict_after_ms`, which is 200 by default), and keys no longer move inside a view.
   Reads that come to an owner behind a waiting write wait too: at `stable`, none of the 39 reads in the second test below was quick.
-- The agreed table has one more line. To a running group the upgrade looks like an edit: `status` shows files that differ until its members are upgraded, and the group then changes to `stable`.
+- The agreed table has one more line. No earlier build can share a group with this one (see below), but if one could, then to a running group the upgrade looks like an edit: `status` shows files that differ until its members are upgraded, and the group then changes to `stable`.
   Spell `answer_at` out before upgrading to avoid that. A group that is formed anew before it has changed halts even under `carry_on`, as after any edit.
 
 ## Tests that changed
@@ -26,3 +26,11 @@ No step, limit or assertion changed.
 - `a_stalled_owner_loses_its_keys_but_not_its_place`, `writes_that_wait_for_a_paused_member_do_not_hold_up_other_clients_reads`, the planted mistakes in `sabotage/`, and the runs in `tests/cache-onsale.sh` that used the default now say `committed`. That script also has an on-sale at `stable`.
 - These run at both settings: all of `links.rs`; the four tests in `failures.rs` of a lost owner, a restart, a minority and a brief minority; and `moving_a_group_fails_no_request_through_any_server`.
 - The cache's other tests, and `tests/cache-fleet.sh`, follow the default.
+
+## Attempts to break it
+
+An independent reviewer reran the review's script, which passed, and tried rolling upgrades and a downgrade of three caches under load, between 20d61ca and this build, in five orders.
+**The two builds cannot share a group.** A restarted server of the other build stayed `loading`, and logged nothing. The members that were left went on serving if they were a majority, and no counter repeated a value.
+By reading, the cause is the new fields of `Standing` (W11), under the same protocol version. So an upgrade from 20d61ca is a full stop and a refill, the mixed view that this fix guards against could not be played, and the manual no longer describes one.
+
+The changed tests are as strict as they were, and those of W1, of W14 and of takeovers say `committed`. The new default had left no test of real processes with `OOM` at `committed`, so `a_full_group_refuses_only_writes_that_would_grow_it` now runs at both settings.

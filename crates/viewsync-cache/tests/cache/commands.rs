@@ -1,6 +1,6 @@
 //! What the commands do when nothing fails.
 
-use crate::fleet::{Fleet, eventually};
+use crate::fleet::{Fleet, at_each_stage, eventually};
 
 /// s3 is in no group, and so forwards everything.
 const THREE_OF_FOUR: &str = "groups.g.roster = ['s0', 's1', 's2']";
@@ -129,7 +129,12 @@ fn expired_keys_leave_every_member_without_being_read() {
 
 #[test]
 fn a_full_group_refuses_only_writes_that_would_grow_it() {
-    let fleet = Fleet::start(4, &format!("{THREE_OF_FOUR}\ngroups.g.app.max_memory_mib = 1"));
+    at_each_stage(fill_a_group);
+}
+
+fn fill_a_group(stage: &str) {
+    let toml = format!("{THREE_OF_FOUR}\ngroups.g.app.max_memory_mib = 1\n{stage}");
+    let fleet = Fleet::start(4, &toml);
     let (mut client, value) = (fleet.client(3), "v".repeat(100 << 10));
     for key in 0..10 {
         client.transcript(&format!("SET {key} {value} => OK"));
