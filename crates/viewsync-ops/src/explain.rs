@@ -48,7 +48,8 @@ fn sentence(why: Why) -> &'static str {
              [servers] in every file and reload, or stop them."
         }
         Why::NotJoined => {
-            "No application has joined it at {}. Start it there, or have a sidecar's client send JOIN."
+            "No application has joined it at {}. Start it there, or have a sidecar's client send JOIN. \
+             If it is `learning`, it is loading what may be the only state: wait, since a restart discards that."
         }
         Why::FileDiffers => {
             "The file at {} has another roster or other settings. If it is wrong, correct it and reload."
@@ -60,7 +61,8 @@ fn sentence(why: Why) -> &'static str {
         Why::Remembers => "It is remembered by {}.",
         Why::HoldsState => {
             "That state is at {}. `force` keeps it, by putting its holder back on the roster if there \
-             is room. To discard it instead, restart its holder first."
+             is room. To discard it instead, restart its holder first. A holder that is still \
+             `learning` has to finish loading it."
         }
         Why::Diverged => "Its states are at {}.",
         Why::Lagging => "The application at {} is behind.",

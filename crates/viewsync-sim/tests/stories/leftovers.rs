@@ -321,3 +321,21 @@ fn the_states_of_two_identities_wait_for_an_operator() {
     );
     assert!(stage.epochs() == 2 && stage.has(a, sale) && !stage.force(0, &[]));
 }
+
+#[test]
+fn force_keeps_the_state_of_a_holder_whose_own_file_has_retired_it() {
+    let (mut stage, [a, b, retired], [x]) = Stage::with_spares();
+    let (sale, new) = (stage.send_until_stable(a), [a, b, x]);
+    stage.pause(retired, false);
+    stage.edit(&new);
+    stage.until_view_of(&new);
+    reboot(&mut stage, &new, Disk::Kept);
+    stage.resume(retired);
+    stage.wait(SECOND);
+    assert_eq!(stage.obstacle(), (Cause::StateOffRoster, vec![(retired, Why::HoldsState)]));
+
+    assert!(stage.force(0, &[]));
+    stage.until(|stage| stage.epochs() == 2);
+    stage.until_view_of(&new);
+    assert!(new.iter().all(|&server| stage.has(server, sale)));
+}

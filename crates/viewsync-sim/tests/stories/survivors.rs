@@ -243,3 +243,143 @@ fn known_issue_a_survivor_with_no_room_is_reset_before_it_has_the_whole_snapshot
     stage.wait(SECOND);
     assert!(stage.has(1, sale), "{KEEPS_ITS_STATE}");
 }
+
+/// Has these servers send for this long, as fast as the budget lets them.
+fn flood(stage: &mut Stage, senders: &[usize], span: Micros) -> Vec<MessageId> {
+    let mut sent = Vec::new();
+    for _ in 0..span / MS {
+        sent.extend(senders.iter().filter_map(|&it| stage.send_bytes(it, 60_000, false).ok()));
+        stage.wait(MS);
+    }
+    sent
+}
+
+/// Returns once the new epoch has begun, with the sales that only the other survivor had applied.
+fn lose_the_majority_a_window_ahead_of_the_founder(latency: Micros) -> (Stage, Vec<MessageId>) {
+    let (mut stage, _) = Stage::of::<5>();
+    let (founder, holder, slow, everyone) = (0, 1, 4, [0, 1, 2, 3, 4]);
+    let sellers = &everyone[1..];
+    // Busy senders are granted the whole window between them.
+    flood(&mut stage, sellers, 600 * MS);
+    stage.set_pace(slow, 0, NEVER);
+    flood(&mut stage, sellers, 150 * MS);
+    // The founder has acknowledged all of that, and never hears that it has become stable.
+    stage.isolate(founder);
+    stage.set_pace(slow, 0, 0);
+    let mut sales = flood(&mut stage, sellers, 150 * MS);
+    sales.retain(|&sale| stage.has(holder, sale));
+    assert!(sales.len() > 200);
+    stage.until_it(holder, "wedged");
+    lose(&mut stage, &[2, 3, 4]);
+    everyone.into_iter().for_each(|server| stage.sever(founder, server));
+    stage.set_paths(&everyone, &everyone, Path::Slow(latency));
+    stage.until(|stage| stage.epochs() == 2);
+    (stage, sales)
+}
+
+#[test]
+fn a_founder_that_holds_a_full_window_fetches_another() {
+    let (stage, sales) = lose_the_majority_a_window_ahead_of_the_founder(MS);
+    assert!(sales.iter().all(|&sale| stage.has(0, sale)));
+}
+
+#[test]
+fn a_founder_fetches_a_window_over_a_long_path_within_five_seconds() {
+    let (stage, sales) = lose_the_majority_a_window_ahead_of_the_founder(30 * MS);
+    assert!(sales.iter().all(|&sale| stage.has(0, sale)));
+}
+
+#[test]
+fn a_survivor_that_never_took_its_reset_still_fetches_what_another_has() {
+    let (mut stage, _) = Stage::of::<7>();
+    let (founder, slow, other, gone) = (0, 1, 2, [3, 4, 5, 6]);
+    stage.set_pace(slow, 0, NEVER);
+    let sale = sell(&mut stage, 3, other);
+    gone.into_iter().for_each(|server| stage.crash(server));
+    stage.wait(2 * SECOND);
+    assert!(stage.force(0, &gone));
+    // The other is kept waiting for its turn, so it too has heard of the founder's view.
+    stage.set_pace(other, 0, NEVER);
+    stage.until_it(slow, "a learner holds a whole snapshot");
+    stage.until_it(other, "began to learn");
+    lose(&mut stage, &[founder]);
+    gone.into_iter().for_each(|server| stage.start(server, Disk::Kept));
+    stage.wait(3 * SECOND);
+
+    [slow, other].into_iter().for_each(|server| stage.set_pace(server, 0, 0));
+    stage.until_view_of(&[0, 1, 2, 3, 4, 5, 6]);
+    assert!(stage.has(other, sale), "{KEEPS_ITS_STATE}");
+}
+
+#[test]
+fn a_founder_that_leaves_partway_through_its_replay_takes_nothing_with_it() {
+    let (mut stage, _) = Stage::of::<5>();
+    let (founder, other, everyone) = (0, 1, [0, 1, 2, 3, 4]);
+    stage.set_pace(founder, 0, NEVER);
+    let sales: Vec<_> = (0..20).map(|_| sell(&mut stage, 2, other)).collect();
+    lose(&mut stage, &[2, 3, 4]);
+    stage.until_it(founder, "installed a view");
+    stage.set_pace(founder, 0, 10 * MS);
+    stage.until(|stage| stage.has(founder, sales[5]));
+    stage.set_pace(founder, 0, NEVER);
+    stage.leave(founder, 0);
+    stage.wait(SECOND);
+    stage.set_pace(founder, 0, 0);
+    stage.until(|stage| stage.app(founder, 0).is_none());
+    stage.join(founder, 0);
+    stage.until_view_of(&everyone);
+    assert!(sales.iter().all(|&sale| stage.has(founder, sale)));
+}
+
+#[test]
+fn a_survivor_outlasts_the_founder_and_all_who_have_learnt_from_it() {
+    for span in (1..12).map(|step| step * 100 * MS) {
+        let (mut stage, sale) = with_a_large_state_in::<5>(with_a_disk(5));
+        lose(&mut stage, &[2, 3, 4]);
+        stage.until(|stage| stage.epochs() == 2);
+        stage.pause(1, false);
+        stage.until_view_of(&[0, 2, 3, 4]);
+        stage.resume(1);
+        stage.until_anyone("began to feed a learner");
+        stage.wait(span);
+        lose(&mut stage, &[0, 2, 3, 4]);
+        stage.heal();
+        stage.wait(3 * SECOND);
+        assert!(stage.has(1, sale), "{KEEPS_ITS_STATE}, after {span} µs");
+    }
+}
+
+/// A snapshot is held back only from a state of an earlier epoch, or if the donor is alone in its view.
+#[test]
+#[should_panic(expected = "a survivor keeps its state until it has another")]
+fn known_issue_an_evicted_member_is_reset_before_it_has_the_whole_snapshot() {
+    let (mut stage, sale) = with_a_large_state_in::<3>(with_a_disk(3));
+    stage.pause(2, false);
+    stage.until_view_of(&[0, 1]);
+    stage.resume(2);
+    stage.until_anyone("began to feed a learner");
+    stage.wait(300 * MS);
+    lose(&mut stage, &[0, 1]);
+    stage.wait(SECOND);
+    assert!(stage.has(2, sale), "{KEEPS_ITS_STATE}");
+}
+
+/// A learner keeps no chunks, so it has nothing that a founder could fetch.
+#[test]
+#[should_panic(expected = "a new epoch starts from the most advanced state that survives")]
+fn known_issue_a_learner_that_is_ahead_of_every_surviving_member_is_overwritten() {
+    let (mut stage, [behind, seller, other, learner]) = Stage::of::<4>();
+    stage.pause(learner, false);
+    stage.until_view_of(&[behind, seller, other]);
+    stage.resume(learner);
+    assert_ne!(stage.until_anyone("began to feed a learner"), behind);
+    stage.isolate(behind);
+    let sale = sell(&mut stage, seller, learner);
+    lose(&mut stage, &[seller, other]);
+    stage.heal();
+    stage.until_view_of(&[0, 1, 2, 3]);
+    assert!(
+        stage.has(learner, sale),
+        "a new epoch starts from the most advanced state that survives"
+    );
+}

@@ -165,6 +165,21 @@ pub(crate) fn take_offer(streams: &mut Streams, me: Rank, pieces: Pieces) -> Res
     Ok(())
 }
 
+/// Takes chunks that were asked for, up to `last` of each sender. A founder may need a window beyond its own.
+pub(crate) fn take_fetched(
+    streams: &mut Streams,
+    last: &[u64],
+    pieces: Pieces,
+) -> Result<(), Malformed> {
+    for piece in pieces {
+        let piece = piece?;
+        if last.get(Rank::from(piece.tag)).is_some_and(|&last| piece.number <= last) {
+            take(streams, piece)?;
+        }
+    }
+    Ok(())
+}
+
 /// Answers with as much as fits in a frame. The fetcher asks again for the rest.
 pub(crate) fn serve_fetch(
     cx: &mut Context,

@@ -1,7 +1,7 @@
-//! A lone founder's snapshot, which a survivor holds whole before its application is reset.
+//! A new epoch's snapshot, which a survivor holds whole before its application is reset.
 //!
-//! The founder is the only other copy. If it crashes, the survivor has either its old state or all
-//! that it needs to finish loading the new one.
+//! The founder, and any who have just learnt from it, are the only other copies. If they crash, the
+//! survivor has either its old state or all that it needs to finish loading the new one.
 
 use bytes::Bytes;
 use tracing::warn;

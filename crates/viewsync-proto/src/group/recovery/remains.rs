@@ -14,7 +14,7 @@ use tracing::debug;
 
 use crate::group::app::{Inbox, Unread};
 use crate::group::context::Context;
-use crate::group::flush::{ClosedView, serve_fetch, take_offer};
+use crate::group::flush::{ClosedView, serve_fetch, take_fetched};
 use crate::group::stream::Streams;
 use crate::name::Name;
 use crate::ranks::Rank;
@@ -50,6 +50,11 @@ impl Salvage {
 
     pub fn of(&mut self, view: ViewId) -> Option<&mut Remains> {
         self.views.iter_mut().find(|remains| remains.view.id == view)
+    }
+
+    pub fn chunks_of(&self, view: ViewId) -> Option<(&View, &Streams)> {
+        let remains = self.views.iter().find(|remains| remains.view.id == view)?;
+        Some((&remains.view, &remains.streams))
     }
 
     /// The chunks that the history does not count as well.
@@ -101,6 +106,8 @@ pub(crate) struct Remains {
     /// For each sender, the last chunk that the application has been given, and the last that it is to be.
     given: Vec<u64>,
     goal: Vec<u64>,
+    /// For each sender, the last chunk that it has asked for.
+    asked: Vec<u64>,
     fetch_at: Time,
 }
 
@@ -118,6 +125,7 @@ impl Remains {
             cut: None,
             goal: given.clone(),
             given,
+            asked: Vec::new(),
             fetch_at: Time::default(),
         }
     }
@@ -158,6 +166,8 @@ impl Remains {
                 want.first > theirs.discarded[want.sender] && want.sender != self.me
             });
             if !wants.is_empty() {
+                self.asked = vec![0; self.streams.len()];
+                wants.iter().for_each(|want| self.asked[want.sender] = want.last);
                 if cx.every(cx.beat(), &mut self.fetch_at) {
                     debug!("fetching chunks from a witness");
                     cx.send_in(self.view.id, server, InView::Fetch(wants));
@@ -188,7 +198,7 @@ impl Remains {
 
     pub fn handle_repair(&mut self, pieces: Pieces) -> Result<(), Malformed> {
         self.fetch_at = Time::default();
-        take_offer(&mut self.streams, self.me, pieces)
+        take_fetched(&mut self.streams, &self.asked, pieces)
     }
 
     fn replay(&self, now: Time, inbox: &mut Inbox) {
