@@ -19,5 +19,5 @@ That is within promise 6 at the default budget, and beyond it when the budget is
 
 ## Attempts to break it
 
-An independent reviewer read the change and replayed the fuzzer's input, which passes. An offer that is dropped is only fetched later, so nothing is lost by it. The changed test is stricter for offers than the old one,
+An independent reviewer read the change and replayed the fuzzer's input, which passes. An offer that is dropped is only fetched later, so nothing is lost by it. (A founder's fetch shared that limit, and hung: see [W4](2027-01-05-w4-founder-overwrites-a-survivor.md).) The changed test is stricter for offers than the old one,
 and the old demand is kept for a fetch. No new input was tried.

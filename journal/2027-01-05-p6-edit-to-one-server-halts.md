@@ -27,3 +27,8 @@ Such a member goes one view change later.
 ## What is left
 
 The second half of P6, in which one crash halts a group of three while a joiner is being admitted, has another cause, and this does not touch it.
+
+## Attempts to break it
+
+An independent reviewer read the rule against a `Prepare` that crosses the resignation, and found no fault. In a story, two members of three left gracefully, 0 to 11 ms and 20 ms apart, while the last one's application was behind, and then came back.
+No epoch said that data may have been lost. By the code, one would say so if that application had still not reached the last view when both were back, since no witness would then be complete. That was not run.

@@ -44,3 +44,11 @@ The simulator's operator also discards the states of older epochs when a server 
 
 `force_goes_by_the_files_if_the_whole_roster_of_the_newest_note_is_lost` failed 15 runs of 36 on busy cores. It killed the roster as soon as `reload` returned, when the retired server might still hold its state, which `force` now rightly keeps.
 The test is about a retired server that has only its note, so an independent reviewer made it wait until the state is dropped. Its assertions are unchanged, and it passed 36 runs of 36 with six copies on three cores. `status_and_force_say_that_a_state_off_the_roster_is_kept` has the other case.
+
+## Attempts to break it
+
+An independent reviewer reran both of the review's reproductions, which pass, and forced a group onto a holder whose own file had retired it, after it had slept through the move. That held, and is now the story
+`force_keeps_the_state_of_a_holder_whose_own_file_has_retired_it`. The Spin searches that were rerun are in [spec/README.md](../spec/README.md).
+The limit of 16 epochs was only read: an epoch that falls off the list makes recovery wait for an operator, and cannot make it choose a state.
+
+The tests that changed are as strict as before. One case of `force_keeps_a_better_state_off_the_roster_if_every_file_lists_its_server` was deleted and not reversed, but `force_puts_the_holder_of_the_best_state_back_on_the_roster_or_is_refused` covers it.

@@ -25,7 +25,7 @@ It needs a file of its own, since the feed mixes parts with the chunks that foll
 - Meanwhile its standing gives the state that it is loading, and says that it has not joined. So recovery waits for it, and `force` is refused unless another server has as good a state.
 - If the snapshot does not fit, or the disk takes nothing for 1.5 s, the attempt ends with the old state intact. The next takes the snapshot as it comes, or the server would never return. Turns still protect that one.
 
-Learners of a larger view are left as they were. For their states to matter, every member of that view would have to crash during the transfer.
+The same holds for a learner of a larger view, if its state is from an earlier epoch. That was added after the review below.
 
 ## Tests
 
@@ -44,3 +44,18 @@ Learners of a larger view are left as they were. For their states to matter, eve
 
 A survivor with no room for the snapshot is still reset while the founder is the only copy, if nobody can go before it. That takes a snapshot above 1 GiB, a broken disk, no `data_dir` and a snapshot above an eighth of the budget,
 or a budget below 16 MiB with parts of the largest size. `known_issue_a_survivor_with_no_room_is_reset_before_it_has_the_whole_snapshot` shows it. Only an application that can hold two states at once could do better.
+
+A member that was evicted, and learns from a view of two or more of the same epoch, is still reset at the first part. If all of that view crashes during the transfer, its older state is gone too.
+`known_issue_an_evicted_member_is_reset_before_it_has_the_whole_snapshot` shows it.
+
+## Attempts to break it
+
+An independent reviewer ran five real caches with 24 MB of state, on links of 300 Mbit/s, under buyers. In each round one member might be cut off or paused, and three were killed and restarted. Most rounds then killed the founder,
+or the whole new view, while it was feeding learners. One process always outlived the round. There were 37 rounds at `stable` and 36 at `committed`, and no seat was sold twice.
+
+**One round lost every key**, beside a survivor that had never crashed. Servers with no state go first, so the founder was no longer alone when the survivor's turn came. It was reset at the first part, and then that view was killed.
+A survivor now holds the snapshot back whenever its state is from an earlier epoch. `a_survivor_outlasts_the_founder_and_all_who_have_learnt_from_it` fails without that.
+The cost is that every survivor of a recovery loads its snapshot after the transfer. With that, 49 more rounds at `stable` and 48 at `committed` lost no confirmed sale.
+
+A server that hangs while it loads the only state was reported as one whose application should be started. Acting on that would have discarded the state, so `status` and `force` now say to wait while it is `learning`.
+The review's reproduction passes. The bound on memory was only worked out, beyond what the simulator's oracle checks: kept chunks, the backlog and the stash come to a half, a quarter and an eighth of the budget.

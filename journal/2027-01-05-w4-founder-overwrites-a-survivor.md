@@ -28,13 +28,31 @@ The founder fetched and replayed the last view's chunks only for the origin *not
 
 - Format: `Confirmed` carries a list of holdings, each with three more lists. With none, it is encoded as before.
 - A recovery that may have lost data now waits for a fetch of at most one window, and for the founder's application to apply it. Applications get `Replay` before such an epoch too.
-- An excluded server keeps up to two views' chunks until the first part of its snapshot comes. They count against its budget.
+- An excluded server keeps up to two views' chunks until its application takes the `Reset`. They count against its budget.
 
 ## What is not kept
 
 A learner keeps no chunks. If its application is ahead of every surviving member's, in the same view, what only it has applied is lost. None of that was stable, and the epoch says that data may have been lost.
+It still breaks the promise that an epoch starts from the most advanced state that survives. `known_issue_a_learner_that_is_ahead_of_every_surviving_member_is_overwritten` shows it.
+Choosing the learner would be worse, since it may lack stable messages. A cure needs learners to keep the chunks that they have applied until those are stable, and has not been tried.
 
 ## Tests that changed
 
 `a_founder_whose_application_lacks_what_another_entered_the_last_view_with_admits_a_loss` asserted that the founder lacked a sale once it was in the new epoch, which is this bug.
 It now asserts that the founder lacks it when the epoch is founded, that the origin is still *may have lost*, and that the sale is replayed.
+
+## Attempts to break it
+
+An independent reviewer broke it in three ways, and fixed each. Each story failed before its fix.
+
+- **Recovery hung for good, with no reason given.** A founder can hold a whole window that it never heard had become stable, and need a second. It took the chunks as if they were a flush's offers, which P12's fix
+  limits to one window, so it dropped them and asked again for ever. It now takes what it has asked for, up to a flush's limit, and a server that has asked for nothing takes nothing. See `a_founder_that_holds_a_full_window_fetches_another`.
+- **The fetch took a round trip for each frame**, so that 4.5 MB took 3 s over a round trip of 80 ms. Holders now stream it, as they do a long cut. See `a_founder_fetches_a_window_over_a_long_path_within_five_seconds`.
+- **A sale that a survivor had applied was lost.** A learner dropped its chunks when the `Reset` was queued. If the donor crashed before a slow application took that, the server kept its state, founded the next epoch, and fetched nothing.
+  The chunks now go when the `Reset` is taken. See `a_survivor_that_never_took_its_reset_still_fetches_what_another_has`.
+
+What held: a founder that leaves partway through its replay (a new story), both of the review's reproductions, and the runs of real caches that are described under W3.
+These were only read, and no fault was found: holdings with any numbers in them cannot reach the `expect` in the replay, since that stops at what the founder holds; and a replay gives `owners` no refused decision, since a sealed send is never refused.
+A server that claims chunks and does not serve them holds up recovery, as one that does not confirm could already. While a fetch lasts, `status` names nobody.
+
+The test that changed is as strict as before: it keeps both of its assertions, and adds one.
