@@ -28,6 +28,13 @@ impl Reserve {
         }
     }
 
+    /// The same memory, for a connection that may have another reserve already. Whichever of them it
+    /// runs out of, both are then [`exhausted`](Reserve::exhausted).
+    pub fn beside(&self, other: Option<Reserve>) -> Reserve {
+        let waiting = other.map_or_else(|| watch::Sender::new(0), |other| other.waiting);
+        Reserve { bytes: self.bytes.clone(), waiting }
+    }
+
     /// Completes when the connection is not being read from, for want of memory. A reply that may be
     /// waiting for a later command must then give way.
     pub async fn exhausted(&self) {

@@ -20,6 +20,9 @@ use crate::unread::{Account, Charge};
 
 /// A client that takes nothing for this long is not reading.
 const DEAF_AFTER: Duration = Duration::from_millis(500);
+/// A full socket has room again only when much of it has been read, so a slow reader looks deaf too.
+/// It is given this long before it can be closed for what is kept.
+const SURELY_DEAF_AFTER: Duration = Duration::from_secs(5);
 
 pub(crate) struct Spool<'a, W> {
     output: W,
@@ -28,13 +31,16 @@ pub(crate) struct Spool<'a, W> {
     stall: Duration,
     /// Oldest first. All but the last were filled.
     kept: VecDeque<(BytesMut, Charge)>,
-    /// Something is unwritten, and the client has taken nothing since it was last waited for.
-    is_deaf: bool,
+    /// TLS may hold some that it has yet to write.
+    is_unflushed: bool,
+    /// How long the client has been waited for since it last took anything.
+    waited: Duration,
 }
 
 impl<'a, W: AsyncWrite + Unpin> Spool<'a, W> {
     pub fn new(output: W, line: &'a Line, account: Option<Arc<Account>>, stall: Duration) -> Self {
-        Spool { output, line, account, stall, kept: VecDeque::new(), is_deaf: false }
+        let (kept, is_unflushed, waited) = Default::default();
+        Spool { output, line, account, stall, kept, is_unflushed, waited }
     }
 
     /// Writes these bytes after any that were kept, or keeps them too.
@@ -43,21 +49,30 @@ impl<'a, W: AsyncWrite + Unpin> Spool<'a, W> {
             return self.output_within_stall(fresh).await;
         }
         loop {
-            let is_done = match self.is_deaf {
+            let patience = self.patience().saturating_sub(self.waited);
+            let is_done = match patience.is_zero() {
                 true => if_ready(self.step(&mut fresh)).await,
-                false => timeout(DEAF_AFTER, self.step(&mut fresh)).await.ok(),
+                false => timeout(patience, self.step(&mut fresh)).await.ok(),
             };
             match is_done.transpose()? {
                 Some(true) => return Ok(()),
                 Some(false) => {}
-                None => return self.keep(fresh),
+                None => {
+                    self.waited += patience;
+                    return self.keep(fresh);
+                }
             }
         }
     }
 
+    fn patience(&self) -> Duration {
+        let is_scarce = self.account.as_ref().is_some_and(|it| it.is_room_scarce());
+        if is_scarce { SURELY_DEAF_AFTER } else { DEAF_AFTER }
+    }
+
     /// Writes all that was kept. Cancel-safe.
     pub async fn catch_up(&mut self) -> io::Result<()> {
-        if self.is_deaf || !self.kept.is_empty() {
+        if self.is_unflushed || !self.kept.is_empty() {
             while !timeout(self.stall, self.step(&mut &[][..])).await?? {}
         }
         Ok(())
@@ -82,22 +97,19 @@ impl<'a, W: AsyncWrite + Unpin> Spool<'a, W> {
             Some((block, _)) => self.output.write_buf(block).await?,
             None if !fresh.is_empty() => self.output.write_buf(fresh).await?,
             None => {
-                // TLS may still hold some, which must not be forgotten if this is cancelled.
-                self.is_deaf = true;
                 self.output.flush().await?;
-                self.is_deaf = false;
+                (self.is_unflushed, self.waited) = (false, Duration::ZERO);
                 return Ok(true);
             }
         };
         if self.kept.front().is_some_and(|(block, _)| block.is_empty()) {
             self.kept.pop_front();
         }
-        self.is_deaf = false;
+        (self.is_unflushed, self.waited) = (true, Duration::ZERO);
         if written == 0 { Err(io::ErrorKind::WriteZero.into()) } else { Ok(false) }
     }
 
     fn keep(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        self.is_deaf = true;
         // A large value is freed next, and the allocator can reuse its memory only for a block of its size.
         let block_bytes = bytes.len().max(BUFFER_BYTES);
         while !bytes.is_empty() {
@@ -116,5 +128,42 @@ impl<'a, W: AsyncWrite + Unpin> Spool<'a, W> {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use tokio::net::UnixStream;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::unread::Unread;
+
+    /// A full socket says that it has room only once its reader has taken a megabyte or so.
+    #[tokio::test(start_paused = true)]
+    async fn a_client_that_reads_in_bursts_is_pushed_back_on_and_not_closed() {
+        const BURST_BYTES: usize = 64 << 10;
+        let replies: Vec<u8> = (0..4 << 20).map(|index| (index % 251) as u8).collect();
+        let line = Line::new(Box::new(UnixStream::pair().unwrap().0));
+        line.admit();
+        let (output, mut input) = tokio::io::duplex(BURST_BYTES);
+        let account = Unread::new(replies.len() / 4).open();
+        let mut spool = Spool::new(output, &line, Some(account), Duration::from_secs(30));
+        let write = async {
+            for reply in replies.chunks(BUFFER_BYTES) {
+                spool.send(reply).await.expect("the client is not closed");
+            }
+            spool.close().await.unwrap();
+        };
+        let read = async {
+            for expected in replies.chunks(BURST_BYTES) {
+                sleep(Duration::from_secs(3)).await;
+                let mut burst = vec![0; BURST_BYTES];
+                input.read_exact(&mut burst).await.unwrap();
+                assert!(burst == expected);
+            }
+        };
+        tokio::join!(write, read);
     }
 }

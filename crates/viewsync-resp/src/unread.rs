@@ -88,6 +88,11 @@ impl Account {
         Some(Charge(bytes, self.clone()))
     }
 
+    /// Whether all accounts together hold over half of what they may.
+    pub(crate) fn is_room_scarce(&self) -> bool {
+        self.unread.books().total_bytes > self.unread.max_bytes / 2
+    }
+
     pub(crate) async fn closed(&self) {
         self.closed.notified().await;
     }

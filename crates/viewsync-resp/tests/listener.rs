@@ -29,6 +29,7 @@ struct Probe {
 impl Session for Probe {
     const COMMANDS: &[CommandSpec] = &[
         CommandSpec::new("slow", 2, "key", "Answers later").keys(1, 1, 1),
+        CommandSpec::new("late", 1, "", "Answers after a second"),
         CommandSpec::new("never", -1, "", "Never answers"),
         CommandSpec::new("stuck", 1, "", "Never lets the next command start"),
         CommandSpec::new("table", 1, "", "Answers at length"),
@@ -37,6 +38,12 @@ impl Session for Probe {
     async fn call(&mut self, mut command: Command) -> Reply {
         self.counts.started.fetch_add(1, Ordering::SeqCst);
         match command.name {
+            "late" => {
+                return Reply::later(async {
+                    sleep(Duration::from_secs(1)).await;
+                    Value::OK
+                });
+            }
             "never" => return Reply::later(std::future::pending()),
             "stuck" => return std::future::pending().await,
             "table" => return Value::Array(vec![Value::Null; 10_000]).into(),
@@ -278,6 +285,20 @@ async fn a_client_that_has_closed_only_its_own_side_is_served_for_as_long_as_rep
     for _ in 0..350 {
         assert_eq!(client.reply().await, Some(Value::bulk("a")));
     }
+}
+
+#[tokio::test]
+async fn a_client_that_has_pipelined_quit_gets_its_replies_however_scarce_places_are() {
+    let (address, counts, _) = serve(Limits { clients: 8, ..Limits::default() }, None).await;
+    let mut clients = Vec::new();
+    for _ in 0..8 {
+        clients.push(Client::connect(address).await);
+        clients.last_mut().unwrap().call("PING").await;
+    }
+    clients[0].write("LATE\r\nQUIT\r\n").await;
+    assert_eq!(clients[0].reply().await, Some(Value::OK));
+    assert_eq!(clients[0].reply().await, Some(Value::OK));
+    assert_eq!(counts.started.load(Ordering::SeqCst), 1);
 }
 
 #[tokio::test]

@@ -95,7 +95,8 @@ impl Client {
             .or(Err(Value::error("BUSY another connection is this server's member")))?;
         let (membership, events) = (self.seats.join(&claim).await)
             .map_err(|error| Value::error(format!("ERR cannot join: {error}")))?;
-        self.streams.insert(group, Stream::new(self.seats.clone(), membership, events, claim));
+        let stream = Stream::new(self.seats.clone(), membership, events, claim, self.reserve());
+        self.streams.insert(group, stream);
         Ok(())
     }
 

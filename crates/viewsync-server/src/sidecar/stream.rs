@@ -65,9 +65,10 @@ impl Stream {
         membership: Arc<Membership>,
         events: Events,
         claim: Claim,
+        other_reserve: Option<Reserve>,
     ) -> Stream {
         let (sender, submitted) = mpsc::unbounded_channel();
-        let reserve = claim.reserve();
+        let reserve = claim.reserve().beside(other_reserve);
         let source =
             Source { seated: Some((events, claim)), submitted, outcomes: SelectAll::new() };
         Stream {

@@ -112,6 +112,29 @@ fn a_read_gives_way_when_acknowledgements_cannot_be_read_for_the_replies_behind_
 }
 
 #[test]
+fn a_read_gives_way_in_each_of_the_groups_that_its_connection_has_joined() {
+    let (cluster, mut member) = with_a_member("[groups.h]\nroster = ['s0']");
+    assert_eq!(member.call("JOIN h"), Value::OK);
+    member.read_until("h", "view");
+    member.call("NEXT h TIMEOUT 1");
+    for group in ["g", "h"] {
+        let mut sender = cluster.connect(0);
+        sender.start(&format!("SEND {group} one"));
+        let read = format!("READ {group}");
+        let Value::Array(events) = member.call(&read) else { panic!("no events") };
+        let Value::Integer(position) = events[0] else { panic!("no position") };
+
+        member.start(&read);
+        member.write(&echo(10_000).repeat(450));
+        member.start(&format!("ACK {group} {position}"));
+        assert_error(member.reply(), "FULL");
+        (0..450).for_each(|_| drop(member.reply()));
+        assert_eq!(member.reply(), Some(Value::OK));
+        assert_eq!(sender.reply(), Some(STABLE));
+    }
+}
+
+#[test]
 fn a_client_that_goes_while_its_send_waits_gives_up_its_seat() {
     let (cluster, mut member) = with_a_member("[groups.h]\nroster = ['s0']");
     fill_the_group(&mut member);
