@@ -16,3 +16,8 @@
 `acknowledgements_take_effect_however_many_replies_wait_behind_a_read`. Each fails without the fix.
 
 **Cost.** `SEND` has a new error, `FULL`, once 64 MiB of large sends wait for one group, which is where they used to exhaust the shared memory. A sidecar may hold 128 MiB more, and 4 MiB for each seat.
+
+## Attempts to break it
+
+An independent reviewer broke it with a connection that had joined two groups. It borrowed from one seat's reserve, and a `READ` in the other group watched its own, so that `READ` never gave way and the deadlock was back.
+A connection's reserves now share one signal (`Reserve::beside`). `a_read_gives_way_in_each_of_the_groups_that_its_connection_has_joined` fails without that. The review's three reproductions passed as the fix first stood.

@@ -14,3 +14,8 @@ connection then goes on for as long as replies are being written, and is closed 
 
 **What is left.** A close that is still in the client's kernel, behind more data than the server's socket takes, cannot be seen until that kernel gives up, which took 343 s when measured. Nothing can be sent to provoke a reset, since RESP2 has no reply that was not asked for.
 `known_issue_a_close_behind_a_full_socket_is_seen_within_seconds` shows it.
+
+## Attempts to break it
+
+An independent reviewer found that the short linger also hit clients that had not closed anything. One that pipelined `QUIT` behind a command lost its reply after 0.1 s while places were scarce, and after 5 s otherwise.
+The linger now begins only when the client's input or the replies have ended. `a_client_that_has_pipelined_quit_gets_its_replies_however_scarce_places_are` fails without that. The review's two reproductions pass before and after.

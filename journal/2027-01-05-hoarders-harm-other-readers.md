@@ -23,3 +23,8 @@ the order of their arrival, so that a write on a client's new connection does no
 They now go into blocks of the value's size, and the peak is 287 to 318 MiB.
 
 **Cost.** A lookup by client for each request, and a few small batches after one that was cut short. Neither was timed.
+
+## Attempts to break it
+
+An independent reviewer read `backlog.rs` and its use, and ran six clients with long pipelines of `SET`, `GET` and `DEL` on eight keys each, with values of up to 110 kB, so that batches would be answered in part. The third server of the group was
+killed or paused every few seconds. All 480,000 replies agreed with each connection's own order.

@@ -9,3 +9,7 @@
 **Test.** `a_blocking_call_that_hangs_does_not_keep_the_process_alive`, in `viewsync-ops/src/runtime.rs`. It fails without the fix.
 
 **Cost.** A note whose write is still under way a second after all else has ended is left as a crash would leave it.
+
+## Attempts to break it
+
+An independent reviewer read the change and reran the review's reproduction, in which the process exits 0.2 s after the second signal. Nothing else was tried.

@@ -11,3 +11,8 @@ handshake and the discarding too. An admitted client also yields after each buff
 `a_stranger_that_goes_on_sending_is_closed_even_after_an_error`. Both fail without the fix.
 
 **Cost.** A handshake takes a turn or two more. A client that pipelines over 512 KiB without its token is reset, and may not read its `NOAUTH`s.
+
+## Attempts to break it
+
+An independent reviewer sent 7,000 TLS greetings cut into records of one byte to a cache's client port, from 240 connections at a time. Its thread was busy for all 8 s, but its longest wait for `PING` was 0.06 s, and the view did not change.
+The review's reproduction passes. The tests were not run without the fix.

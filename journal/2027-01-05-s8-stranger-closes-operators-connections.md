@@ -12,3 +12,7 @@ share one look in 20 ms (`glance.rs`), which always begins after they asked.
 and `looks_are_far_apart_and_no_answer_is_older_than_its_question` in `glance.rs`. Each fails without its part of the fix.
 
 **Cost.** A probe of `/readyz` without the token may wait 20 ms. A flood from the operator's own address, or from over a hundred sources, can still displace a request before its head has arrived.
+
+## Attempts to break it
+
+An independent reviewer read the change, and reran the review's reproduction, which passes. A flood of TLS greetings in records of one byte at the operator port delayed no client's `PING` by over 0.01 s. The operator's own requests were not tried during it.

@@ -10,3 +10,7 @@ joiner began without two stable sales.
 **Test.** `a_new_process_does_not_reuse_the_ids_of_snapshots`, in `crates/viewsync-server/tests/sidecar/members.rs`. It fails without the fix.
 
 **Cost.** A client that kept the id in 32 bits must now keep it in 64, as RESP's integers always allowed.
+
+## Attempts to break it
+
+An independent reviewer read the change, reran the review's reproduction, which passes, and saw the test fail with ids that begin at 1. Nothing else was tried.

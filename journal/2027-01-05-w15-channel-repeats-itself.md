@@ -9,3 +9,8 @@
 **Test.** `off_the_roster_a_channel_is_read_to_its_end_and_no_further`, in `crates/viewsync-server/tests/sidecar/channels.rs`. It fails without the fix.
 
 **Cost.** None.
+
+## Attempts to break it
+
+An independent reviewer took a server off a channel's roster and put it back 20 times under a stream of numbered sends. One connection read a `NEXT` at a time, and another five in a pipeline. Both read the same number of
+messages, 1,400, in order and none twice. The review's reproduction passes, and the test fails when a closed channel gives out cursors again.

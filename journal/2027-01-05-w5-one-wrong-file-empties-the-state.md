@@ -14,3 +14,12 @@ If the group is no channel it drops its events without acknowledging that one, s
 
 **Cost.** An ordinary group becomes a channel only while it has members to agree on that, so its clients must be joined when the edit is made. A blank server with
 the wrong file refuses `JOIN` until it has found the group.
+
+## Attempts to break it
+
+An independent reviewer ran real sidecars, and the fix held.
+- A group of five was made a channel, and then an ordinary group again while two servers were down. Those two came back with notes and files that said `channel`. Then came 50 restarts, in two runs, each with the
+  server's own note, a stale one or none, and each beside a pause of another server. Every client kept every stable send.
+- Two of three were killed, and one or both came back blank with the wrong file. In all four runs the group formed anew with the survivor's state, and clients got the seats.
+
+The review's reproduction passes, and both tests fail when the sidecar goes by its file again.
