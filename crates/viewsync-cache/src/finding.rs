@@ -30,19 +30,21 @@ const LOOK_UP_AFTER: Duration = Duration::from_millis(100);
 pub async fn watch_from_outside(shard: &Shard) {
     for turn in 0.. {
         // Batches in flight each hold a receiver, and may be waiting for a term to end.
-        if shard.route.receiver_count() == 0 {
-            let mut routes = shard.route.subscribe();
-            tokio::select! {
-                () = shard.doubt.notified() => {}
-                _ = routes.wait_for(|route| route.refuses()) => {}
-            }
+        // Those that are slow raise doubts by themselves, ever less often.
+        let is_in_use = shard.route.receiver_count() > 0;
+        let mut routes = shard.route.subscribe();
+        tokio::select! {
+            () = shard.doubt.notified() => {}
+            _ = routes.wait_for(|route| route.refuses()) => {}
+            () = sleep(shard.peers.paced(lookup::REST)), if is_in_use => {}
         }
+        drop(routes);
         if shard.is_outside()
             && let Some(heard) = find(shard, turn).await
         {
             shard.hear(&heard);
         }
-        sleep(POLL_EVERY).await;
+        sleep(shard.peers.paced(POLL_EVERY)).await;
     }
 }
 
@@ -82,11 +84,11 @@ async fn find(shard: &Shard, turn: usize) -> Option<Arc<Assignment>> {
         None
     };
     let elsewhere = async {
-        sleep(LOOK_UP_AFTER).await;
+        sleep(LOOK_UP_AFTER.max(2 * shard.peers.paced(POLL_EVERY))).await;
         loop {
             match look_up(shard, Vec::new()).await {
                 Some(assignment) => return assignment,
-                None => sleep(lookup::REST).await,
+                None => sleep(shard.peers.paced(lookup::REST)).await,
             }
         }
     };

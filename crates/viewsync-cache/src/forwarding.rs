@@ -15,7 +15,8 @@ use crate::wire::{Answer, Batch, PATIENCE, Question, Route};
 
 /// A batch that has waited this long is reported to its owner's successor, and then again ever less often.
 const OVERDUE_AFTER: Duration = Duration::from_millis(10);
-const LONGEST_BETWEEN_REPORTS: Duration = Duration::from_millis(100);
+/// How long the answer to a report is waited for.
+const REPORT_WAIT: Duration = Duration::from_millis(100);
 
 /// Where a batch goes.
 #[derive(Clone, Copy)]
@@ -135,14 +136,15 @@ impl<'s> Trip<'s, '_> {
     async fn report_overdue(self) -> Infallible {
         let began = Instant::now();
         loop {
-            sleep((began.elapsed() / 4).clamp(OVERDUE_AFTER, LONGEST_BETWEEN_REPORTS)).await;
+            let pause = (began.elapsed() / 4).clamp(OVERDUE_AFTER, REPORT_WAIT);
+            sleep(self.shard.backed_off(pause, began)).await;
             if began.elapsed() >= POLL_EVERY {
                 self.shard.doubt.notify_one();
             }
             if let Some(successor) = self.assignment.successor(self.term) {
                 let asked = self.shard.ask(&successor.server, Question::Overdue(self.term));
                 if let Ok(Answer::Route(Route::Primary(heard))) =
-                    timeout(LONGEST_BETWEEN_REPORTS, asked).await
+                    timeout(self.shard.peers.paced(REPORT_WAIT), asked).await
                 {
                     self.shard.hear(&heard);
                 }

@@ -61,7 +61,7 @@ pub async fn locate(
                 async move { peers.ask(&server, group, &Question::Locate(key.clone())).await },
             );
         }
-        let Ok(answer) = timeout(POLL_EVERY, asking.next()).await else { continue };
+        let Ok(answer) = timeout(peers.paced(POLL_EVERY), asking.next()).await else { continue };
         let Answer::Lead(Lead { group, assignment, servers }) = answer? else { continue };
         for (server, address) in servers {
             to_ask.push_front(server.clone());

@@ -1,6 +1,7 @@
 //! Questions to other cache servers, and theirs to this one, over the library's own connections.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -11,6 +12,7 @@ use viewsync::{AskError, Channel, Inbox, Name, Server};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::contact::Contact;
+use crate::load::{Load, STARVED_ROUND_TRIP};
 use crate::replica::Pending;
 use crate::state::encode;
 use crate::wire::{Answer, PATIENCE, Question};
@@ -19,12 +21,32 @@ pub struct Peers {
     pub server: Server,
     channel: Channel,
     contact: Mutex<Contact>,
+    load: Mutex<Load>,
+}
+
+/// Counts a question as under way until it is dropped.
+struct UnderWay<'a>(&'a Mutex<Load>);
+
+impl UnderWay<'_> {
+    fn begin(load: &Mutex<Load>) -> UnderWay<'_> {
+        load.lock().unwrap().questions += 1;
+        UnderWay(load)
+    }
+}
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.lock().unwrap().questions -= 1;
+    }
 }
 
 impl Peers {
     pub fn open(server: Server) -> (Arc<Peers>, Inbox) {
         let (channel, inbox) = server.channel("cache");
-        (Arc::new(Peers { server, channel, contact: Mutex::default() }), inbox)
+        (
+            Arc::new(Peers { server, channel, contact: Mutex::default(), load: Mutex::default() }),
+            inbox,
+        )
     }
 
     /// Whether a question would go on a connection that may be dead, or be about to be replaced.
@@ -33,6 +55,23 @@ impl Peers {
         let (contact, now) = (self.contact.lock().unwrap(), Instant::now());
         contact.may_have_slept(now)
             || !contact.is_proven(peer, now) && self.channel.is_connected(peer)
+    }
+
+    fn load(&self) -> MutexGuard<'_, Load> {
+        let round_trip = self.channel.usual_round_trip();
+        let is_starved = round_trip >= STARVED_ROUND_TRIP && self.channel.is_starved();
+        let mut load = self.load.lock().unwrap();
+        load.note(Instant::now(), round_trip, is_starved);
+        load
+    }
+
+    /// This pause, or a longer one while other servers are slow to answer.
+    pub fn paced(&self, pause: Duration) -> Duration {
+        pause.max(self.load().pace())
+    }
+
+    pub fn is_shedding(&self) -> bool {
+        self.load().is_shedding()
     }
 
     /// The group is the one that the question is about, if it is about one.
@@ -61,6 +100,7 @@ impl Peers {
 
     async fn ask_encoded(&self, peer: &Name, encoded: Bytes) -> Answer {
         let asked_at = Instant::now();
+        let _under_way = UnderWay::begin(&self.load);
         match self.channel.ask(peer, encoded).await {
             Ok(answer) => {
                 self.contact.lock().unwrap().note_answer(peer, asked_at);

@@ -27,6 +27,7 @@ use crate::op::{Replies, Reply, error};
 use crate::shard::{Shard, longer};
 use crate::wire::{BATCH_BYTES, Batch, PATIENCE, Request, Route};
 
+const BUSY: &str = "BUSY overloaded";
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);
 /// A request with less time left than this is refused. Sent, it might be under way at its deadline,
 /// and so be in doubt although every attempt had been turned back.
@@ -199,6 +200,11 @@ impl<'a> Queue<'a> {
                 }
                 assignment.terms().for_each(|term| self.send(assignment, term));
             }
+            // Holding them would begin a search for the route.
+            Route::Loading if !self.unsorted.is_empty() && self.shard.is_shedding() => {
+                let refused = self.unsorted.extract_if(.., |job| !job.request.by_operator);
+                refused.for_each(|mut job| job.answer(error(BUSY)));
+            }
             Route::Primary(_) | Route::Loading | Route::CutOff => {}
         }
     }
@@ -218,11 +224,14 @@ impl<'a> Queue<'a> {
             return self.fence(assignment.clone(), term, id);
         }
         let too_late = Instant::now() + TOO_LATE_TO_SEND;
+        let is_shedding = self.shard.is_shedding();
         while lane.sent.len() < lane.waiting.batch_limit()
             && let Some(mut job) = lane.waiting.pop_front()
         {
             if job.deadline <= too_late {
                 job.answer(self.shard.unavailable());
+            } else if is_shedding && !job.request.by_operator {
+                job.answer(error(BUSY));
             } else if self.keys_in_doubt.contains(&job.request.key) {
                 self.held.push(job);
             } else if bytes + job.request.size() > BATCH_BYTES {
@@ -289,7 +298,7 @@ impl<'a> Queue<'a> {
             lane.waiting.note_answered(replies.len(), lane.sent.len());
         } else if !lane.sent.is_empty() {
             (lane.busy, lane.pause) = (true, longer(lane.pause));
-            let pause = lane.pause;
+            let pause = shard.peers.paced(lane.pause);
             self.under_way.push(Box::pin(async move {
                 Trip { shard, assignment: &assignment, term }.wait(pause).await;
                 Arrival { assignment, term, end: End::Replies(Replies::new()) }

@@ -62,6 +62,14 @@ pub(crate) const CALL_LASTS: Duration = Duration::from_secs(5);
 pub(crate) const CALL_AGAIN_AFTER: Duration = Duration::from_millis(25);
 /// They are not sent to a server that has been silent for this long, or for `evict_after_ms` if that is more.
 pub(crate) const CALL_UNANSWERED: Duration = Duration::from_millis(500);
+/// While most guests are slow to answer, that grows up to this.
+pub(crate) const LONGEST_CALL_UNANSWERED: Duration = Duration::from_secs(4);
+/// For how long a guest's answer counts towards that, and the usual round trip from which it is checked.
+pub(crate) const GUEST_ANSWER_COUNTS_FOR: Duration = Duration::from_secs(10);
+pub(crate) const GUESTS_SEEM_SLOW: Duration = Duration::from_millis(2);
+/// A server counts as starved for so long after a stall, if the usual round trip to its guests is this long.
+pub(crate) const STARVED_FOR: Duration = Duration::from_secs(2);
+pub(crate) const STARVED_ROUND_TRIP: Duration = Duration::from_millis(20);
 
 /// How long a relay honours a pass: longer than a seeker takes to settle on an offer and connect.
 pub(crate) const PASS_LASTS: Duration = Duration::from_secs(5);

@@ -72,6 +72,7 @@ impl Channel {
 
     /// Sends a request, and waits for the reply for as long as the other server answers pings. One that
     /// has been silent for half a second, or for `evict_after_ms` if that is more, is given up on.
+    /// While the [usual round trip](Channel::usual_round_trip) is long, it is given up to four seconds.
     pub async fn ask(&self, to: &Name, payload: impl Into<Bytes>) -> Result<Bytes, AskError> {
         let payload = payload.into();
         if payload.len() > MAX_MESSAGE_BYTES {
@@ -110,6 +111,20 @@ impl Channel {
     /// unnoticed. If there is none, the server is dialled.
     pub fn is_connected(&self, to: &Name) -> bool {
         matches!(self.reach(to), Reach::Open(_))
+    }
+
+    /// What most of the latest round trips to servers that share no group with this one have taken at
+    /// least, or zero if there have been few in ten seconds. A server that does not answer has no part in it.
+    /// So a request that takes long by this measure is worth sending elsewhere, and one that does not is not.
+    pub fn usual_round_trip(&self) -> Duration {
+        let state = self.server.lock();
+        state.map_or(Duration::ZERO, |state| state.node.usual_round_trip(self.server.now()))
+    }
+
+    /// Whether that is 20 ms or more, and this server has been kept from running in the last two seconds.
+    /// It is then load, and not distance, that makes it long.
+    pub fn is_starved(&self) -> bool {
+        self.server.lock().is_some_and(|state| state.node.is_starved(self.server.now()))
     }
 
     /// The quickest round trip on the present connection to this server, or zero if there is none.

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use crate::fleet::{COMMITTED, Fleet, eventually};
+use crate::relay::State;
 
 #[test]
 fn clients_that_never_read_are_bounded_together_and_harm_no_other() {
@@ -60,4 +61,30 @@ fn a_stock_client_can_write_a_large_pipeline_before_it_reads() {
     }
     let values: Vec<String> = pipeline.query(&mut client.0).unwrap();
     assert!(values.len() == 10_000 && values.iter().all(|got| *got == value));
+}
+
+#[test]
+fn a_server_whose_owners_are_all_slow_says_busy_and_serves_again_once_they_are_not() {
+    let groups =
+        (0..8).map(|n| format!("groups.g{n} = {{ roster = ['s{n}'], app.prefix = '{n}:' }}\n"));
+    let fleet = Fleet::start_relayed(9, &groups.collect::<String>());
+    fleet.until(0..8, "members=1");
+    let (mut outsider, mut counts) = (fleet.client(8), [0; 8]);
+    // Returns how many were refused. Each reply shows that no refusal has had an effect.
+    let mut count_on = || {
+        let replies = outsider.pipeline((0..8).map(|group| format!("INCR {group}:sold")));
+        let served = replies.iter().zip(&mut counts).filter(|(it, _)| !it.starts_with("BUSY"));
+        let served = served.map(|(reply, count)| {
+            *count += 1;
+            assert_eq!(*reply, format!(":{count}"));
+        });
+        8 - served.count()
+    };
+    eventually("every group to be served", || count_on() == 0);
+    eventually("a refusal", || {
+        fleet.relays.iter().for_each(|relay| relay.set(State::Slow));
+        count_on() > 0
+    });
+    fleet.relays.iter().for_each(|relay| relay.set(State::Open));
+    eventually("refusals to end", || count_on() == 0);
 }

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Condvar, Mutex};
+use std::time::Duration;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum State {
@@ -12,6 +13,8 @@ pub enum State {
     /// The server's machine has lost power: the connection looks open until it is written to.
     Stale,
     Reset,
+    /// Bytes take a quarter of a second each way, as they do to a server that is overloaded.
+    Slow,
 }
 
 struct Connection {
@@ -63,10 +66,15 @@ impl Connection {
             let bytes = from.read(&mut buffer).unwrap_or(0);
             let state = self.state.lock().unwrap();
             let state = *self.changed.wait_while(state, |state| *state == State::Frozen).unwrap();
+            if state == State::Slow {
+                std::thread::sleep(Duration::from_millis(250));
+            }
             match state {
                 State::Stale if bytes == 0 => return,
-                State::Open if bytes == 0 => return drop(to.shutdown(Shutdown::Write)),
-                State::Open if to.write_all(&buffer[..bytes]).is_ok() => {}
+                State::Open | State::Slow if bytes == 0 => {
+                    return drop(to.shutdown(Shutdown::Write));
+                }
+                State::Open | State::Slow if to.write_all(&buffer[..bytes]).is_ok() => {}
                 _ => return self.close(),
             }
         }

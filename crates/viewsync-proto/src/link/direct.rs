@@ -15,7 +15,8 @@ use crate::action::ConnectionId;
 use crate::name::Name;
 use crate::time::Time;
 use crate::timing::{
-    CALL_AGAIN_AFTER, CALL_LASTS, CALL_UNANSWERED, CONNECT_TIMEOUT, REDIAL_UNANSWERED,
+    CALL_AGAIN_AFTER, CALL_LASTS, CALL_UNANSWERED, CONNECT_TIMEOUT, GUESTS_SEEM_SLOW,
+    REDIAL_UNANSWERED,
 };
 use crate::wire::{Envelope, Frame, Head, Malformed, Pieces};
 
@@ -56,21 +57,23 @@ impl Links {
         if self.is_barred(server) {
             return Reach::Unreachable;
         }
-        let is_quiet =
-            |peer: &Peer| now - peer.heard_at >= self.timing.beat || peer.is_due_a_test(now);
+        let patience = self.call_patience(now);
+        // While guests seem slow even a busy one is pinged, or nothing would show that they no longer are.
+        let is_in_doubt = self.usual_round_trip(now) >= GUESTS_SEEM_SLOW;
+        let is_quiet = |peer: &Peer| {
+            now - peer.heard_at >= self.timing.beat
+                || peer.is_due_a_test(now)
+                || peer.is_guest && is_in_doubt
+        };
         let silent_for = match self.peers.get(server).is_some_and(is_quiet) {
             true => self.watch(now, server),
             false => Duration::ZERO,
         };
-        let is_silent = silent_for >= CALL_UNANSWERED.max(self.timing.evict_after);
+        let is_silent = silent_for >= patience;
         // Only now, since that ping may have closed the connection, and a guest is forgotten with it.
         let peer = self.peers.entry(server.clone()).or_insert_with(|| Peer::new(now, true));
         peer.called_at = Some(now);
-        // After a cut, TCP can take far longer to recover than a new connection takes to make.
-        if let Some(id) = peer.current.filter(|_| peer.is_guest && is_silent) {
-            self.close(now, id);
-        } else if peer.is_guest && peer.current.or(peer.dial).is_none() && now >= peer.call_again_at
-        {
+        if peer.is_guest && peer.current.or(peer.dial).is_none() && now >= peer.call_again_at {
             peer.call_again_at = now + CALL_AGAIN_AFTER;
             self.dial(now, server, CONNECT_TIMEOUT, None);
         }

@@ -190,7 +190,10 @@ impl Links {
         connection.process = Some(hello.process);
         connection.stage = Stage::Open;
         peer.generation = peer.generation.max(hello.generation);
-        peer.dial.take_if(|dial| *dial == id);
+        if peer.dial.take_if(|dial| *dial == id).is_some() && peer.is_guest {
+            // One round trip each for TCP, TLS and the hello.
+            self.guest_answers.record(now, (now - peer.dialled_at) / 3);
+        }
         peer.detour.take_if(|dial| *dial == id);
         peer.namesakes.note_hello(now, hello.process);
 
