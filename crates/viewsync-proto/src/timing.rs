@@ -67,6 +67,8 @@ pub(crate) const LONGEST_CALL_UNANSWERED: Duration = Duration::from_secs(4);
 /// For how long a guest's answer counts towards that, and the usual round trip from which it is checked.
 pub(crate) const GUEST_ANSWER_COUNTS_FOR: Duration = Duration::from_secs(10);
 pub(crate) const GUESTS_SEEM_SLOW: Duration = Duration::from_millis(2);
+/// How often a guest is told that a long frame of its own is still arriving.
+pub(crate) const REASSURE_EVERY: Duration = Duration::from_millis(100);
 /// A server counts as starved for so long after a stall, if the usual round trip to its guests is this long.
 pub(crate) const STARVED_FOR: Duration = Duration::from_secs(2);
 pub(crate) const STARVED_ROUND_TRIP: Duration = Duration::from_millis(20);

@@ -1,18 +1,19 @@
 //! Messages to one server, and requests that it replies to.
 
 use std::future::poll_fn;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use viewsync_proto::{ConnectionId, Envelope, MAX_MESSAGE_BYTES, Name, Reach};
 
 use crate::state::{Arrival, Hold, Placed};
 
 /// How often a request that is waiting has its connection tested.
 const CHECK_EVERY: Duration = Duration::from_millis(100);
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(10);
 
 /// Sends to single servers of the fleet, this one included, whether or not they share a group with it.
 ///
@@ -78,20 +79,30 @@ impl Channel {
         if payload.len() > MAX_MESSAGE_BYTES {
             return Err(AskError::TooLarge);
         }
+        loop {
+            if let Some(reply) = self.ask_once(to, &payload).await.transpose() {
+                return reply;
+            }
+        }
+    }
+
+    /// `None` if the other server has put the request off, unseen by its application.
+    async fn ask_once(&self, to: &Name, payload: &Bytes) -> Result<Option<Bytes>, AskError> {
         let (on, mut reply) = loop {
             let placed = self
                 .server
                 .lock()
-                .map(|mut state| state.ask(self.server.now(), &self.me, to, self.key, &payload));
+                .map(|mut state| state.ask(self.server.now(), &self.me, to, self.key, payload));
             match placed {
                 Some(Placed::Sent { on, reply }) => break (on, reply),
                 Some(Placed::Dialling(ended)) => drop(timeout(CHECK_EVERY, ended).await),
+                Some(Placed::NoRoom) => sleep(LOOK_FOR_ROOM_EVERY).await,
                 Some(Placed::Unreachable) | None => return Err(AskError::NotDelivered),
             }
         };
         loop {
             match timeout(CHECK_EVERY, &mut reply).await {
-                Ok(reply) => return reply.unwrap_or(Err(AskError::NoReply)),
+                Ok(reply) => return reply.map_err(|_| AskError::NoReply)?.transpose(),
                 Err(_) if on.is_none_or(|id| self.reach(to) == Reach::Open(id)) => {}
                 Err(_) => return Err(AskError::NoReply),
             }
@@ -145,10 +156,27 @@ impl Inbox {
     }
 
     pub(crate) fn poll_next(&mut self, cx: &mut Context<'_>) -> Poll<Option<Request>> {
-        self.arrivals.poll_recv(cx).map(|arrival| {
-            let Arrival { from, payload, reply_to, .. } = arrival?;
-            Some(Request { from, payload, server: self.server.clone(), reply_to })
-        })
+        while let Some(Arrival { from, payload, reply_to, .. }) =
+            ready!(self.arrivals.poll_recv(cx))
+        {
+            if !self.defers(reply_to) {
+                let server = self.server.clone();
+                return Poll::Ready(Some(Request { from, payload, server, reply_to }));
+            }
+        }
+        Poll::Ready(None)
+    }
+
+    /// Sends a request back if its asker has many replies still to read. To keep it here would hold up
+    /// the other askers.
+    fn defers(&self, reply_to: Option<(Option<ConnectionId>, u64)>) -> bool {
+        let Some((Some(on), number)) = reply_to else { return false };
+        let Some(mut state) = self.server.lock() else { return false };
+        let is_full = !state.node.has_room_for_request(on);
+        if is_full {
+            state.reply(self.server.now(), Some(on), Envelope::Deferred(number), Bytes::new());
+        }
+        is_full
     }
 }
 
@@ -166,7 +194,8 @@ impl Drop for Inbox {
 
 impl Request {
     /// Replies, unless the message came from [`Channel::send`]. A reply that is larger than
-    /// [`MAX_MESSAGE_BYTES`] counts as none.
+    /// [`MAX_MESSAGE_BYTES`] counts as none. So does one that would leave over 15 MiB waiting for the
+    /// asker, which takes some forty large replies to requests that were all in hand at once.
     pub fn reply(mut self, payload: impl Into<Bytes>) {
         let payload = payload.into();
         if payload.len() <= MAX_MESSAGE_BYTES {

@@ -12,6 +12,10 @@ use crate::wire::{Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Hello};
 const MAX_URGENT_BYTES: usize = 1 << 20;
 /// Likewise for the application's direct messages.
 const MAX_DIRECT_BYTES: usize = 16 << 20;
+/// Beyond this many, requests in either direction wait. The rest is for replies that are already owed.
+const DIRECT_BYTES_FOR_REQUESTS: usize = MAX_DIRECT_BYTES / 4;
+/// What no reply may take, so that there is always room to say that one was dropped.
+const DIRECT_BYTES_SPARE: usize = 1 << 20;
 /// One frame of a lane can wait while the one before it is written. More would only delay the others.
 const FRAMES_PER_LANE: usize = 2;
 
@@ -79,6 +83,14 @@ impl Output {
         self.direct_bytes += frame.len();
         self.direct.push_back(frame);
         self.direct_bytes <= MAX_DIRECT_BYTES
+    }
+
+    pub fn has_room_for_request(&self) -> bool {
+        self.direct_bytes < DIRECT_BYTES_FOR_REQUESTS
+    }
+
+    pub fn has_room_for_reply(&self, bytes: usize) -> bool {
+        self.direct_bytes + bytes <= MAX_DIRECT_BYTES - DIRECT_BYTES_SPARE
     }
 
     pub fn has_room(&mut self, lane: Lane) -> bool {

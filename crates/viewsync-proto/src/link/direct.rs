@@ -16,7 +16,7 @@ use crate::name::Name;
 use crate::time::Time;
 use crate::timing::{
     CALL_AGAIN_AFTER, CALL_LASTS, CALL_UNANSWERED, CONNECT_TIMEOUT, GUESTS_SEEM_SLOW,
-    REDIAL_UNANSWERED,
+    REASSURE_EVERY, REDIAL_UNANSWERED,
 };
 use crate::wire::{Envelope, Frame, Head, Malformed, Pieces};
 
@@ -93,11 +93,31 @@ impl Links {
         envelope: Envelope,
         payload: &Bytes,
     ) {
+        // The groups use this connection too, so it is better to lose the one reply.
+        if let (Envelope::Reply(number), Some(connection)) = (envelope, self.connections.get(&id))
+            && !connection.output.has_room_for_reply(payload.len())
+        {
+            return self.send_direct(now, id, Envelope::Dropped(number), &Bytes::new());
+        }
         let mut frame = Frame::new(&Head::Direct(envelope));
         frame.push(0, 0, payload);
         if self.is_open(id) && self.write(id, |output| output.push_direct(frame)) == Some(false) {
             debug!("closed a connection on which direct messages were not being read");
             self.close(now, id);
+        }
+    }
+
+    pub fn has_room_for_request(&self, id: ConnectionId) -> bool {
+        self.connections.get(&id).is_none_or(|it| it.output.has_room_for_request())
+    }
+
+    /// Part of a frame has come. A guest hears nothing else from this server, and on a slow path its
+    /// ping waits behind its own request. It would take that for silence.
+    pub(super) fn reassure(&mut self, now: Time, server: &Name) {
+        let is_due = |peer: &&mut Peer| peer.is_guest && now - peer.reassured_at >= REASSURE_EVERY;
+        if let Some(peer) = self.peers.get_mut(server).filter(is_due) {
+            peer.reassured_at = now;
+            self.send(server, Frame::new(&Head::Receiving));
         }
     }
 
@@ -132,6 +152,51 @@ mod tests {
     use super::*;
     use crate::settings::Config;
     use crate::wire::Hello;
+
+    /// The links of `me`, with a guest whose first ping has been answered.
+    fn with_guest(me: &str, guest: &str) -> (Links, ConnectionId) {
+        let [me, guest] = [me, guest].map(|name| name.parse::<Name>().unwrap());
+        let (mut links, start) =
+            (Links::new(&Config::of(me), 1, fastrand::Rng::with_seed(1)), Time::default());
+        links.set_fleet(start, [guest.clone()].into());
+        let (id, mut hello) = (links.handle_accepted(start, None), Vec::new());
+        Hello { server: guest.clone(), ..links.me.clone() }.encode(&mut hello);
+        links.handle_bytes(start, id, &hello, |_, _, _, _, _| Ok(()));
+        links.handle_pong(start, &guest, Default::default());
+        output(&mut links, id);
+        (links, id)
+    }
+
+    fn output(links: &mut Links, id: ConnectionId) -> Vec<u8> {
+        let mut out = std::collections::VecDeque::new();
+        while links.poll_transmit(id, &mut out) {}
+        out.into_iter().flatten().collect()
+    }
+
+    #[test]
+    fn a_request_that_takes_seconds_to_cross_is_not_taken_for_silence() {
+        let ((mut asker, out), (mut owner, back)) = (with_guest("x", "a"), with_guest("a", "x"));
+        let mut now = Time::default();
+        asker.send_direct(now, out, Envelope::Request(1, 1), &vec![0; 200_000].into());
+        for bytes in output(&mut asker, out).chunks(5000) {
+            now = now + Duration::from_millis(100);
+            asker.poll(now);
+            assert_eq!(asker.reach(now, &owner.me.server), Reach::Open(out));
+            owner.handle_bytes(now, back, bytes, |_, _, _, _, _| Ok(()));
+            asker.handle_bytes(now, out, &output(&mut owner, back), |_, _, _, _, _| Ok(()));
+        }
+        assert_eq!(owner.directs.len(), 1);
+    }
+
+    #[test]
+    fn replies_that_do_not_fit_are_dropped_and_only_a_peer_that_never_reads_is_hung_up_on() {
+        let ((mut links, id), now) = (with_guest("a", "x"), Time::default());
+        let large = Bytes::from(vec![0; 256 << 10]);
+        (0..100).for_each(|number| links.send_direct(now, id, Envelope::Reply(number), &large));
+        assert!(links.is_open(id));
+        (0..1 << 18).for_each(|number| links.send_direct(now, id, Envelope::Reply(number), &large));
+        assert!(!links.is_open(id));
+    }
 
     #[test]
     fn a_guest_whose_queue_is_overflowed_by_the_ping_of_a_call_is_dialled_afresh() {

@@ -14,7 +14,8 @@ use crate::channel::AskError;
 const INBOX_BYTES: usize = 32 << 20;
 const OVERHEAD_BYTES: usize = 128;
 
-type Asker = oneshot::Sender<Result<Bytes, AskError>>;
+/// `None` if the request is to be sent again.
+type Outcome = Option<Result<Bytes, AskError>>;
 
 #[derive(Default)]
 pub(super) struct Channels {
@@ -28,7 +29,7 @@ pub(super) struct Channels {
 #[derive(Default)]
 pub(super) struct Calls {
     to_open: Vec<oneshot::Sender<()>>,
-    askers: HashMap<u64, Asker>,
+    askers: HashMap<u64, oneshot::Sender<Outcome>>,
 }
 
 /// A message in an inbox.
@@ -44,10 +45,12 @@ pub(crate) struct Arrival {
 pub(crate) enum Placed {
     Sent {
         on: Option<ConnectionId>,
-        reply: oneshot::Receiver<Result<Bytes, AskError>>,
+        reply: oneshot::Receiver<Outcome>,
     },
     /// This ends when the dial does, either way.
     Dialling(oneshot::Receiver<()>),
+    /// Too much is waiting to go out already.
+    NoRoom,
     Unreachable,
 }
 
@@ -69,9 +72,10 @@ impl Channels {
 impl Calls {
     fn conclude(&mut self, envelope: Envelope, payload: Bytes) {
         let (number, result) = match envelope {
-            Envelope::Reply(number) => (number, Ok(payload)),
-            Envelope::Declined(number) => (number, Err(AskError::NotDelivered)),
-            Envelope::Dropped(number) => (number, Err(AskError::NoReply)),
+            Envelope::Reply(number) => (number, Some(Ok(payload))),
+            Envelope::Declined(number) => (number, Some(Err(AskError::NotDelivered))),
+            Envelope::Dropped(number) => (number, Some(Err(AskError::NoReply))),
+            Envelope::Deferred(number) => (number, None),
             Envelope::OneWay(_) | Envelope::Request(..) => return,
         };
         self.askers.remove(&number).map(|asker| asker.send(result));
@@ -152,6 +156,9 @@ impl State {
             link.calls.to_open.retain(|waiter| !waiter.is_closed());
             link.calls.to_open.push(waiter);
             return Placed::Dialling(ended);
+        }
+        if !self.node.has_room_for_request(id) {
+            return Placed::NoRoom;
         }
         let askers = &mut link.calls.askers;
         if askers.len() == askers.capacity() {

@@ -121,3 +121,31 @@ async fn a_reload_that_lacks_a_server_ends_all_messages_to_it_and_hides_its_addr
         assert_eq!(a.address_of(&to), None);
     }
 }
+
+#[tokio::test]
+async fn a_burst_of_large_requests_or_of_large_replies_is_answered_once_each() {
+    let mut cluster = Cluster::of(&["a", "b"]);
+    let [a, b] = strangers(&mut cluster).await;
+    let ((channel, _), (_, mut inbox)) = (a.channel("x"), b.channel("x"));
+    tokio::spawn(async move {
+        for seen in 0u16.. {
+            let Some(request) = inbox.next().await else { return };
+            let mut reply = seen.to_le_bytes().to_vec();
+            reply.resize(if request.payload.is_empty() { MAX_MESSAGE_BYTES } else { 2 }, 0);
+            request.reply(reply);
+        }
+    });
+    for (first, request_bytes) in [(0, 0), (100, MAX_MESSAGE_BYTES)] {
+        let (mut asks, request) =
+            (tokio::task::JoinSet::new(), Bytes::from(vec![0; request_bytes]));
+        for (channel, request) in std::iter::repeat_n((channel.clone(), request), 100) {
+            asks.spawn(async move {
+                let reply = channel.ask(&name("b"), request).await.expect("each is answered");
+                u16::from_le_bytes([reply[0], reply[1]])
+            });
+        }
+        let mut seen = soon(asks.join_all()).await;
+        seen.sort();
+        assert!(seen.into_iter().eq(first..first + 100));
+    }
+}
