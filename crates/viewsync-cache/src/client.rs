@@ -1,13 +1,13 @@
 //! One connection to the client port.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
 use viewsync_resp::{Account, Command, CommandSpec, Reply, Session, Value};
 
-use crate::cache::Cache;
+use crate::cache::{Cache, SlowLookup};
 use crate::command::{self, COMMANDS};
 use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::pipeline::Pipeline;
@@ -20,6 +20,7 @@ pub struct Client {
     cache: Arc<Cache>,
     pipeline: Pipeline,
     account: Arc<Account>,
+    slow_lookup: SlowLookup,
 }
 
 impl Session for Client {
@@ -29,14 +30,14 @@ impl Session for Client {
         Some(self.account.clone())
     }
 
-    async fn call(&mut self, Command { name, args, by_operator }: Command) -> Reply {
+    async fn call(&mut self, Command { name, args, by_operator, waited }: Command) -> Reply {
         self.cache.metrics.count_command(name);
         match (name, &args[..]) {
             ("info", _) => Value::bulk(self.cache.info()).into(),
             ("config", [verb, names @ ..]) => config(verb, names).into(),
             ("resume", args) => self.resume(args, by_operator).await.into(),
             _ => match command::parse(name, &args) {
-                Ok((keys, op)) => self.start(name, keys, op, by_operator).await,
+                Ok((keys, op)) => self.start(name, keys, op, by_operator, waited).await,
                 Err(text) => Value::error(text).into(),
             },
         }
@@ -52,7 +53,7 @@ impl Drop for Client {
 impl Client {
     pub fn new(cache: Arc<Cache>) -> Client {
         cache.metrics.connections.inc();
-        Client { account: cache.unread.open(), pipeline: Pipeline::new(), cache }
+        Client { account: cache.unread.open(), pipeline: Pipeline::new(), slow_lookup: None, cache }
     }
 
     /// Pipelined commands run side by side, except that those for one key keep their order.
@@ -62,13 +63,16 @@ impl Client {
         keys: &[Bytes],
         op: Op,
         by_operator: bool,
+        waited: Duration,
     ) -> Reply {
         let (metrics, began) = (self.cache.metrics.clone(), Instant::now());
-        let directory = self.cache.directory_for(keys).await;
+        let directory = self.cache.directory_for(keys, &mut self.slow_lookup).await;
         let (traffic, places) = self.pipeline.admit(keys, op.is_read()).await;
+        // An operator's commands are a bulk load, which is meant to wait in the socket.
+        let waited = if by_operator { Duration::ZERO } else { waited + began.elapsed() };
         let submit = |key: &Bytes| {
             let request = Request { key: key.clone(), op: op.clone(), by_operator };
-            directory.submit(request, traffic, self.account.clone())
+            directory.submit(request, traffic, self.account.clone(), waited)
         };
         let replies = keys.iter().map(submit).collect();
         Reply::later(async move {

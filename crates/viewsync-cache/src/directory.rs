@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
 use viewsync::{Fleet, Name};
@@ -115,12 +116,14 @@ impl Directory {
         request: Request,
         traffic: Traffic,
         account: Arc<Account>,
+        waited: Duration,
     ) -> oneshot::Receiver<Reply> {
         let (client, reply) = oneshot::channel();
         match self.place(&request.key) {
             Some(place) => {
-                let job =
-                    Job::new(request, account, client).taking_turns(traffic == Traffic::Reads);
+                let job = Job::new(request, account, client)
+                    .having_waited(waited)
+                    .taking_turns(traffic == Traffic::Reads);
                 drop(place.queues[traffic as usize].send(job));
             }
             None => drop(client.send(self.homeless(&request.key))),

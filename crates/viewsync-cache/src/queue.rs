@@ -6,6 +6,7 @@
 //! A batch whose fate is in doubt is set aside. Only later requests for its own keys wait for it. If it is
 //! given up on, it may still be on its way, so nothing more goes to that owner until the owner has fenced it off.
 
+use std::cell::Cell;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,11 +35,17 @@ const EXPIRE_EVERY: Duration = Duration::from_millis(100);
 const TOO_LATE_TO_SEND: Duration = Duration::from_millis(500);
 /// With this many batches given up on, those of other epochs than the latest one's are forgotten.
 const MANY_GIVEN_UP: usize = 256;
+/// A group counts as failing for so long after a request for it has run out of time.
+const FAILING_FOR: Duration = Duration::from_secs(1);
+/// The least that a request is then given, if there is an owner that might answer it.
+const LAST_CHANCE: Duration = Duration::from_millis(500);
 
 /// A request, and the client that is waiting for it.
 pub struct Job {
     request: Request,
     deadline: Instant,
+    /// The longest that it may have waited at the client port, before its time began.
+    waited: Duration,
     account: Arc<Account>,
     takes_turns: bool,
     /// `None` once it has been answered.
@@ -48,13 +55,36 @@ pub struct Job {
 impl Job {
     pub fn new(request: Request, account: Arc<Account>, client: oneshot::Sender<Reply>) -> Job {
         let deadline = Instant::now() + PATIENCE;
-        Job { request, deadline, account, takes_turns: false, client: Some(client) }
+        Job {
+            request,
+            deadline,
+            waited: Duration::ZERO,
+            account,
+            takes_turns: false,
+            client: Some(client),
+        }
     }
 
     /// Lets it pass other clients' requests. That is for a queue of reads alone: a client that has timed
     /// out expects a write on its new connection to follow the one on its old.
     pub fn taking_turns(self, takes_turns: bool) -> Job {
         Job { takes_turns, ..self }
+    }
+
+    pub fn having_waited(self, waited: Duration) -> Job {
+        Job { waited, ..self }
+    }
+
+    /// A connection has only so many requests in flight, so more wait behind those for a group that is
+    /// failing. That wait counts then. It does not otherwise, since a bulk load waits there too.
+    fn is_due(&self, now: Instant, route: &Route, failed_at: Option<Instant>) -> bool {
+        let queued_at = self.deadline - PATIENCE;
+        let least = if route.assignment().is_some() { LAST_CHANCE } else { Duration::ZERO };
+        let held_for = match failed_at.is_some_and(|at| queued_at < at + FAILING_FOR) {
+            true => route.holds_for().saturating_sub(self.waited).max(least),
+            false => route.holds_for(),
+        };
+        self.is_awaited() && queued_at + held_for <= now
     }
 
     fn is_awaited(&self) -> bool {
@@ -125,6 +155,8 @@ struct Queue<'a> {
     held: Vec<Job>,
     /// The batches whose fate nobody could tell, until they are fenced off or their views are over.
     given_up: Vec<(BatchId, Term)>,
+    /// When a request last ran out of time.
+    failed_at: Option<Instant>,
     first_origin: u64,
     batches: u64,
 }
@@ -174,6 +206,7 @@ impl<'a> Queue<'a> {
             keys_in_doubt,
             held,
             given_up,
+            failed_at: None,
             first_origin,
             batches,
         }
@@ -327,12 +360,17 @@ impl<'a> Queue<'a> {
     }
 
     fn expire(&mut self, route: &Route) {
-        let now = Instant::now();
-        let cut_short = PATIENCE - route.holds_for();
-        self.fail_waiting(|job| job.deadline <= now + cut_short);
+        let (now, before, failed_at) = (Instant::now(), self.failed_at, Cell::new(self.failed_at));
+        let is_due = |job: &Job| {
+            let is_due = job.is_due(now, route, before);
+            failed_at.set(is_due.then_some(now).or(failed_at.get()));
+            is_due
+        };
+        self.fail_waiting(is_due);
         let in_doubt = self.set_aside.iter_mut().flat_map(|(.., jobs)| jobs);
         let sent = self.lanes.iter_mut().flat_map(|lane| &mut lane.sent).chain(in_doubt);
-        sent.filter(|job| job.deadline <= now + cut_short).for_each(|job| job.abandon(self.shard));
+        sent.filter(|job| is_due(job)).for_each(|job| job.abandon(self.shard));
+        self.failed_at = failed_at.get();
     }
 
     fn fail_waiting(&mut self, fails: impl Fn(&Job) -> bool) {

@@ -1,5 +1,7 @@
 //! Commands, and the table that describes them to clients.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use crate::value::Value;
@@ -13,6 +15,8 @@ pub struct Command {
     pub args: Vec<Bytes>,
     /// Whether the connection has authenticated as the [operator](crate::Operator).
     pub by_operator: bool,
+    /// The longest that it may have waited, unread or behind the connection's earlier commands.
+    pub waited: Duration,
 }
 
 /// One entry of a table of commands. Clients read it with `COMMAND`: cluster clients to find the
@@ -99,7 +103,7 @@ impl Table {
         let name = words.remove(0);
         let spec = self.find(&name).ok_or_else(|| unknown("command", &name))?;
         if count == spec.arity || (spec.arity < 0 && count >= -spec.arity) {
-            Ok(Command { name: spec.name, args: words, by_operator: false })
+            Ok(Command { name: spec.name, args: words, by_operator: false, waited: Duration::ZERO })
         } else {
             Err(wrong_arity(spec.name))
         }

@@ -206,6 +206,27 @@ fn an_outsider_that_wakes_after_a_loss_sends_no_write_into_a_closed_connection()
     });
 }
 
+/// Nothing that is sent is answered, since the queue is never run.
+#[tokio::test]
+async fn the_wait_at_the_client_port_counts_only_once_the_group_is_failing() {
+    let (shard, _silent) = serving_alone().await;
+    for route in [shard.route(), Route::CutOff, Route::Loading] {
+        let mut queue = Queue::new(&shard);
+        let mut is_given_up = |held_for: Duration, waited: Duration| {
+            let (client, mut reply) = oneshot::channel();
+            let mut job = Job::new(add("seat", 1), account(), client).having_waited(waited);
+            job.deadline -= held_for;
+            queue.unsorted.push(job);
+            queue.expire(&route);
+            reply.try_recv().is_ok()
+        };
+        assert!(!is_given_up(LAST_CHANCE, PATIENCE), "a bulk load is not failed for its length");
+        assert!(is_given_up(route.holds_for(), Duration::ZERO));
+        assert!(is_given_up(LAST_CHANCE, PATIENCE), "its error was due long ago");
+        assert!(!is_given_up(LAST_CHANCE, Duration::ZERO));
+    }
+}
+
 #[test]
 fn processes_that_start_at_the_same_instant_draw_different_origins() {
     let first_origin = || {

@@ -88,3 +88,42 @@ fn a_server_whose_owners_are_all_slow_says_busy_and_serves_again_once_they_are_n
     fleet.relays.iter().for_each(|relay| relay.set(State::Open));
     eventually("refusals to end", || count_on() == 0);
 }
+
+/// Each group used to stop the connection for half a second, which comes to 20 s.
+#[test]
+fn groups_that_have_not_been_seen_and_do_not_answer_do_not_add_up_their_waits() {
+    let far =
+        (0..40).map(|n| format!("groups.f{n} = {{ roster = ['s1'], app.prefix = '{n}:' }}\n"));
+    let near = "groups.g = { roster = ['s0'], app.prefix = 'seat:' }\n";
+    let fleet = Fleet::start(2, &format!("{near}{}", far.collect::<String>()));
+    fleet.client(0).transcript("SET seat:0 ann => OK");
+    fleet.signal(1, "STOP");
+    let keys = Vec::from_iter((0..40).map(|n| format!("{n}:key")));
+    let each = keys.iter().map(|key| format!("GET {key}")).collect();
+    for mut commands in [each, vec![format!("MGET {}", keys.join(" "))]] {
+        commands.push("GET seat:0".into());
+        let began = Instant::now();
+        let mut replies = fleet.client(0).pipeline(commands);
+        assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
+        assert_eq!(replies.pop().unwrap(), "ann");
+        assert!(replies.iter().all(|reply| reply.starts_with("LOADING")), "{replies:?}");
+    }
+}
+
+/// A slow connection lets in 128 keys at a time, and each lot used to wait 1.5 s: 24 s in all.
+#[test]
+fn commands_that_wait_behind_those_for_a_dead_group_do_not_each_wait_in_full() {
+    let mut fleet = Fleet::start(2, "groups.g.roster = ['s0']");
+    let mut outsider = fleet.client(1);
+    eventually("the group to start", || outsider.say("GET 0") == "nil");
+    fleet.kill(0);
+    outsider.transcript("GET 0 => CLUSTERDOWN...");
+    let began = Instant::now();
+    // They are short, so that too few bytes wait for the connection to count as overloaded.
+    outsider.0.send_packed_command("GET 0\n".repeat(2000).as_bytes()).unwrap();
+    for _ in 0..2000 {
+        assert!(matches!(outsider.0.recv_response(), Ok(redis::Value::ServerError(_))));
+    }
+    let took = began.elapsed();
+    assert!(took < Duration::from_secs(10), "{took:?}");
+}
