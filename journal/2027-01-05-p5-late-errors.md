@@ -1,0 +1,15 @@
+# P5: the cache's errors came long after their deadlines
+
+**How it showed.** On one connection, errors that are promised within 2 s and 10 s came after 9 s and 40 s. One `MGET` over 40 unseen groups that were out of reach took 20 s, and held up a claim for a healthy group.
+
+**Cause.** A command's time began only when its connection had a place for it, and a slow connection has 128. Before that, each key that had only a guess was looked up in turn, for half a second.
+
+**Fix.** A command carries the longest that it may have waited at the port. That counts towards its deadline if another request of its queue has run out of time since a second before it was queued. It does not otherwise, or a long bulk load would fail at the first view change.
+A command's lookups run side by side. A connection that has waited for one in vain goes by the file's guesses for the next 10 s, while its lookups go on beside it.
+
+The review's reproductions now give 2.3 s and 10.1 s, and 2.5 s for the `MGET` with the claim taking effect after 0.6 s.
+
+**Tests.** `commands_that_wait_behind_those_for_a_dead_group_do_not_each_wait_in_full`, `the_wait_at_the_client_port_counts_only_once_the_group_is_failing`, and `groups_that_have_not_been_seen_and_do_not_answer_do_not_add_up_their_waits`.
+
+**Cost.** The wait is an upper bound, so while a group is failing a command may get its error early, though not within half a second of being queued if there is an owner. In those 10 s, a key that the file places wrongly can get `LOADING` where a lookup would have saved it.
+A stuck group still gives a connection only about 200 errors a second. Beyond that commands fall behind until the connection counts as overloaded.
