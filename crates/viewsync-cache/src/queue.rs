@@ -331,7 +331,7 @@ impl<'a> Queue<'a> {
             lane.waiting.note_answered(replies.len(), lane.sent.len());
         } else if !lane.sent.is_empty() {
             (lane.busy, lane.pause) = (true, longer(lane.pause));
-            let pause = shard.peers.paced(lane.pause);
+            let pause = shard.retry_pause(lane.pause);
             self.under_way.push(Box::pin(async move {
                 Trip { shard, assignment: &assignment, term }.wait(pause).await;
                 Arrival { assignment, term, end: End::Replies(Replies::new()) }
