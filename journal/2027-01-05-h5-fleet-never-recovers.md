@@ -15,7 +15,8 @@
 - A server that has lately been stalled, and whose round trips are 20 ms or more, is *starved*. It leaves its members' connections alone for 32 round trips of silence.
 - After two seconds of long round trips the cache answers `BUSY` for other groups while it has two questions under way (`load.rs`).
 
-The review's reproduction now gets `BUSY` during the burst, and is served in full again some 20 to 25 s after it.
+The review's reproduction now gets `BUSY` during the burst, and is served in full again some 20 to 25 s after it. Both runs of the finished fix were on a busy machine, and ended with no verdict, since the ordinary rate was already slow before the burst.
+In one pair of runs at the ordinary rate the servers used a fifth more processor time than before, and had a pause of 0.9 s. Other changes lay between the two builds, so the cause is not known.
 
 **Tests.** `a_server_whose_owners_are_all_slow_says_busy_and_serves_again_once_they_are_not`, and those of `link/guests.rs` and `load.rs`. No test in CI runs a fleet that is large enough to collapse.
 

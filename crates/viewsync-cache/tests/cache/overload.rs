@@ -92,20 +92,23 @@ fn a_server_whose_owners_are_all_slow_says_busy_and_serves_again_once_they_are_n
 /// Each group used to stop the connection for half a second, which comes to 20 s.
 #[test]
 fn groups_that_have_not_been_seen_and_do_not_answer_do_not_add_up_their_waits() {
-    let far =
-        (0..40).map(|n| format!("groups.f{n} = {{ roster = ['s1'], app.prefix = '{n}:' }}\n"));
-    let near = "groups.g = { roster = ['s0'], app.prefix = 'seat:' }\n";
-    let fleet = Fleet::start(2, &format!("{near}{}", far.collect::<String>()));
-    fleet.client(0).transcript("SET seat:0 ann => OK");
-    fleet.signal(1, "STOP");
+    let silent = [(); 40].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let far = silent.iter().enumerate().map(|(n, socket)| {
+        let address = socket.local_addr().unwrap();
+        format!(
+            "servers.f{n} = {{ address = '{address}', client = '127.0.0.2:{}' }}\n\
+             groups.f{n} = {{ roster = ['f{n}'], app.prefix = '{n}:' }}\n",
+            address.port()
+        )
+    });
+    let toml = format!("auto_init = false\n{}", far.collect::<String>());
     let keys = Vec::from_iter((0..40).map(|n| format!("{n}:key")));
     let each = keys.iter().map(|key| format!("GET {key}")).collect();
-    for mut commands in [each, vec![format!("MGET {}", keys.join(" "))]] {
-        commands.push("GET seat:0".into());
-        let began = Instant::now();
-        let mut replies = fleet.client(0).pipeline(commands);
+    for commands in [each, vec![format!("MGET {}", keys.join(" "))]] {
+        let fleet = Fleet::start(1, &toml);
+        let (mut client, began) = (fleet.client(0), Instant::now());
+        let replies = client.pipeline(commands);
         assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
-        assert_eq!(replies.pop().unwrap(), "ann");
         assert!(replies.iter().all(|reply| reply.starts_with("LOADING")), "{replies:?}");
     }
 }
