@@ -27,3 +27,4 @@ At 4,000 to 9,000 a second, three runs of 25 restarts missed it, so the short ru
 An independent reviewer reran the review's two scripts, at `committed` and at `stable`, and neither showed the bug. With the guard taken out, both tests in `following.rs` failed; the test over sockets was not tried that way.
 The reviewer read the paths for a second `Reset` in the middle of a snapshot, a first start, a founder's replays and a learner that passes views, and found no way for a decision to precede a part.
 The new `following.rs` keeps its assertions and goes through more of the real code, so it is stricter.
+`tests/cache-onsale.sh` passed, with its cold runs, and Porcupine rejected the history of each of the four planted mistakes in `sabotage/`, which were built and run by hand with the arguments of `run.sh`.
