@@ -11,6 +11,7 @@ A ledger says `Forgotten` for a view before its first, so a batch that really is
 
 **A second fix,** by an independent reviewer. A server that had just woken from a pause wrote into a connection whose close it had yet to read, and after a loss that write got `INDOUBT`.
 A server outside the group now asks the owner for the route before a write, for a second after it has itself been idle or paused, and whenever the owner has answered no question that was asked in the last second and the connection is already open. It sends the write only if that route has its term.
+It does not ask an owner that has carried out a batch in that term within the last second, nor while its usual round trip is 250 ms or more, when the question would add to an overload.
 That costs such a write one more round trip, and adds `Channel::is_connected` to the library. `an_outsider_that_wakes_after_a_loss_sends_no_write_into_a_closed_connection` fails without it.
 A first attempt tested only connections that were already open, and the check from outside still saw one `INDOUBT`, 102 ms after a server woke. A second took any answer after the pause as proof, and it saw one more, after 14 ms.
 
@@ -28,4 +29,4 @@ A write that is sent to an owner within a second of its last answer can still be
 ## Attempts to break it
 
 An independent reviewer reran the review's script, which passed, and the check from outside with outsiders that sleep through a loss. That showed two writes in doubt in one minute, which led to the second fix above.
-With that fix, the seed that had broken the second attempt ran for two minutes with none. `Trip::resolve` was only read, and no order of its two answers was found that repeats a write. The changed tests are as strict as they were.
+With that fix, before its two exceptions were added, the seed that had broken the second attempt ran for two minutes with none. `Trip::resolve` was only read, and no order of its two answers was found that repeats a write. The changed tests are as strict as they were.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use tokio::time::Instant;
 use viewsync::Name;
+use viewsync::owners::Term;
 
 /// How long an answer counts, from when its question was asked. The answer itself may have waited in the
 /// socket while this server was paused.
@@ -17,6 +18,8 @@ pub struct Contact {
     /// The latest of those, and the first since this server was last idle or paused.
     latest: Option<Instant>,
     woke_at: Option<Instant>,
+    /// The term of the latest batch that each owner has carried out, and when that was sent.
+    served: HashMap<Name, (Term, Instant)>,
 }
 
 fn is_recent(at: Option<Instant>, now: Instant) -> bool {
@@ -30,6 +33,14 @@ impl Contact {
         }
         self.latest = self.latest.max(Some(asked_at));
         self.proven_at.insert(from.clone(), asked_at);
+    }
+
+    pub fn note_served(&mut self, owner: &Name, term: Term, sent_at: Instant) {
+        self.served.insert(owner.clone(), (term, sent_at));
+    }
+
+    pub fn has_served(&self, owner: &Name, term: Term, now: Instant) -> bool {
+        is_recent(self.served.get(owner).filter(|it| it.0 == term).map(|it| it.1), now)
     }
 
     pub fn is_proven(&self, server: &Name, now: Instant) -> bool {

@@ -51,12 +51,16 @@ impl<'s> Trip<'s, '_> {
             shard.doubt.notify_one();
             return Ok(Replies::new());
         }
+        let sent_at = Instant::now();
         let mut asked: BoxFuture<'s, Answer> =
             Box::pin(async move { shard.ask(&owner, Question::Execute(term, batch)).await });
         let (replies, asked) = tokio::select! {
             biased;
             answer = &mut asked => match answer {
-                Answer::Replies(replies) => return Ok(replies),
+                Answer::Replies(replies) => {
+                    shard.peers.note_served(&self.assignment.owner(term).server, term, sent_at);
+                    return Ok(replies);
+                }
                 other => (replies_in(other), None),
             },
             () = self.wait(PATIENCE) => (None, Some(asked)),
@@ -72,7 +76,7 @@ impl<'s> Trip<'s, '_> {
     /// group knows of no such loss, so unless it has lately heard from the owner, it asks for the route first.
     async fn finds_owner_there(self) -> bool {
         let (shard, owner) = (self.shard, &self.assignment.owner(self.term).server);
-        if !shard.is_outside() || !shard.peers.is_unproven(owner) {
+        if !shard.is_outside() || !shard.peers.is_unproven(owner, self.term) {
             return true;
         }
         let answer = tokio::select! {

@@ -8,10 +8,11 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hashbrown::HashMap;
 use tokio::time::{Instant, timeout};
+use viewsync::owners::Term;
 use viewsync::{AskError, Channel, Inbox, Name, Server};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::contact::Contact;
+use crate::contact::{Contact, PROOF_LASTS};
 use crate::load::{Load, STARVED_ROUND_TRIP};
 use crate::replica::Pending;
 use crate::state::encode;
@@ -51,10 +52,17 @@ impl Peers {
 
     /// Whether a question would go on a connection that may be dead, or be about to be replaced.
     /// A busy server's fresh dial is trusted, or in a wide fleet nearly every write would wait for a test.
-    pub fn is_unproven(&self, peer: &Name) -> bool {
+    /// Nor is anything tested while other servers are very slow, since that would add to their load.
+    pub fn is_unproven(&self, peer: &Name, term: Term) -> bool {
         let (contact, now) = (self.contact.lock().unwrap(), Instant::now());
-        contact.may_have_slept(now)
-            || !contact.is_proven(peer, now) && self.channel.is_connected(peer)
+        !contact.has_served(peer, term, now)
+            && (contact.may_have_slept(now)
+                || !contact.is_proven(peer, now) && self.channel.is_connected(peer))
+            && self.channel.usual_round_trip() < PROOF_LASTS / 4
+    }
+
+    pub fn note_served(&self, owner: &Name, term: Term, sent_at: Instant) {
+        self.contact.lock().unwrap().note_served(owner, term, sent_at);
     }
 
     fn load(&self) -> MutexGuard<'_, Load> {
