@@ -36,3 +36,32 @@ Each speaks of the code as it was then. Lock-step trees, the grid's rounds, evic
 - **Sharper tests:** [the simulator](2027-01-04-sharper-simulator.md), [early "stable" in the lab](2027-01-04-early-stable-in-the-lab.md),
   [minorities in the lab](2027-01-04-minorities-and-blocking-in-the-lab.md), [the certificate test](2027-01-04-certificate-test.md), [mutants of the flush](2027-01-05-mutants-of-the-flush.md), [the new spreading](2027-01-05-testing-the-spreading.md), [seeds of the new design](2027-01-05-seeds-of-the-new-design.md),
   [a review of the tests that were replaced](2027-01-05-replaced-tests.md)
+
+## Bugs
+
+A review of 20d61ca reproduced these, and gave them their ids. Each file says how the bug showed, its cause, its fix and test, what the fix cost, and who tried to break it.
+
+- **Lost data and wrong answers:** [W1 joiner undoes writes](2027-01-05-w1-joiner-undoes-writes.md), [W2 answer at stable](2027-01-05-w2-answer-at-stable.md), [W3 survivor wipes its state](2027-01-05-w3-survivor-wipes-its-state.md),
+  [W4 founder overwrites a survivor](2027-01-05-w4-founder-overwrites-a-survivor.md), [W5 one wrong file empties the state](2027-01-05-w5-one-wrong-file-empties-the-state.md), [W6 auto init starts a second group](2027-01-05-w6-auto-init-starts-a-second-group.md),
+  [W7 second primary without an order](2027-01-05-w7-second-primary-without-an-order.md), [W8 cure for two primaries](2027-01-05-w8-cure-for-two-primaries.md), [W9 two groups one key](2027-01-05-w9-two-groups-one-key.md),
+  [W10 false orders](2027-01-05-w10-false-orders.md), [W11 best state discarded](2027-01-05-w11-best-state-discarded.md), [W12 late snapshot after a restart](2027-01-05-w12-late-snapshot-after-a-restart.md),
+  [W13 resume in doubt](2027-01-05-w13-resume-in-doubt.md), [W14 oom after a delete](2027-01-05-w14-oom-after-a-delete.md), [W15 channel repeats itself](2027-01-05-w15-channel-repeats-itself.md),
+  [W16 doubtful write overtakes](2027-01-05-w16-doubtful-write-overtakes.md)
+- **Security:** [S1 one handshake freezes a server](2027-01-05-s1-one-handshake-freezes-a-server.md), [S2 blank lines get a server evicted](2027-01-05-s2-blank-lines-get-a-server-evicted.md), [S3 revoked key still obeyed](2027-01-05-s3-revoked-key-still-obeyed.md),
+  [S4 outsider stops a group](2027-01-05-s4-outsider-stops-a-group.md), [S5 reload leaves a port open](2027-01-05-s5-reload-leaves-a-port-open.md), [S6 nonsense ends servers](2027-01-05-s6-nonsense-ends-servers.md),
+  [S7 peer takes memory](2027-01-05-s7-peer-takes-memory.md), [S8 stranger closes operators connections](2027-01-05-s8-stranger-closes-operators-connections.md)
+- **Hangs and crashes:** [H1 dead server looks healthy](2027-01-05-h1-dead-server-looks-healthy.md), [H2 stalled server never accuses](2027-01-05-h2-stalled-server-never-accuses.md), [H3 hung application not evicted](2027-01-05-h3-hung-application-not-evicted.md),
+  [H4 outsider relay keeps group down](2027-01-05-h4-outsider-relay-keeps-group-down.md), [H5 fleet never recovers](2027-01-05-h5-fleet-never-recovers.md), [H6 client port deadlocks](2027-01-05-h6-client-port-deadlocks.md),
+  [H7 close is not seen while a command waits](2027-01-05-h7-close-is-not-seen-while-a-command-waits.md), [H8 large pipeline deadlocks](2027-01-05-h8-large-pipeline-deadlocks.md), [H9 removed group hides its successor](2027-01-05-h9-removed-group-hides-its-successor.md),
+  [H10 stale dns answer](2027-01-05-h10-stale-dns-answer.md), [H11 member that passes no data](2027-01-05-h11-member-that-passes-no-data.md), [H12 majority on a slow path](2027-01-05-h12-majority-on-a-slow-path.md),
+  [H13 too many cut off](2027-01-05-h13-too-many-cut-off.md), [H14 joiner with a small budget](2027-01-05-h14-joiner-with-a-small-budget.md), [H15 busy owners freeze](2027-01-05-h15-busy-owners-freeze.md),
+  [H16 probation overflow](2027-01-05-h16-probation-overflow.md), [H16 reloads end servers](2027-01-05-h16-reloads-end-servers.md)
+- **Other promises:** [P1 installer taken for silent](2027-01-05-p1-installer-taken-for-silent.md), [P2 long cut](2027-01-05-p2-long-cut.md), [P2 stalled handshakes](2027-01-05-p2-stalled-handshakes.md),
+  [P3 unsent write in doubt](2027-01-05-p3-unsent-write-in-doubt.md), [P4 ledger forgets](2027-01-05-p4-ledger-forgets.md), [P5 late errors](2027-01-05-p5-late-errors.md),
+  [P6 edit to one server halts](2027-01-05-p6-edit-to-one-server-halts.md), [P6 one crash halts a group of three](2027-01-05-p6-one-crash-halts-a-group-of-three.md), [P7 never rejoins under load](2027-01-05-p7-never-rejoins-under-load.md),
+  [P7 relay between regions](2027-01-05-p7-relay-between-regions.md), [P8 one slow member delays others](2027-01-05-p8-one-slow-member-delays-others.md), [P9 large messages close a connection](2027-01-05-p9-large-messages-close-a-connection.md),
+  [P10 replaced note holds up recovery](2027-01-05-p10-replaced-note-holds-up-recovery.md), [P11 changing the authority](2027-01-05-p11-changing-the-authority.md), [P12 offered chunks](2027-01-05-p12-offered-chunks.md),
+  [P12 two views overshoot](2027-01-05-p12-two-views-overshoot.md), [P13 path fails at a flush](2027-01-05-p13-path-fails-at-a-flush.md), [P14 leave refuses sends](2027-01-05-p14-leave-refuses-sends.md),
+  [P14 second sigterm waits for dns](2027-01-05-p14-second-sigterm-waits-for-dns.md), [P15 forged sender](2027-01-05-p15-forged-sender.md), [P16 slow path after congestion](2027-01-05-p16-slow-path-after-congestion.md)
+- **Across them:** [what the fixes cost, and how they were checked together](2027-01-05-the-fixes-together.md), [the check of every promise](2027-01-05-promise-check.md),
+  [mending the outside check](2027-01-05-mending-the-outside-check.md), [two protocols under one version number](2027-01-05-one-version-for-two-protocols.md)
