@@ -46,7 +46,8 @@ A survivor with no room for the snapshot is still reset while the founder is the
 or a budget below 16 MiB with parts of the largest size. `known_issue_a_survivor_with_no_room_is_reset_before_it_has_the_whole_snapshot` shows it. Only an application that can hold two states at once could do better.
 
 A member that was evicted, and learns from a view of two or more of the same epoch, is still reset at the first part. If all of that view crashes during the transfer, its older state is gone too.
-`known_issue_an_evicted_member_is_reset_before_it_has_the_whole_snapshot` shows it.
+`known_issue_an_evicted_member_is_reset_before_it_has_the_whole_snapshot` shows it. Holding back for every learner that has a state, which is one line in `Learner::begin`, cured that story and passed all the others.
+It was not kept, since it changes every rejoin and has not yet been run against the seeds, real processes or the times of rejoins with large states.
 
 ## Attempts to break it
 
