@@ -149,7 +149,7 @@ impl<'a> Plan<'a> {
                 return Some(format!("group {group} would take keys that {holder} holds"));
             } else if self.held.iter().any(|(it, held)| *it == group && held == share) {
                 // It takes no key that it did not have, but it may have been given up since.
-                return doubt(&self.successors(&silent, share), group, share);
+                return doubt(&self.successors(&silent, &rivals, share), group, share);
             }
             doubt(&silent, group, share)
                 .or_else(|| rivalry(&rivals, group, share))
@@ -171,10 +171,19 @@ impl<'a> Plan<'a> {
         specs.map(|spec| Ok((&spec.name, GroupSettings::wanted(spec)?.prefix))).collect()
     }
 
-    /// Of these silent groups, those to which the operator's file gives some keys of this share.
-    fn successors(&self, silent: &[(&'a Name, String)], share: &Share) -> Vec<(&'a Name, String)> {
-        let overlaps = |group: &Name| self.shares.get(group).is_some_and(|it| it.overlaps(share));
-        silent.iter().filter(|(group, _)| overlaps(group)).cloned().collect()
+    /// Of these silent groups, those to which the operator's file, or this server's own, gives some keys
+    /// of this share.
+    fn successors(
+        &self,
+        silent: &[(&'a Name, String)],
+        in_own_file: &[(&Name, Share)],
+        share: &Share,
+    ) -> Vec<(&'a Name, String)> {
+        let described =
+            self.shares.iter().chain(in_own_file.iter().map(|(group, it)| (*group, it)));
+        let overlapping: BTreeSet<_> =
+            described.filter(|(_, it)| it.overlaps(share)).map(|(group, _)| group).collect();
+        silent.iter().filter(|(group, _)| overlapping.contains(group)).cloned().collect()
     }
 
     /// The groups of this server's own file that another operator may be starting just now. Each of

@@ -144,10 +144,10 @@ fn force_of_a_group_that_nobody_remembers_needs_every_server_to_answer_or_be_nam
     assert_eq!(fleet.veto(&force(), &["h"]), None);
 }
 
-/// s0 was down while g was given up, and h has had its keys since.
-#[test]
-fn force_of_a_remembered_group_is_refused_if_the_file_gives_its_keys_to_a_silent_one() {
-    let mut fleet = Fleet::stopped(2, 0, "");
+/// s0 was down while g was given up, and h has had its keys since, on s1. Now s1 is silent, and s0 is
+/// back with its old file, which is the operator's too. Also returns the new file.
+fn with_a_silent_successor() -> (Fleet, String) {
+    let mut fleet = Fleet::stopped(3, 0, "");
     let old = format!("{TOLD}{}", group("g", 0, "x:"));
     start(&mut fleet, 0, &old, "g");
     fleet.force("g", &[]);
@@ -159,8 +159,40 @@ fn force_of_a_remembered_group_is_refused_if_the_file_gives_its_keys_to_a_silent
     fleet.signal(1, "STOP");
 
     start(&mut fleet, 0, &old, "g");
+    (fleet, new)
+}
+
+#[test]
+fn force_of_a_remembered_group_is_refused_if_the_file_gives_its_keys_to_a_silent_one() {
+    let (fleet, new) = with_a_silent_successor();
     fleet.configure(&new);
     assert_says(fleet.veto(&force(), &["g"]), "group h may hold some of the keys of g");
+}
+
+#[test]
+fn force_of_a_remembered_group_is_refused_if_a_servers_file_gives_its_keys_to_a_silent_one() {
+    let (mut fleet, new) = with_a_silent_successor();
+    fleet.configure(&new);
+    fleet.restart(2);
+    fleet.client(2);
+    fleet.configure(&format!("{TOLD}{}", group("g", 0, "x:")));
+    assert_says(fleet.veto(&force(), &["g"]), "group h may hold some of the keys of g");
+
+    // A silent group with other keys is no reason to wait, whoever's file has it.
+    fleet.configure(&new.replace("x:", "y:"));
+    fleet.restart(2);
+    fleet.client(2);
+    fleet.configure(&format!("{TOLD}{}", group("g", 0, "x:")));
+    assert_eq!(fleet.veto(&force(), &["g"]), None);
+}
+
+/// All who answer see just what they see in an ordinary recovery of g while an unrelated server is down.
+#[test]
+#[should_panic(expected = "a group may not start on keys that a silent group holds")]
+fn known_issue_force_of_a_remembered_group_overlooks_a_silent_successor_in_no_answering_file() {
+    let (fleet, _) = with_a_silent_successor();
+    let veto = fleet.veto(&force(), &["g"]);
+    assert!(veto.is_some(), "a group may not start on keys that a silent group holds");
 }
 
 #[test]
@@ -181,4 +213,69 @@ fn a_group_whose_whole_roster_is_lost_is_forced_onto_others_as_status_says_and_s
     fleet.until([1], "members=1");
     fleet.client(1).transcript("RESUME g => OK\nSET x:1 bob NX => OK");
     fleet.until_ready([1]);
+}
+
+fn g_on(roster: [usize; 3]) -> String {
+    format!("{TOLD}groups.g.roster = {:?}", roster.map(|server| format!("s{server}")))
+}
+
+/// Starts every server, with g on the first three, and sells its seats.
+fn sold(servers: u16) -> Fleet {
+    let fleet = Fleet::start(servers, &g_on([0, 1, 2]));
+    (0..servers.into()).for_each(|server| drop(fleet.client(server)));
+    fleet.init();
+    fleet.until_ready(0..3);
+    assert_eq!(fleet.sell(0, "ann"), ["nil"]);
+    fleet
+}
+
+/// Forces g onto this roster as `status` says, which must be with these servers absent, and resumes it.
+fn start_afresh(fleet: &Fleet, roster: [usize; 3], absent: &[&str]) {
+    let advice = Some(format!("viewsync force g --absent {}", absent.join(",")));
+    eventually("force to be advised", || {
+        let g = fleet.status().groups.remove(0);
+        g.remedy.is_some_and(|remedy| remedy.command == advice)
+            && g.waiting_for.iter().all(|wait| wait.why != viewsync::Why::NotJoined)
+    });
+    assert_says(fleet.veto(&force(), &["g"]), "did not answer");
+    assert_eq!(fleet.veto_without(absent, &force(), &["g"]), None);
+    fleet.force("g", &[]);
+    fleet.until(roster, "members=3");
+    fleet.client(roster[0]).transcript("RESUME g => OK");
+    fleet.until_ready(roster);
+}
+
+#[test]
+fn a_group_whose_rack_is_lost_is_forced_onto_servers_that_ran_all_along_and_sells() {
+    let mut fleet = sold(6);
+    assert_eq!(fleet.sell(3, "bob"), ["ann"]);
+    (0..3).for_each(|server| fleet.kill(server));
+    fleet.reload(3..6, &g_on([3, 4, 5]));
+    start_afresh(&fleet, [3, 4, 5], &["s0", "s1", "s2"]);
+    assert_eq!(fleet.sell(3, "bob"), ["nil"]);
+}
+
+/// s2 has kept its old file, and sleeps while the others lose their disks.
+#[test]
+fn a_retired_server_that_sleeps_through_a_force_is_no_second_primary() {
+    let (mut fleet, roster) = (sold(4), [0, 1, 3]);
+    fleet.reload(roster, &g_on(roster));
+    eventually("g to have moved", || {
+        let g = fleet.status().groups.remove(0);
+        let is_agreed = g.agreed.is_some_and(|it| it.roster.concat() == "s0s1s3");
+        is_agreed && g.moving.is_none() && g.health == Health::Ok
+    });
+    fleet.signal(2, "STOP");
+    roster.into_iter().for_each(|server| fleet.kill(server));
+    for server in roster {
+        std::fs::remove_dir_all(fleet.dir.path().join(format!("data/s{server}"))).unwrap();
+        fleet.restart(server);
+    }
+    start_afresh(&fleet, roster, &["s2"]);
+    assert_eq!(fleet.sell(0, "bob"), ["nil"]);
+
+    fleet.signal(2, "CONT");
+    eventually("s2 to reach the new group", || fleet.sell(2, "cy") == ["bob"]);
+    assert_eq!(fleet.status().groups[0].health, Health::Ok);
+    assert_eq!(fleet.sell(0, "cy"), ["bob"]);
 }
