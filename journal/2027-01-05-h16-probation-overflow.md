@@ -13,3 +13,7 @@
 ## Attempts to break it
 
 An independent reviewer took the clamp out, and found that the story still passes in a build without overflow checks. The unit test `a_lower_timeout_makes_no_more_strikes_than_the_most` now asserts the ceiling itself.
+
+A second reviewer **broke the bound again**, by repeating every sequence of up to seven tokens and measuring the table that the parser built. A comma between a key and its `=` reset the count, while the parser kept the key.
+Twelve repeats built 637 levels. Rather than foresee each way in which the parser goes on after an error, text with an error of syntax is now refused by a pass that builds nothing. The same search then found nothing deeper than 53.
+`a_comma_after_a_key_does_not_hide_how_deeply_a_file_is_nested` aborted before that. The cost is one more pass over each file and agreed table.

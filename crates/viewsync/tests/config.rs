@@ -130,3 +130,12 @@ fn brackets_of_the_wrong_kind_do_not_hide_how_deeply_a_file_is_nested() {
     let error = Fleet::from_toml(&text).unwrap_err().to_string();
     assert!(error.contains("nested more than 64 deep"), "{error}");
 }
+
+#[test]
+fn a_comma_after_a_key_does_not_hide_how_deeply_a_file_is_nested() {
+    let level = format!("{{{}, = ", ["k"; 30].join("."));
+    let text = format!("cluster = 'c'\n[app]\nx = {}1", level.repeat(33));
+    let parse = move || Fleet::from_toml(&text).unwrap_err();
+    let error = std::thread::Builder::new().stack_size(128 << 10).spawn(parse).unwrap().join();
+    assert_eq!(error.unwrap().line(), Some(3));
+}

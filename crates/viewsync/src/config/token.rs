@@ -28,7 +28,8 @@ impl Token {
         self.0.as_bytes().ct_eq(offered).into()
     }
 
-    /// Sixteen bits of a hash, which tell two tokens apart but are too few to find one by guessing.
+    /// Sixteen bits of a hash, which tell two tokens apart. They are of no use in guessing a long random
+    /// token, but would pick a weak one from a list, so only operators are shown them.
     pub fn checksum(&self) -> u16 {
         let hash = ring::digest::digest(&ring::digest::SHA256, self.0.as_bytes());
         u16::from_be_bytes([hash.as_ref()[0], hash.as_ref()[1]])
