@@ -18,6 +18,9 @@ Both programs tell their `Operations` where they serve clients, and a reload or 
 An independent reviewer read the fix, and reran both of the review's reproductions, which no longer show the bug.
 
 **A server that had missed a new token file kept the old token, and `reload` exited with 0.** A reload's answer now has 16 bits of the SHA-256 of each token. `reload` compares them with the operator's own tokens or, if it cannot read the clients', with those of the other servers.
-Only somebody who may reload sees them, and they are too few to find a token by guessing offline. `reload_fails_if_a_server_has_missed_a_new_token` fails without the comparison.
+Only somebody who may reload sees them, and they are too few to find a long random token by guessing offline. `reload_fails_if_a_server_has_missed_a_new_token` fails without the comparison.
 
 **Cost.** One new token in 65,536 has the checksum of the old one. A fleet that gives each server its own token for clients now fails `reload`. If the operator cannot read the clients' token and every server has missed the new one, nothing can tell. The library names `ring`, which it already had through `rustls`.
+
+A second reviewer read that change and the port's routes. The checksums are only in the answer to `POST /reload`, which needs the operator token, and are in no status, metric or log.
+Without an operator token, whoever reaches the port sees 16 bits of the hash of the clients' token. That would pick a weak token from a list, but such a caller can already remove every group. The comment that claimed more was corrected.

@@ -35,7 +35,7 @@ The test is `force_of_a_group_that_nobody_remembers_needs_every_server_to_answer
 
 **A `force` of a remembered group overlapped a silent group that the file did describe.** A server that was down while g was given up still remembers it, and remembered keys were never doubted. The fix for O2 had removed the check of the file that covered this.
 Such a `force` is now refused if the operator's file gives some of its keys to a silent group. `force_of_a_remembered_group_is_refused_if_the_file_gives_its_keys_to_a_silent_one` failed before that.
-If the operator's file does not describe the silent group either, this is not noticed until it answers. Closing that would make every `force` of a cache group name every silent server of the fleet.
+What that left is discussed under the second review.
 
 **Cost.** `force` has a new flag, the census a new field, and a survey makes two more requests while a server is silent and a group is not remembered.
 Three cases of the earlier findings on recovery give a bare order while servers are silent, and so no longer hold as written: `routine/9` (`init`), and `rack_lost` and `false_split` (`force`).
@@ -46,3 +46,24 @@ With `--absent` added, as `status` prints it, `rack_lost` and `false_split` were
 **The reproduction that can no longer be played.** Its `init h` is refused while d is off. That is right: no server that answers can tell d from one that runs a dropped group, and `init_needs_every_server_of_any_file_to_answer_or_be_named` holds the refusal.
 With `--absent d` added, the reviewer saw 40 seats sold twice at 20d61ca, and the `force` refused now. The project's replacement demands that refusal and its reason, which is stricter than the script's check that nothing was sold twice.
 It fails when the plan's share is left out of the judgement. It calls the function that `force` calls, and not the command itself.
+
+### A second review
+
+**Broken and fixed: only the operator's file protected a silent group from the `force` of a remembered one.** The documents said that the file of any server that answers does. An operator at the stale server has its stale file, so this was the likelier case.
+Each server now also goes by its own file. `force_of_a_remembered_group_is_refused_if_a_servers_file_gives_its_keys_to_a_silent_one` failed before that, and also shows that a silent group with other keys is not waited for.
+Where every file is the same, nothing more is refused.
+
+**Still open.** If neither the operator's file nor that of any server that answers has the newer group, and all of its servers are silent, the `force` goes ahead. Both groups can then sell once the older is resumed, until `status` calls them `contested`.
+The answers are then exactly those of an ordinary recovery while an unrelated server is down, so no rule can refuse the one and allow the other. Refusing both would make every `force` of a cache group name every silent server of the fleet,
+which an operator in a hurry would copy from `status` without being able to check it. `known_issue_force_of_a_remembered_group_overlooks_a_silent_successor_in_no_answering_file` is the expected failure.
+
+**The three earlier findings that give a bare order.** The refusal is right: in each the order gives a group keys that no answering server knows it to have, while servers are silent, and that is the third cause above. It costs one flag, and the refusal names the servers.
+Copies of all three with `--absent` added to the one command were run against real servers, and hold. The project's tests were compared with them:
+
+| Finding | Test | Verdict |
+|---|---|---|
+| `routine/9` | `a_new_group_starts_and_serves_while_an_unrelated_one_is_down` | As strict: with the dead servers absent, the group must start and sell. |
+| `rack_lost` | `a_group_whose_rack_is_lost_is_forced_onto_servers_that_ran_all_along_and_sells` | Added. The earlier test restarted its one new server, where the finding reloads three that were running. |
+| `false_split` | `a_retired_server_that_sleeps_through_a_force_is_no_second_primary` | Added. The earlier test was of the sidecar, which never needs `--absent`. |
+
+Both new tests demand the command that `status` prints, that the bare order is refused, and that all forty seats then sell. They call the functions that `force` calls, and not the command itself.
