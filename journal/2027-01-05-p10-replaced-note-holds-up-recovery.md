@@ -14,3 +14,8 @@ Such a server is still asked, and takes part if it answers. An order must still 
 ## Tests that changed
 
 - The simulator's and the model's account of the assumption leave out replaced notes in the same way. In return, the simulator's excuse now needs a note that a disk has really lost to have named the missing server.
+
+## Attempts to break it
+
+An independent reviewer read the rule, and found no way to break it. A later view of the same epoch proves that the earlier roster did not run last, and a server that a file or any other note names is still awaited.
+The simulator's excuse is narrower than it was. 5,000 fresh seeds from 81230000 passed.

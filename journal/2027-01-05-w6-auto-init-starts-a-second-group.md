@@ -15,7 +15,7 @@ Only the founder's file was read, as it was when the group was joined. The cache
 - The roll call begins only when the whole roster has joined. The file's first server makes it on behalf of all who are waiting, over connections that close after five seconds. For each founder to ask 600 servers would have taken some 50,000 connections.
 
 The first version kept its askers waiting for the next roll, polled the roster at full pace meanwhile, and needed every answer within five seconds. With 300 or 600 servers on four cores, no group ever started.
-So the first server now hands out its last roll at once, a call waits up to 30 s for late answers, and a group that waits for one polls as slowly as one that waits for `init`. A server ignores a roll that lacks its own present wish, so of two rivals at least one sees the other.
+Now a call waits up to 30 s for late answers, a group that waits for one polls as slowly as one that waits for `init`, and the first server sends the roll to all who wait. A server ignores a roll that it did not answer with its present process and file, so of two rivals at least one sees the other.
 
 The review suggested that a cache group should not start by itself if any other group is remembered. Then a new fleet's first group would have stopped the other 149, so shares are compared instead.
 
@@ -23,10 +23,10 @@ The review suggested that a cache group should not start by itself if any other 
 `auto_init_stands_in_for_an_order_only_if_every_file_sets_it`; `groups_wait_for_init_unless_the_file_says_otherwise_even_on_loopback`.
 
 **The cost.** A loopback fleet needs `init` or the setting. Under `auto_init`, any server of the file that is down, or does not set it, holds up every first start, and `status` then offers `init`. So does a retired server's note of a group of that name or share.
-The roll call is two new questions on a channel of its own. An older build declines them, so a mixed fleet needs `init`. No existing encoding has changed. The first server is believed about the others' answers.
+The roll call is three new messages on a channel of its own. An older build declines them, so a mixed fleet needs `init`. No existing encoding has changed. The first server is believed about the others' answers.
 
-A first start is also dearer. On four cores, every group of a cache of 200 servers sold after 3 s, and of 300 after 19 s. **With 600 servers on four cores none did within a minute**, where it had taken 6 s: those cores are saturated while the whole fleet waits,
-and the first server gets only its share of them. A fleet that is so short of processors needs `init`.
+A first start is also dearer, since the whole fleet waits for its last server and then forms every group at once. On four cores, with a build that lacks link-time optimisation, every group of a cache of 400 servers sold after 7 s, where it had taken 3 s.
+With 600 servers it took 41 s, where it had taken 7 s. Those cores are nearly full with such a fleet idle.
 
 **What is left.** A fleet that sets `auto_init` still takes the loss of every disk for a first start. It cannot see a group that runs only on servers which its files lack. And it forms a remembered group anew with no survivor: see W7.
 
@@ -39,3 +39,22 @@ and the first server gets only its share of them. A fleet that is so short of pr
 - `one_edit_replaces_every_server_and_keeps_the_data` waited until the new servers had heard of the group from their neighbours. They no longer ask for standings there, so it gives them a second in which they must not start.
 
 The review's `auto-init-gives-two-groups-the-same-keys.py` no longer gets its *first* group started, since three servers of its file are off: that now rightly takes `init --absent`. With that added, it does not show the bug.
+
+## Attempts to break it
+
+An independent reviewer read the roll call and the rules, and broke two things.
+
+**A rebuilt server went by the roll that had first started its group.** The first server handed that roll out for 15 s, and it still showed the same wish. If the group had moved meanwhile, the server started a second copy.
+Each answer now carries a number that is drawn at every start and reload, and a server goes only by a roll that has its present one. `a_rebuilt_server_does_not_go_by_the_roll_that_first_started_its_group` failed before that.
+
+**600 servers on four cores started almost no group.** A fleet that waits takes three to four cores, as it does for `init`, so the first server had a few milliseconds in each second. The roll was complete within seconds, but its 600 askers
+each gave up after 500 ms and dialled again. A server with a permit also made its whole roster poll at full pace. Now the first server sends the roll out, with 16 questions open at a time, and servers of a large fleet ask for one more rarely.
+Only the first server of a roster, which is the founder, stops dozing. A status also counts each distinct file once. The review's test of 600 servers is the only one that shows this: all 150 groups now start, though on four cores not within its 30 s.
+After the change to dozing, 5,000 fresh seeds from 81230000 passed. The Spin models have no timing, and were not run.
+
+By reading only: a roll over 256 KiB starts nothing, and now leaves a warning. A lying first server could start a second copy, which is within the assumption that servers do not lie.
+A legible note on the roster skips the roll call, which is the case that W7 leaves open under `auto_init`.
+
+**The changed tests.** `one_edit_replaces_every_server_and_keeps_the_data` still demands the old epoch and its data at the new servers, which a second start would break, so it is as strict.
+The refusal that stops `auto-init-gives-two-groups-the-same-keys.py` is the one that was decided: every server of the file must answer. `a_group_waits_for_a_server_of_the_file_that_is_not_on_its_roster` holds that refusal.
+`a_second_group_for_the_same_keys_does_not_start_by_itself_and_one_for_other_keys_does` plays the rest, and demands as the script does that no seat is sold twice.

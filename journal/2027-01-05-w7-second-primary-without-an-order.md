@@ -46,3 +46,15 @@ No rule on what those servers hold can tell the two apart. Each has an expected 
 - `a_few_notes_take_a_force_unless_a_view_is_left_or_the_group_starts_by_itself` stated the old rule, and is replaced. Eight tests of other rules in `recovery/tests.rs`, and one in `overview/tests.rs`, planned from rebooted servers. Their servers now set `auto_init`.
 - Nine Spin searches that must find a violation now set `AUTO_INIT=1`. At their sizes the new rule alone prevents the violation, or another comes first.
 - Planted mistake 29, which ignores the servers that files name, now does harm only beside restored disks. A story catches it, where seeds did. Mistake 50 is rewritten for the new rule.
+
+## Attempts to break it
+
+An independent reviewer read the rules and the changed tests, and ran 5,000 fresh seeds from 81230000. None failed.
+
+**The simulator's operator.** The two seeds were not replayed. By the code, the order that is now withheld is a `force` whose participants name nothing of the last roster, while a survivor of that roster is paused.
+That breaks the assumption in the promises, and was excused before this fix, so the seeded runs demand no less than they did. But the order is true, and the two primaries are real, and nothing recorded that as a fault.
+`known_issue_a_force_founds_nothing_while_a_roster_that_every_answer_has_forgotten_is_paused` now does. The servers that answer see just what they would if there had been no move.
+
+**The Spin searches** were read and not run. `AUTO_INIT=1` waives only the new rule, so each of the nine still shows that its own rule is needed, in a fleet that can really be configured. The searches that must hold without it are all still there.
+
+**Planted mistake 29** makes the same mistake as before. Its story has a file as the only thing that names the new roster, which is what the mistake ignores. It was checked to apply, and not run.

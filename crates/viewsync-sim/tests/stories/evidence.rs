@@ -108,6 +108,18 @@ fn known_issue_a_restored_roster_founds_nothing_under_auto_init() {
     they_wait(&mut stage, old, new);
 }
 
+/// The order is true: it calls nobody gone, since no answer names the servers that hold the group.
+#[test]
+#[should_panic(expected = "have formed a second primary")]
+fn known_issue_a_force_founds_nothing_while_a_roster_that_every_answer_has_forgotten_is_paused() {
+    let (mut stage, old, new) = with_a_sleeper(|stage, server, _| stage.start(server, Disk::Empty));
+    stage.wait(SECOND);
+    new.into_iter().for_each(|server| stage.pause(server, true));
+    stage.force(0, &[]);
+    new.into_iter().for_each(|server| stage.resume(server));
+    they_wait(&mut stage, old, new);
+}
+
 #[test]
 fn the_simulator_excuses_a_sleeper_beside_restored_servers_and_not_beside_wiped_ones() {
     let (mut stage, ..) = with_a_sleeper(Stage::restore_from_when);

@@ -4,17 +4,21 @@
 //! the file must answer before it starts. If each asked for itself, a large fleet would need a connection
 //! between every two servers. So the first server of the file asks for them all. To need that one server
 //! costs nothing, since it has to answer anyway. An asker calls only those that the first one's file lacks.
+//!
+//! The first server sends each roll to all who are waiting. If they came to fetch it, hundreds would give
+//! up on it and dial again whenever it was busy, and so keep it busy.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
-use viewsync_proto::{Configuration, GroupId, Name, SavedNote};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use viewsync_proto::{Configuration, GroupId, MAX_MESSAGE_BYTES, Name, SavedNote};
 
 use super::NotesAtStart;
 use crate::channel::{Channel, Inbox};
@@ -22,20 +26,21 @@ use crate::config::Fleet;
 use crate::state::Hold;
 
 const CHANNEL: &str = "viewsync: roll call";
-/// The two questions: one for every server, and one for the first.
-const YOUR_GROUPS: &[u8] = b"your groups";
-const EVERY_SERVERS_GROUPS: &[u8] = b"every server's groups";
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// The least time between two calls. It doubles while a group stays unstarted, but stays well below
 /// the time for which a start is permitted, so that the permits of a roster overlap.
 const SHORTEST_REST: Duration = Duration::from_millis(100);
 const LONGEST_REST: Duration = Duration::from_secs(2);
+/// One wish brings everybody a roll, so in a large fleet each server wishes less often.
+const REST_PER_SERVER: Duration = Duration::from_millis(40);
+/// Every open question pings its server, and hundreds of them would leave no time for the answers.
+const MOST_AT_ONCE: usize = 16;
 /// How long one call waits for the last of its answers.
 const ANSWER_WITHIN: Duration = Duration::from_secs(30);
 /// How long a server that gives no answer is left before it is asked again.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// How long the first server hands out a roll.
+/// How long a server goes by a roll that it has been sent.
 const ROLL_LASTS: Duration = Duration::from_secs(15);
 
 /// Whether a group with the first configuration may not start beside another group with the second.
@@ -44,59 +49,82 @@ pub(super) type AreRivals = Arc<dyn Fn(&Configuration, &Configuration) -> bool +
 /// A group that a server remembers or is about to join, and its configuration if that is known.
 type Trace = (Name, Option<Configuration>);
 
-/// The last roll that this server has called for others, encoded, and when it was complete.
-type Latest = watch::Sender<Option<(Instant, Bytes)>>;
+/// The last roll that this server has been sent, and when.
+type Latest = Option<(Instant, Roll)>;
+
+#[derive(Serialize, Deserialize)]
+enum Message {
+    /// To the first server.
+    CallTheRoll,
+    /// From it.
+    YourGroups,
+    Roll(Roll),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    /// See [`Stamp`].
+    stamp: u64,
+    traces: Vec<Trace>,
+    wants_the_roll: bool,
+}
+
+/// A number that is drawn afresh at every start and every reload. From a server's answer on, its wish
+/// keeps rivals from starting. That ends with its process or its file, and so must the worth of the roll.
+#[derive(Default)]
+pub(super) struct Stamp(Mutex<Option<(Arc<Fleet>, u64)>>);
+
+impl Stamp {
+    fn of(&self, fleet: &Arc<Fleet>) -> u64 {
+        let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        last.take_if(|(stamped, _)| !Arc::ptr_eq(stamped, fleet));
+        last.get_or_insert_with(|| (fleet.clone(), RandomState::new().hash_one(()))).1
+    }
+}
 
 /// What the servers answered.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Roll {
     asked: BTreeSet<Name>,
-    present: BTreeSet<Name>,
+    /// With their stamps.
+    present: BTreeMap<Name, u64>,
+    waiting: Vec<Name>,
     /// With the servers that have each.
     traces: Vec<(Trace, Vec<Name>)>,
 }
 
 impl Roll {
-    /// The roll of this whole fleet. It is empty if the first server gives none.
-    async fn of(fleet: &Fleet, channel: &Channel) -> Roll {
-        let everyone: Vec<Name> = fleet.servers().iter().map(|spec| spec.name.clone()).collect();
-        let answer = timeout(ANSWER_WITHIN, channel.ask(&everyone[0], EVERY_SERVERS_GROUPS));
-        match answer.await.ok().and_then(|it| postcard::from_bytes::<Roll>(&it.ok()?).ok()) {
-            Some(roll) => roll.call(channel, everyone).await,
-            None => Roll::default(),
-        }
-    }
-
-    /// Adds the answers of those among these servers that have not been asked.
-    async fn call(mut self, channel: &Channel, servers: Vec<Name>) -> Roll {
-        let mut questions = JoinSet::new();
-        for server in servers.into_iter().filter(|it| self.asked.insert(it.clone())) {
-            let channel = channel.clone();
-            questions.spawn(async move {
-                let answer = timeout(ANSWER_WITHIN, insist(&channel, &server)).await;
-                Some((server, postcard::from_bytes(&answer.ok()?).ok()?))
-            });
-        }
-        while let Some(answer) = questions.join_next().await {
-            answer.ok().flatten().into_iter().for_each(|(server, traces)| self.add(server, traces));
+    /// Adds the answers of those among this fleet that have not been asked.
+    async fn call(mut self, channel: &Channel, fleet: &Fleet) -> Roll {
+        let servers = fleet.servers().iter().map(|spec| spec.name.clone());
+        let servers = servers.filter(|it| self.asked.insert(it.clone())).collect();
+        for (server, answer) in
+            ask_each(channel, servers, &Message::YourGroups, ANSWER_WITHIN).await
+        {
+            postcard::from_bytes(&answer).into_iter().for_each(|it| self.add(server.clone(), it));
         }
         self
     }
 
-    fn add(&mut self, server: Name, traces: Vec<Trace>) {
-        for trace in traces {
+    fn add(&mut self, server: Name, answer: Answer) {
+        for trace in answer.traces {
             match self.traces.iter_mut().find(|(known, _)| *known == trace) {
                 Some((_, holders)) => holders.push(server.clone()),
                 None => self.traces.push((trace, vec![server.clone()])),
             }
         }
-        self.present.insert(server);
+        self.waiting.extend(answer.wants_the_roll.then(|| server.clone()));
+        self.present.insert(server, answer.stamp);
+    }
+
+    async fn send_out(self, channel: &Channel) {
+        ask_each(channel, self.waiting.clone(), &Message::Roll(self), ROLL_LASTS).await;
     }
 
     /// Why the group may not start. What its own roster has of it is for the protocol to judge.
     fn objection(
         &self,
-        me: &Name,
+        (me, stamp): (&Name, u64),
         group: &Name,
         wanted: &Configuration,
         neighbours: &[Name],
@@ -104,13 +132,12 @@ impl Roll {
     ) -> Option<String> {
         if self.asked.is_empty() {
             return Some("the file's first server has given no roll yet".into());
-        } else if let Some(server) = neighbours.iter().find(|it| !self.present.contains(*it)) {
+        } else if let Some(server) = neighbours.iter().find(|it| !self.present.contains_key(*it)) {
             return Some(format!("{server} does not answer, or does not set auto_init"));
         }
         // Rolls are called one after another. So if each of two rivals is on the roll that it goes by,
         // the later roll has them both.
-        let own = (group.clone(), Some(wanted.clone()));
-        if !self.traces.iter().any(|(trace, holders)| *trace == own && holders.contains(me)) {
+        if self.present.get(me) != Some(&stamp) {
             return Some("the last roll is older than this server's file".into());
         }
         self.traces.iter().find_map(|((other, configuration), holders)| {
@@ -133,6 +160,7 @@ pub(super) struct RollCall {
     /// A group has been joined, or the fleet has changed.
     pub news: Arc<Notify>,
     pub are_rivals: AreRivals,
+    pub stamp: Stamp,
 }
 
 impl RollCall {
@@ -142,8 +170,8 @@ impl RollCall {
         let (latest, is_wanted) = (watch::Sender::new(None), Notify::new());
         tokio::select! {
             () = self.answer(inbox, &latest, &is_wanted) => {}
-            () = self.call_for_others(&channel, &latest, &is_wanted) => {}
-            () = self.ask_for_own_groups(&channel) => {}
+            () = self.call_for_others(&channel, &is_wanted) => {}
+            () = self.ask_for_own_groups(&channel, latest.subscribe()) => {}
         }
     }
 
@@ -157,19 +185,20 @@ impl RollCall {
     }
 
     /// A server whose file does not set `auto_init` gives no answer, and so no group starts by itself.
-    async fn answer(&self, mut inbox: Inbox, latest: &Latest, is_wanted: &Notify) {
+    async fn answer(&self, mut inbox: Inbox, latest: &watch::Sender<Latest>, is_wanted: &Notify) {
         while let Some(request) = inbox.next().await {
-            match &request.payload[..] {
-                _ if !self.fleet().auto_init() => {}
-                YOUR_GROUPS => request.reply(encode(&self.traces())),
-                // Nobody is kept waiting for the next roll, since hundreds of waiting askers would
-                // take all of this server's time with their pings.
-                EVERY_SERVERS_GROUPS => {
-                    is_wanted.notify_one();
-                    let latest = latest.borrow().clone();
-                    if let Some((_, roll)) = latest.filter(|(at, _)| at.elapsed() < ROLL_LASTS) {
-                        request.reply(roll);
-                    }
+            let fleet = self.fleet();
+            match postcard::from_bytes(&request.payload) {
+                _ if !fleet.auto_init() => {}
+                Ok(Message::CallTheRoll) => is_wanted.notify_one(),
+                Ok(Message::YourGroups) => request.reply(encode(&Answer {
+                    stamp: self.stamp.of(&fleet),
+                    traces: self.traces(&fleet),
+                    wants_the_roll: self.wants_a_group_without_a_note(&fleet),
+                })),
+                Ok(Message::Roll(roll)) if request.from == fleet.servers()[0].name => {
+                    latest.send_replace(Some((Instant::now(), roll)));
+                    request.reply(Bytes::new());
                 }
                 _ => {}
             }
@@ -177,8 +206,8 @@ impl RollCall {
     }
 
     /// Groups that have yet to start count too, or two files could start rivals at the same moment.
-    fn traces(&self) -> Vec<Trace> {
-        let (fleet, notes) = (self.fleet(), self.notes());
+    fn traces(&self, fleet: &Fleet) -> Vec<Trace> {
+        let notes = self.notes();
         let wanted = fleet.groups_of(&self.me).map(|spec| &spec.name);
         let trace = |group: &Name| {
             let noted = notes.get(group).and_then(SavedNote::legible);
@@ -188,32 +217,57 @@ impl RollCall {
         notes.keys().chain(wanted).collect::<BTreeSet<_>>().into_iter().map(trace).collect()
     }
 
-    async fn call_for_others(&self, channel: &Channel, latest: &Latest, is_wanted: &Notify) {
+    async fn call_for_others(&self, channel: &Channel, is_wanted: &Notify) {
         loop {
             is_wanted.notified().await;
-            let everyone = self.fleet().servers().iter().map(|spec| spec.name.clone()).collect();
-            let roll = encode(&Roll::default().call(channel, everyone).await);
-            latest.send_replace(Some((Instant::now(), roll)));
-            sleep(ASK_AGAIN_AFTER).await;
+            Roll::default().call(channel, &self.fleet()).await.send_out(channel).await;
+            sleep(SHORTEST_REST).await;
         }
     }
 
-    async fn ask_for_own_groups(&self, channel: &Channel) {
-        let (mut rest, mut objections) = (SHORTEST_REST, BTreeMap::new());
+    async fn ask_for_own_groups(&self, channel: &Channel, mut latest: watch::Receiver<Latest>) {
+        let (mut rest, mut wish_at, mut objections) =
+            (SHORTEST_REST, Instant::now(), BTreeMap::new());
         loop {
             let fleet = self.fleet();
             let ready = self.groups_that_are_ready();
             if !ready.is_empty() {
-                self.judge(&fleet, &Roll::of(&fleet, channel).await, ready, &mut objections);
-                let _ = timeout(rest, self.news.notified()).await;
-                rest = LONGEST_REST.min(2 * rest);
+                let kept = latest.borrow_and_update().clone();
+                let roll = match kept.filter(|(at, _)| at.elapsed() < ROLL_LASTS) {
+                    Some((_, roll)) => roll.call(channel, &fleet).await,
+                    None => Roll::default(),
+                };
+                if self.judge(&fleet, &roll, ready, &mut objections) {
+                    sleep(LOOK_EVERY).await;
+                    continue;
+                }
+                if Instant::now() >= wish_at {
+                    let wish = channel.ask(&fleet.servers()[0].name, encode(&Message::CallTheRoll));
+                    let _ = timeout(LONGEST_REST, wish).await;
+                    wish_at =
+                        Instant::now() + rest.max(REST_PER_SERVER * fleet.servers().len() as u32);
+                    rest = LONGEST_REST.min(2 * rest);
+                }
+                tokio::select! {
+                    () = sleep_until(wish_at) => {}
+                    _ = latest.changed() => {}
+                    () = self.news.notified() => wish_at = Instant::now(),
+                }
             } else if fleet.auto_init() && self.has_a_group_without_a_note() {
                 sleep(LOOK_EVERY).await;
             } else {
-                rest = SHORTEST_REST;
                 self.news.notified().await;
+                (rest, wish_at) = (SHORTEST_REST, Instant::now());
             }
         }
+    }
+
+    /// A server that has only just started has yet to join them.
+    fn wants_a_group_without_a_note(&self, fleet: &Fleet) -> bool {
+        let notes = self.notes();
+        fleet
+            .groups_of(&self.me)
+            .any(|it| notes.get(&it.name).and_then(SavedNote::legible).is_none())
     }
 
     fn has_a_group_without_a_note(&self) -> bool {
@@ -230,17 +284,20 @@ impl RollCall {
         groups.filter(|(.., neighbours)| !neighbours.is_empty()).collect()
     }
 
-    /// `objections` are the last that were logged.
+    /// Returns whether all may start. `objections` are the last that were logged.
     fn judge(
         &self,
         fleet: &Arc<Fleet>,
         roll: &Roll,
         ready: Vec<(GroupId, Name, Vec<Name>)>,
         objections: &mut BTreeMap<Name, String>,
-    ) {
+    ) -> bool {
+        let (me, mut all_may_start) = ((&self.me, self.stamp.of(fleet)), true);
         for (id, group, neighbours) in ready {
             let Some(wanted) = fleet.configuration(&group) else { continue };
-            match roll.objection(&self.me, &group, &wanted, &neighbours, &self.are_rivals) {
+            let objection = roll.objection(me, &group, &wanted, &neighbours, &self.are_rivals);
+            all_may_start &= objection.is_none();
+            match objection {
                 Some(why) if objections.get(&group) == Some(&why) => {}
                 Some(why) => {
                     tracing::info!(%group, "the group cannot start by itself: {why}");
@@ -249,6 +306,7 @@ impl RollCall {
                 None => self.permit(fleet, id),
             }
         }
+        all_may_start
     }
 
     fn permit(&self, judged: &Arc<Fleet>, group: GroupId) {
@@ -259,11 +317,41 @@ impl RollCall {
     }
 }
 
+/// The replies that come in time.
+async fn ask_each(
+    channel: &Channel,
+    servers: Vec<Name>,
+    message: &Message,
+    within: Duration,
+) -> Vec<(Name, Bytes)> {
+    let (message, deadline) = (encode(message), Instant::now() + within);
+    if message.len() > MAX_MESSAGE_BYTES {
+        tracing::warn!("this fleet is too large for auto_init, so its groups need `init`");
+        return Vec::new();
+    }
+    let (turns, mut questions) = (Arc::new(Semaphore::new(MOST_AT_ONCE)), JoinSet::new());
+    for server in servers {
+        let question = insist(channel.clone(), server, message.clone(), turns.clone());
+        questions.spawn(timeout_at(deadline, question));
+    }
+    let mut replies = Vec::new();
+    while let Some(reply) = questions.join_next().await {
+        replies.extend(reply.ok().and_then(Result::ok));
+    }
+    replies
+}
+
 /// In a large fleet that is starting, some server is nearly always late. That must not void the whole call.
-async fn insist(channel: &Channel, server: &Name) -> Bytes {
+async fn insist(
+    channel: Channel,
+    server: Name,
+    message: Bytes,
+    turns: Arc<Semaphore>,
+) -> (Name, Bytes) {
+    let _turn = turns.acquire().await;
     loop {
-        match channel.ask(server, YOUR_GROUPS).await {
-            Ok(answer) => return answer,
+        match channel.ask(&server, message.clone()).await {
+            Ok(reply) => return (server, reply),
             Err(_) => sleep(ASK_AGAIN_AFTER).await,
         }
     }

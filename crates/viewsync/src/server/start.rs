@@ -120,6 +120,7 @@ impl ServerBuilder {
             notes_at_start: notes_at_start.clone(),
             news: Arc::clone(&news),
             are_rivals,
+            stamp: Default::default(),
         };
         let hold = Hold::new(shared);
         let server = Server(Arc::new(Inner {

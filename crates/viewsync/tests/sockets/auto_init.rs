@@ -98,3 +98,30 @@ async fn a_server_that_the_first_ones_file_lacks_must_answer_too() {
     cluster.boot("c", cluster.fleet_of("c")).await.unwrap();
     b.view_of(&["b"]).await;
 }
+
+/// The roll that let the group start is still recent, and says that nobody else has a part in it.
+#[tokio::test]
+async fn a_rebuilt_server_does_not_go_by_the_roll_that_first_started_its_group() {
+    let mut cluster = Cluster::of(&["a", "x"]).with(|fleet| fleet.group(GROUP, ["x"]));
+    let old_file = cluster.fleet_of("x");
+    cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
+    let x = cluster.start("x").await;
+    x.view_of(&["x"]).await;
+    x.send_stable(0..10, 8).await;
+    // So that no roll call is still under way, and sees the move. Less could only hide the fault.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+
+    // In two steps, so that `a` has no reason to call the roll again.
+    cluster.change(|fleet| fleet.group(GROUP, ["a", "x"]));
+    ["a", "x"].into_iter().for_each(|name| cluster.reload(name).unwrap());
+    let a = Replica::join(cluster.server("a"), GROUP);
+    a.view_of(&["a", "x"]).await;
+    cluster.change(|fleet| fleet.group(GROUP, ["a"]));
+    ["a", "x"].into_iter().for_each(|name| cluster.reload(name).unwrap());
+    a.view_of(&["a"]).await;
+
+    cluster.crash("x");
+    std::fs::remove_dir_all(cluster.path("x")).unwrap();
+    let x = Replica::join(&cluster.boot("x", old_file).await.unwrap(), GROUP);
+    assert_waits(&cluster, "x", &x, Need::Init).await;
+}
