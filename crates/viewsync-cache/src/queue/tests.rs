@@ -18,8 +18,13 @@ use crate::wire::{Answer, Question};
 
 /// Another server, `off`, has this socket, and never says a word.
 async fn serving_alone() -> (Arc<Shard>, TcpListener) {
+    serving_alone_at("committed").await
+}
+
+async fn serving_alone_at(answer_at: &str) -> (Arc<Shard>, TcpListener) {
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     let fleet = Fleet::builder("test").auto_init(true).group("g", ["a"]);
+    let fleet = fleet.group_app("g", format!("answer_at = '{answer_at}'").parse().unwrap());
     let fleet = fleet.server("a", "127.0.0.1:1").listen("a", "127.0.0.1:0");
     let fleet = fleet.build().unwrap();
     let (server, group) = (Server::start(fleet, "a").await.unwrap(), "g".parse().unwrap());
@@ -98,8 +103,9 @@ fn is_in_doubt(reply: Reply) -> bool {
 /// While a write of another key is in doubt, batches take a spare origin, and an origin fences only its own.
 #[tokio::test]
 async fn a_write_that_was_given_up_on_never_lands_after_the_next_write_of_its_key() {
-    for has_spare_origin in [true, false] {
-        let (shard, _silent) = serving_alone().await;
+    let cases = [("committed", true), ("committed", false), ("stable", true), ("stable", false)];
+    for (answer_at, has_spare_origin) in cases {
+        let (shard, _silent) = serving_alone_at(answer_at).await;
         let (mut queue, assignment) = (Queue::new(&shard), shard.assignment().await.unwrap());
         let other = has_spare_origin.then(|| queue.hold_up(add("other", 1)));
         let (first, reply) = queue.hold_up(add("seat", 10));

@@ -276,6 +276,7 @@ fn a_retired_server_that_sleeps_through_a_force_is_no_second_primary() {
 
     fleet.signal(2, "CONT");
     eventually("s2 to reach the new group", || fleet.sell(2, "cy") == ["bob"]);
-    assert_eq!(fleet.status().groups[0].health, Health::Ok);
+    // Two primaries stay so until an operator acts.
+    eventually("g to be well", || fleet.status().groups[0].health == Health::Ok);
     assert_eq!(fleet.sell(0, "cy"), ["bob"]);
 }

@@ -215,4 +215,17 @@ mod tests {
             scene.poll_after(2000);
         }
     }
+
+    #[test]
+    fn one_stall_does_not_end_hope_however_long_it_is() {
+        let mut scene = Scene::new();
+        scene.poll_after(0);
+        scene.rig.wait(60_000);
+        let stall = Stall { woke_at: scene.rig.now, length: std::time::Duration::from_secs(60) };
+        scene.installer.restart_clocks(stall, Timing::default());
+        for (wait, is_hopeful) in [(0, true), (1999, true), (1, false)] {
+            scene.poll_after(wait);
+            assert_eq!(scene.is_hopeful(), is_hopeful);
+        }
+    }
 }
