@@ -31,3 +31,7 @@ The installer's unit test now expects that narrower rule. The cost is that a hol
 
 **What the ordeals leave out.** Longer stalls and shorter runs hid two known issues, which now have stories (see H3 and H11). The slow paths that they leave out are got over in time at 170 and 230 ms each way, and are H12's known issue beyond.
 A slow path beside lost large packets is H11's. Two of three that are cut apart are no majority once the third has gone. Applications at 120 ms an event were in time, and at 200 ms one case of four took 5.2 s, counted in steps of a quarter of a second.
+
+**A second reviewer** read the limits for installers and learners, found no way to break them, and ran 8,000 fresh seeds from 613004000, of which none failed.
+The installer's changed unit test is right, and stricter about connections: it still demands that a holder's connection renews hope, and now also that a stranger's, or a second one, does not.
+But the call that it lost had also stood for a stall. `one_stall_does_not_end_hope_however_long_it_is` restores that half.

@@ -19,3 +19,5 @@ connection then goes on for as long as replies are being written, and is closed 
 
 An independent reviewer found that the short linger also hit clients that had not closed anything. One that pipelined `QUIT` behind a command lost its reply after 0.1 s while places were scarce, and after 5 s otherwise.
 The linger now begins only when the client's input or the replies have ended. `a_client_that_has_pipelined_quit_gets_its_replies_however_scarce_places_are` fails without that. The review's two reproductions pass before and after.
+
+A second reviewer ran six clients at once against a real cache, each with `QUIT` at the end of its pipeline, at members and at an outsider. Two wrote 200 MB and 50 MB before they read, two read 300 MB in bursts, and two closed their own side. Each got every reply, in order.

@@ -29,3 +29,5 @@ A first version let a repeated seek put its own offer off for ever, which `a_dis
 
 **The changed tests.** The story of stuck learners was wrong: a race decided how long the first attempt lasted, and the rule gives two seconds from its end. No promise says how soon a survivor rejoins. The new one has the same limit.
 `a_first_attempt_that_lasts_keeps_a_survivor_out_for_a_turn_after_it_ends` now plays the order that it lost, and holds it to the same four seconds from the end of that attempt. The known issue only gained a case.
+
+**A second reviewer** attacked the relay's second ping. In 42 simulated cases under load, two of three servers were cut apart while the only relay was 0 to 120 ms away each way. Each found the relay, within 0.2 to 2.9 s, and none changed its view.

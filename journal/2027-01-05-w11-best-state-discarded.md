@@ -52,3 +52,6 @@ An independent reviewer reran both of the review's reproductions, which pass, an
 The limit of 16 epochs was only read: an epoch that falls off the list makes recovery wait for an operator, and cannot make it choose a state.
 
 The tests that changed are as strict as before. One case of `force_keeps_a_better_state_off_the_roster_if_every_file_lists_its_server` was deleted and not reversed, but `force_puts_the_holder_of_the_best_state_back_on_the_roster_or_is_refused` covers it.
+
+`force_goes_by_the_files_if_the_whole_roster_of_the_newest_note_is_lost` failed now and then after this fix, and now waits for its retired server to drop its state. A second reviewer read that change, and agrees that the test was wrong:
+a race decided whether a state was left, and `force` rightly keeps one. Its assertions are unchanged, and `status_and_force_say_that_a_state_off_the_roster_is_kept` has the case in which one is left.

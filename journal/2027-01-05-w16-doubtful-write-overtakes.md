@@ -20,3 +20,7 @@ after which the old write landed behind the new one. A batch is now forgotten fo
 
 The review's script can no longer be played as it stands, since the outsider's first requests do not go through its proxy. Presumably they use the connection that a member made while the group was starting (W6).
 A copy that first waits 7 s shows the bug at 20d61ca at both settings, and at neither with the fix.
+
+A second reviewer ran that copy too, and it held at both settings. That the script no longer fits is no fault of the product: it needs the outsider to dial through its proxy, which nothing promises.
+The project's test demands more than the script where they overlap, since it plays both orders of origins and requires the owner to refuse the late batch. It ran only at `committed`, and now runs at `stable` too.
+It has the owner in the same process, so only the script has the fence travel through another member.
