@@ -43,3 +43,31 @@ Each is `check/run short` on two cores of its own, with the audit. The first six
 | the same | 1660528759 | **failed**: `slow-links`, for one slow link of the fleet `quiet`, in both of its groups. The path was relayed after 0.4 s and stayed so, and sends were quick for 4 s. Then they slowed, and the clients made only a third as many. Meanwhile a server waited 263 ms for a processor, a client was saturated, and the machine's load was over 80 on 32 cores. Starvation is the likely cause, and is not proved. **The failure stands** |
 
 The full form has not been run with these changes.
+
+## An independent review
+
+A reviewer who wrote none of these changes read them all, and asked of each whether it passes anything that the old check failed.
+
+| change | verdict |
+| --- | --- |
+| The wall clock's steps | As strict. The driver measures them, and the servers have no say. With no step the sums are the old ones, and a step moves a limit only by its own size |
+| `_died_untold` | As strict, but for the race itself. Each condition is a fact of the driver's, so the refusal that it excuses was true. Such a send must still be delivered nowhere |
+| `allow_for_the_order` | **Looser, and now mended.** It excused a miss however late the order came, so `status` could have withheld its advice for a minute. The driver now records each time that `status` gave none, and the miss stands if that was after the auditor's 5 s. An answer that waits for an application to join is not counted |
+| `notes-are-written` | **Looser, and now mended.** Any note passed, even one of an earlier roster, which `force` can overrule. Each note must now name the whole new roster |
+| `Losses.may_need_force` | As strict on safety, since every judge rules on what follows an order. "It starts empty" is believed only after a crash in a move or a repair, and if it were false then `new-epochs` would find a sidecar's better state. It is looser on availability by W7's cost, **and in one more case**, below |
+| `retired_state`, `init` beside a silent cache server, cold keys | Stricter |
+| `answer_at` | No judge changed. Some groups that met faults at `committed` now meet them at `stable` |
+
+**What is still looser.** If several servers crash, one loses its note and half of the last view survives, the group should form anew by itself. If it wrongly waited instead, and `status` did not say that nothing is lost, it would get its order, and pass.
+The driver does not know the last view. The simulator's operator does, and checks the cause of each wait against it. Also, the check no longer fails a server that wrongly reports, after a discarding, that its application has yet to join, if that ends within the minute.
+
+**An attempt that failed.** The reviewer also tried to deny the order to any group whose majority no fault had been aimed at. That was wrong, since a mistaken `force` ends a majority that no fault has touched. It failed the last run below, and was taken out.
+
+These runs are of some fleets of the short form, with the audit, with both mendings and with that attempt. The whole short form was left to CI.
+
+| fleets | cores | seed | verdict |
+| --- | --- | --- | --- |
+| `operated`, `recovery`, and their caches | 6 | 3994556420 | held |
+| those, `edits` and `cache-edits` | 2 | 3616636039 | held |
+| `small`, `cache-small` | 2 | 3024232170 | held |
+| `operated`, `recovery`, and their caches | 2 | 1651781983 | **failed**: `mends`, and so `rival-members-stop`. `status` printed the right `force`, which the attempt withheld |

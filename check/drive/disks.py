@@ -2,7 +2,7 @@
 
 import shutil
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -28,6 +28,12 @@ class Disks:
         """A server that cannot write a new note empties the old one."""
         notes = {server: self.note(server, group) for server in servers}
         return [server for server, note in notes.items() if not note.exists() or not note.stat().st_size]
+
+    def unaware(self, roster: Sequence[str], group: str) -> list[str]:
+        """Those of the roster whose notes do not name all of it. A note holds each name as it is spelt."""
+        noteless = self.noteless(roster, group)
+        notes = {server: self.note(server, group).read_bytes() for server in roster if server not in noteless}
+        return [s for s in roster if not all(name.encode() in notes.get(s, b"") for name in roster)]
 
     def _mount(self, server: str, options: str) -> None:
         command = ["mount", "--options-mode=ignore", "-t", "tmpfs", "-o", options, "disk"]

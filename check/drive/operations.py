@@ -330,8 +330,8 @@ class Operations(Bouts):
 
     def _expect_notes(self) -> None:
         """A roster that crashes as a whole waits for `force` with or without its notes, so look at the disks."""
-        noteless = self.fleet.disks.noteless(self.group.roster, self.group.name)
-        self.record.write("probe", name="notes-are-written", ok=not noteless, detail=f"not at {noteless}")
+        unaware = self.fleet.disks.unaware(self.group.roster, self.group.name)
+        self.record.write("probe", name="notes-are-written", ok=not unaware, detail=f"not at {unaware}")
 
     def wipe_some(self) -> None:
         """The whole roster crashes, and anything from one disk to all but one is lost."""

@@ -193,7 +193,9 @@ class Operator:
 
     def force_if_due(self, group: Group) -> bool:
         """If `status` says to, and the bout may have left the group without the evidence to go on unaided."""
-        advice = self._fleet.command("status", group.name).stdout
+        asked, advice = now(), self._fleet.command("status", group.name).stdout
+        if not _offers_force(group, advice) and "(not_joined)" not in advice:
+            self._record.write("unadvised", group=group.name, began=asked)
         if not _offers_force(group, advice) or not self.may_need_force(group, " ".join(advice.split())):
             return False
         began, servers = time.monotonic(), {*group.roster, *self.movers(group)}

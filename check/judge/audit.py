@@ -13,6 +13,7 @@ from .folder import read_history
 from .history import History
 from .timeline import Timeline
 from .verdict import Verdict
+from .views import DEADLINE
 
 # These take one epoch to end before the next begins, which a mistaken `force` makes untrue of its epoch.
 OF_EPOCHS = "epoch-justified,one-epoch,epoch-keeps-stable"
@@ -43,14 +44,17 @@ def copy_without(members: set[str], history: Path, copy: Path) -> None:
 def allow_for_the_order(verdict: Verdict, timeline: Timeline, group: Group) -> None:
     """Once one of two primaries is discarded with its notes, the other may wait for `force`.
 
-    The auditor knows of no orders, and counts its 5 s from the discarding. `forced-view` counts from the order.
+    The auditor knows of no orders, and counts its 5 s from the discarding. `forced-view` counts from the order,
+    and `status` must have advised that order whenever it was asked after the auditor's 5 s.
     """
+    unadvised = [line["began"] for line in timeline.lines["unadvised"] if line["group"] == group.name]
     for rivals in timeline.rivals(group.name):
         bout = min((bout["t"] for bout in timeline.lines["bout"] if bout["t"] > rivals["t"]), default=NEVER)
         order = min((t for t in timeline.orders(group, ("force",)) if rivals["t"] < t < bout), default=0)
         for evidence in list(verdict.evidence):
-            since = re.search(r"could talk from \S+ \(t=(\d+)\)", evidence)
-            if since and rivals["t"] < int(since[1]) < order:
+            found = re.search(r"could talk from \S+ \(t=(\d+)\)", evidence)
+            since = int(found[1]) if found else NEVER
+            if rivals["t"] < since < order and not any(since + DEADLINE < t < order for t in unadvised):
                 verdict.evidence.remove(evidence)
                 verdict.broken -= 1
 

@@ -145,3 +145,11 @@ class Doctored(Trial):
         self.assertTrue(is_broken(29, order))
         self.assertTrue(is_broken(35, order))
         self.assertTrue(is_broken(30.1, line(33, "bout"), order))
+
+        def unadvised(seconds: float) -> dict:
+            return line(seconds + 0.1, "unadvised", group="g", began=seconds * SECOND)
+
+        late = command(40, "force", "g")
+        self.assertFalse(is_broken(30.1, unadvised(35), late))
+        self.assertTrue(is_broken(30.1, unadvised(35.2), late))
+        self.assertFalse(is_broken(30.1, late, unadvised(41)))
