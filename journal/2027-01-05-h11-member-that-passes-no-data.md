@@ -31,3 +31,8 @@ An independent reviewer played 160 random cases with one to three such members, 
 - If the others share a stall of 300 ms or more every second or so, the count never ends, and the hang is as before.
   `known_issue_a_member_that_passes_no_data_is_evicted_though_the_others_often_stall_for_long` shows it. No fix was tried, since a count that outlasts such stalls would also hold them against healthy members.
 - Where all other paths were slow (60 to 200 ms each way) and that member's were quick, views of 5 and 12 hung or lost a healthy member. That was not traced, but it is the pair of faults of the known issue about relays above.
+
+## A fault that 200,000 seeds then found
+
+Seed 5100031863 missed the five seconds. Two members of three were joined by a slow path, and their relay lost power. Just after their minority each blamed itself once, so both let the other coordinate first, for 1.4 s.
+A blamed member now waits only if some able member is not blamed. The seed then recovers in 4.0 s. `a_member_that_is_blamed_for_a_blockage_waits_only_for_those_that_are_not` fails without that.

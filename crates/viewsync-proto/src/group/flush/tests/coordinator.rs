@@ -305,3 +305,14 @@ fn a_proposal_that_no_majority_accepts_is_abandoned_and_sooner_if_a_holder_has_c
     scene.crash(D);
     assert!((25..=50).contains(&scene.until_ballot().unwrap()));
 }
+
+#[test]
+fn a_member_that_is_blamed_for_a_blockage_waits_only_for_those_that_are_not() {
+    let wait = |blamed: &[Rank]| {
+        let mut scene = Scene::after_a_crash(A);
+        scene.detector.handle_complaint(&scene.rig.cx(), blamed.iter().copied().collect());
+        scene.until_ballot().unwrap()
+    };
+    assert!(wait(&[A]) > 1000);
+    assert_eq!(wait(&[A, B, C, D]), wait(&[]));
+}
