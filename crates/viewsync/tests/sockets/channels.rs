@@ -149,3 +149,44 @@ async fn a_burst_of_large_requests_or_of_large_replies_is_answered_once_each() {
         assert!(seen.into_iter().eq(first..first + 100));
     }
 }
+
+/// Both run on the test's one thread, so neither reads anything until the test next waits.
+async fn strangers_on_this_thread(cluster: &Cluster) -> [Server; 2] {
+    let a = Server::start(cluster.fleet_of("a"), "a").await.unwrap();
+    [a, Server::start(cluster.fleet_of("b"), "b").await.unwrap()]
+}
+
+#[tokio::test]
+#[should_panic(expected = "a reply on a healthy connection reaches its asker")]
+async fn known_issue_replies_beyond_15_mib_that_are_given_at_once_are_dropped() {
+    let cluster = Cluster::of(&["a", "b"]);
+    let [a, b] = strangers_on_this_thread(&cluster).await;
+    let ((channel, _), (_, mut inbox)) = (a.channel("x"), b.channel("x"));
+    let (mut asks, mut in_hand) = (tokio::task::JoinSet::new(), Vec::new());
+    for channel in std::iter::repeat_n(channel, 400) {
+        asks.spawn(async move { channel.ask(&name("b"), "").await.is_ok() });
+    }
+    while in_hand.len() < 400 {
+        in_hand.push(soon(inbox.next()).await.unwrap());
+    }
+    let reply = Bytes::from(vec![0; MAX_MESSAGE_BYTES]);
+    in_hand.into_iter().for_each(|request| request.reply(reply.clone()));
+    let answered = soon(asks.join_all()).await;
+    assert!(!answered.contains(&false), "a reply on a healthy connection reaches its asker");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a healthy connection outlasts a burst of messages")]
+async fn known_issue_16_mib_of_one_way_messages_at_once_close_a_healthy_connection() {
+    let cluster = Cluster::of(&["a", "b"]);
+    let [a, b] = strangers_on_this_thread(&cluster).await;
+    let ((channel, _), (_, mut inbox), to) = (a.channel("x"), b.channel("x"), name("b"));
+    let burst = async {
+        let request = inbox.next().await.unwrap();
+        let message = Bytes::from(vec![0; MAX_MESSAGE_BYTES]);
+        (0..400).for_each(|_| channel.send(&to, message.clone()));
+        request.reply("");
+    };
+    let (answer, ()) = soon(async { tokio::join!(channel.ask(&to, ""), burst) }).await;
+    assert!(answer.is_ok(), "a healthy connection outlasts a burst of messages");
+}
