@@ -125,7 +125,8 @@ impl Channel {
     }
 
     /// What most of the latest round trips to servers that share no group with this one have taken at
-    /// least, or zero if there have been few in ten seconds. A server that does not answer has no part in it.
+    /// least, or zero if there have been few in ten seconds. A server that does not answer has no part in it,
+    /// and a round trip that only repeats the fastest on its connection is distance, and counts as zero.
     /// So a request that takes long by this measure is worth sending elsewhere, and one that does not is not.
     pub fn usual_round_trip(&self) -> Duration {
         let state = self.server.lock();

@@ -26,11 +26,18 @@ impl GuestAnswers {
         self.0.rotate_right(1);
         self.0[0] = (round_trip, now);
     }
+
+    /// Distance is steady, and load is not. So a round trip that repeats the fastest on its connection
+    /// is no sign of load, however long it is.
+    pub fn record_pong(&mut self, now: Time, round_trip: Duration, fastest: Option<Duration>) {
+        let is_distance = fastest.is_some_and(|it| round_trip.abs_diff(it) <= it / 8);
+        self.record(now, if is_distance { Duration::ZERO } else { round_trip });
+    }
 }
 
 impl Links {
-    /// What most of the latest round trips to guests have taken at least. Silence does not count, so a
-    /// cut leaves this as it was.
+    /// What most of the latest round trips to guests have taken at least, if not for distance. Silence
+    /// does not count, so a cut leaves this as it was.
     pub fn usual_round_trip(&self, now: Time) -> Duration {
         let mut round_trips = self.guest_answers.0.map(|(round_trip, at)| {
             if now - at < GUEST_ANSWER_COUNTS_FOR { round_trip } else { Duration::ZERO }
@@ -152,6 +159,24 @@ mod tests {
         assert_eq!(member_is_redialled_at(125, true), 4000);
         assert_eq!(member_is_redialled_at(125, false), 500, "its guests are only far away");
         assert_eq!(member_is_redialled_at(1, true), 500, "it has only been stalled");
+    }
+
+    /// Each guest takes 400 ms to answer, and then so long.
+    fn usual_after(second_took: u64) -> Duration {
+        let (mut links, guests) = with_guests();
+        for (guest, _) in &guests {
+            links.handle_pong(at(400), guest, Default::default());
+            links.ping(at(400), guest);
+        }
+        let now = at(400 + second_took);
+        guests.iter().for_each(|(it, _)| links.handle_pong(now, it, Default::default()));
+        links.usual_round_trip(now)
+    }
+
+    #[test]
+    fn guests_that_are_only_far_away_are_not_slow() {
+        assert_eq!([380, 420].map(usual_after), [Duration::ZERO; 2]);
+        assert_eq!([300, 500].map(usual_after), [300, 500].map(Duration::from_millis));
     }
 
     #[test]

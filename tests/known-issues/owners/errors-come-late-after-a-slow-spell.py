@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""docs/cache.md: CLUSTERDOWN comes "within about two seconds" if a server reaches none of the group.
+
+A server that has lately found others slow to answer gives them longer, and silence does not undo that. Here the round
+trips of an outsider grow to 280 ms, and then the whole group stops. The control stops it with no slow spell."""
+from caches import *
+
+
+def error_takes(round_trip):
+    delay = {}
+    fleet = Fleet(delay=delay, names="abcx", outsiders="x")
+    buyer, reads = fleet.client("x"), [("GET", str(seat)) for seat in range(30)]
+    until("the outsider to serve", lambda: buyer.pipeline(reads) == [None] * len(reads))
+    delay.update({way: round_trip / 2 for it in "abc" for way in [(it, "x"), ("x", it)]})
+    end = time.time() + 3
+    while time.time() < end:
+        buyer.pipeline(reads)
+    for it in "abc":
+        fleet.pause(it)
+    began, reply = time.time(), buyer("GET", "0")
+    took = time.time() - began
+    fleet.kill("abcx")
+    assert reply.startswith("CLUSTERDOWN"), reply
+    return took
+
+
+control, slow = error_takes(0), error_takes(0.28)
+assert control < 3, f"the control took {control:.1f} s"
+print(f"CLUSTERDOWN came after {slow:.1f} s, and with no slow spell after {control:.1f} s")
+sys.exit(int(slow > 3))
