@@ -150,6 +150,41 @@ async fn a_burst_of_large_requests_or_of_large_replies_is_answered_once_each() {
     }
 }
 
+#[tokio::test]
+async fn requests_that_are_put_off_while_connections_break_are_seen_at_most_once() {
+    let mut cluster = Cluster::of(&["a", "b"]).with_proxies();
+    let [a, b] = strangers(&mut cluster).await;
+    let ((channel, _), (_, mut inbox)) = (a.channel("x"), b.channel("x"));
+    let (reply, mut times_seen) = (Bytes::from(vec![0; MAX_MESSAGE_BYTES]), [0; 1000]);
+    let mut not_delivered = Vec::new();
+    for first in (0..1000u16).step_by(100) {
+        let mut asks = tokio::task::JoinSet::new();
+        for (number, channel) in (first..first + 100).zip(std::iter::repeat(channel.clone())) {
+            let request = number.to_le_bytes().to_vec();
+            asks.spawn(async move { (number, channel.ask(&name("b"), request).await) });
+        }
+        let answering = async {
+            for seen in 0.. {
+                let request = inbox.next().await.unwrap();
+                let number = u16::from_le_bytes([request.payload[0], request.payload[1]]);
+                times_seen[usize::from(number)] += 1;
+                request.reply(reply.clone());
+                if seen == first / 10 {
+                    cluster.reset_connections();
+                }
+            }
+        };
+        let mut ends = tokio::select! {
+            ends = soon(asks.join_all()) => ends,
+            () = answering => unreachable!(),
+        };
+        ends.retain(|(_, end)| *end == Err(AskError::NotDelivered));
+        not_delivered.extend(ends.into_iter().map(|(number, _)| usize::from(number)));
+    }
+    assert!(times_seen.iter().all(|times| *times <= 1));
+    assert!(not_delivered.iter().all(|number| times_seen[*number] == 0));
+}
+
 /// Both run on the test's one thread, so neither reads anything until the test next waits.
 async fn strangers_on_this_thread(cluster: &Cluster) -> [Server; 2] {
     let a = Server::start(cluster.fleet_of("a"), "a").await.unwrap();
