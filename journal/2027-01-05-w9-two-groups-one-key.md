@@ -57,13 +57,14 @@ Where every file is the same, nothing more is refused.
 The answers are then exactly those of an ordinary recovery while an unrelated server is down, so no rule can refuse the one and allow the other. Refusing both would make every `force` of a cache group name every silent server of the fleet,
 which an operator in a hurry would copy from `status` without being able to check it. `known_issue_force_of_a_remembered_group_overlooks_a_silent_successor_in_no_answering_file` is the expected failure.
 
-**The three earlier findings that give a bare order.** The refusal is right: in each the order gives a group keys that no answering server knows it to have, while servers are silent, and that is the third cause above. It costs one flag, and the refusal names the servers.
-Copies of all three with `--absent` added to the one command were run against real servers, and hold. The project's tests were compared with them:
+**The earlier findings that give a bare order.** There is a fourth, `retired_holds`. The refusal is right: in each the order gives a group keys that no answering server knows it to have, while servers are silent, and that is the third cause above. It costs one flag, and the refusal names the servers.
+Copies of all four with `--absent` added to the one command were run against real servers, and hold. The project's tests were compared with them:
 
 | Finding | Test | Verdict |
 |---|---|---|
 | `routine/9` | `a_new_group_starts_and_serves_while_an_unrelated_one_is_down` | As strict: with the dead servers absent, the group must start and sell. |
 | `rack_lost` | `a_group_whose_rack_is_lost_is_forced_onto_servers_that_ran_all_along_and_sells` | Added. The earlier test restarted its one new server, where the finding reloads three that were running. |
 | `false_split` | `a_retired_server_that_sleeps_through_a_force_is_no_second_primary` | Added. The earlier test was of the sidecar, which never needs `--absent`. |
+| `retired_holds` | `a_retired_server_that_was_off_through_a_force_forwards_to_the_new_group` | Added. It allows the finding's 8 s from the restart, and demands the right answer too. |
 
-Both new tests demand the command that `status` prints, that the bare order is refused, and that all forty seats then sell. They call the functions that `force` calls, and not the command itself.
+The new tests demand the command that `status` prints, that the bare order is refused, and that all forty seats then sell. They call the functions that `force` calls, and not the command itself.

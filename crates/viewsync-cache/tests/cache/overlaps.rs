@@ -1,11 +1,14 @@
 //! No order gives two groups the same keys, and `status` fails if anything else has.
 
+use std::time::{Duration, Instant};
+
 use viewsync::Order;
 use viewsync_ops::Health;
 
 use crate::fleet::{Fleet, eventually};
 
 const TOLD: &str = "auto_init = false\n";
+const WITHOUT_S2: [usize; 3] = [0, 1, 3];
 
 fn group(name: &str, server: usize, prefix: &str) -> String {
     format!("groups.{name} = {{ roster = ['s{server}'], app.prefix = '{prefix}' }}\n")
@@ -255,28 +258,51 @@ fn a_group_whose_rack_is_lost_is_forced_onto_servers_that_ran_all_along_and_sell
     assert_eq!(fleet.sell(3, "bob"), ["nil"]);
 }
 
-/// s2 has kept its old file, and sleeps while the others lose their disks.
-#[test]
-fn a_retired_server_that_sleeps_through_a_force_is_no_second_primary() {
-    let (mut fleet, roster) = (sold(4), [0, 1, 3]);
-    fleet.reload(roster, &g_on(roster));
+/// Puts s3 in the place of s2, which is not told.
+fn replace_s2(fleet: &Fleet) {
+    fleet.reload(WITHOUT_S2, &g_on(WITHOUT_S2));
     eventually("g to have moved", || {
         let g = fleet.status().groups.remove(0);
         let is_agreed = g.agreed.is_some_and(|it| it.roster.concat() == "s0s1s3");
         is_agreed && g.moving.is_none() && g.health == Health::Ok
     });
-    fleet.signal(2, "STOP");
-    roster.into_iter().for_each(|server| fleet.kill(server));
-    for server in roster {
+}
+
+fn lose_every_disk_and_sell_again(fleet: &mut Fleet) {
+    WITHOUT_S2.into_iter().for_each(|server| fleet.kill(server));
+    for server in WITHOUT_S2 {
         std::fs::remove_dir_all(fleet.dir.path().join(format!("data/s{server}"))).unwrap();
         fleet.restart(server);
     }
-    start_afresh(&fleet, roster, &["s2"]);
+    start_afresh(fleet, WITHOUT_S2, &["s2"]);
     assert_eq!(fleet.sell(0, "bob"), ["nil"]);
+}
+
+#[test]
+fn a_retired_server_that_sleeps_through_a_force_is_no_second_primary() {
+    let mut fleet = sold(4);
+    replace_s2(&fleet);
+    fleet.signal(2, "STOP");
+    lose_every_disk_and_sell_again(&mut fleet);
 
     fleet.signal(2, "CONT");
     eventually("s2 to reach the new group", || fleet.sell(2, "cy") == ["bob"]);
     // Two primaries stay so until an operator acts.
     eventually("g to be well", || fleet.status().groups[0].health == Health::Ok);
     assert_eq!(fleet.sell(0, "cy"), ["bob"]);
+}
+
+#[test]
+fn a_retired_server_that_was_off_through_a_force_forwards_to_the_new_group() {
+    let mut fleet = sold(4);
+    eventually("the note", || fleet.dir.path().join("data/s2/g.note").exists());
+    fleet.kill(2);
+    replace_s2(&fleet);
+    lose_every_disk_and_sell_again(&mut fleet);
+
+    fleet.restart(2);
+    fleet.client(2);
+    let began = Instant::now();
+    eventually("s2 to reach the new group", || fleet.sell(2, "cy") == ["bob"]);
+    assert!(began.elapsed() < Duration::from_secs(8), "{:?}", began.elapsed());
 }
