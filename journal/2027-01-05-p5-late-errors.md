@@ -13,3 +13,13 @@ The review's reproductions now give 2.3 s and 10.1 s, and 2.5 s for the `MGET` w
 
 **Cost.** The wait is an upper bound, so while a group is failing a command may get its error early, though not within half a second of being queued if there is an owner. In those 10 s, a key that the file places wrongly can get `LOADING` where a lookup would have saved it.
 A stuck group still gives a connection only about 200 errors a second. Beyond that commands fall behind until the connection counts as overloaded.
+
+## Attempts to break it
+
+An independent reviewer reran both reproductions on the merged code. They pass, with 2.2 s and 10.1 s, and with 2.6 s for the `MGET`.
+
+Twelve connections pipelined up to 300 `INCR` each through a newly started outsider, with round trips of 0.2 to 0.8 s, so that a lookup can outlast its wait. In six such runs, with resets and a killed or stopped member, no command
+overtook another for its key, and no refused one had an effect. The file was right in those runs, so a key that a lookup moves to another group was not tried.
+
+`Job::is_due` was only read. What it fails early is `INDOUBT` if it has been sent, and is never sent afterwards if it has not. A partition that answers within half a second is not harmed by another's failure.
+But an early failure itself renews `failed_at`. So after one real timeout, a connection that is ten seconds behind may go on getting errors from an owner that needs over half a second, until it has caught up. That was not reproduced.

@@ -13,3 +13,12 @@ Both of the review's reproductions pass.
 
 **Cost.** The wire format has two more variants, `Head::Receiving` and `Envelope::Deferred`, and an older server closes a connection on either. A deferred request crosses twice.
 An application that takes many requests first, and then gives over 15 MiB of replies at once, still loses those beyond that. 16 MiB of one-way messages at once still close the connection.
+
+## Attempts to break it
+
+An independent reviewer reran the reproduction with a slow uplink, which passes, and read each path of `Deferred`. It is sent only for a request that the application has not been given, and the next try has a new number.
+
+`requests_that_are_put_off_while_connections_break_are_seen_at_most_once` is new. It asks for 1,000 replies of the largest size, a hundred at once, and resets the connection among them.
+No request was seen twice, nor seen after `NotDelivered`, in 13 runs, of which 12 were on two busy cores.
+
+The two limits under "Cost" are the rest of this bug, and now have expected failures: `known_issue_replies_beyond_15_mib_that_are_given_at_once_are_dropped` and `known_issue_16_mib_of_one_way_messages_at_once_close_a_healthy_connection`.
