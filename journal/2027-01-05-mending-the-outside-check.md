@@ -61,9 +61,9 @@ A reviewer who wrote none of these changes read them all, and asked of each whet
 **What is still looser.** If several servers crash, one loses its note and half of the last view survives, the group should form anew by itself. If it wrongly waited instead, and `status` did not say that nothing is lost, it would get its order, and pass.
 The driver does not know the last view. The simulator's operator does, and checks the cause of each wait against it. Also, the check no longer fails a server that wrongly reports, after a discarding, that its application has yet to join, if that ends within the minute.
 
-**An attempt that failed.** The reviewer also tried to deny the order to any group whose majority no fault had been aimed at. That was wrong, since a mistaken `force` ends a majority that no fault has touched. It failed the last run below, and was taken out.
+**An attempt that failed.** The reviewer also tried to deny the order to any group whose majority no fault had been aimed at. That was wrong, since a mistaken `force` ends a majority that no fault has touched. It failed one run below, and was taken out.
 
-These runs are of some fleets of the short form, with the audit, with both mendings and with that attempt. The whole short form was left to CI.
+These runs are of some fleets of the short form, with the audit, and with both mendings. All but the last had that attempt. The whole short form was left to CI.
 
 | fleets | cores | seed | verdict |
 | --- | --- | --- | --- |
@@ -71,3 +71,4 @@ These runs are of some fleets of the short form, with the audit, with both mendi
 | those, `edits` and `cache-edits` | 2 | 3616636039 | held |
 | `small`, `cache-small` | 2 | 3024232170 | held |
 | `operated`, `recovery`, and their caches | 2 | 1651781983 | **failed**: `mends`, and so `rival-members-stop`. `status` printed the right `force`, which the attempt withheld |
+| `operated`, with the attempt taken out | 6 | 1651781983 | held, through the same discarding |

@@ -2,7 +2,7 @@
 
 The review listed 143 promises of the brief and the documents at 20d61ca, with ids: B for the brief, L the layer, S the sidecar, C the cache, O operations and X security.
 Its check runs 14 sidecars and 14 cache servers as processes, under load and faults, and judges what their clients recorded. It has judges for 114 of the promises.
-An independent reviewer, who wrote none of the product, ran it unchanged. Every run is below. Each had a fresh seed and six cores, took 6.4 minutes, and caught all of its own doctored histories.
+Independent reviewers, who wrote none of the product, ran it unchanged. Every run is below. Each had a fresh seed and six cores, took about 6.5 minutes, and caught all of its own doctored histories.
 
 | run | at the commit | seed | operations | faults | edits | held | not seen | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -10,33 +10,38 @@ An independent reviewer, who wrote none of the product, ran it unchanged. Every 
 | 2 | Catch a false force or init once the two sides can talk | 783080350 | 3,661,265 | 315 | 134 | 109 | 0 | 5 |
 | 3 | Keep the silent server of the queue's tests out of their fleet file | 775010265 | 3,460,505 | 316 | 124 | 109 | 0 | 5 |
 | 4 | Find a slow path however patient congestion has made the servers | 818327116 | 3,251,273 | 295 | 138 | 110 | 1 | 3 |
+| 5 | Record the on-sale and the planted mistakes among the attempts on W1 | 491776528 | 3,294,980 | 265 | 103 | 112 | 0 | 2 |
+| 6 | Record a second review of the fixes to fences, stalls, relays and ports | 95840178 | 3,443,898 | 252 | 99 | 112 | 0 | 2 |
+| 7 | Record the attempts to break the fixes for overload, late errors and large messages | 867257689 | 3,457,229 | 261 | 104 | 112 | 0 | 2 |
 
 ## What broke
 
-| judge | promises | bug | run 1 | 2 | 3 | 4 |
-| --- | --- | --- | --- | --- | --- | --- |
-| `cold-keys` | B9 B10 B11 L12 L14 C1 C2 C3 | W1 | 16 | | | |
-| `survivor-has-it` | B11 C3 | W2 | 3 | | | |
-| `survivors-state-kept` | B11 L16 | W3, W4 | 4 | | | |
-| `stalls-mask-nothing` | B4 B5 L4 L5 L30 C5 | H2 | 7 | | | |
-| `hung-client-evicted` | B5 L30 S14 | H3 | 2 | | | |
-| `dead-path-masks-nothing` | B5 L5 L24 L30 | H4 | 2 | | | |
-| `indoubt-for-cause` | B9 C4 C13 | P3 | 3 | 2 | 1 | 1 |
-| `replays` | L18 S10 | the fix for W4 | | 3 | 5 | |
+| judge | promises | bug | run 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `cold-keys` | B9 B10 B11 L12 L14 C1 C2 C3 | W1 | 16 | | | | | | |
+| `survivor-has-it` | B11 C3 | W2 | 3 | | | | | | |
+| `survivors-state-kept` | B11 L16 | W3, W4 | 4 | | | | | | |
+| `stalls-mask-nothing` | B4 B5 L4 L5 L30 C5 | H2 | 7 | | | | | | |
+| `hung-client-evicted` | B5 L30 S14 | H3 | 2 | | | | | | |
+| `dead-path-masks-nothing` | B5 L5 L24 L30 | H4 | 2 | | | | | | |
+| `indoubt-for-cause` | B9 C4 C13 | P3 | 3 | 2 | 1 | 1 | | | |
+| `replays` | L18 S10 | the fix for W4 | | 3 | 5 | | 3 | 6 | 5 |
 
-**P3 is still broken.** Runs 3 and 4 have its fix, and the wait of 10 s is gone. But a server outside a group, which was paused while the group formed anew with a loss, still answers `INDOUBT` to some writes in the first 35 ms after it wakes.
-By reading, and by the timing of its log, it writes the batch into a connection whose close it has yet to read. No seat was sold twice.
+**P3 was still broken in runs 3 and 4.** They have its first fix, and the wait of 10 s was gone. But a server outside a group, which was paused while the group formed anew with a loss, still answered `INDOUBT` to some writes in the first 35 ms after it wakes.
+By reading, and by the timing of its log, it wrote the batch into a connection whose close it had yet to read. No seat was sold twice.
+Such a server now asks for the route before it writes, and the judge held in runs 5, 6 and 7, which had 11 cases between them.
 
 **L18 no longer holds as it was listed.** It said that a founder is given no replays unless the origin is *nothing lost*. The fix for W4 replays whatever the origin, on purpose, and the documents now say so.
-Only that clause of `replays` broke: replays were in order, and none was of a refused send. Run 4 happened not to meet it.
+Only that clause of `replays` broke: replays were in order, and none was of a refused send. Run 4 happened not to meet it. Runs 5, 6 and 7 each failed, by this clause alone.
 
 ## The verdict on each promise, after the fixes
 
-- **Broken:** B9, C4 and C13, by P3. L18, and S10 which shares its judge, by the change above.
-- **Held in runs 2, 3 and 4:** B1-B8, B10-B13; L1-L17, L19-L30, L33, L34, L37, L40; S1-S9, S11-S17, S19, S20, S22; C1-C3, C5-C12, C15-C26, C28, C29; O1, O2, O4-O10, O12, O14-O16, O21; X3-X7.
-  O13 held in runs 2 and 3, and met no case in run 4.
+- **Broken:** L18, and S10 which shares its judge, by the change above.
+- **Broken by P3 up to run 4, and held in runs 5, 6 and 7:** B9, C4 and C13.
+- **Held in runs 2 to 7:** B1-B8, B10-B13; L1-L17, L19-L30, L33, L34, L37, L40; S1-S9, S11-S17, S19, S20, S22; C1-C3, C5-C12, C15-C26, C28, C29; O1, O2, O4-O10, O12, O14-O16, O21; X3-X7.
+  O13 met no case in run 4, and held in the others.
 - **Of those, judged only in part:** B6, B8, L6, L27, L28, S12, S13, S17, S19, S20, S22, C18, C22, C24, C26, C28, C29, O1, O4, O6, O13, O15, O16, O21 and X3.
-- **Held only as W7's fix narrows them:** L33 and O8. A group with no survivor, or with a note gone, now waits for `force`. Runs 3 and 4 had 38 such waits, and each group served within 3.1 s of the order.
+- **Held only as W7's fix narrows them:** L33 and O8. A group with no survivor, or with a note gone, now waits for `force`. Runs 3 and 4 had 38 such waits, and each group served within 3.1 s of the order. Runs 5, 6 and 7 had 47, with the same longest time.
 - **Not checked here:** B14; L31, L32, L35, L36, L38, L39; S18, S21; C14, C27; O3, O11, O17-O20, O22-O25; X1, X2, X8-X13.
 
 ## W1's reproduction, at length
