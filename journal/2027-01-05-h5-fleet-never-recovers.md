@@ -72,3 +72,8 @@ One stall of 3 s, at 50 ms, gave no `BUSY`. The fix for distance passed 5,000 fr
 
 **Only read.** `is_given_time` puts off no eviction, and a stall excuses only so much silence. But a server that stays starved, with round trips over 150 ms, may take over five seconds to replace a connection after a short cut.
 One overloaded group among healthy ones gets no `BUSY` from this rule. No document promises that, so it has no expected failure. The fix changed no existing test.
+
+## On a quiet machine
+
+With a release build, the review's reproduction no longer showed the bug. The median wait was 10 ms before the burst, `BUSY` was said 4,268 times, no answer took over 7.3 s, and ten seconds after the burst the longest was 20 ms.
+One more run, beside other tests, could not be played. The runs on 600 servers have not been made.

@@ -61,6 +61,8 @@ A reviewer who wrote none of these changes read them all, and asked of each whet
 **What is still looser.** If several servers crash, one loses its note and half of the last view survives, the group should form anew by itself. If it wrongly waited instead, and `status` did not say that nothing is lost, it would get its order, and pass.
 The driver does not know the last view. The simulator's operator does, and checks the cause of each wait against it. Also, the check no longer fails a server that wrongly reports, after a discarding, that its application has yet to join, if that ends within the minute.
 
+A third reviewer read those two mendings, and found both stricter than before. `notes-are-written` still passes a stale note of a larger roster, since it does not look for retired names.
+
 **An attempt that failed.** The reviewer also tried to deny the order to any group whose majority no fault had been aimed at. That was wrong, since a mistaken `force` ends a majority that no fault has touched. It failed one run below, and was taken out.
 
 These runs are of some fleets of the short form, with the audit, and with both mendings. All but the last had that attempt. The whole short form was left to CI.
