@@ -44,6 +44,8 @@ Table W was played twice, the second time with `stable` forced. None showed its 
 Of tables S, H and P, played once, P6's second half, both halves of P8, and P15 show. They are known issues. H15's patch fails too, but only because its fleet relied on the old default of `auto_init`, and never starts. It passes with that set.
 H5 could not be played on the busy machine, and passed on a quiet one. An idle cache of 600 servers had every group selling after 2 s, and took 2.2 cores.
 
+On the final product code, the scenarios of the tiers `works` and `stragglers` held every limit in one run each, with no healthy member evicted.
+
 ## Seeds and planted mistakes
 
 | seeds from | how many | excused | failed |
