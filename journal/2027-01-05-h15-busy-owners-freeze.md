@@ -10,4 +10,4 @@
 
 ## Attempts to break it
 
-An independent reviewer only read the change, and found no fault in it. `Log::insert` still scans the entries of later terms for each entry, which the review suspected of a similar freeze. That has been neither reproduced nor changed.
+An independent reviewer only read the change, and found no fault in it. `Log::insert` still scanned the entries of later terms for each entry, which the review suspected of a similar freeze. That has since been [shown and fixed](2027-01-05-n-early-terms-freeze-a-member.md).

@@ -56,10 +56,10 @@ impl Log {
     }
 
     pub fn insert(&mut self, term: u32, place: Place, payload: Bytes) {
+        // This keeps a long run of early entries from being searched again for each of them.
+        let may_open = place.opens || term <= self.term;
         self.append_or_keep(term, place, payload);
-        while let Some(&(term, opening, _)) = self.early.iter().find(|(term, place, _)| {
-            *term - 1 == self.term && place.opens && place.index <= self.len() + 1
-        }) {
+        while may_open && let Some((term, opening)) = self.opening_within_reach() {
             self.entries.truncate(opening.index.saturating_sub(self.applied + 1) as usize);
             self.unapplied_bytes = self.entries.iter().map(cost).sum();
             (self.term, self.opened_at) = (term, opening.index);
@@ -67,6 +67,13 @@ impl Log {
                 self.append_or_keep(term, place, payload);
             }
         }
+    }
+
+    /// A term has one opening, which comes before its other entries.
+    fn opening_within_reach(&self) -> Option<(u32, Place)> {
+        let &(term, opening, _) =
+            self.early.iter().find(|(term, place, _)| *term - 1 == self.term && place.opens)?;
+        (opening.index <= self.len() + 1).then_some((term, opening))
     }
 
     /// An entry that is out of place was built on one that was refused.
@@ -91,5 +98,26 @@ impl Log {
     /// The view is over. All who survive it have this same log, so all of it stands.
     pub fn into_rest(self) -> VecDeque<Bytes> {
         self.entries
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    /// A founder is replayed one sender after another, so it may get a whole term before the one that it follows.
+    #[test]
+    fn a_long_term_that_comes_before_the_last_has_ended_does_not_freeze_its_member() {
+        const EACH: u64 = 400_000;
+        let (mut log, began) = (Log::default(), Instant::now());
+        let later = (EACH + 1..=2 * EACH).map(|index| (1, index));
+        for (term, index) in later.chain((1..=EACH).map(|index| (0, index))) {
+            log.insert(term, Place { index, settled: 0, opens: index == EACH + 1 }, Bytes::new());
+            // It needs a fraction of a second, unless each entry costs a search of all the others.
+            assert!(began.elapsed() < Duration::from_secs(90), "it has only come to {index}");
+        }
+        assert_eq!((log.term, log.opened_at, log.len()), (1, EACH + 1, 2 * EACH));
     }
 }

@@ -1,0 +1,12 @@
+# A long run of early entries froze a member that uses `owners`
+
+**How it showed.** The review suspected it, and H15 left it untried. In a unit test, a log that was given 400,000 entries of one term before those of the term that it follows had not taken them in after 90 s.
+A founder is replayed one sender after another, so it can meet that order. So can a member that lacks a stalled owner's last decisions while the successor goes on. It has not been seen with real processes.
+
+**Cause.** After every entry, `Log::insert` searched all the entries that were waiting for an opening that it could reach.
+
+**Fix.** It searches only after an opening or an entry that may have lengthened the log, and stops at the next term's opening, which is that term's first entry.
+
+**Test.** `a_long_term_that_comes_before_the_last_has_ended_does_not_freeze_its_member`, in `owners/log.rs`, fails without the fix and takes a fraction of a second with it.
+
+**Cost.** None. No format changes.
