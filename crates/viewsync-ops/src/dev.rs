@@ -5,26 +5,20 @@ use std::io::{self, Write as _};
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use viewsync::Fleet;
 
 use crate::error::Error;
+use crate::ports::free_ports;
 use crate::signals::Termination;
 
 /// How long servers get to leave their groups before they are killed.
 const GRACE: Duration = Duration::from_secs(5);
-
-/// Where ports are chosen from: below those that the kernel hands to outgoing connections, so that
-/// none is taken between choosing it and listening on it, or while its server is down.
-const QUIET_PORTS: std::ops::Range<u16> = 10_000..32_000;
 
 const HEADING: &str = "# Written by `dev`, which replaces it each time it starts.";
 
@@ -118,24 +112,6 @@ struct DevServer {
     peer: u16,
     client: u16,
     http: u16,
-}
-
-/// The first of `count` consecutive loopback ports that are free now, for tests and local clusters.
-pub fn free_ports(count: u16) -> Result<u16, Error> {
-    // Moving on from a random start, so that one process is never given the same port twice.
-    static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| fastrand::u32(..1 << 16).into());
-    // Without listening: a process forked by another thread would keep such a port busy for a while.
-    let probe = |port| {
-        let socket = TcpSocket::new_v4()?;
-        socket.set_reuseaddr(true)?;
-        socket.bind((Ipv4Addr::LOCALHOST, port).into())
-    };
-    let attempt = || {
-        let offset = NEXT.fetch_add(count.into(), Relaxed) % QUIET_PORTS.len() as u32;
-        let first = QUIET_PORTS.start + offset as u16;
-        (first..first.saturating_add(count)).try_for_each(probe).map(|()| first)
-    };
-    (0..100).find_map(|_| attempt().ok()).map_or_else(attempt, Ok).map_err(Error::io("find ports"))
 }
 
 fn hold(first: Option<u16>, count: u16) -> Result<(u16, Vec<TcpListener>), Error> {

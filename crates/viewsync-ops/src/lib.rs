@@ -29,6 +29,7 @@ mod open_files;
 mod operations;
 mod overview;
 mod part;
+mod ports;
 mod reload;
 mod requests;
 mod runtime;
@@ -41,7 +42,7 @@ mod words;
 pub use application::Application;
 pub use census::Census;
 pub use client::{Client, RequestError};
-pub use dev::{DevArgs, free_ports};
+pub use dev::DevArgs;
 pub use error::Error;
 pub use explain::{explain_loss, explain_obstacle};
 pub use logging::{LogFormat, init_logging};
@@ -51,6 +52,7 @@ pub use overview::{
     GroupOverview, Health, Move, Overview, Remedy, Role, ServerInGroup, Side, ViewSummary,
     differences,
 };
+pub use ports::free_ports;
 pub use prometheus_client;
 pub use reload::{Preview, Reloaded};
 pub use runtime::run_to_exit;
