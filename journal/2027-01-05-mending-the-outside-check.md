@@ -16,8 +16,8 @@ These changes to [`check/`](../check/README.md) keep it true while the review's 
 | `retired_state` and `new-epochs`, for W11 | `force` could give up a retired server's state | Stricter: not if that server takes part in the plan. The bout corrects the stale file after the order, since the founder must now be retired again | the same |
 | `answer_at` | Every group relied on the default, which was `committed` | Every file spells it out. Some groups answer at `stable`, and the short form's group that meets `stall` stays at `committed` | |
 
-**Left alone.** `paths-evict-nobody` counts a flush that keeps everyone. That is deliberate, and has a doctored case. Its one failure (seed 1674618829) was never traced, so the judge has not been shown to be wrong. `slow-links` is unchanged too.
-The auditor's `refused-for-cause` has the same race as `refusals` had. It is not in this repository, and was not changed.
+**Left alone.** `paths-evict-nobody` counts a flush that keeps everyone. That is deliberate, and has a doctored case. Its one failure (seed 1674618829) was never traced, so the judge has not been shown to be wrong. `slow-links` was [replaced later](2027-01-05-judges-and-chance.md).
+The auditor's `refused-for-cause` has the same race as `refusals` had. It is not in this repository, and was not changed, but its verdict is [now given the same allowance](2027-01-05-judges-and-chance.md).
 
 ## Cold keys
 
@@ -61,7 +61,7 @@ A reviewer who wrote none of these changes read them all, and asked of each whet
 **What is still looser.** If several servers crash, one loses its note and half of the last view survives, the group should form anew by itself. If it wrongly waited instead, and `status` did not say that nothing is lost, it would get its order, and pass.
 The driver does not know the last view. The simulator's operator does, and checks the cause of each wait against it. Also, the check no longer fails a server that wrongly reports, after a discarding, that its application has yet to join, if that ends within the minute.
 
-A third reviewer read those two mendings, and found both stricter than before. `notes-are-written` still passes a stale note of a larger roster, since it does not look for retired names.
+A third reviewer read those two mendings, and found both stricter than before. `notes-are-written` still passes a stale note of a larger roster, since it does not look for retired names. All three have [since been tightened](2027-01-05-judges-and-chance.md).
 
 **An attempt that failed.** The reviewer also tried to deny the order to any group whose majority no fault had been aimed at. That was wrong, since a mistaken `force` ends a majority that no fault has touched. It failed one run below, and was taken out.
 

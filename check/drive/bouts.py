@@ -90,7 +90,10 @@ class Bouts:
         self._troubled.update(servers, how.get("far", ()))
         if kind in DEADLY:
             self._losses.crash(servers)
-        return self.injector.inject(kind, servers, **how)
+        began = time.monotonic()
+        fault = self.injector.inject(kind, servers, **how)
+        self._losses.note_fault(kind, servers, time.monotonic() - began)
+        return fault
 
     def _forgotten(self) -> list[Group]:
         """The groups that may wait for an order: this bout hit all their servers, and took half their notes."""
@@ -107,7 +110,7 @@ class Bouts:
     def _may_need_force(self, group: Group, advice: str) -> bool:
         before, wanted = set(self._before[group.name].roster), set(group.roster)
         noteless = set(self.fleet.disks.noteless(before | wanted, group.name))
-        return self._losses.may_need_force(before, wanted, noteless, advice)
+        return self._losses.may_need_force(before, wanted, noteless, self.fleet.newest_view(group), advice)
 
     def _movers(self, group: Group) -> set[str]:
         """The servers that this bout took off the roster or put on it. A loss may leave either off the roster."""
@@ -143,6 +146,7 @@ class Bouts:
             self.undo(fault)
             time.sleep(1)
         notes |= {"server_waited": seen.server_waited, "client_saturated": seen.client_saturated}
+        notes["starved"] = seen.spells
         self.record.write("watch", id=fault.id, began=began, **notes)
 
     def _by_age(self) -> list[str]:

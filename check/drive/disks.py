@@ -1,12 +1,23 @@
 """The servers' data directories, which can be emptied, rolled back or filled."""
 
+import json
 import shutil
 import subprocess
+import zlib
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 ROOM, FILES = 1 << 30, 256
+
+
+def _noted_roster(note: Path) -> list[str] | None:
+    """A note is a line of JSON, and a line with its checksum."""
+    with suppress(FileNotFoundError, ValueError):
+        text, checksum = note.read_bytes().splitlines()
+        if zlib.crc32(text) == int(checksum, 16):
+            return json.loads(text)["configuration"]["roster"]
+    return None
 
 
 class Disks:
@@ -30,10 +41,8 @@ class Disks:
         return [server for server, note in notes.items() if not note.exists() or not note.stat().st_size]
 
     def unaware(self, roster: Sequence[str], group: str) -> list[str]:
-        """Those of the roster whose notes do not name all of it. A note holds each name as it is spelt."""
-        noteless = self.noteless(roster, group)
-        notes = {server: self.note(server, group).read_bytes() for server in roster if server not in noteless}
-        return [s for s in roster if not all(name.encode() in notes.get(s, b"") for name in roster)]
+        """Those of the roster that have no intact note of exactly that roster."""
+        return [server for server in roster if _noted_roster(self.note(server, group)) != sorted(roster)]
 
     def _mount(self, server: str, options: str) -> None:
         command = ["mount", "--options-mode=ignore", "-t", "tmpfs", "-o", options, "disk"]

@@ -1,6 +1,7 @@
 """The servers and their clients, as processes."""
 
 import http.client
+import json
 import os
 import select
 import signal
@@ -148,6 +149,16 @@ class Fleet:
             return len(line["members"]) if line.get("phase") in ("primary", "flushing") else 0
         except redis.RedisError:
             return 0
+
+    def newest_view(self, group: Group) -> set[str]:
+        """The servers in the newest view that any server is still a member of."""
+        groups = json.loads(self.command("status", group.name, "--json").stdout)["groups"]
+        views = (line["view"] for line in groups if line["group"] == group.name and line["view"])
+        return {server for view in views for server in view["members"]}
+
+    def has_joined(self, server: str, group: Group) -> bool:
+        """Whether its present client's `JOIN` has been answered. In an operated fleet that opens its record."""
+        return (self.folder / "history" / group.name / f"{server}.{self._lives[server]}.1.jsonl").exists()
 
     def redis(self, server: str, **changes) -> redis.Redis:
         settings = options(self.folder, address(server)) | changes

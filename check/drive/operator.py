@@ -193,8 +193,10 @@ class Operator:
 
     def force_if_due(self, group: Group) -> bool:
         """If `status` says to, and the bout may have left the group without the evidence to go on unaided."""
+        unjoined = [server for server in group.roster if not self._fleet.has_joined(server, group)]
         asked, advice = now(), self._fleet.command("status", group.name).stdout
-        if not _offers_force(group, advice) and "(not_joined)" not in advice:
+        awaited = set(re.findall(r"(\w+)\s+\(not_joined\)", advice))
+        if not _offers_force(group, advice) and awaited.isdisjoint(unjoined):
             self._record.write("unadvised", group=group.name, began=asked)
         if not _offers_force(group, advice) or not self.may_need_force(group, " ".join(advice.split())):
             return False

@@ -10,9 +10,17 @@ KEEPS, EMPTY, WHOLE = "It keeps the state at c", "It starts empty", "Nothing is 
 def forces(crashed: str, emptied="", *, noteless=None, advice=KEEPS, wanted="abc", late=False) -> bool:
     losses = Losses(replaced=set(emptied), mended=late)
     losses.crash(crashed)
-    return losses.may_need_force(
-        set("abc"), set(wanted), set(emptied if noteless is None else noteless), advice
-    )
+    noteless = set(emptied if noteless is None else noteless)
+    return losses.may_need_force(set("abc"), set(wanted), noteless, set("abc"), advice)
+
+
+def forces_after(*faults: tuple[str, str, float], view: str) -> bool:
+    """In a group of five, of which `a` comes back with no note."""
+    losses = Losses(replaced={"a"})
+    for kind, servers, took in faults:
+        losses.crash(servers * (kind == "kill"))
+        losses.note_fault(kind, list(servers), took)
+    return losses.may_need_force(set("abcde"), set("abcde"), {"a"}, set(view), KEEPS)
 
 
 class Forces(unittest.TestCase):
@@ -31,6 +39,16 @@ class Forces(unittest.TestCase):
     def test_nor_does_a_group_that_has_half_of_its_last_view(self):
         self.assertFalse(forces("a", "a"))
         self.assertFalse(forces("ab", "ab", advice=WHOLE))
+
+    def test_half_of_a_view_counts_whatever_status_says_unless_it_may_have_accepted_a_successor(self):
+        first, half = ("kill", "a", 0.01), ("kill", "bc", 0.0001)
+        self.assertFalse(forces_after(first, half, view="bcde"))
+        self.assertFalse(forces_after(first, ("slow", "de", 0.01), half, view="bcde"))
+        self.assertTrue(forces_after(first, half, view="abcde"))
+        self.assertTrue(forces_after(first, half, view=""))
+        self.assertTrue(forces_after(first, ("kill", "bc", 0.002), view="bcde"))
+        self.assertTrue(forces_after(first, ("kill", "b", 0), ("kill", "c", 0), view="bcde"))
+        self.assertTrue(forces_after(first, ("cut", "d", 0.01), half, view="bcde"))
 
     def test_a_crash_in_a_recovery_or_a_move_can_take_the_only_state_or_meet_a_server_with_no_note(self):
         self.assertTrue(forces("a", advice=EMPTY, late=True))

@@ -11,6 +11,7 @@ from ..plans import MISFORCED, Group
 from ..record import NEVER, read
 from .folder import read_history
 from .history import History
+from .messages import died_untold
 from .timeline import Timeline
 from .verdict import Verdict
 from .views import DEADLINE
@@ -59,11 +60,31 @@ def allow_for_the_order(verdict: Verdict, timeline: Timeline, group: Group) -> N
                 verdict.broken -= 1
 
 
+def allow_for_the_kill(verdict: Verdict, history: History) -> None:
+    """The auditor wants a `minority` event for each such refusal, even from a server that was killed first."""
+    for evidence in list(verdict.evidence):
+        if found := re.search(r"(\S+)#(\d+) was refused at \S+ \(t=(\d+)\)", evidence):
+            member, seq, t = history.members[found[1]], int(found[2]), int(found[3])
+            if ("refused", t, "minority") in member.sends[seq - 1].outcomes and died_untold(
+                history, member, t
+            ):
+                verdict.evidence.remove(evidence)
+                verdict.broken -= 1
+
+
 def audit_group(program: Path, group: Group, folder: Path) -> dict[str, Verdict]:
+    if group.name == MISFORCED:
+        verdicts = _audit_misforced(program, group, folder)
+    else:
+        verdicts = _audit(program, group, folder / "history" / group.name)
+    if (refusals := verdicts.get("audit: refused-for-cause", Verdict())).broken:
+        allow_for_the_kill(refusals, read_history(group, folder))
+    return verdicts
+
+
+def _audit_misforced(program: Path, group: Group, folder: Path) -> dict[str, Verdict]:
     """The promises about epochs are audited without the members that a mistaken `force` made."""
     path = folder / "history" / group.name
-    if group.name != MISFORCED:
-        return _audit(program, group, path)
     history = read_history(group, folder)
     with TemporaryDirectory() as copy:
         copy_without(forced_members(history), path, Path(copy))

@@ -1,23 +1,43 @@
 """Reads a fleet's folder, and puts each part of it before its judges."""
 
 import json
+from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
 
 from ..plans import Group, Plan
 from ..record import read
 from ..routes import Routes
-from . import advice, commits, errors, keys, messages, operations, paths, rows, servers, views
+from . import advice, commits, errors, keys, messages, operations, paths, rows, servers, slow_links, views
 from .history import History
 from .requests import Requests
 from .timeline import Timeline
 from .verdict import Verdict, rule
 
 TROUBLE = ("was dropped from the view", "cannot reach a majority")
+RELAYED = "went around a dead or slow path"
+DIRECT, STARTED = "returned to the direct path", "started"
 
 
 def _timeline(folder: Path) -> Timeline:
     return Timeline(read(folder / "faults.jsonl"))
+
+
+def _logged(folder: Path, timeline: Timeline, *marks: str) -> Iterator[tuple[float, str, dict]]:
+    """The lines of the servers' logs that have any of these marks, each with its time and its server."""
+    for log in folder.glob("logs/*.log"):
+        for text in log.read_text().splitlines():
+            if any(mark in text for mark in marks):
+                line = json.loads(text)
+                yield timeline.at(datetime.fromisoformat(line["timestamp"]).timestamp()), log.stem, line
+
+
+def _changes_of_path(folder: Path, timeline: Timeline) -> Iterator[dict]:
+    """A server that starts has no relay to anybody."""
+    marks = (f'"message":"{message}"' for message in (RELAYED, DIRECT, STARTED))
+    for t, server, line in _logged(folder, timeline, *marks):
+        to = None if line["message"] == STARTED else line["server"]
+        yield {"t": t, "server": server, "to": to, "relayed": line["message"] == RELAYED}
 
 
 def judge_servers(plan: Plan, folder: Path) -> dict[str, Verdict]:
@@ -34,6 +54,8 @@ def judge_group(plan: Plan, group: Group, folder: Path) -> dict[str, Verdict]:
     history = read_history(group, folder)
     verdicts = rule(views.JUDGES + messages.JUDGES + commits.JUDGES + paths.JUDGES, history)
     verdicts |= rule(operations.GROUP_JUDGES, history)
+    history.timeline.lines["path"] = list(_changes_of_path(folder, history.timeline))
+    verdicts |= rule(slow_links.JUDGES, history)
     if plan.padding and len(group.roster) >= rows.SMALLEST:
         changes = {
             server: [(history.timeline.at(wall), change) for wall, change in own]
@@ -45,13 +67,7 @@ def judge_group(plan: Plan, group: Group, folder: Path) -> dict[str, Verdict]:
 
 def judge_cache(plan: Plan, folder: Path) -> dict[str, Verdict]:
     timeline = _timeline(folder)
-    warnings = []
-    for log in folder.glob("logs/*.log"):
-        for text in log.read_text().splitlines():
-            if any(trouble in text for trouble in TROUBLE):
-                line = json.loads(text)
-                wall = datetime.fromisoformat(line["timestamp"]).timestamp()
-                warnings.append((timeline.at(wall), log.stem, line["group"]))
+    warnings = [(t, server, line["group"]) for t, server, line in _logged(folder, timeline, *TROUBLE)]
     lines = (line for path in folder.glob("requests/*.jsonl") for line in read(path))
     return rule(
         keys.JUDGES + errors.JUDGES + operations.CACHE_JUDGES, Requests(plan, timeline, lines, warnings)

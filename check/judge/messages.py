@@ -122,10 +122,10 @@ def _had_cause(history: History, member: Member, send: Send, t: int, reason: str
         return send.tied is not None and not (send.tied == last.view[1] and last.survived)
     if last.t < t and not last.survived:
         return True  # it was on its way out
-    return reason == "minority" and (_lost_its_majority(member, send, t) or _died_untold(history, member, t))
+    return reason == "minority" and (_lost_its_majority(member, send, t) or died_untold(history, member, t))
 
 
-def _died_untold(history: History, member: Member, t: int) -> bool:
+def died_untold(history: History, member: Member, t: int) -> bool:
     """Whether the driver had killed its majority, and killed its server before it could hand over `minority`.
 
     Replies and events may come on two connections, so its client can still read the one view that was on its way.

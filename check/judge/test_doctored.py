@@ -4,11 +4,11 @@ import unittest
 
 from ..plans import Group, Plan
 from ..record import SECOND
-from . import advice, errors, keys, messages, rows, servers, views
+from . import advice, audit, errors, keys, messages, rows, servers, slow_links, views
 from .history import History
 from .requests import Requests
 from .timeline import Timeline
-from .verdict import rule
+from .verdict import Verdict, rule
 
 GROUP = Group("g", ("a", "b", "c"), safe=True)
 SOON = {"began": 10_010_000, "t": 10_020_000}  # well within a hold that was taken at 10 s
@@ -73,7 +73,7 @@ def group_record() -> dict[str, list[dict]]:
 def judge_group(record):
     timeline = Timeline(record.pop("faults"))
     files = {name: sorted(lines, key=lambda line: line["t"]) for name, lines in record.items()}
-    return rule(views.JUDGES + messages.JUDGES, History(GROUP, timeline, files))
+    return rule(views.JUDGES + slow_links.JUDGES + messages.JUDGES, History(GROUP, timeline, files))
 
 
 def cache_record() -> dict[str, list[dict]]:
@@ -342,7 +342,11 @@ class Doctored(Trial):
             record = {"a.1": [*a, view(10.01, "a/1", 2, "ab", 0)], "b.1": [view(1, "b/1", 1, "abc", 0)]}
             kills = [fault(9.9, 1, "kill", "c"), fault(9.95, 2, "kill", "b"), fault(10.02, 3, "kill", "a")]
             both(*doctors)(record := record | {"faults": [*kills, line(20, "end")]})
-            return bool(judge_group(record)["refusals"].broken)
+            audited = Verdict(1, 1, ["a/1#1 was refused at 9.000s (t=10000000), though its sender was in no"])
+            files = {name: lines for name, lines in record.items() if name != "faults"}
+            audit.allow_for_the_kill(audited, History(GROUP, Timeline(record["faults"]), files))
+            self.assertEqual(judge_group(record)["refusals"].broken, audited.broken)
+            return bool(audited.broken)
 
         self.assertFalse(is_broken())
         self.assertTrue(is_broken(drop("faults", 9.95)))  # it had a majority

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from ..record import SECOND
-from . import paths
+from . import paths, slow_links
 from .history import History
 from .test_doctored import GROUP, Trial, add, both, change, drop, fault, line, view
 from .timeline import Timeline
@@ -78,3 +78,34 @@ class Doctored(Trial):
             self.assertTrue(paths.too_many_left_out(verdict(starved)))
             self.assertTrue(verdict(starved, replace(GROUP, evict_after_ms=10_000)).broken)
         self.assertFalse(verdict(change("faults", 2, **{"from": ["b", "c"]})).broken)
+
+    def test_starvation_explains_a_late_send_only_while_it_lasts_and_the_slow_link_is_out_of_use(self):
+        def path(seconds: float, server: str, to: str | None, relayed: bool) -> dict:
+            return line(seconds, "path", server=server, to=to, relayed=relayed)
+
+        def verdict(*doctors):
+            doctored = record()
+            doctored["a.1"] += [line(14.5, "send", seq=2, sum=2, tied=None, commit=False)]
+            doctored["a.1"] += [line(15.2, "stable", me="a/1", seq=2, detail="")]
+            doctored["faults"] += [path(11, "a", "c", True), path(11.1, "c", "a", True)]
+            slow, starved = change("faults", 10, broken=True, delay=0.4), [(14.8 * SECOND, 15.1 * SECOND)]
+            both(slow, change("faults", 17, starved=starved), *doctors)(doctored)
+            timeline = Timeline(doctored.pop("faults"))
+            return rule(slow_links.JUDGES, History(GROUP, timeline, doctored))["slow-links"]
+
+        self.assertFalse(verdict().broken)
+        self.assertTrue(paths.too_many_left_out(verdict()))
+        self.assertFalse(verdict(add("faults", path(16.1, "a", "c", False))).broken)
+        for doctor in (
+            change("faults", 17, starved=[]),
+            change("faults", 17, starved=[(10 * SECOND, 14.4 * SECOND)]),  # before the send
+            change("faults", 17, starved=[(15 * SECOND, 16 * SECOND)]),  # when it was already late
+            drop("a.1", 15.2),
+            drop("faults", 11.1),
+            change("faults", 11, to="b"),
+            change("faults", 11, t=14.2 * SECOND),
+            add("faults", path(13, "a", "c", False)),
+            add("faults", path(15.5, "a", "c", False)),
+            add("faults", path(13, "c", None, False)),  # it restarted
+        ):
+            self.assertTrue(verdict(doctor).broken)

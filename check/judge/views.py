@@ -79,28 +79,6 @@ def recovery(history: History, verdict: Verdict):
             verdict.figures["most ms to a view"] = max(verdict.figures["most ms to a view"], slowest // 1000)
 
 
-def slow_links(history: History, verdict: Verdict):
-    """In 5 s, a slow link holds nobody up. Whether it may cost an end its place is for `paths_evict_nobody`."""
-    for fault in history.timeline.faults:
-        if not fault.get("broken") or len(history.group.roster) < 3:  # of two, neither has a quick majority
-            continue
-        before, due = newest(history, fault["t"]), fault["t"] + DEADLINE
-        ends = {name for name in before.members if server_of(name) in (*fault["servers"], *fault["far"])}
-        if len(ends) <= len(fault["far"]):
-            continue
-        dropped = not ends <= set(newest(history, due).members)
-        waits = [
-            (send.when("stable") or NEVER) - send.t
-            for name in before.members
-            for send in (history.members[name].sends if name in history.members else ())
-            if due - SECOND < send.t <= due and send.tied is None
-        ]
-        quick = sum(wait < fault["delay"] * SECOND for wait in waits)
-        around = quick > 0.9 * len(waits)  # clients have hiccups of their own
-        verdict.expect(dropped or around, "%s was still held up 5 s after %s", before, fault)
-        verdict.figures["an end was dropped" if dropped else "both ends stayed"] += 1
-
-
 def _ends_of_views(history: History, server: str) -> dict[tuple[str, int], float]:
     """When a later view or epoch was first installed.
 
@@ -260,7 +238,6 @@ JUDGES = [
     one_story,
     one_primary,
     recovery,
-    slow_links,
     barriers,
     barriers_pass,
     state_transfer,

@@ -1,0 +1,57 @@
+# Judges that failed by chance, and judges that were too loose
+
+These changes to [`check/`](../check/README.md) follow [the earlier ones](2027-01-05-mending-the-outside-check.md). Their author wrote none of the product. No bout's limit, timing, load or seed was changed.
+
+## `slow-links` measured the machine
+
+**The cause, for seed 1660528759.** Its record was kept, and shows that the failure was the machine's.
+
+- Both ends relayed the link 0.4 s into the fault, and stayed off it until it was mended. For 4 s the slowest send took 139 ms.
+- Then every member's sends took 500 to 1,000 ms, also at the two servers with no slow link, and still did after the link was mended.
+- **At the same moment another fleet, `quiet-large`, went from a median of 50 ms to 350 to 640 ms.** It had no fault in force, and shares nothing with the first but two cores.
+
+The review found the same on purpose: 42 of 86 cases broke on saturated cores, and 0 of 97 otherwise. The records of the older failures are gone, so their causes stay unproved.
+
+**The replacement** takes the same measure: nine in ten of the fifth second's sends are stable in less than the slow link's round trip. A miss is left out only if both of these hold.
+
+- The kernel showed starvation while those late sends were still in time. The thresholds are those of `paths-evict-nobody`, but starvation at another moment of the bout excuses nothing. Nor is a send excused that never became stable.
+- Both ends of every slow link had logged a relay within 4 s, and logged no return to the direct path before it was mended.
+
+So it still fails, however starved the machine, for both faults that the servers have really had: a link that was noticed only after 4.5 s, and one that was never relayed after congestion (P16).
+Cases that are left out are counted, and a full run fails if they are over a tenth. **What it no longer sees** is a fault that delays sends behind a relay, in a case that is also starved. Any case that is not starved still shows that.
+
+## A refusal with no `minority` before it
+
+Row 5 of the review's list from this journal (seed 1948673093) **is the judge's, and no bug.** These steps show it with three real sidecars and no race.
+
+1. `c` is killed. The view of `a` and `b` is written to the connection on which `a`'s client waits for events, and the client does not read it yet.
+2. `b` is killed. On a second connection, `a` answers a `SEND` with `REFUSED minority`, which is true.
+3. The client reads the view. If `a` lives, the next event is `minority`. If `a` has been killed, the connection is closed.
+
+No server can order two connections, or speak once it is dead. In the library there is one queue, and news of a minority goes to its head.
+`refusals` already allowed for exactly this. The auditor's `refused-for-cause` failed on the same seed and did not, so the check could still fail by chance. Its findings now pass through the same function, `died_untold`.
+
+## Two copies of a test could pick the same ports
+
+`free_ports` began at a random port and only probed, so two processes could be given the same ports before either listened. Each process now claims blocks of 64 by holding one UDP port in each, until it ends.
+`dev` uses the same function, and so holds a few UDP ports on the loopback address. The test is `processes_that_have_yet_to_listen_are_never_given_the_same_port`.
+
+## Tests that changed
+
+| what | before | now | what holds it |
+| --- | --- | --- | --- |
+| `slow-links` | Failed on a starved machine | As above | Ten doctored cases in `test_doctored_paths.py` that must still fail |
+| The audit's `refused-for-cause` | Failed on the race above | Has the allowance of `refusals` | The seven doctored cases of `refusals`, which now test both |
+| `notes-are-written` | Passed a stale note of a larger roster | Stricter: the note is intact, and of exactly the new roster | `test_disks.py` |
+| `allow_for_the_order` | Believed `status` that an application had yet to join | Stricter: only if the driver's client at that server had had no answer to `JOIN` when `status` was asked | The runs below. The driver's part has no doctored case |
+| `may_need_force` | Gave `force` after several crashes and a lost note, unless `status` said that nothing was lost | Stricter: gives none if half of the last view lives on, the rest were killed within 1 ms, and no fault but kills and slow clients came in the bout | `test_losses.py` |
+
+`may_need_force` still believes `status` after a cut, a pause or slower kills. A survivor may then have accepted a successor, in which case the group must wait, and nothing outside the servers shows whether it has.
+The last view is the one that `status --json` reports.
+
+None of these changes has had its independent review yet.
+
+## Runs of the short form
+
+Each is `check/run short` on a fresh seed and two cores of its own, with the audit and all of the changes above. Other work kept the machine's other cores busy.
+
