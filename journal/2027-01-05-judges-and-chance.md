@@ -31,6 +31,14 @@ Row 5 of the review's list from this journal (seed 1948673093) **is the judge's,
 No server can order two connections, or speak once it is dead. In the library there is one queue, and news of a minority goes to its head.
 `refusals` already allowed for exactly this. The auditor's `refused-for-cause` failed on the same seed and did not, so the check could still fail by chance. Its findings now pass through the same function, `died_untold`.
 
+## `BUSY` at a server that hardly runs
+
+Seed 2027622878 broke `known-errors`. In the bout `stall`, a cache server ran for 2 ms at a time for 7 s. It logged an overload, and answered `BUSY` to five requests for a group that it was not in, on connections with almost nothing unanswered.
+**That is the product's doing**: the fix for H5 sheds such requests on purpose, and the manual describes it. It is a cost of that fix against C20, which said that such a connection is never refused. The judge predates the fix, and no earlier run had met the case.
+
+The judge now accepts `BUSY` on such a connection only at a server outside the group, from when the driver has stalled it for 2 s until 5 s after that ends. It is looser than it was by exactly that.
+A machine that is starved enough could draw the same answer with no stall. That would still fail, and has not been seen.
+
 ## Two copies of a test could pick the same ports
 
 `free_ports` began at a random port and only probed, so two processes could be given the same ports before either listened. Each process now claims blocks of 64 by holding one UDP port in each, until it ends.
@@ -42,6 +50,7 @@ No server can order two connections, or speak once it is dead. In the library th
 | --- | --- | --- | --- |
 | `slow-links` | Failed on a starved machine | As above | Ten doctored cases in `test_doctored_paths.py` that must still fail |
 | The audit's `refused-for-cause` | Failed on the race above | Has the allowance of `refusals` | The seven doctored cases of `refusals`, which now test both |
+| `known-errors` | `BUSY` only on a connection that overloads its server | Also as above | Six doctored cases that must still fail |
 | `notes-are-written` | Passed a stale note of a larger roster | Stricter: the note is intact, and of exactly the new roster | `test_disks.py` |
 | `allow_for_the_order` | Believed `status` that an application had yet to join | Stricter: only if the driver's client at that server had had no answer to `JOIN` when `status` was asked | The runs below. The driver's part has no doctored case |
 | `may_need_force` | Gave `force` after several crashes and a lost note, unless `status` said that nothing was lost | Stricter: gives none if half of the last view lives on, the rest were killed within 1 ms, and no fault but kills and slow clients came in the bout | `test_losses.py` |
@@ -53,5 +62,10 @@ None of these changes has had its independent review yet.
 
 ## Runs of the short form
 
-Each is `check/run short` on a fresh seed and two cores of its own, with the audit and all of the changes above. Other work kept the machine's other cores busy.
+Each is `check/run short` on a fresh seed and two cores of its own, with the audit and the changes above, though the first three lacked the one to `known-errors`. Other work kept the machine's load between 50 and 150 on 32 cores.
 
+| run | at the commit | seed | verdict |
+| --- | --- | --- | --- |
+| 1 | Record that the scenarios hold with all the fixes | 2268460206 | held, with one slow link left out |
+| 2 | the same | 2027622878 | **failed**: `known-errors`, [as above](#busy-at-a-server-that-hardly-runs). One slow link was left out. Judged again with the change, the record holds |
+| 3 | the same | 2515809489 | held |

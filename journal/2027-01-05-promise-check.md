@@ -44,6 +44,18 @@ Only that clause of `replays` broke: replays were in order, and none was of a re
 - **Held only as W7's fix narrows them:** L33 and O8. A group with no survivor, or with a note gone, now waits for `force`. Runs 3 and 4 had 38 such waits, and each group served within 3.1 s of the order. Runs 5, 6 and 7 had 47, with the same longest time.
 - **Not checked here:** B14; L31, L32, L35, L36, L38, L39; S18, S21; C14, C27; O3, O11, O17-O20, O22-O25; X1, X2, X8-X13.
 
+## Later runs
+
+These were made as the remainders of the bugs were being fixed, in the same way and by a reviewer who wrote none of the fixes. Each judges the same 114 promises.
+A promise that a row does not name held in that run, with the limits that are listed above.
+
+| run | at the commit | seed | operations | faults | edits | held | not seen | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 | Record that the scenarios hold with all the fixes (78766f6) | 789806432 | 3,409,234 | 313 | 141 | 111 | O13 | L18 and S10: `replays`, 4 times, all at *may have lost* |
+
+**C20 no longer holds as it was listed**, though this check has not met the case. Since the fix for H5, a server that is kept from running can answer `BUSY` on a connection with little unanswered, for a group that it is not in.
+[The project's own check showed that](2027-01-05-judges-and-chance.md#busy-at-a-server-that-hardly-runs).
+
 ## W1's reproduction, at length
 
 It restarts one cache server of five beside a pause of 100 ms, and then tries to buy every sold seat again. Before the fix, 8 of 76 restarts sold a seat twice at `committed`.

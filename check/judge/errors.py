@@ -11,12 +11,26 @@ from .views import DEADLINE
 
 DOCUMENTED = (None, "CLUSTERDOWN", "LOADING", "INDOUBT", "HALTED", "LOST")
 DEADLY = ("kill", "vanish", "stop")
+OVERLOADED_AFTER = 2 * SECOND
+
+
+def _is_overloaded(requests: Requests, request: Request) -> bool:
+    """Its connection is, or else its server is outside the group and has hardly run for two seconds."""
+    timeline = requests.timeline
+    group = next(group for group in requests.plan.groups if group.name == request.group)
+    faults = timeline.hits(
+        request.server, request.began - DEADLINE, request.end - OVERLOADED_AFTER, ("slow",)
+    )
+    is_starved = any(it["kind"] == "stall" and it["until"] - it["began"] > OVERLOADED_AFTER for it in faults)
+    return request.rushed or is_starved and request.server not in timeline.wanted(group, request.end).roster
 
 
 def known_errors(requests: Requests, verdict: Verdict):
     for request in requests.all:
         verdict.expect(
-            request.error in DOCUMENTED or request.error == "BUSY" and request.rushed, "%s", request
+            request.error in DOCUMENTED or request.error == "BUSY" and _is_overloaded(requests, request),
+            "%s",
+            request,
         )
         verdict.figures[request.error or "answered"] += 1
     verdict.figures["halts resumed"] = len(requests.timeline.lines["resume"])

@@ -360,6 +360,21 @@ class Doctored(Trial):
     def test_cache(self):
         self.hold(cache_record, judge_cache, CACHE_CASES)
 
+    def test_a_modest_connection_gets_busy_only_at_an_outsider_that_has_hardly_run_for_two_seconds(self):
+        def is_broken(server="d", stalled="d", began=5.0, until=9.0, kind="stall"):
+            change("requests", 8.2, server=server, connection="d.0")(record := cache_record())
+            record["faults"] += [fault(began, 9, "slow", stalled) | {"kind": kind}]
+            record["faults"] += [line(until, "undo", id=9, began=until * SECOND)]
+            return bool(judge_cache(record)["known-errors"].broken)
+
+        self.assertFalse(is_broken())
+        self.assertTrue(is_broken(server="a", stalled="a"))
+        self.assertTrue(is_broken(stalled="a"))
+        self.assertTrue(is_broken(began=6.5))
+        self.assertTrue(is_broken(until=6))
+        self.assertTrue(is_broken(began=0.1, until=3))
+        self.assertTrue(is_broken(kind="slow-link"))
+
     def test_a_watched_fault_excuses_a_bystanders_errors_only_on_a_starved_machine(self):
         def is_broken(*waits):
             record = cache_record() | {"warnings": [(20.4 * SECOND, "a", "g")]}

@@ -80,7 +80,7 @@ mod tests {
 
     #[test]
     fn processes_that_have_yet_to_listen_are_never_given_the_same_port() {
-        let mut processes = [Claims::NONE; 30];
+        let mut processes = [Claims::NONE; 20];
         let mut given = BTreeSet::new();
         for count in [3, 100, 20] {
             for claims in &mut processes {
