@@ -31,7 +31,7 @@ An independent reviewer reran the review's four reproductions, and none showed.
 
 **It broke with `RESUME`.** If one member alone could not read a message or a part of a snapshot, it alone halted, and `RESUME` opened it again without that data. A refill does not mend it, since an owner
 broadcasts only what changes. It could then sell a seat twice, where before the fix it had exited. Now a member that has skipped something broadcasts a digest of it (`skipped.rs`), and `RESUME` opens that member only once all
-have the same digest. Otherwise it stays halted until it is restarted, and `status` says so. `resume_opens_no_replica_that_has_skipped_what_another_has_applied` failed without that. A joiner inherits its donor's digest, which no test covers.
+have the same digest. Otherwise it stays halted until it is restarted, and `status` says so. `resume_opens_no_replica_that_has_skipped_what_another_has_applied` failed without that. A joiner inherits its donor's digest: `a_joiner_cannot_be_resumed_without_what_its_donor_had_skipped` fails without that.
 
 The cost is one new kind of message and one of snapshot part, which are sent only after something has been skipped. `RESUME` answers `OK` even if such a member stays halted.
 
