@@ -20,7 +20,10 @@ An independent reviewer read the fix, and reran both of the review's reproductio
 **A server that had missed a new token file kept the old token, and `reload` exited with 0.** A reload's answer now has 16 bits of the SHA-256 of each token. `reload` compares them with the operator's own tokens or, if it cannot read the clients', with those of the other servers.
 Only somebody who may reload sees them, and they are too few to find a long random token by guessing offline. `reload_fails_if_a_server_has_missed_a_new_token` fails without the comparison.
 
-**Cost.** One new token in 65,536 has the checksum of the old one. A fleet that gives each server its own token for clients now fails `reload`. If the operator cannot read the clients' token and every server has missed the new one, nothing can tell. The library names `ring`, which it already had through `rustls`.
+**Cost.** A fleet that gives each server its own token for clients now fails `reload`. If the operator cannot read the clients' token and every server has missed the new one, nothing can tell. The library names `ring`, which it already had through `rustls`.
 
 A second reviewer read that change and the port's routes. The checksums are only in the answer to `POST /reload`, which needs the operator token, and are in no status, metric or log.
 Without an operator token, whoever reaches the port sees 16 bits of the hash of the clients' token. That would pick a weak token from a list, but such a caller can already remove every group. The comment that claimed more was corrected.
+
+**Sixteen bits missed one replaced token in 65,536.** The checksum is now the whole HMAC-SHA256 of the cluster's name under the token. It opens no port, and no table made for another cluster helps to invert it. It would confirm a guess at a weak token,
+but so did sixteen bits and a few tries at the port. `reload_tells_apart_two_tokens_whose_hashes_begin_alike` fails without the change. The answer to `POST /reload` has `token_checksums` in place of `tokens`, so this `reload` reports another token at a server of the build before.

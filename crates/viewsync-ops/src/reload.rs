@@ -20,7 +20,7 @@ pub struct Reloaded {
     fingerprint: u32,
     /// The [checksums](Token::checksum) of the tokens that it now demands of clients and of operators.
     #[serde(default)]
-    pub tokens: [Option<u16>; 2],
+    pub token_checksums: [Option<String>; 2],
 }
 
 impl Reloaded {
@@ -131,12 +131,12 @@ impl Reloader {
         let wanted = self.accept(&file, &self.own_census())?;
         self.check(&wanted)?;
         let token = operator_token(&wanted, self.port)?;
-        let tokens =
-            [&wanted.auth().client_token()?, &token].map(|it| Some(it.as_ref()?.checksum()));
+        let token_checksums = [&wanted.auth().client_token()?, &token]
+            .map(|it| Some(it.as_ref()?.checksum(wanted.cluster())));
         let _home = self.home.enter();
         self.server.reload(wanted)?;
         self.token = token;
-        Ok(Reloaded { fingerprint: fingerprint(&file), tokens })
+        Ok(Reloaded { fingerprint: fingerprint(&file), token_checksums })
     }
 
     /// A dry run. The file comes from another machine, so none of the paths in it is opened.

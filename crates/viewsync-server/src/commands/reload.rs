@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use viewsync::{Fleet, Name, Phase, Token};
+use viewsync::{Fleet, Name, Phase};
 use viewsync_ops::{Client, GroupOverview, Reloaded, RequestError, Survey};
 
 use super::plan::{Plan, Target};
@@ -42,7 +42,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     for (server, reply) in &replies {
         match reply {
             Ok(reloaded) if !reloaded.agrees_with(client.fleet()) => differing.push(server),
-            Ok(reloaded) if reloaded.tokens != tokens => other_tokens.push(server),
+            Ok(reloaded) if reloaded.token_checksums != tokens => other_tokens.push(server),
             Ok(_) => {}
             Err(RequestError::Refused(why)) => refused.push((server, why)),
             Err(RequestError::Unreachable(why)) => unreachable.push((server, why)),
@@ -82,14 +82,15 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn expected_tokens(
     fleet: &Fleet,
     replies: &BTreeMap<Name, Result<Reloaded, RequestError>>,
-) -> [Option<u16>; 2] {
+) -> [Option<String>; 2] {
     let agreeing = replies.values().flatten().filter(|it| it.agrees_with(fleet));
     let own = [fleet.auth().client_token(), fleet.auth().operator_token()];
     std::array::from_fn(|which| match &own[which] {
-        Ok(token) => token.as_ref().map(Token::checksum),
+        Ok(token) => token.as_ref().map(|it| it.checksum(fleet.cluster())),
         Err(_) => {
-            let theirs: Vec<_> = agreeing.clone().map(|it| it.tokens[which]).collect();
-            *theirs.iter().max_by_key(|one| theirs.iter().filter(|it| it == one).count())?
+            let theirs: Vec<_> = agreeing.clone().map(|it| &it.token_checksums[which]).collect();
+            let share = |one: &&Option<String>| theirs.iter().filter(|it| *it == one).count();
+            theirs.iter().copied().max_by_key(share)?.clone()
         }
     })
 }

@@ -246,3 +246,17 @@ fn reload_fails_if_a_server_has_missed_a_new_token() {
     fs::write(cluster.path("missing.token"), "newer").unwrap();
     cluster.run("reload").expect(1, &["a, b, c read another token"]);
 }
+
+#[test]
+fn reload_tells_apart_two_tokens_whose_hashes_begin_alike() {
+    let mut cluster = Cluster::new("a", &[]);
+    for (file, token) in [("a.token", "old"), ("operators.token", "new-166631")] {
+        fs::write(cluster.path(file), token).unwrap();
+    }
+    cluster.write_fleet("a", &["auth.client_token_file = 'a.token'\n", &channel("g", "a")]);
+    cluster.copy_fleet_to('a');
+    cluster.start_all("a");
+    cluster.wait_until_whole();
+    cluster.write_fleet("a", &["auth.client_token_file = 'operators.token'\n", &channel("g", "a")]);
+    cluster.run("reload").expect(1, &["a read another token"]);
+}

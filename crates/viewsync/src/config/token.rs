@@ -4,7 +4,9 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
+use ring::hmac;
 use subtle::ConstantTimeEq;
+use viewsync_proto::Name;
 
 use super::error::ConfigError;
 
@@ -28,11 +30,13 @@ impl Token {
         self.0.as_bytes().ct_eq(offered).into()
     }
 
-    /// Sixteen bits of a hash, which tell two tokens apart. They are of no use in guessing a long random
-    /// token, but would pick a weak one from a list, so only operators are shown them.
-    pub fn checksum(&self) -> u16 {
-        let hash = ring::digest::digest(&ring::digest::SHA256, self.0.as_bytes());
-        u16::from_be_bytes([hash.as_ref()[0], hash.as_ref()[1]])
+    /// An HMAC of the cluster's name under this token, in hexadecimal. It tells any two tokens apart, and opens no
+    /// port. It is of no use in guessing a long random token, but would pick a weak one from a list, so only
+    /// operators are shown it.
+    pub fn checksum(&self, cluster: &Name) -> String {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, self.0.as_bytes());
+        let tag = hmac::sign(&key, format!("the token of viewsync cluster {cluster}").as_bytes());
+        tag.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
     }
 
     /// The secret itself, for presenting it.
