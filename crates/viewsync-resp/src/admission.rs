@@ -1,7 +1,7 @@
 //! Who is let in, and how many.
 
 use std::collections::{BTreeMap, HashMap};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
@@ -197,7 +197,7 @@ impl Admission {
     pub fn start_probation(self: &Arc<Self>, id: u64, source: Source) -> Probation {
         let (keep, displaced) = oneshot::channel();
         let mut strangers = lock(&self.strangers);
-        strangers.insert(id, (source, keep));
+        strangers.insert(id, (source.map(host_of), keep));
         if strangers.len() > self.limits.strangers {
             // A storm from one address then displaces itself, and not a caller from another.
             let mut counts = HashMap::<Source, usize>::new();
@@ -221,6 +221,14 @@ impl Probation {
 impl Drop for Probation {
     fn drop(&mut self) {
         lock(&self.admission.strangers).remove(&self.id);
+    }
+}
+
+/// One IPv6 host usually has a whole /64 to choose from.
+fn host_of(address: IpAddr) -> IpAddr {
+    match address {
+        IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() >> 64 << 64).into(),
+        v4 => v4,
     }
 }
 

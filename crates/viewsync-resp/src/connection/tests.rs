@@ -83,6 +83,16 @@ async fn a_storm_of_strangers_from_one_address_displaces_only_itself() {
     assert_eq!(authenticate(early).await, "+OK\r\n+OK\r\n");
 }
 
+#[tokio::test]
+async fn a_storm_from_the_addresses_of_one_ipv6_host_displaces_only_itself() {
+    let limits = Limits { strangers: 4, ..Limits::default() };
+    let admission = Arc::new(Admission::new(limits, Gate::new(with_token())));
+    let early = connect(&admission, 0, "2001:db8:0:1::1");
+    let _storm =
+        Vec::from_iter((1..20).map(|id| connect(&admission, id, &format!("2001:db8::{id}"))));
+    assert_eq!(authenticate(early).await, "+OK\r\n+OK\r\n");
+}
+
 /// How many turns this task gets while the server reads what has been written, and then a token.
 async fn turns_until_admitted(socket: impl Socket + 'static) -> usize {
     let replies = tokio::spawn(authenticate(socket));
