@@ -19,7 +19,7 @@ pub struct Config {
     pub cluster: Name,
     /// This server's name.
     pub server: Name,
-    /// The only source of randomness. It must be fresh for each process: a restarted server is told
+    /// The source of all randomness but [passes](crate::Node::draw_passes_from). It must be fresh for each process: a restarted server is told
     /// from its old self by a number drawn from it.
     pub seed: u64,
     /// The time since the Unix epoch when the node is made. New epochs are numbered from it, so that

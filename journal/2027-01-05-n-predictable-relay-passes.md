@@ -1,0 +1,11 @@
+# Relay passes could be predicted
+
+**How it showed.** By reading, and docs/security.md said so. Whoever saw passes on the network could work out later ones, and take or spoil connections that were meant for a server whose path was dead.
+
+**Cause.** Passes came from the node's seeded generator, whose whole state is 64 bits and which is not made to resist that.
+
+**Fix.** The library gives the node the operating system's randomness for passes (`Node::draw_passes_from`). The simulator still draws them from its seed, so its runs are unchanged.
+
+**Test.** `a_pass_comes_from_the_drivers_source_and_not_from_the_seed` fails if the node ignores that source. No test can show that the library's source is unpredictable.
+
+**Cost.** One system call for each offer to relay.
