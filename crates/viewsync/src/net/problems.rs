@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use tracing::warn;
 use viewsync_proto::Name;
 
+use super::MOST_NAMES;
+
 /// Dials are repeated several times a second, and their failures must not drown the log.
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
@@ -37,6 +39,10 @@ impl Problems {
         if inner.may_warn() {
             warn!(%server, "cannot talk to a peer: {problem}");
         }
+        // A real problem is noted again at the next dial.
+        if inner.by_server.len() >= MOST_NAMES {
+            inner.by_server.clear();
+        }
         inner.by_server.insert(server.clone(), problem);
     }
 
@@ -62,5 +68,19 @@ impl Inner {
             self.warned_at = Some(Instant::now());
         }
         due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn made_up_names_take_bounded_memory_and_hide_no_real_problem() {
+        let (problems, error) = (Problems::default(), io::Error::other("it has no address"));
+        let names = Vec::from_iter((0..3 * MOST_NAMES).map(|it| format!("s{it}").parse().unwrap()));
+        names.iter().for_each(|name| problems.note(name, &error));
+        assert!(problems.lock().by_server.len() <= MOST_NAMES);
+        assert!(problems.of(names.last().unwrap()).is_some());
     }
 }

@@ -183,7 +183,7 @@ impl Server {
     }
 
     /// Gives the `address` of a server that the fleet file lacks, until the next reload. With TLS, whoever
-    /// answers there must still have that server's certificate.
+    /// answers there must still have that server's certificate. Beyond 4,096 such servers it does nothing.
     pub fn introduce(&self, server: Name, address: String) {
         self.0.network.introduce(server, address);
     }

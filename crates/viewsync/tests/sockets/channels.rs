@@ -123,6 +123,19 @@ async fn a_reload_that_lacks_a_server_ends_all_messages_to_it_and_hides_its_addr
 }
 
 #[tokio::test]
+async fn made_up_addresses_take_bounded_memory_and_displace_no_earlier_one() {
+    let mut cluster = Cluster::of(&["a"]);
+    let a = cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
+    a.introduce(name("long"), "x".repeat(100_000));
+    assert_eq!(a.address_of(&name("long")), None);
+    let names = Vec::from_iter((0..10_000).map(|it| name(&format!("s{it}"))));
+    names.iter().for_each(|it| a.introduce(it.clone(), "127.0.0.1:1".into()));
+    assert_eq!(names.iter().filter_map(|it| a.address_of(it)).count(), 4096);
+    a.introduce(names[0].clone(), "127.0.0.1:2".into());
+    assert_eq!(a.address_of(&names[0]).unwrap(), "127.0.0.1:2");
+}
+
+#[tokio::test]
 async fn a_burst_of_large_requests_or_of_large_replies_is_answered_once_each() {
     let mut cluster = Cluster::of(&["a", "b"]);
     let [a, b] = strangers(&mut cluster).await;

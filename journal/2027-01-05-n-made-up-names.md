@@ -1,0 +1,11 @@
+# Made-up names in a peer's answers took memory without limit
+
+**How it showed.** By reading the cache's lookups, and then in the tests below. Any admitted server that is asked where a key is can name thousands of servers, with addresses of any length, and a group that nobody has heard of.
+
+**Cause.** Three tables kept whatever they were told: the introduced addresses (until a reload), the reason for each failed dial, and the cache's directory of groups, each with its tasks and settings. A lookup can be made every second.
+
+**Fix.** A server keeps at most 4,096 introduced addresses of at most 300 bytes, and as many problems. A cache takes at most 512 groups beyond the number in its file from lookups.
+
+**Tests.** `made_up_addresses_take_bounded_memory_and_displace_no_earlier_one`, `made_up_names_take_bounded_memory_and_hide_no_real_problem` and `made_up_groups_take_bounded_memory`. Each fails without its limit.
+
+**Cost.** Once a peer that lies has filled a table, that server finds no further server or group that its file lacks, until its file has them.
