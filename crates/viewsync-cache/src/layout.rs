@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Context;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use viewsync::owners::Stage;
 use viewsync::{Configuration, GroupSpec, Name};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -61,10 +61,7 @@ impl GroupSettings {
     fn from_agreed(app: &[u8]) -> anyhow::Result<GroupSettings> {
         let mut table = viewsync::app_table(app)?;
         table.entry("answer_at").or_insert("committed".into());
-        let settings: GroupSettings = table.try_into()?;
-        let Share { before, after, .. } = settings.share;
-        anyhow::ensure!(before.max(after) < MOST_PARTS, "no fleet has a share like that");
-        Ok(settings)
+        Ok(table.try_into()?)
     }
 }
 
@@ -76,8 +73,15 @@ pub struct Share {
     except: Vec<String>,
     /// Groups with the same prefix divide its keys by hash. This many come before this group in
     /// the order of their names, and this many after.
+    #[serde(deserialize_with = "count_of_groups")]
     before: usize,
+    #[serde(deserialize_with = "count_of_groups")]
     after: usize,
+}
+
+fn count_of_groups<'de, D: Deserializer<'de>>(deserializer: D) -> Result<usize, D::Error> {
+    let count = Some(usize::deserialize(deserializer)?).filter(|count| *count < MOST_PARTS);
+    count.ok_or_else(|| de::Error::custom("no fleet has a share like that"))
 }
 
 impl Share {

@@ -4,6 +4,9 @@ use viewsync::{Configuration, Fleet};
 use viewsync_ops::{Application, Census};
 
 use super::*;
+use crate::head_count::Count;
+use crate::layout::Share;
+use crate::ledger::Page;
 use crate::plan::Planner;
 use crate::skipped::Skipped;
 use crate::state::SnapshotPart;
@@ -49,6 +52,17 @@ async fn a_snapshot_with_a_part_that_cannot_be_read_is_not_served() {
     replica.handle(Update::Reset);
     replica.handle(Update::SnapshotPart(Bytes::from_static(b"\x7f")));
     replica.handle(Update::SnapshotPart(healthy_header));
+    assert!(replica.state.halted);
+}
+
+#[tokio::test]
+async fn a_snapshot_with_an_impossible_share_halts_the_group_and_not_the_server() {
+    let mut replica = serving().await;
+    let share = ("", Vec::<String>::new(), u64::MAX, 0_u64);
+    replica.handle(Update::SnapshotPart(encode(&(0_u8, Some(share), None::<u8>, false)).into()));
+    let requests = vec![Request { key: "k".into(), op: Op::Get, by_operator: true }];
+    let term = replica.term_of(b"k").unwrap();
+    drop(replica.answer(Question::Execute(term, Batch { id: None, requests })));
     assert!(replica.state.halted);
 }
 
@@ -195,26 +209,64 @@ fn any_question(dice: &mut fastrand::Rng, term: Term, id: BatchId) -> Question {
     }
 }
 
+fn any_message(dice: &mut fastrand::Rng, record: Record, id: BatchId) -> Message {
+    let answers = Some((id, vec![Some(Reply::Integer(1))]));
+    match dice.u8(..12) {
+        0 => Message::Resume,
+        1 => Message::Skipped { rank: 0, digest: 1 },
+        2 => Message::Count(Count::Call { caller: 0, number: 1 }),
+        3 => Message::Count(Count::Reply { caller: 0, number: 1, from: 0 }),
+        4 => Message::Update { growth: -1, written: vec![], removed: vec!["k".into()], answers },
+        _ => Message::Update { growth: 1, written: vec![record], removed: Vec::new(), answers },
+    }
+}
+
+fn any_part(dice: &mut fastrand::Rng, record: Record, id: BatchId, view: ViewId) -> SnapshotPart {
+    match dice.u8(..8) {
+        0 => SnapshotPart::Header { share: Some(Share::default()), epoch: None, halted: false },
+        1 => SnapshotPart::Skipped(Skipped::default()),
+        2 => SnapshotPart::Ledger(Page::Views(Some((view, view)))),
+        3 => SnapshotPart::Ledger(Page::Record(id, Some(vec![None]))),
+        _ => SnapshotPart::Records(vec![record]),
+    }
+}
+
+/// Does with an altered answer about a group what a server outside that group would.
+fn follow_altered_route(dice: &mut fastrand::Rng, replica: &Replica) {
+    let route = alter(dice, encode(&replica.route()));
+    let Ok(Route::Primary(heard)) = postcard::from_bytes(&route) else { return };
+    let mut known = replica.owners.assignment().unwrap().clone();
+    known.merge(&heard);
+    let term = known.term_of(b"k");
+    let _ = (known.owner(term), known.successor(term));
+    let settings = GroupSettings::agreed(&known.view().configuration).unwrap_or_default();
+    let _ = (settings.share.contains(b"k"), settings.share.overlaps(&replica.settings.share));
+}
+
 #[tokio::test]
 async fn no_altered_message_snapshot_or_question_panics_a_replica() {
-    let mut replica = serving().await;
-    let term = replica.term_of(b"k").unwrap();
-    for seed in 0..std::env::var("NONSENSE_SEEDS").map_or(20_000, |it| it.parse().unwrap()) {
-        let mut dice = fastrand::Rng::with_seed(seed);
+    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let (first, mut replica) = (setting("NONSENSE_FROM", 0), serving().await);
+    for seed in first..first + setting("NONSENSE_SEEDS", 20_000) {
+        // A ledger that is full of origins admits no more batches.
+        if seed % 20_000 == 0 {
+            replica = serving().await;
+        }
+        let (mut dice, term) = (fastrand::Rng::with_seed(seed), replica.term_of(b"k").unwrap());
         let id = BatchId { origin: seed, partition: 0, number: 1 };
         let record = Record::new(b"k", &Entry { value: "1".into(), expires_ms: Some(1) });
         if dice.u8(..4) == 0 {
-            let (written, answers) = (vec![record], Some((id, vec![Some(Reply::Integer(1))])));
-            let update = Message::Update { growth: 1, written, removed: Vec::new(), answers };
-            replica.handle(Update::Apply(alter(&mut dice, encode(&update)).into()));
+            let message = encode(&any_message(&mut dice, record, id));
+            replica.handle(Update::Apply(alter(&mut dice, message).into()));
         } else if dice.u8(..4) == 0 {
-            let part = encode(&(1u8, vec![record]));
+            let part = encode(&any_part(&mut dice, record, id, term.view));
             replica.handle(Update::SnapshotPart(alter(&mut dice, part).into()));
         }
         let question = encode(&any_question(&mut dice, term, id));
         if let Ok(question) = postcard::from_bytes(&alter(&mut dice, question)) {
             drop(replica.answer(question));
         }
+        follow_altered_route(&mut dice, &replica);
         replica.sweep();
         tokio::task::yield_now().await;
         while let Some(update) = std::future::poll_fn(|cx| replica.poll_next(cx)).now_or_never() {

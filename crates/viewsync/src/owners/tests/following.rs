@@ -424,7 +424,9 @@ fn absurd_record(dice: &mut fastrand::Rng, view: ViewId) -> Bytes {
 #[tokio::test]
 async fn no_run_of_absurd_records_panics_a_member_or_a_learner() {
     let (mut follower, template) = Follower::start().await;
-    for seed in 0..std::env::var("NONSENSE_SEEDS").map_or(2000, |it| it.parse().unwrap()) {
+    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let first = setting("NONSENSE_FROM", 0);
+    for seed in first..first + setting("NONSENSE_SEEDS", 2000) {
         let mut dice = fastrand::Rng::with_seed(seed);
         let id = ViewId { number: seed, ..ViewId::default() };
         let view = view_like(&template, id, dice.usize(1..=5));
@@ -447,6 +449,12 @@ async fn no_run_of_absurd_records_panics_a_member_or_a_learner() {
             if let Some(term) = dice.choice(Vec::from_iter(terms)) {
                 follower.owners.suspect(term);
                 drop(follower.owners.decide(term, Bytes::new()));
+                let length = dice.choice([0, 1, 2, u64::MAX]).unwrap();
+                let note = dice.choice([Note::Ping, Note::Pong, Note::Confirm(length)]).unwrap();
+                let (from, now) = (dice.usize(..view.members.len()), Instant::now());
+                follower.owners.core.with_partition(term, |partition, _, out| {
+                    partition.handle_note(out, from, (term, note), now)
+                });
             }
         }
     }
