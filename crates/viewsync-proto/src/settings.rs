@@ -151,7 +151,7 @@ pub trait Spill: Send {
     fn clear(&mut self);
     /// What it holds in memory, on the way to the disk or back. This counts against the budget.
     fn memory_bytes(&self) -> usize;
-    /// An empty queue of its own, in which a survivor holds a new epoch's snapshot until it has all
+    /// An empty queue of its own, in which a learner that has a state holds a snapshot until it has all
     /// of it. It may keep a quarter as much in memory as this one. Without one, a snapshot that
     /// outgrows an eighth of the budget resets the application as it begins to arrive.
     fn for_snapshots(&self) -> Option<Box<dyn Spill>> {

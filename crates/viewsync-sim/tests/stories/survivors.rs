@@ -349,10 +349,8 @@ fn a_survivor_outlasts_the_founder_and_all_who_have_learnt_from_it() {
     }
 }
 
-/// A snapshot is held back only from a state of an earlier epoch, or if the donor is alone in its view.
 #[test]
-#[should_panic(expected = "a survivor keeps its state until it has another")]
-fn known_issue_an_evicted_member_is_reset_before_it_has_the_whole_snapshot() {
+fn an_evicted_member_is_not_reset_before_it_has_the_whole_snapshot() {
     let (mut stage, sale) = with_a_large_state_in::<3>(with_a_disk(3));
     stage.pause(2, false);
     stage.until_view_of(&[0, 1]);

@@ -1,7 +1,7 @@
-//! A new epoch's snapshot, which a survivor holds whole before its application is reset.
+//! A snapshot, which a learner that has a state holds whole before its application is reset.
 //!
-//! The founder, and any who have just learnt from it, are the only other copies. If they crash, the
-//! survivor has either its old state or all that it needs to finish loading the new one.
+//! The members of its donor's view may be the only other copies. If they crash, the learner has
+//! either its old state or all that it needs to finish loading the new one.
 
 use bytes::Bytes;
 use tracing::warn;
