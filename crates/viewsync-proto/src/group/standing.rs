@@ -152,12 +152,17 @@ impl Group {
         self.membership()?.next_read(now)
     }
 
-    pub fn memory_bytes(&self) -> usize {
+    /// The chunks that it holds as a member, a joiner or a survivor.
+    pub(super) fn chunk_bytes(&self) -> usize {
         let current = self.membership().map_or(0, |member| member.streams().bytes());
         let closed = self.history.closed().map_or(0, ClosedView::bytes);
-        let salvage = &self.recovery.salvage;
+        current + closed + self.recovery.salvage.bytes()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let queued = self.app.inbox.bytes() + self.recovery.salvage.unread_bytes();
         // The inbox mostly refers to the same chunks as the streams.
-        (current + closed + salvage.bytes()).max(self.app.inbox.bytes() + salvage.unread_bytes())
+        (self.chunk_bytes() + self.tails.bytes()).max(queued)
             + self.app.outbox.waiting_bytes()
             + self.donor.bytes()
             + self.backlog.bytes()

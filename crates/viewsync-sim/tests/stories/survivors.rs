@@ -1,6 +1,6 @@
 //! A survivor keeps what it has: no recovery puts a lesser state in the place of its own.
 
-use viewsync_proto::{Delivery, Origin};
+use viewsync_proto::{Delivery, Origin, Phase};
 use viewsync_sim::{Disk, Layout, MS, MessageId, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
@@ -362,10 +362,8 @@ fn an_evicted_member_is_not_reset_before_it_has_the_whole_snapshot() {
     assert!(stage.has(2, sale), "{KEEPS_ITS_STATE}");
 }
 
-/// A learner keeps no chunks, so it has nothing that a founder could fetch.
 #[test]
-#[should_panic(expected = "a new epoch starts from the most advanced state that survives")]
-fn known_issue_a_learner_that_is_ahead_of_every_surviving_member_is_overwritten() {
+fn a_learner_that_is_ahead_of_every_surviving_member_is_not_overwritten() {
     let (mut stage, [behind, seller, other, learner]) = Stage::of::<4>();
     stage.pause(learner, false);
     stage.until_view_of(&[behind, seller, other]);
@@ -380,4 +378,68 @@ fn known_issue_a_learner_that_is_ahead_of_every_surviving_member_is_overwritten(
         stage.has(learner, sale),
         "a new epoch starts from the most advanced state that survives"
     );
+}
+
+/// Returns once a learner is about to ask for a snapshot, while the first member hears nothing from the seller.
+fn rejoin_beside_a_member_that_is_behind(delivery: Delivery) -> (Stage, [usize; 4]) {
+    let (mut stage, all @ [behind, seller, other, learner]) = Stage::with(delivery);
+    stage.pause(learner, false);
+    stage.until_view_of(&[behind, seller, other]);
+    stage.resume(learner);
+    stage.until_it(learner, "began to learn");
+    stage.isolate(behind);
+    (stage, all)
+}
+
+#[test]
+fn a_sale_that_a_learner_has_only_from_its_snapshot_is_not_overwritten() {
+    for delivery in [Delivery::OnReceipt, Delivery::Safe] {
+        let (mut stage, [_, seller, other, learner]) = rejoin_beside_a_member_that_is_behind(delivery);
+        stage.mute(learner, &[seller, other]);
+        let sales = [sell(&mut stage, seller, other), sell(&mut stage, other, seller), sell(&mut stage, seller, other)];
+        assert!(stage.status(learner, 0).unwrap().phase == Phase::Learning && !stage.has(learner, sales[0]));
+        let feeds = stage.count("began to feed a learner");
+        stage.unmute(learner, &[seller, other]);
+        stage.until(|stage| stage.has(learner, sales[2]));
+        assert_eq!(stage.count("began to feed a learner"), feeds + 1);
+        lose(&mut stage, &[seller, other]);
+        stage.heal();
+        stage.until_view_of(&[0, 1, 2, 3]);
+        assert!(sales.iter().all(|&sale| stage.has(learner, sale)), "{KEEPS_ITS_STATE}");
+    }
+}
+
+/// The member that is behind is evicted, and the learner admitted, somewhere in this span.
+#[test]
+fn a_learner_that_is_ahead_is_not_overwritten_whenever_the_other_members_crash() {
+    for delivery in [Delivery::OnReceipt, Delivery::Safe] {
+        for span in (0..30).map(|step| step * 25 * MS) {
+            let (mut stage, [_, seller, other, learner]) = rejoin_beside_a_member_that_is_behind(delivery);
+            let sale = sell(&mut stage, seller, learner);
+            stage.set_pace(learner, 0, NEVER);
+            stage.chatter(&[seller], span);
+            lose(&mut stage, &[seller, other]);
+            stage.heal();
+            stage.wait(2 * SECOND);
+            stage.set_pace(learner, 0, 0);
+            stage.until_view_of(&[0, 1, 2, 3]);
+            assert!(stage.has(learner, sale), "{KEEPS_ITS_STATE}, after {span} µs");
+        }
+    }
+}
+
+#[test]
+fn a_learner_lets_go_of_what_has_become_stable() {
+    let (mut stage, [a, b, learner]) = Stage::of();
+    stage.pause(learner, false);
+    stage.until_view_of(&[a, b]);
+    stage.resume(learner);
+    let donor = stage.until_anyone("began to feed a learner");
+    // It is never ready, since one member does not answer it.
+    stage.mute(a + b - donor, &[learner]);
+    let sales = flood(&mut stage, &[donor], 80 * MS);
+    stage.wait(10 * MS);
+    let status = stage.status(learner, 0).unwrap();
+    assert!(status.phase == Phase::Learning && stage.has(learner, sales[sales.len() - 1]));
+    assert!(sales.len() > 60 && status.memory_bytes < 1_500_000, "{}", status.memory_bytes);
 }

@@ -19,6 +19,8 @@ const START: u8 = MAX_MEMBERS as u8;
 const PART: u8 = START + 1;
 const END: u8 = START + 2;
 const DECIDED: u8 = START + 3;
+const EARLIER: u8 = START + 4;
+const STABLE: u8 = START + 5;
 
 pub(super) enum Item {
     /// The snapshot reflects this view up to these chunks.
@@ -29,12 +31,17 @@ pub(super) enum Item {
     Chunk(Rank, Chunk),
     /// All of the view's chunks have been fed, and this is its successor.
     Decided(Box<Proposal>),
+    /// A chunk that the snapshot reflects, and that is not known to be stable. Each sender's come
+    /// newest first, and all before `End`.
+    Earlier(Rank, Chunk),
+    /// For each sender, the last chunk that is known to be stable.
+    Stable(Vec<u64>),
 }
 
 impl Item {
     /// Whether an item with this tag is to be applied only after the snapshot.
     pub fn follows_snapshot(tag: u8) -> bool {
-        !(START..=END).contains(&tag)
+        !matches!(tag, START | PART | END | EARLIER)
     }
 
     pub fn encode(&self) -> (u8, Bytes) {
@@ -47,6 +54,10 @@ impl Item {
             Item::End => (END, Bytes::new()),
             Item::Chunk(sender, chunk) => (*sender as u8, chunk.bytes().clone()),
             Item::Decided(decision) => (DECIDED, encoded(decision)),
+            Item::Earlier(sender, chunk) => {
+                (EARLIER, [&[*sender as u8], &chunk.bytes()[..]].concat().into())
+            }
+            Item::Stable(stable) => (STABLE, encoded(stable)),
         }
     }
 
@@ -65,6 +76,10 @@ impl Item {
             }
             END => Some(Item::End),
             DECIDED => postcard::from_bytes(bytes).ok().map(Item::Decided),
+            EARLIER => bytes.split_first().and_then(|(&sender, chunk)| {
+                Some(Item::Earlier(sender.into(), Chunk::parse(chunk, Bytes::copy_from_slice)?))
+            }),
+            STABLE => postcard::from_bytes(bytes).ok().map(Item::Stable),
             _ => None,
         };
         item.ok_or(Malformed("an item of a feed does not decode"))

@@ -8,9 +8,11 @@ mod donor_tests;
 mod feed;
 mod learner;
 mod stash;
+mod tail;
 mod turns;
 
 pub(crate) use backlog::Backlog;
 pub(crate) use donor::Donor;
 pub(crate) use learner::{Learner, Lesson};
 pub(crate) use stash::Stash;
+pub(crate) use tail::Tails;

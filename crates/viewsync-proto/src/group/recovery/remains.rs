@@ -29,7 +29,8 @@ pub(super) type Reports = BTreeMap<Name, Vec<Holdings>>;
 /// All that this server has kept. It fits the application's state, and goes when that changes.
 #[derive(Default)]
 pub(crate) struct Salvage {
-    /// The view that it was a member of, and the one before if it still had those chunks.
+    /// The view that it was a member of, and the one before if it still had those chunks. Or the
+    /// view that its application was in as a learner.
     views: Vec<Remains>,
     /// For an application that had reached neither.
     unread: Unread,
@@ -95,7 +96,8 @@ impl Salvage {
 /// The chunks of one view.
 pub(crate) struct Remains {
     view: Arc<View>,
-    me: Rank,
+    /// `None` for a learner.
+    me: Option<Rank>,
     streams: Streams,
     /// How much of that belongs to a closed view too.
     shared_bytes: usize,
@@ -119,7 +121,7 @@ impl Remains {
         Remains {
             is_reached: inbox.has_reached(view.id),
             view,
-            me,
+            me: Some(me),
             streams,
             shared_bytes: 0,
             cut: None,
@@ -140,13 +142,38 @@ impl Remains {
         })
     }
 
+    /// What a learner has kept for a founder to fetch. `closed` may be this view, if it was admitted.
+    pub fn of_learner(view: Arc<View>, streams: Streams, closed: Option<&ClosedView>) -> Remains {
+        let closed = closed.filter(|it| it.view().id == view.id);
+        Remains {
+            me: None,
+            shared_bytes: closed.and_then(ClosedView::streams).map_or(0, |it| streams.bytes_also_in(it)),
+            cut: closed.map(|it| it.decision().cut.clone()),
+            is_reached: false,
+            view,
+            streams,
+            given: Vec::new(),
+            goal: Vec::new(),
+            asked: Vec::new(),
+            fetch_at: Time::default(),
+        }
+    }
+
+    /// Under safe delivery a donor feeds only what is committed, or in the cut.
+    fn committed(&self, sender: Rank) -> u64 {
+        match (self.me, self.view.configuration.delivery) {
+            (None, Delivery::Safe) => self.streams.held(sender),
+            _ => self.streams.agreed(sender).committed,
+        }
+    }
+
     fn holdings(&self) -> Holdings {
         let senders = 0..self.streams.len();
         Holdings {
             view: self.view.id,
             held: self.streams.all_held(),
             discarded: self.streams.all_discarded(),
-            committed: senders.map(|sender| self.streams.agreed(sender).committed).collect(),
+            committed: senders.map(|sender| self.committed(sender)).collect(),
             cut: self.cut.clone(),
         }
     }
@@ -163,7 +190,7 @@ impl Remains {
             let offered = lesser(&theirs.held, &bound);
             let mut wants: Vec<_> = Want::between(&own.held, &offered).collect();
             wants.retain(|want| {
-                want.first > theirs.discarded[want.sender] && want.sender != self.me
+                want.first > theirs.discarded[want.sender] && Some(want.sender) != self.me
             });
             if !wants.is_empty() {
                 self.asked = vec![0; self.streams.len()];
