@@ -9,7 +9,7 @@ use crate::status::{GroupStatus, Phase};
 use crate::time::Time;
 use crate::timing::Timing;
 use crate::view::{Member, View, ViewId};
-use crate::wire::{Place, Standing};
+use crate::wire::{Place, Standing, Testimony};
 
 impl Group {
     pub(super) fn has_primary(&self) -> bool {
@@ -62,6 +62,17 @@ impl Group {
         configuration.map_or_else(Timing::default, |it| Timing::new(it.evict_after))
     }
 
+    fn testimony(&self) -> Testimony {
+        let newest = self.history.newest().map(|view| view.id);
+        match &self.role {
+            Role::Member(member) => member.testimony(&self.app.inbox),
+            Role::Learner(learner, _) if newest.is_some() && learner.committed_in() == newest => {
+                Testimony::Joiner(learner.me().clone())
+            }
+            _ => Testimony::None,
+        }
+    }
+
     pub fn standing(&self, cx: &Context) -> Standing {
         let me = match &self.role {
             Role::Installer(installer) if !installer.is_hopeful(cx) => None,
@@ -81,7 +92,7 @@ impl Group {
                 hearsay: self.history.is_hearsay(),
                 me: me.cloned(),
                 primary: self.has_primary() && self.membership().is_some(),
-                witness: self.membership().and_then(|member| member.witness(&self.app.inbox)),
+                testimony: self.testimony(),
             },
             held: state.map(|mark| self.recovery.held_state(mark)),
             // One that is leaving will neither found an epoch nor be a member of it.

@@ -1,25 +1,9 @@
 //! Promises that are still broken. Each story asserts the promise and is expected to fail, so it fails
 //! the suite once its bug is fixed. The README lists them under "Known issues".
 
-use viewsync_proto::Origin;
-use viewsync_sim::{Disk, MS, Micros, Path, SECOND};
+use viewsync_sim::{MS, Micros, Path, SECOND};
 
 use crate::stage::Stage;
-
-/// A member that has accepted a successor is no witness of its view, even if that successor keeps it.
-#[test]
-#[should_panic(expected = "one crash of three halts the group")]
-fn known_issue_one_crash_while_an_evicted_member_rejoins_loses_nothing() {
-    let (mut stage, everyone @ [a, b, c]) = Stage::of();
-    stage.pause(c, false);
-    stage.until_view_of(&[a, b]);
-    stage.resume(c);
-    stage.until_it(b, "accepted a proposal");
-    stage.restart(a, Disk::Kept);
-    stage.wait(SECOND);
-    stage.until_view_of(&everyone);
-    assert_ne!(stage.view().origin, Origin::MayHaveLost, "one crash of three halts the group");
-}
 
 /// How long a healthy sender's last send takes to be committed, after some seconds of sending.
 fn time_to_commit_beside_a_slow_member(slow_rank: usize, delay: Micros) -> Micros {

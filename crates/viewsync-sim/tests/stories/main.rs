@@ -3,6 +3,7 @@
 //! The simulator's oracle watches every step, so a story needs to assert only its own point.
 //! `STORY_TRACE=1 cargo test -p viewsync-sim --test stories NAME -- --nocapture` narrates one.
 
+mod acceptors;
 mod broadcast;
 mod calls;
 mod committed;

@@ -394,10 +394,18 @@ fn rejoin_beside_a_member_that_is_behind(delivery: Delivery) -> (Stage, [usize; 
 #[test]
 fn a_sale_that_a_learner_has_only_from_its_snapshot_is_not_overwritten() {
     for delivery in [Delivery::OnReceipt, Delivery::Safe] {
-        let (mut stage, [_, seller, other, learner]) = rejoin_beside_a_member_that_is_behind(delivery);
+        let (mut stage, [_, seller, other, learner]) =
+            rejoin_beside_a_member_that_is_behind(delivery);
         stage.mute(learner, &[seller, other]);
-        let sales = [sell(&mut stage, seller, other), sell(&mut stage, other, seller), sell(&mut stage, seller, other)];
-        assert!(stage.status(learner, 0).unwrap().phase == Phase::Learning && !stage.has(learner, sales[0]));
+        let sales = [
+            sell(&mut stage, seller, other),
+            sell(&mut stage, other, seller),
+            sell(&mut stage, seller, other),
+        ];
+        assert!(
+            stage.status(learner, 0).unwrap().phase == Phase::Learning
+                && !stage.has(learner, sales[0])
+        );
         let feeds = stage.count("began to feed a learner");
         stage.unmute(learner, &[seller, other]);
         stage.until(|stage| stage.has(learner, sales[2]));
@@ -414,7 +422,8 @@ fn a_sale_that_a_learner_has_only_from_its_snapshot_is_not_overwritten() {
 fn a_learner_that_is_ahead_is_not_overwritten_whenever_the_other_members_crash() {
     for delivery in [Delivery::OnReceipt, Delivery::Safe] {
         for span in (0..30).map(|step| step * 25 * MS) {
-            let (mut stage, [_, seller, other, learner]) = rejoin_beside_a_member_that_is_behind(delivery);
+            let (mut stage, [_, seller, other, learner]) =
+                rejoin_beside_a_member_that_is_behind(delivery);
             let sale = sell(&mut stage, seller, learner);
             stage.set_pace(learner, 0, NEVER);
             stage.chatter(&[seller], span);

@@ -147,7 +147,9 @@ impl Remains {
         let closed = closed.filter(|it| it.view().id == view.id);
         Remains {
             me: None,
-            shared_bytes: closed.and_then(ClosedView::streams).map_or(0, |it| streams.bytes_also_in(it)),
+            shared_bytes: closed
+                .and_then(ClosedView::streams)
+                .map_or(0, |it| streams.bytes_also_in(it)),
             cut: closed.map(|it| it.decision().cut.clone()),
             is_reached: false,
             view,

@@ -7,7 +7,7 @@ use crate::configuration::{Identity, Note, SavedNote};
 use crate::name::Name;
 use crate::view::tests::{configuration, view_of};
 use crate::view::{Epoch, MAX_MEMBERS, Member, Origin, View, ViewId};
-use crate::wire::{HeldState, Place, Split, Standing, StateMark, Witness};
+use crate::wire::{HeldState, Place, Split, Standing, StateMark, Testimony, Witness};
 
 fn name(server: &str) -> Name {
     server.parse().unwrap()
@@ -53,8 +53,10 @@ fn rebooted(server: &str, roster: &str) -> Standing {
 fn witness(server: &str, members: &str, roster: &str) -> Standing {
     let view = View { id: id(1, 5), ..view_of(members, roster) };
     let member = Member { server: name(server), process: 1, stay: 1 };
-    let witness = Some(Witness { member: member.clone(), complete: true, backed: None });
-    let place = Place { view: Some(Arc::new(view)), me: Some(member), witness, ..Place::default() };
+    let testimony =
+        Testimony::Witness(Witness { member: member.clone(), complete: true, backed: None });
+    let place =
+        Place { view: Some(Arc::new(view)), me: Some(member), testimony, ..Place::default() };
     Standing { place, ..rebooted(server, roster).holding(id(1, 5)) }
 }
 
@@ -183,7 +185,7 @@ fn half_of_the_last_view_needs_only_that_view_and_loses_nothing() {
     assert_eq!(plan(&[a.clone(), b.clone()], None).origin, Origin::NothingLost);
 
     let behind = a.clone().holding(id(1, 4));
-    let behind = behind.with(|it| it.place.witness.as_mut().unwrap().complete = false);
+    let behind = behind.with(|it| sworn(it).complete = false);
     assert_eq!(plan(&[behind, b.clone()], None).origin, Origin::MayHaveLost);
 
     let other = Member { server: name("b"), process: 1, stay: 1 };
@@ -192,8 +194,8 @@ fn half_of_the_last_view_needs_only_that_view_and_loses_nothing() {
     for unproved in [
         [a.clone().holding(id(1, 3)), b.clone()],
         [a.clone().with(|it| it.held.as_mut().unwrap().mark = learnt), b.clone()],
-        [a.clone().with(|it| it.place.witness = None), b.clone()],
-        [a.clone().with(|it| it.place.witness.as_mut().unwrap().backed = Some(other)), b.clone()],
+        [a.clone().with(|it| it.place.testimony = Testimony::None), b.clone()],
+        [a.clone().with(|it| sworn(it).backed = Some(other)), b.clone()],
         [a.clone(), b.clone().noting(id(1, 6), "abc")],
         [a.clone(), b.clone().noting(id(2, 1), "abc").of_another_identity()],
         [a.clone(), b.clone().with(|it| it.note = SavedNote::Illegible)],
@@ -445,4 +447,40 @@ fn a_note_that_is_replaced_within_its_epoch_names_its_servers_only_to_an_order()
     let earlier_epoch = replaced.clone().noting(id(0, 1), "abcx");
     assert_eq!(obstacle(&with(earlier_epoch), None), absent("x Silent, c OldNote"));
     assert_eq!(obstacle(&with(replaced.wanting("abcx")), None).0, Cause::Absent);
+}
+
+fn sworn(standing: &mut Standing) -> &mut Witness {
+    let Testimony::Witness(witness) = &mut standing.place.testimony else { panic!("no witness") };
+    witness
+}
+
+#[test]
+fn an_accepted_successor_loses_nothing_only_if_half_of_it_will_never_install_it() {
+    let member = |server, stay| Member { server: name(server), process: 1, stay };
+    let accepting = |next: &[&'static str]| {
+        witness("a", "ab", "abc").with(|it| {
+            let next = next.iter().map(|server| member(server, 1)).collect();
+            it.place.testimony = Testimony::Acceptor(sworn(it).clone(), next);
+        })
+    };
+    let learner = |stay| {
+        let view = Some(Arc::new(View { id: id(1, 5), ..view_of("ab", "abc") }));
+        let testimony = Testimony::Joiner(member("c", stay));
+        rebooted("c", "abc").with(|it| it.place = Place { view, testimony, ..Place::default() })
+    };
+    let (a, b, c) = (accepting(&["a", "b", "c"]), rebooted("b", "abc"), rebooted("c", "abc"));
+    let backing_b = a.clone().with(|it| {
+        it.place.testimony = it.place.testimony.clone().backing(member("b", 2));
+    });
+    for (a, c, origin) in [
+        (&a, learner(1), Origin::NothingLost),
+        (&accepting(&["a", "b"]), c.clone(), Origin::NothingLost),
+        (&a, c, Origin::MayHaveLost),
+        (&a, learner(2), Origin::MayHaveLost),
+        (&a, learner(1).noting(id(1, 6), "abc"), Origin::MayHaveLost),
+        (&backing_b, learner(1), Origin::MayHaveLost),
+    ] {
+        assert_eq!(plan(&[a.clone(), b.clone(), c], None).origin, origin);
+    }
+    assert_eq!(obstacle(&[accepting(&["a", "b"]), b], None), absent("c Silent"));
 }
