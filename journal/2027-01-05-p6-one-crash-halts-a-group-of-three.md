@@ -1,10 +1,30 @@
-# P6, in part: one crash can halt a group of three (open)
+# P6, second half: one crash halted a group of three
 
-**How it shows.** One member of three has been evicted, and is being admitted again. Another crashes within a round trip of that decision. The group forms anew and says that data may have been lost, so a cache halts.
-The review saw it in 2 of 9,000 seeds with one crash. In its reproduction nothing is lost.
+## How it showed
 
-**The cause.** The survivor has accepted a successor, so it cannot swear that its view was the last.
+One member of three had been evicted, and was being admitted again. Another crashed within a round trip of that decision. The group formed anew and said that data may have been lost, so a cache halted.
+The review saw it in 2 of 9,000 seeds with one crash. In its reproduction nothing was lost.
 
-**Not fixed, and not yet tried.** A sound cure has to ask the proposal's joiners whether they installed it, which is one more rule in recovery, and needs the models first.
+## Cause
 
-**The test.** `known_issue_one_crash_while_an_evicted_member_rejoins_loses_nothing`, a story that is expected to fail.
+The survivor had accepted a successor, so it could not swear that its view was the last.
+
+## Fix
+
+`Answers::part_in_last_run`. For the origin alone, a member that has accepted a successor counts as a witness if half of that successor can never install it.
+A standing now gives the members of the last successor that it accepted, and a ready learner gives the name under which it may be listed.
+
+- If a successor was decided, a majority accepted it, so one of any half of the view did. Every later ballot has the same value, so it is the last that this member accepted, and the member holds its cut.
+- Half of the successor answer from the old view under the very names that it lists, and give that view up as they confirm. So the successor never has a majority. It commits nothing, passes no gate and has no successor of its own.
+- Everything that was committed is then in the old view, and the founder fetches it as usual.
+
+A joiner that has restarted proves nothing, since its earlier self may have installed the successor. The rules for who must take part, and for when it takes `force`, still count only true witnesses. So this cannot start an epoch that would not have started.
+
+## Tests
+
+In `acceptors.rs`, `one_crash_while_an_evicted_member_rejoins_loses_nothing` was the expected failure. `no_one_crash_at_any_moment_of_an_admission_is_said_to_lose_data` crashes each of the three at twenty moments, and fails without the fix too.
+`a_successor_whose_joiner_has_restarted_may_have_run` holds the other side, and catches mistake 132. `an_accepted_successor_loses_nothing_only_if_half_of_it_will_never_install_it` tests the rule alone.
+
+## Cost
+
+Format: a standing's optional witness is now one of four testimonies. The first two are encoded between servers as before. In the JSON that the operator's commands read, `witness` has become `testimony`.

@@ -25,13 +25,14 @@ It needs a file of its own, since the feed mixes parts with the chunks that foll
 - Meanwhile its standing gives the state that it is loading, and says that it has not joined. So recovery waits for it, and `force` is refused unless another server has as good a state.
 - If the snapshot does not fit, or the disk takes nothing for 1.5 s, the attempt ends with the old state intact. The next takes the snapshot as it comes, or the server would never return. Turns still protect that one.
 
-The same holds for a learner of a larger view, if its state is from an earlier epoch. That was added after the review below.
+The same now holds for every learner that has a state, whatever the view. Until then an evicted member was reset at the first part, and was no copy if the whole view crashed during the transfer.
 
 ## Tests
 
 `survivors::servers_with_no_state_learn_from_a_lone_founder_before_a_survivor_does` and `survivors_learn_from_a_lone_founder_one_at_a_time` crash the founder at eleven moments of the transfer, and fail without the fix.
 `learners_that_are_stuck_or_never_finish_keep_a_survivor_out_only_for_a_while` holds the time limits.
 `a_survivor_has_its_old_state_or_the_founders_whenever_the_founder_crashes` and `nothing_forms_anew_while_the_only_state_is_being_loaded_even_by_force` fail without the second fix.
+`an_evicted_member_is_not_reset_before_it_has_the_whole_snapshot` was the expected failure for an evicted member.
 
 ## Cost
 
@@ -39,15 +40,20 @@ The same holds for a learner of a larger view, if its state is from an earlier e
 - After a group forms anew, the survivors other than the founder are back one transfer later than before, or up to 2.5 s later behind a stuck learner. Each loads its snapshot after the transfer, and no longer during it. One that does not fit is sent twice, in part.
 - An application that hangs while it loads the only state holds up recovery until it goes on, or is restarted.
 - `Spill` in `viewsync-proto` has a new provided method, `for_snapshots`. A driver that leaves it out holds back only what fits in memory.
+- An evicted member loads its snapshot after the transfer too, and writes all but the first 2 MiB to its disk. With no disk, up to 8 MiB of a larger snapshot is sent twice.
+
+Three real servers at 80,000 messages a second, on four cores, with one paused for 1.5 s. These are the times from its waking to its admission, in three runs each. Every promise held, and the peak memory rose by at most 12 MiB.
+
+| state | reset at the first part, ms | held whole, ms |
+| --- | --- | --- |
+| 8 MiB | 217 / 225 / 220 | 222 / 229 / 218 |
+| 256 MiB | 331 / 338 / 335 | 443 / 500 / 403 |
+| 900 MiB | 710 / 725 / 805 | 1,993 / 1,081 / 998 |
 
 ## What is left
 
 A survivor with no room for the snapshot is still reset while the founder is the only copy, if nobody can go before it. That takes a snapshot above 1 GiB, a broken disk, no `data_dir` and a snapshot above an eighth of the budget,
 or a budget below 16 MiB with parts of the largest size. `known_issue_a_survivor_with_no_room_is_reset_before_it_has_the_whole_snapshot` shows it. Only an application that can hold two states at once could do better.
-
-A member that was evicted, and learns from a view of two or more of the same epoch, is still reset at the first part. If all of that view crashes during the transfer, its older state is gone too.
-`known_issue_an_evicted_member_is_reset_before_it_has_the_whole_snapshot` shows it. Holding back for every learner that has a state, which is one line in `Learner::begin`, cured that story and passed all the others.
-It was not kept, since it changes every rejoin and has not yet been run against the seeds, real processes or the times of rejoins with large states.
 
 ## Attempts to break it
 

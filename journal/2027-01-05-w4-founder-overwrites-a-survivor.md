@@ -30,11 +30,22 @@ The founder fetched and replayed the last view's chunks only for the origin *not
 - A recovery that may have lost data now waits for a fetch of at most one window, and for the founder's application to apply it. Applications get `Replay` before such an epoch too.
 - An excluded server keeps up to two views' chunks until its application takes the `Reset`. They count against its budget.
 
-## What is not kept
+## A learner that is ahead
 
-A learner keeps no chunks. If its application is ahead of every surviving member's, in the same view, what only it has applied is lost. None of that was stable, and the epoch says that data may have been lost.
-It still breaks the promise that an epoch starts from the most advanced state that survives. `known_issue_a_learner_that_is_ahead_of_every_surviving_member_is_overwritten` shows it.
-Choosing the learner would be worse, since it may lack stable messages. A cure needs learners to keep the chunks that they have applied until those are stable, and has not been tried.
+A learner kept no chunks. If its application was ahead of every surviving member's, in the same view, what only it had applied was lost. Choosing the learner as founder would be worse, since it may lack stable messages.
+
+`join/tail.rs`. A learner now keeps the chunks of its state that may not be stable, and reports them when it confirms, as a member does. The founder's fetch is unchanged.
+
+- Some of them are only inside the snapshot. The donor feeds those too, newest first and only as fast as the learner receives, so that it can stop at whatever has become stable meanwhile. The snapshot ends after the last.
+- The donor says what is stable after each sixteenth of a window, and the learner lets go of that.
+- It keeps them until its application has passed the view, which for a joiner is after it is admitted. Under safe delivery it reports them as committed, since a donor feeds nothing else but a decided cut.
+
+Feeding only stable chunks was considered, and not built. A hung member of a view of two would then keep out the one learner that could outvote it.
+
+`a_learner_that_is_ahead_of_every_surviving_member_is_not_overwritten` was the expected failure. It and `a_learner_that_is_ahead_is_not_overwritten_whenever_the_other_members_crash` fail with mistake 130, and
+`a_sale_that_a_learner_has_only_from_its_snapshot_is_not_overwritten` with mistake 131. `a_learner_lets_go_of_what_has_become_stable` holds the memory. The oracle's *epoch-keeps-applied* now covers learners too.
+
+The cost is two new items in a feed, which an earlier build takes as malformed, and up to a window of memory at a learner, within the budget. A learner starts again if its view ends before it has been fed the snapshot's unstable chunks.
 
 ## Tests that changed
 

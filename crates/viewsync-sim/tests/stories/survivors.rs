@@ -380,7 +380,7 @@ fn a_learner_that_is_ahead_of_every_surviving_member_is_not_overwritten() {
     );
 }
 
-/// Returns once a learner is about to ask for a snapshot, while the first member hears nothing from the seller.
+/// Returns as a learner asks for a snapshot, and the first member is cut off.
 fn rejoin_beside_a_member_that_is_behind(delivery: Delivery) -> (Stage, [usize; 4]) {
     let (mut stage, all @ [behind, seller, other, learner]) = Stage::with(delivery);
     stage.pause(learner, false);
