@@ -1,10 +1,26 @@
-# A suspended member takes old answers for a majority (open)
+# A member left a minority on the strength of old answers
 
-**How it shows.** Seed 6200066950 broke *minority-refuses*. A member in a minority was suspended with its clock stopped, and the other was paused. On waking it read an answer that had been waiting, and reported a majority.
-It takes sends until it finds the others silent again. Nothing can be committed meanwhile, so those end in doubt, and nothing is lost. [An earlier entry](2027-01-04-fresh-majority.md) already knew of this.
+**How it showed.** Seed 6200066950 broke *minority-refuses*: a member that had been suspended, with its clock stopped, woke and reported a majority although the other member was paused.
+It took sends until it found the other silent again. Nothing could be committed meanwhile, so those ended in doubt, and nothing was lost. [An earlier entry](2027-01-04-fresh-majority.md) already knew of this.
 
-**The cause.** An answer is fresh if its question was asked lately by the asker's own clock, and that clock stood still.
+**The causes.** There were two.
 
-**Not fixed, and not yet tried.** To leave a minority a member could need a second answer, to a question that it asks after the first has come. That would cost a round trip at every heal, and needs the seeds run again.
+- An answer was fresh if its question had been asked lately by the asker's own clock, and that clock had stood still.
+- In the seed itself, the member was in a minority because it reached the other only through a server off the roster. When that connection *broke*, the other was no longer reached through an outsider, and its last answer was still fresh.
+  So losing the only connection ended the minority. That needs no suspension.
 
-**The test.** `known_issue_a_suspended_member_does_not_take_old_answers_for_a_majority`, a story that is expected to fail.
+**The fix.** A member that was suspected, or was reached through an outsider, or has yet to answer in this view, counts towards leaving a minority only once it has answered twice.
+The second answer must be to a question that was asked after the first had come (`failure/contact.rs`). That question goes out at once, and the half second for which a returning majority waits for the rest begins with the first answers.
+
+**Tests.** The stories `a_suspended_member_does_not_take_old_answers_for_a_majority` and `losing_an_outsiders_relay_ends_no_minority` fail without the fix. The seed passes.
+
+**The cost.** A minority ends one round trip later. No eviction comes later for it.
+
+**What no rule can mend.** A machine may be suspended just after its second question, and read the answer when it wakes. It sees exactly what it would if it had been suspended just after reading that answer, and so had rightly left the minority.
+It is then like any member that is suspended while it has a majority: it takes sends for a moment when it wakes, and they end in doubt.
+
+## Tests that changed
+
+- The expected failure is now an ordinary story in `minority.rs`, with the same steps.
+- The simulator's check excused any member that had just woken from a pause. It now excuses one only if its clock stood still in that pause. Its bound, two and a half times `evict_after_ms` and at most half a second with the default, stays:
+  that is the longest round trip over which a majority may form (see H12), and an answer cannot be known to be any younger than its question.

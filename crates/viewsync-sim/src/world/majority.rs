@@ -17,7 +17,9 @@ const LONGEST_GAP: Micros = 150 * MS;
 #[derive(Default)]
 pub(super) struct MajorityWatch {
     ran_at: Micros,
+    /// When it last woke from a pause in which its clock stood still, and how far ahead that clock is.
     woke_at: Micros,
+    clock_offset: i64,
     has_news: bool,
     /// Its members that were in a minority when it last had news.
     in_minority: Vec<Member>,
@@ -32,8 +34,10 @@ impl MajorityWatch {
 impl World {
     /// Call after each of a server's turns.
     pub(super) fn check_majority(&mut self, server: usize) -> Checked {
+        let offset = self.process(server).clock_offset;
         let (now, watch) = (self.now(), &mut self.servers[server].majority);
-        if now - std::mem::replace(&mut watch.ran_at, now) > LONGEST_GAP {
+        let has_stood_still = std::mem::replace(&mut watch.clock_offset, offset) != offset;
+        if now - std::mem::replace(&mut watch.ran_at, now) > LONGEST_GAP && has_stood_still {
             watch.woke_at = now;
         }
         if !std::mem::take(&mut watch.has_news) {
@@ -48,7 +52,7 @@ impl World {
             let lately = now.saturating_sub((evict_after * 5 / 2).min(500 * MS).max(evict_after));
             if status.phase == Phase::Minority {
                 self.servers[server].majority.in_minority.push(me);
-            // One whose clock may have stopped cannot tell how old an answer is.
+            // One whose clock has stopped cannot tell how old an answer is.
             } else if before.contains(&me) && woke_at < lately {
                 let has_run = |other: &usize| self.servers[*other].majority.ran_at >= lately;
                 require!(

@@ -29,21 +29,3 @@ fn known_issue_a_slow_hub_delays_no_commit() {
     assert!(time_to_commit_beside_a_slow_member(11, DELAY) < DELAY, "the control");
     assert!(time_to_commit_beside_a_slow_member(0, DELAY) < 2 * DELAY, "a slow hub delays commits");
 }
-
-/// By its own clock, which stood still, the answers that have waited for it are fresh.
-#[test]
-#[should_panic(expected = "it left its minority")]
-fn known_issue_a_suspended_member_does_not_take_old_answers_for_a_majority() {
-    let (mut stage, [a, b, c]) = Stage::of();
-    [b, c].into_iter().for_each(|other| stage.mute(other, &[a]));
-    stage.send(a);
-    stage.until_it(a, "cannot reach a majority, and refuses sends");
-    stage.pause(a, true);
-    stage.wait(5 * MS);
-    [b, c].into_iter().for_each(|other| stage.pause(other, false));
-    stage.wait(2 * SECOND);
-    stage.heal();
-    stage.resume(a);
-    stage.wait(100 * MS);
-    assert_eq!(stage.count("the majority is back in reach"), 0, "it left its minority");
-}

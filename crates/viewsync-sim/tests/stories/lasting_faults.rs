@@ -1,6 +1,6 @@
 //! Faults that do not end. A majority that can talk goes on all the same, and a minority refuses.
 
-use viewsync_proto::{Delivery, MAX_MESSAGE_BYTES};
+use viewsync_proto::{Delivery, MAX_MESSAGE_BYTES, Phase};
 use viewsync_sim::{Disk, Layout, Load, MS, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
@@ -256,6 +256,21 @@ fn a_majority_that_is_joined_by_an_outsider_turns_to_a_relay_on_its_roster() {
         stage.wait(2 * SECOND);
         stage.until_view_of(&[a, b, c]);
         stage.send_until_stable(a);
+    }
+}
+
+/// The other's latest answer is fresh, and it is no longer reached through an outsider, nor at all.
+#[test]
+fn losing_an_outsiders_relay_ends_no_minority() {
+    let (mut stage, [a, b, c, outsider]) = overlapping();
+    stage.crash(c);
+    stage.set_paths(&[a], &[b], Path::Cut);
+    stage.until(|stage| stage.relay_between(a, b) == Some(outsider));
+    stage.wait(2 * SECOND);
+    stage.crash(outsider);
+    for _ in 0..1_000 {
+        assert_eq!(stage.status(a, 0).unwrap().phase, Phase::Minority);
+        stage.wait(MS);
     }
 }
 

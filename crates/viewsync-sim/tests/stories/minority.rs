@@ -64,6 +64,23 @@ fn an_echo_that_was_held_up_for_longer_than_silence_is_borne_is_no_majority() {
     assert_stays_in_minority(&mut stage, a);
 }
 
+/// By its own clock, which stood still, the answers that have waited for it are fresh.
+#[test]
+fn a_suspended_member_does_not_take_old_answers_for_a_majority() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    [b, c].into_iter().for_each(|other| stage.mute(other, &[a]));
+    stage.send(a);
+    stage.until_it(a, "cannot reach a majority, and refuses sends");
+    stage.pause(a, true);
+    stage.wait(5 * MS);
+    [b, c].into_iter().for_each(|other| stage.pause(other, false));
+    stage.wait(2 * SECOND);
+    stage.heal();
+    stage.resume(a);
+    stage.wait(100 * MS);
+    assert_eq!(stage.count("the majority is back in reach"), 0, "it left its minority");
+}
+
 #[test]
 fn an_old_decision_installs_a_view_but_ends_no_minority() {
     let (mut stage, [a, b, c, d]) = Stage::of();

@@ -3,7 +3,8 @@
 //! Silence is counted from a question, and only a timely answer ends it. So one test covers a member
 //! that is down, paused, mute, deaf or too far away. A question carries the time on its author's
 //! clock, since a frame's arrival says nothing of its age: when a cut heals, a frozen peer's kernel
-//! delivers all that was held up.
+//! delivers all that was held up. That clock may have stood still, with the whole machine. So after a
+//! silence it takes a second answer, to a question that followed the first, to show that a member is back.
 
 use std::time::Duration;
 
@@ -25,12 +26,16 @@ pub(super) struct Contact {
     /// Its latest question that has not been answered.
     pub question: Option<u64>,
     asked_at: Option<Time>,
+    /// The time that the latest question carried, which unlike that is never forgotten.
+    latest_question: Time,
     /// When the first question was asked that it has not answered in time.
     owed_since: Option<Time>,
     /// Since its latest answer, in time or not.
     excused: Excused,
     /// When the newest question was asked that it has answered. It was running after that.
     answered: Option<Time>,
+    /// The latest question that had been asked when it first answered, in this view or after an absence.
+    back_after: Option<Time>,
 }
 
 impl Contact {
@@ -44,7 +49,7 @@ impl Contact {
     }
 
     pub fn ask(&mut self, now: Time) {
-        self.asked_at = Some(now);
+        (self.asked_at, self.latest_question) = (Some(now), now);
         self.owed_since.get_or_insert(now);
     }
 
@@ -69,7 +74,23 @@ impl Contact {
             return None;
         }
         self.answered = self.answered.max(Some(asked));
+        self.back_after.get_or_insert(self.latest_question);
         self.owed_since.take().map(|since| now - since)
+    }
+
+    /// It counts towards no majority now, so no answer that it has given may end a minority.
+    pub fn handle_absence(&mut self) {
+        self.back_after = None;
+    }
+
+    /// Whether it has answered, and has not been asked since.
+    pub fn is_due_a_second_question(&self) -> bool {
+        self.back_after == Some(self.latest_question)
+    }
+
+    /// Whether it has answered a question that was asked after an answer of its own had come.
+    pub fn has_answered_twice(&self) -> bool {
+        self.back_after.is_some() && self.answered > self.back_after
     }
 
     /// Whether it is certain to have been running less than `span` ago.
