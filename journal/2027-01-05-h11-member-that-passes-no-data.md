@@ -6,7 +6,7 @@
 
 **The fix.** A sender knows who has acknowledged none of its chunks for a second. If a majority has, it blames the rest, and otherwise it blames itself, which covers a member whose own large sends do not get out.
 It tells everyone each beat and raises the alarm (`failure/blockage.rs`). A member that is blamed for two seconds counts as silent, as far as the view can spare it.
-The acknowledgement in question is of holding a chunk, so no application's pace bears on it. Nothing counts while a majority lags, and a stall of 300 ms begins the count again. The three seconds in all are longer than any patience, so a pause is still judged by that.
+The acknowledgement in question is of holding a chunk, so no application's pace bears on it. While a majority lags it takes ten seconds, and not two. The three seconds in all are longer than any patience, so a pause is still judged by that.
 
 The simulator's new ordeals found that such a member could lead the flush itself, and drop healthy members whose promises did not reach it. One that has lately been blamed now lets all others go first, and a ballot no longer waits for those whom it will drop anyway.
 
@@ -15,7 +15,7 @@ To have answers say how much their author holds was rejected, since it misses a 
 **Tests.** The simulator has a new kind of path, `Path::Narrow`. `a_member_that_answers_questions_but_passes_no_data_is_evicted` plays it in each direction in views of 3, 12 and 20, and fails without the fix.
 `one_path_that_loses_large_packets_costs_nobody_a_place` guards against haste. Both are in the stories' `lasting_faults.rs`.
 
-**The cost.** There is a new message, `Blocked`. An older build closes the connection on which it gets one, and reconnects. A sender whose links are so thin that one chunk takes over three seconds to reach a majority is evicted.
+**The cost.** There is a new message, `Blocked`. An older build closes the connection on which it gets one, and reconnects.
 The member rejoins whenever its snapshot gets through, and holds the group up for three seconds again, with a probation that doubles each time.
 
 **What is left.** A server that loses large packets can still be chosen as the relay for a slow path, again and again, since its pongs are prompt. That takes two faults at once and a handshake that is small enough to pass.
@@ -23,16 +23,38 @@ The member rejoins whenever its snapshot gets through, and holds the group up fo
 
 ## Attempts to break it
 
-An independent reviewer played 160 random cases with one to three such members, in views of 3 to 20. None lost a healthy member, or stalled for five seconds. The story fails without the rule. The review's reproduction no longer shows the bug. Three things were found, and all are open.
+An independent reviewer played 160 random cases with one to three such members, in views of 3 to 20. None lost a healthy member, or stalled for five seconds. The story fails without the rule. The review's reproduction no longer shows the bug. Three things were found. The first two have since been mended, as told below.
 
-- **The fix evicts healthy members on a very thin network.** With 320 KB a second on every path and two senders of the largest messages, a view of twelve fell to seven, where without the rule it stays whole. At 800 KB a second nobody went.
-  An attempt to excuse everyone while a majority's acknowledgements are slow too was taken back, since members were still evicted. A cure probably needs word of the bytes that have arrived, and not only of whole chunks.
-  The fix stays, since these members rejoin and the old bug was a hang for good. `known_issue_a_network_that_is_thin_all_over_costs_nobody_a_place` shows it.
-- If the others share a stall of 300 ms or more every second or so, the count never ends, and the hang is as before.
-  `known_issue_a_member_that_passes_no_data_is_evicted_though_the_others_often_stall_for_long` shows it. No fix was tried, since a count that outlasts such stalls would also hold them against healthy members.
+- **The fix evicted healthy members on a very thin network.** With 320 KB a second on every path and two senders of the largest messages, a view of twelve fell to seven, where without the rule it stays whole. At 800 KB a second nobody went.
+  An attempt to excuse everyone while a majority's acknowledgements are slow too was taken back, since members were still evicted.
+- If the others share a stall of 300 ms or more every second or so, the count never ended, and the hang was as before.
 - Where all other paths were slow (60 to 200 ms each way) and that member's were quick, views of 5 and 12 hung or lost a healthy member. That was not traced, but it is the pair of faults of the known issue about relays above.
 
 ## A fault that 200,000 seeds then found
 
 Seed 5100031863 missed the five seconds. Two members of three were joined by a slow path, and their relay lost power. Just after their minority each blamed itself once, so both let the other coordinate first, for 1.4 s.
 A blamed member now waits only if some able member is not blamed. The seed then recovers in 4.0 s. `a_member_that_is_blamed_for_a_blockage_waits_only_for_those_that_are_not` fails without that.
+
+## Thin networks
+
+**The fix.** A member notices when a frame has been arriving for 100 ms and more of it comes, which never happens behind a path that drops large packets. It tells everyone from whom, twice a second (`Trickling`).
+A sender blames nobody while any member that it waits for is at either end of such a path: the others may be waiting to get the chunk from that one. A member that has all of its chunks excuses nobody, so a thin path elsewhere hides no blockage.
+
+**Tests.** `a_network_that_is_thin_all_over_costs_nobody_a_place` was the expected failure, and passes with the same steps. Of 24 loads on views of twelve, at 80 to 640 KB a second, 14 lost members before and none does now.
+
+**The cost.** There is one more new message. A member whose path is thin but does move is no longer evicted by this rule, so stability goes at its pace, as it did before H11.
+In a view of three at 160 KB a second or less, a member's answers can wait behind its frames for longer than any patience. It then goes as silent, as it always has.
+
+## Long shared stalls, and servers that hardly run
+
+**The fix.** A streak now outlasts this server's stalls. A long one adds 300 ms to it at most, and only if the finding is made again afterwards. A sender counts at most 250 ms of each of its own stalls towards its first second.
+A member that is blamed for ten seconds goes even while a majority lags, since servers that hardly run say so for ever.
+
+**An attempt that failed.** With no more than that, a healthy sender was evicted beside two members that stalled for 1.2 s in every 1.5. It blamed itself in each stall, and they counted each complaint as they woke.
+So a sender now withdraws its complaint as soon as its chunks get through, and that ends the streak. Likewise a member's own word ends its streak of lagging.
+
+**Tests.** `a_member_that_passes_no_data_is_evicted_though_the_others_often_stall_for_long` was the expected failure, and passes with the same steps. `a_member_that_passes_no_data_is_evicted_in_the_end_though_the_others_hardly_run` failed before,
+and `a_sender_keeps_its_place_though_all_the_others_often_stall_for_long` fails with the first attempt. The ordeals now draw shared stalls of up to 400 ms.
+
+**What is left.** In a view of over nine, beside a majority that lags or hardly runs, the eviction takes over ten seconds. Two would be too few, since each hop of a chunk and of its acknowledgement can take such servers a stall.
+`known_issue_a_member_that_passes_no_data_is_evicted_in_time_though_the_others_hardly_run` shows it, and the ordeals leave that pair of faults out.

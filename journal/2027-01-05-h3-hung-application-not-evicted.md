@@ -5,7 +5,7 @@
 **The cause.** A laggard was dropped only while a majority kept up, and a member does not count as keeping up for 300 ms after any event has waited 25 ms, or after any stall. Busy or throttled members therefore never counted.
 
 **The fix.** The quick rule is unchanged. Beside it, a member goes once it has lagged without a break while, for two seconds in all, a majority has not lagged (`failure/streaks.rs`). That majority may be strained or briefly behind, but it does catch up.
-Equally slow applications lag together, and so no streak grows. Applications that hang together and recover one after another have two seconds to do so, and a stall of 300 ms ends every streak.
+Equally slow applications lag together, and so no streak grows. Applications that hang together and recover one after another have two seconds to do so.
 
 The simulator's new ordeals then found that a throttled coordinator forgot the verdict in the middle of its ballot, and kept the laggard. A complete streak now outlasts a wake, and a ballot drops those who lagged when it began unless they have since said otherwise.
 
@@ -16,13 +16,25 @@ A first version wanted the two seconds in one piece, and never evicted beside he
 `applications_that_hang_together_and_recover_one_by_one_keep_their_places` guards against haste. All are in the stories' `lasting_faults.rs`.
 
 **The cost.** Beside busy members a hung application holds up stability for about 2.6 s, where beside idle ones it is 0.6 s. A member that stays behind for that long is now evicted even if the others are near their own limit.
-While a majority lags without a break, or hardly runs, the group is overloaded, and as before nobody goes until flow control has let that majority catch up.
+While a majority lags without a break, or hardly runs, the group is overloaded, and nobody whose application still moves goes until flow control has let that majority catch up.
 
 ## Attempts to break it
 
 An independent reviewer ran 144 simulated loads of 70 to 120% of capacity, steady and in bursts, with one member up to 30% slower, with and without the new rule. It evicted only members whose load was beyond their own capacity.
 Such a member rejoins and goes again, up to five times in 20 s. `a_member_that_can_bear_its_load_keeps_its_place_though_the_others_are_quicker` was added. The two stories fail without the rule. The review's reproduction no longer shows the bug.
 
-**Still open.** Servers that hardly run say that they lag, just as a hung application does, so while they are a majority it stays and nothing becomes stable.
-`known_issue_a_hung_application_is_evicted_though_the_other_servers_hardly_run` shows it. No fix was tried: opinions would have to tell the two apart.
-Shared stalls of 280 ms in every 560 also end streaks, and the eviction then took 5.6 s. That has the same cause as the known issue about long stalls under H11.
+The reviewer also found that a hung application stayed for good beside a majority that hardly ran, and that shared stalls of 280 ms in every 560 put its eviction off for 5.6 s.
+
+## Beside servers that hardly run
+
+**The cause.** Such servers say that they lag, just as a hung application did, so the group seemed overloaded. Flow control ends other overloads, but not that one.
+
+**The fix.** An opinion has a further pace, `Hung`: the application has been behind for 400 ms, and has acknowledged nothing in that time. A member goes once it has been hung while, for two seconds in all, a majority has not.
+To have the others say that they merely hardly run was rejected. Their lag waits in their sockets, where it is not measured, so they would have outpaced every member that is honestly behind.
+Streaks now also outlast shared stalls, as H11 describes.
+
+**Tests.** `a_hung_application_is_evicted_though_the_other_servers_hardly_run` was the expected failure, and passes with the same steps. The simulator's ordeals now draw such servers.
+In views of 3 and 12, beside stalls of 140 to 600 ms with runs of 20 to 650 ms, the hung member went within 3.5 s. Stalls alone made no more views than before.
+
+**The cost.** An older build closes the connection on which it reads the new pace. An application that acknowledges nothing for 2.5 s is evicted even from an overloaded group, if those of a majority do move.
+Servers that run only for 5 ms at a time, or stall for over a second at a time, take 5 to 10 s over the eviction, since every step of it takes them a stall.

@@ -287,9 +287,19 @@ impl Timing {
         20 * self.beat
     }
 
+    /// How long it may be blamed while a majority lags (10 s).
+    pub fn blockage_borne_in_overload(self) -> Duration {
+        5 * self.streak_borne()
+    }
+
     /// How long a member may acknowledge none of a sender's chunks before it is blamed (1 s).
     pub fn blocked_after(self) -> Duration {
         2 * self.long_wait()
+    }
+
+    /// How often a member says that frames trickle in (500 ms). Each time puts off blame for twice as long.
+    pub fn trickle_told_every(self) -> Duration {
+        self.blocked_after() / 2
     }
 }
 

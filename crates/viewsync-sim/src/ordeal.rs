@@ -22,6 +22,8 @@ const PROBE_GAP: Micros = 250 * MS;
 enum Handicap {
     /// Some are stopped for so long, and then run for so long, again and again.
     Throttled(Micros, Micros),
+    /// Likewise for all of them at once, and so harshly that one alone would be dropped for it.
+    AllThrottled(Micros, Micros),
     /// Their applications take this long over each event.
     Busy(Micros),
     /// The path between two of them. A dead one leaves them joined only through a relay.
@@ -51,17 +53,24 @@ impl<'a> Ordeal<'a> {
         let mut rest = dice.shuffled(world.servers_of(world.latest_view(0)?));
         let victim = rest.pop().filter(|_| rest.len() >= 2)?;
         let slow = Path::Slow(dice.between(20 * MS, 150 * MS));
-        // Longer stalls and shorter runs are known issues, with stories in `lasting_faults.rs`, and so is
-        // a path that is twice as slow. Of three, two that are cut apart are no majority without the third.
+        // A path that is twice as slow is a known issue, with a story in `lasting_faults.rs`.
+        // Of three, two that are cut apart are no majority without the third.
         let handicaps = [
             Handicap::Throttled(dice.between(60 * MS, 95 * MS), dice.spread(15 * MS, SECOND)),
             Handicap::Throttled(dice.between(95 * MS, 150 * MS), dice.spread(110 * MS, SECOND)),
+            Handicap::AllThrottled(dice.between(95 * MS, 150 * MS), dice.spread(20 * MS, 100 * MS)),
+            Handicap::AllThrottled(
+                dice.between(150 * MS, 400 * MS),
+                dice.between(400 * MS, SECOND),
+            ),
             Handicap::Busy(dice.between(25 * MS, 80 * MS)),
             Handicap::Path(slow),
             Handicap::Path(if rest.len() > 2 { Path::Cut } else { slow }),
         ];
-        let throttled = rest[..1 + dice.below(rest.len())].to_vec();
-        Some(Ordeal { world, handicap: dice.pick(&handicaps), victim, rest, throttled })
+        let (some, handicap) = (1 + dice.below(rest.len()), dice.pick(&handicaps));
+        let is_shared = matches!(handicap, Handicap::AllThrottled(..));
+        let throttled = if is_shared { rest.clone() } else { rest[..some].to_vec() };
+        Some(Ordeal { world, handicap, victim, rest, throttled })
     }
 
     /// Returns how long it took until a send was stable. The faults are left in place.
@@ -69,11 +78,13 @@ impl<'a> Ordeal<'a> {
         use Blow::*;
         // A relay that loses large packets is a known issue, which has a story of its own.
         let may_relay = matches!(self.handicap, Handicap::Path(Path::Slow(_)));
+        // So is the time that it takes to drop such a member beside servers that hardly run.
+        let hardly_run = matches!(self.handicap, Handicap::AllThrottled(_, run) if run < 110 * MS);
         let blows = [Crash, Vanish, HungApplication, LosesLargePackets];
-        let blow = dice.pick(&blows[..blows.len() - usize::from(may_relay)]);
+        let blow = dice.pick(&blows[..blows.len() - usize::from(may_relay || hardly_run)]);
         tell!("== an ordeal: {blow:?} beside {:?}", self.handicap);
         match self.handicap {
-            Handicap::Throttled(..) => {}
+            Handicap::Throttled(..) | Handicap::AllThrottled(..) => {}
             Handicap::Busy(pace) => {
                 self.rest.iter().for_each(|&it| self.world.set_pace(it, 0, pace))
             }
@@ -120,7 +131,8 @@ impl<'a> Ordeal<'a> {
     }
 
     fn pass_time(&mut self) -> Checked {
-        let Handicap::Throttled(stall, run) = self.handicap else {
+        let (Handicap::Throttled(stall, run) | Handicap::AllThrottled(stall, run)) = self.handicap
+        else {
             return self.world.run_for(PROBE_GAP);
         };
         self.throttled.iter().for_each(|&server| self.world.pause(server, false));

@@ -52,8 +52,10 @@ pub(crate) enum InView {
     ShareGranted(u64, u64),
     /// What the author's file asks for, if that is not the view's own configuration.
     Wish(Option<Arc<Configuration>>),
-    /// "My chunks are not getting through, and these members are to blame."
+    /// "My chunks are not getting through, and these members are to blame." With none, it is withdrawn.
     Blocked(Ranks),
+    /// "Long frames from these members are reaching me, though slowly."
+    Trickling(Ranks),
 }
 
 impl InView {
@@ -103,6 +105,8 @@ pub(crate) enum Pace {
     Behind,
     /// Behind for so long that it should go, unless most others are behind too.
     Lagging,
+    /// Lagging, and in all that time it has acknowledged nothing.
+    Hung,
 }
 
 /// What an opinion asks of its recipient. The number is the time on the clock of whoever asked.

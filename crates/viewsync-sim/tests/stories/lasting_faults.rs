@@ -192,10 +192,9 @@ fn a_hung_application_is_evicted_though_the_other_servers_are_throttled() {
     assert!(throttle_until(&mut stage, &[a, b], THROTTLES[0], has_view));
 }
 
-/// Those that hardly run say that they lag, just as the hung one does, so the group seems overloaded.
+/// Those that hardly run say that they lag, so the group seems overloaded. But their applications do move.
 #[test]
-#[should_panic(expected = "the hung application stays")]
-fn known_issue_a_hung_application_is_evicted_though_the_other_servers_hardly_run() {
+fn a_hung_application_is_evicted_though_the_other_servers_hardly_run() {
     let (mut stage, [a, b, c]) = Stage::of();
     stage.set_load(Some(STEADY));
     let throttle = (140 * MS, 20 * MS);
@@ -356,10 +355,9 @@ fn a_member_that_answers_questions_but_passes_no_data_is_evicted() {
     assert_a_member_that_loses_large_packets_goes::<20>();
 }
 
-/// Each such stall may have been shared by the blamed member, and so begins the count again.
+/// Each such stall may have been shared by the blamed member, and so only part of it counts.
 #[test]
-#[should_panic(expected = "no send becomes stable")]
-fn known_issue_a_member_that_passes_no_data_is_evicted_though_the_others_often_stall_for_long() {
+fn a_member_that_passes_no_data_is_evicted_though_the_others_often_stall_for_long() {
     let (mut stage, ranks @ [_, sender, .., victim]) = Stage::of::<12>();
     stage.set_paths(&[victim], &ranks, Path::Narrow);
     let message = stage.send_bytes(sender, 20_000, false).unwrap();
@@ -368,11 +366,44 @@ fn known_issue_a_member_that_passes_no_data_is_evicted_though_the_others_often_s
     assert!(has_gone_on, "no send becomes stable");
 }
 
+/// The one that runs blames itself in each stall, and its complaints are the first that the others read.
+#[test]
+fn a_sender_keeps_its_place_though_all_the_others_often_stall_for_long() {
+    let (mut stage, [a, b, _]) = Stage::of();
+    stage.set_load(Some(STEADY));
+    for _ in 0..10 {
+        let has_evicted = |stage: &mut Stage| stage.views().len() > 1;
+        assert!(!throttle_until(&mut stage, &[a, b], (1200 * MS, 300 * MS), has_evicted));
+    }
+}
+
+/// They say that they lag for as long as they hardly run, so this overload does not pass.
+fn is_a_member_that_passes_no_data_evicted_by_servers_that_hardly_run(within: Micros) -> bool {
+    let (mut stage, ranks @ [_, sender, .., victim]) = Stage::of::<12>();
+    let (others, throttle) = (&ranks[..11], (200 * MS, 30 * MS));
+    assert!(!throttle_until(&mut stage, others, throttle, |stage| stage.views().len() > 1));
+    stage.set_paths(&[victim], &ranks, Path::Narrow);
+    stage.send_bytes(sender, 20_000, false).unwrap();
+    let has_view = |stage: &mut Stage| stage.views()[1..] == [others];
+    (0..within / (5 * SECOND)).any(|_| throttle_until(&mut stage, others, throttle, has_view))
+}
+
+#[test]
+fn a_member_that_passes_no_data_is_evicted_in_the_end_though_the_others_hardly_run() {
+    assert!(is_a_member_that_passes_no_data_evicted_by_servers_that_hardly_run(15 * SECOND));
+}
+
+#[test]
+#[should_panic(expected = "there is no view in time")]
+fn known_issue_a_member_that_passes_no_data_is_evicted_in_time_though_the_others_hardly_run() {
+    let is_in_time = is_a_member_that_passes_no_data_evicted_by_servers_that_hardly_run(5 * SECOND);
+    assert!(is_in_time, "there is no view in time");
+}
+
 /// Every path carries 320 KB a second, so a chunk takes seconds to reach the members that are farthest.
 /// Only whole chunks are acknowledged, so to a sender that looks just like a member that gets nothing.
 #[test]
-#[should_panic(expected = "healthy members were evicted")]
-fn known_issue_a_network_that_is_thin_all_over_costs_nobody_a_place() {
+fn a_network_that_is_thin_all_over_costs_nobody_a_place() {
     let (mut stage, ranks @ [_, b, c, ..]) =
         Stage::with_wiring::<12>(|wiring| wiring.buffer_bytes = 16 << 10);
     stage.set_paths(&ranks, &ranks, Path::Slow(50 * MS));

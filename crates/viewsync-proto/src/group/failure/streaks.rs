@@ -5,31 +5,61 @@ use std::time::Duration;
 
 use crate::group::context::Context;
 use crate::ranks::{Rank, Ranks};
+use crate::stall::Stall;
 use crate::time::Time;
 
-/// For each member, when the finding was last made, and for how long it has counted.
 #[derive(Default)]
-pub(super) struct Streaks(BTreeMap<Rank, (Time, Duration)>);
+struct Streak {
+    /// When the finding was last made, and for how long this server has been stalled since.
+    last: Time,
+    stalled: Duration,
+    /// For how long it has been made, and how much of that was without overload.
+    length: Duration,
+    counted: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Streaks(BTreeMap<Rank, Streak>);
 
 impl Streaks {
     /// While the group `is_overloaded`, a streak goes on but does not grow.
     ///
     /// A streak outlasts a short gap, since a throttled server may have no fresh opinions when it
-    /// wakes. A longer stall ends it, since everyone may have shared that.
+    /// wakes. It outlasts a stall too, but a long one adds no more than a short gap would, since
+    /// everyone may have shared it.
     pub fn observe(&mut self, cx: &Context, found: Ranks, is_overloaded: bool) {
-        self.0.retain(|_, (last, _)| cx.now - *last < cx.timing().opinion_lasts());
+        let short_gap = cx.timing().opinion_lasts();
+        self.0.retain(|_, it| cx.now - it.last < short_gap + it.stalled);
         for rank in found.iter() {
-            let (last, counted) = self.0.entry(rank).or_insert((cx.now, Duration::ZERO));
-            let gap = cx.now - std::mem::replace(last, cx.now);
-            *counted += if is_overloaded { Duration::ZERO } else { gap };
+            let streak = self.0.entry(rank).or_insert(Streak { last: cx.now, ..Streak::default() });
+            let gap = (cx.now - streak.last).min(short_gap);
+            (streak.last, streak.stalled) = (cx.now, Duration::ZERO);
+            streak.length += gap;
+            streak.counted += if is_overloaded { Duration::ZERO } else { gap };
         }
+    }
+
+    /// These members have said that the finding no longer holds.
+    pub fn end(&mut self, cleared: Ranks) {
+        self.0.retain(|&rank, _| !cleared.contains(rank));
+    }
+
+    pub fn handle_stall(&mut self, stall: Stall) {
+        self.0.values_mut().for_each(|it| it.stalled += stall.length);
     }
 
     /// Those whose streak is long enough.
     pub fn complete(&self, cx: &Context) -> Ranks {
-        let is_complete = |&(last, counted): &(Time, Duration)| {
-            cx.now - last < cx.timing().opinion_lasts() && counted >= cx.timing().streak_borne()
-        };
-        self.0.iter().filter(|(_, streak)| is_complete(streak)).map(|(&rank, _)| rank).collect()
+        self.current(cx, |streak| streak.counted >= cx.timing().streak_borne())
+    }
+
+    /// Those whose streak has gone on for `span`, overload or not.
+    pub fn lasting(&self, cx: &Context, span: Duration) -> Ranks {
+        self.current(cx, |streak| streak.length >= span)
+    }
+
+    fn current(&self, cx: &Context, holds: impl Fn(&Streak) -> bool) -> Ranks {
+        let counts = |it: &Streak| cx.now - it.last < cx.timing().opinion_lasts() && holds(it);
+        self.0.iter().filter(|(_, streak)| counts(streak)).map(|(&rank, _)| rank).collect()
     }
 }

@@ -36,7 +36,7 @@ impl Verdict {
         }
         // When most are behind, that is overload, and dropping some would not help.
         if count(&|o| o.pace == Pace::KeepingUp) >= majority {
-            let lags = |&rank: &Rank| opinions[rank].is_some_and(|o| o.pace == Pace::Lagging);
+            let lags = |&rank: &Rank| opinions[rank].is_some_and(|o| o.pace >= Pace::Lagging);
             verdict.lagging = (everyone - verdict.out()).iter().filter(lags).collect();
         }
         if !(accused - verdict.out()).is_empty() {

@@ -310,7 +310,7 @@ fn a_proposal_that_no_majority_accepts_is_abandoned_and_sooner_if_a_holder_has_c
 fn a_member_that_is_blamed_for_a_blockage_waits_only_for_those_that_are_not() {
     let wait = |blamed: &[Rank]| {
         let mut scene = Scene::after_a_crash(A);
-        scene.detector.handle_complaint(&scene.rig.cx(), blamed.iter().copied().collect());
+        scene.detector.handle_complaint(&scene.rig.cx(), E, blamed.iter().copied().collect());
         scene.until_ballot().unwrap()
     };
     assert!(wait(&[A]) > 1000);
