@@ -34,10 +34,19 @@ No server can order two connections, or speak once it is dead. In the library th
 ## `BUSY` at a server that hardly runs
 
 Seed 2027622878 broke `known-errors`. In the bout `stall`, a cache server ran for 2 ms at a time for 7 s. It logged an overload, and answered `BUSY` to five requests for a group that it was not in, on connections with almost nothing unanswered.
-**That is the product's doing**: the fix for H5 sheds such requests on purpose, and the manual describes it. It is a cost of that fix against C20, which said that such a connection is never refused. The judge predates the fix, and no earlier run had met the case.
+**That is the product's doing**: the fix for H5 sheds such requests on purpose, and the manual describes it. It is a cost of that fix against C20, which said that such a connection is never refused. The judge predates the fix.
+Seeds 970582353 and 2008434409 then showed the same at a stalled server that was on the roster and had been evicted, and so was forwarding as an outsider does. A first change to the judge had not allowed for that.
 
-The judge now accepts `BUSY` on such a connection only at a server outside the group, from when the driver has stalled it for 2 s until 5 s after that ends. It is looser than it was by exactly that.
+The judge now accepts `BUSY` on such a connection only at a server that is off the roster, or has logged during the stall that it lost its place, and only from when the driver has stalled it for 2 s until 5 s after that ends. It is looser than it was by exactly that.
 A machine that is starved enough could draw the same answer with no stall. That would still fail, and has not been seen.
+
+## A retired server's note that names the dead
+
+Seed 970582353 also broke the probe `forms-anew`, in `file_names_the_dead`. An earlier bout had killed a retired server just after a move, so its note kept a roster from the middle of that move. This bout then chose a server of that roster as its dead one.
+Once the file was corrected, the driver would only give a `force` that named nobody. `status` printed `force --gone s01`, as the manual's row for `old_note` says that it must. **So the bout was wrong.** It could not arise while a restarted roster formed anew without `force`.
+
+The driver now reads the retired servers' notes, and names the dead server only if one of them does. Otherwise the bout is as it was.
+One blemish is the product's: after the correction, `status` no longer said whose note was the reason for naming `s01`.
 
 ## Two copies of a test could pick the same ports
 
@@ -50,7 +59,8 @@ A machine that is starved enough could draw the same answer with no stall. That 
 | --- | --- | --- | --- |
 | `slow-links` | Failed on a starved machine | As above | Ten doctored cases in `test_doctored_paths.py` that must still fail |
 | The audit's `refused-for-cause` | Failed on the race above | Has the allowance of `refusals` | The seven doctored cases of `refusals`, which now test both |
-| `known-errors` | `BUSY` only on a connection that overloads its server | Also as above | Six doctored cases that must still fail |
+| `known-errors` | `BUSY` only on a connection that overloads its server | Also as above | Seven doctored cases that must still fail |
+| `file_names_the_dead` | After the correction, `force` could name nobody | It names the dead server if a retired server's note does | |
 | `notes-are-written` | Passed a stale note of a larger roster | Stricter: the note is intact, and of exactly the new roster | `test_disks.py` |
 | `allow_for_the_order` | Believed `status` that an application had yet to join | Stricter: only if the driver's client at that server had had no answer to `JOIN` when `status` was asked | The runs below. The driver's part has no doctored case |
 | `may_need_force` | Gave `force` after several crashes and a lost note, unless `status` said that nothing was lost | Stricter: gives none if half of the last view lives on, the rest were killed within 1 ms, and no fault but kills and slow clients came in the bout | `test_losses.py` |
@@ -62,10 +72,13 @@ None of these changes has had its independent review yet.
 
 ## Runs of the short form
 
-Each is `check/run short` on a fresh seed and two cores of its own, with the audit and the changes above, though the first three lacked the one to `known-errors`. Other work kept the machine's load between 50 and 150 on 32 cores.
+Each is `check/run short` on a fresh seed and two cores of its own, with the audit and the changes above, except those that its own failure or a later one led to. Other work kept the machine's load between 50 and 150 on 32 cores.
 
 | run | at the commit | seed | verdict |
 | --- | --- | --- | --- |
 | 1 | Record that the scenarios hold with all the fixes | 2268460206 | held, with one slow link left out |
 | 2 | the same | 2027622878 | **failed**: `known-errors`, [as above](#busy-at-a-server-that-hardly-runs). One slow link was left out. Judged again with the change, the record holds |
 | 3 | the same | 2515809489 | held |
+| 4 | Stop searching a log's early entries again for each one that arrives | 38790212 | held |
+| 5 | the same | 970582353 | **failed**: `known-errors` at an evicted server, and [`forms-anew`](#a-retired-servers-note-that-names-the-dead) |
+| 6 | the same | 2008434409 | **failed**: `known-errors` at an evicted server. Judged again with the change, this record and that of run 5 pass that judge |

@@ -44,6 +44,10 @@ class Disks:
         """Those of the roster that have no intact note of exactly that roster."""
         return [server for server in roster if _noted_roster(self.note(server, group)) != sorted(roster)]
 
+    def any_names(self, servers: Iterable[str], group: str, named: str) -> bool:
+        """Whether the note of any of these servers has that one on its roster."""
+        return any(named in (_noted_roster(self.note(server, group)) or ()) for server in servers)
+
     def _mount(self, server: str, options: str) -> None:
         command = ["mount", "--options-mode=ignore", "-t", "tmpfs", "-o", options, "disk"]
         subprocess.run([*command, self.data_dir(server).parent], check=True)

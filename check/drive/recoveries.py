@@ -185,9 +185,11 @@ class Recoveries(Operations):
         if corrected := self.rng.random() < 0.5:
             self._misinform([stale], self.group.roster)
             self.fleet.hang_up([stale])
-        else:
+        # An earlier bout may have left a retired server with an old note, which holds up `force` as the file did.
+        retired = set(self.fleet.plan.servers) - {*self.group.roster, dead}
+        if is_named := not corrected or self.fleet.disks.any_names(retired, self.group.name, dead):
             self._force(dead, expect=OK, why="that server is dead")
-        self._await_view(self.group.roster, "forms-anew", aided=corrected)
+        self._await_view(self.group.roster, "forms-anew", aided=not is_named)
 
     def note_names_the_dead(self) -> None:
         """A server is replaced and switched off. The roster restarts, and one disk is from before that."""

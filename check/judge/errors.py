@@ -14,15 +14,23 @@ DEADLY = ("kill", "vanish", "stop")
 OVERLOADED_AFTER = 2 * SECOND
 
 
+def _is_outside(requests: Requests, request: Request, since: float) -> bool:
+    """Whether its server is off the group's roster, or has logged since then that it lost its place."""
+    group = next(group for group in requests.plan.groups if group.name == request.group)
+    upsets = (t for t, *who in requests.warnings if who == [request.server, group.name])
+    is_listed = request.server in requests.timeline.wanted(group, request.end).roster
+    return not is_listed or any(since < t < request.end for t in upsets)
+
+
 def _is_overloaded(requests: Requests, request: Request) -> bool:
     """Its connection is, or else its server is outside the group and has hardly run for two seconds."""
-    timeline = requests.timeline
-    group = next(group for group in requests.plan.groups if group.name == request.group)
-    faults = timeline.hits(
-        request.server, request.began - DEADLINE, request.end - OVERLOADED_AFTER, ("slow",)
+    span = request.began - DEADLINE, request.end - OVERLOADED_AFTER
+    return request.rushed or any(
+        fault["kind"] == "stall"
+        and fault["until"] - fault["began"] > OVERLOADED_AFTER
+        and _is_outside(requests, request, fault["began"])
+        for fault in requests.timeline.hits(request.server, *span, ("slow",))
     )
-    is_starved = any(it["kind"] == "stall" and it["until"] - it["began"] > OVERLOADED_AFTER for it in faults)
-    return request.rushed or is_starved and request.server not in timeline.wanted(group, request.end).roster
 
 
 def known_errors(requests: Requests, verdict: Verdict):

@@ -361,14 +361,17 @@ class Doctored(Trial):
         self.hold(cache_record, judge_cache, CACHE_CASES)
 
     def test_a_modest_connection_gets_busy_only_at_an_outsider_that_has_hardly_run_for_two_seconds(self):
-        def is_broken(server="d", stalled="d", began=5.0, until=9.0, kind="stall"):
+        def is_broken(server="d", stalled="d", began=5.0, until=9.0, kind="stall", dropped=0.0):
             change("requests", 8.2, server=server, connection="d.0")(record := cache_record())
             record["faults"] += [fault(began, 9, "slow", stalled) | {"kind": kind}]
             record["faults"] += [line(until, "undo", id=9, began=until * SECOND)]
+            record["warnings"] = [(dropped * SECOND, server, "g")]
             return bool(judge_cache(record)["known-errors"].broken)
 
         self.assertFalse(is_broken())
-        self.assertTrue(is_broken(server="a", stalled="a"))
+        self.assertFalse(is_broken(server="a", stalled="a", dropped=6))
+        self.assertTrue(is_broken(server="a", stalled="a", dropped=4))
+        self.assertTrue(is_broken(server="a", stalled="a", dropped=8.5))
         self.assertTrue(is_broken(stalled="a"))
         self.assertTrue(is_broken(began=6.5))
         self.assertTrue(is_broken(until=6))
