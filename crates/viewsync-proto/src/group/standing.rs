@@ -8,12 +8,16 @@ use crate::name::Name;
 use crate::status::{GroupStatus, Phase};
 use crate::time::Time;
 use crate::timing::Timing;
-use crate::view::{Member, View, ViewId};
+use crate::view::{Epoch, Member, View, ViewId};
 use crate::wire::{Place, Standing, Testimony};
 
 impl Group {
     pub(super) fn has_primary(&self) -> bool {
         matches!(self.role, Role::Member(_) | Role::Installer(_)) && !self.app.is_minority()
+    }
+
+    pub fn lasting_epoch(&self) -> Option<Epoch> {
+        self.history.lasting_epoch()
     }
 
     /// The view whose end this server is still concerned with.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use viewsync_proto::{Name, ORDER_LASTS, OrderError, Phase, Plan, Standing, Wait, Why};
+use viewsync_proto::{Epoch, Name, ORDER_LASTS, OrderError, Phase, Plan, Standing, Wait, Why};
 
 use super::Server;
 use crate::error::Error;
@@ -29,8 +29,8 @@ impl Server {
         Ok(others.cloned().chain([own]).collect())
     }
 
-    /// Carries out a plan whose founder is this server, and waits until it is in the new primary. The
-    /// group's [`Events`](crate::Events) must be read meanwhile.
+    /// Carries out a plan whose founder is this server, and waits until it is in the new primary, or that
+    /// has gone on without it. The group's [`Events`](crate::Events) must be read meanwhile.
     ///
     /// It fails unless the participants' answers lead this server to the very same plan. If the plan's
     /// [`Order`](crate::Order) is false and the group is running out of reach, there will be two
@@ -40,7 +40,7 @@ impl Server {
         let before = noted_epoch();
         // The files may move the group on at once, so that the founder is never seen in its primary.
         // But it notes an epoch only once that is live.
-        self.see_through(group, plan).await.or_else(|error| match error {
+        self.see_through(group, plan, before).await.or_else(|error| match error {
             Error::Order(OrderError::NotJoined) | Error::PlanChanged
                 if noted_epoch().is_some_and(|epoch| Some(epoch) != before) =>
             {
@@ -50,18 +50,28 @@ impl Server {
         })
     }
 
-    async fn see_through(&self, group: &Name, plan: Plan) -> Result<(), Error> {
+    async fn see_through(
+        &self,
+        group: &Name,
+        plan: Plan,
+        noted: Option<Epoch>,
+    ) -> Result<(), Error> {
         let mut unheard: Vec<Name> = plan.participants.keys().cloned().collect();
-        let id = {
+        let (id, earlier_epochs) = {
             let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
             let id = state.find(group).ok_or(OrderError::NotJoined)?;
             state.node.found(self.0.hold.now(), id, plan)?;
-            id
+            (id, [noted, state.node.lasting_epoch(id)])
         };
         let deadline = Instant::now() + ORDER_LASTS;
         loop {
             tokio::time::sleep(CHECK_EVERY).await;
             let has_order = self.0.hold.lock().ok_or(Error::Stopped)?.node.has_order(id);
+            // An application that is slow to take the first view is evicted from a group that has started.
+            let epoch = self.0.hold.lock().ok_or(Error::Stopped)?.node.lasting_epoch(id);
+            if epoch.is_some() && !earlier_epochs.contains(&epoch) && !has_order {
+                return Ok(());
+            }
             let heard = self.standings(group)?;
             unheard.retain(|server| heard.iter().all(|it| it.server() != server));
             let status = self.status().groups.into_iter().find(|status| status.group == *group);

@@ -384,3 +384,16 @@ async fn an_order_has_succeeded_although_its_founder_has_left_the_group_since() 
     eventually(|| founder.status().groups.is_empty()).await;
     soon(found).await.unwrap();
 }
+
+#[tokio::test]
+async fn an_order_has_succeeded_although_its_founder_was_evicted_before_it_took_the_first_view() {
+    let mut cluster = Cluster::of(&ALL).with(|fleet| fleet.auto_init(false));
+    let founder = cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
+    let _unread = founder.join(GROUP).unwrap();
+    let (b, _c) = (cluster.start("b").await, cluster.start("c").await);
+    let plan = plan(&cluster, &ALL, init(&[])).unwrap();
+    assert_eq!(&plan.founder, founder.name());
+    let outcome = give(&cluster, plan).await;
+    b.view_of(&["b", "c"]).await;
+    assert!(outcome.is_ok(), "the group is running, and its order says {outcome:?}");
+}
