@@ -6,8 +6,14 @@
 
 **Fix.** An offer is taken only while it fits in what one view may hold, and the rest is dropped. Whatever the cut needs is fetched, as it would have been with no offer.
 
-**Still open.** A *fetch* keeps the larger limit, since a true cut may need two large chunks of each sender. So a forged cut can take twice a window, its history and a largest message for each member.
-That is within promise 6 at the default budget, and beyond it when the budget is below about 0.6 MiB for each member. `known_issue_a_forged_cut_outgrows_a_small_budget` shows it.
+**A forged cut.** A *fetch* at first kept the larger limit, since a true cut may need two large chunks of each sender: a wedged member is not told that the first is stable. But the second proves it, because a sender seals only while
+less than its share is unstable. So a member that is short of room frees what each fetched chunk shows to be stable (`stream/streams/room.rs`). Every true cut then fits in what one view may hold, and a fetch is refused beyond three windows and one
+largest message for each member. `a_forged_cut_does_not_outgrow_a_small_budget` was the expected failure, with the same steps and limit. `a_true_cut_of_two_large_chunks_from_each_sender_is_fetched_within_a_small_budget` fails without the freeing.
+
+Nothing changes at the default budget with under 48 members, unless a member holds more than a view may. Otherwise the cost falls on a joiner: one that still lacked a freed chunk, or that lacks two large chunks of nearly every sender, cannot finish its fetch, and joins again.
+
+**Still open.** A founder's fetch keeps the larger limit. It may have been a learner, truly lack two large chunks of each sender, and need both for its replay. To refuse them would leave the group without a primary, which is worse than the overshoot.
+`known_issue_a_founders_fetch_outgrows_a_small_budget` shows it.
 
 **Tests.** `offers_without_end_are_dropped_before_they_outgrow_the_budget` failed before the fix. The fuzzer's input is kept as `fuzz/inputs/nonsense/offers-beyond-the-budget`.
 

@@ -8,7 +8,10 @@
 The story `a_closed_view_that_overshoots_is_freed_as_soon_as_the_next_is_stable` fails without that. It costs such a view a few milliseconds of freeing just after the flush.
 
 **An attempt that was taken back.** Having the installer free all that every member of the next view holds kept the forty within the bound too. But since W4's fix a founder replays from those very chunks, which are held and not yet delivered.
-To lose them is worse than to overshoot, so the second cause stays open: `known_issue_a_sender_overshoots_its_share_by_only_one_message`. A cure would have promises say what is stable, so that the decision could free that much.
+To lose them is worse than to overshoot, so it was taken back.
+
+**The fix, for the second cause,** frees only [what a sender's next chunk proves to be stable](2027-01-05-p12-offered-chunks.md), which every member has delivered. Forty members with 8 MiB now keep the bound:
+`a_member_that_wedges_before_it_hears_what_is_stable_frees_that_for_the_cut` fails without it. Forty with 1 MiB still pass it by one message (12,592,320 bytes for 12,331,776), so `known_issue_a_sender_overshoots_its_share_by_only_one_message` remains. That has not been traced.
 
 ## Attempts to break it
 

@@ -95,7 +95,12 @@ fn a_closed_view_that_overshoots_is_freed_as_soon_as_the_next_is_stable() {
     changes_view_under_the_largest_messages::<9>(BUDGET_BYTES);
 }
 
-/// A member that wedges before it hears that a chunk is stable keeps it, beside its sender's next.
+#[test]
+fn a_member_that_wedges_before_it_hears_what_is_stable_frees_that_for_the_cut() {
+    changes_view_under_the_largest_messages::<40>(8 * BUDGET_BYTES);
+}
+
+/// Only the smaller budget is overshot.
 #[test]
 #[should_panic(expected = "over its budget")]
 fn known_issue_a_sender_overshoots_its_share_by_only_one_message() {

@@ -120,7 +120,7 @@ impl Repair {
             let piece = piece?;
             let sender = Rank::from(piece.tag);
             if self.cut.get(sender).is_some_and(|&last| piece.number <= last)
-                && take(streams, piece)?
+                && take_of_cut(streams, &self.cut, piece)?
             {
                 if self.has_searched {
                     self.sources[sender] = Ok(from.clone());
@@ -134,15 +134,34 @@ impl Repair {
     }
 }
 
+const TOO_LARGE: Malformed = Malformed("a cut is larger than any window");
+
+fn is_next(streams: &Streams, piece: &Piece) -> bool {
+    let sender = Rank::from(piece.tag);
+    sender < streams.len() && piece.number.checked_sub(1) == Some(streams.held(sender))
+}
+
 /// Returns whether the piece was its sender's next chunk.
 fn take(streams: &mut Streams, piece: Piece) -> Result<bool, Malformed> {
-    let sender = Rank::from(piece.tag);
-    if sender >= streams.len() || piece.number.checked_sub(1) != Some(streams.held(sender)) {
+    if !is_next(streams, &piece) {
         return Ok(false);
     } else if !streams.is_within_flush_limit(chunk::cost_of(MAX_CHUNK_BYTES)) {
-        return Err(Malformed("a cut is larger than any window"));
+        return Err(TOO_LARGE);
     }
-    streams.receive(sender, piece.bytes).map(|()| true)
+    streams.note_sealed(piece.tag.into());
+    streams.receive(piece.tag.into(), piece.bytes).map(|()| true)
+}
+
+/// As [`take`], within the budget.
+fn take_of_cut(streams: &mut Streams, cut: &[u64], piece: Piece) -> Result<bool, Malformed> {
+    if is_next(streams, &piece) {
+        streams.note_sealed(piece.tag.into());
+        let [cost, largest] = [piece.bytes.len(), MAX_CHUNK_BYTES].map(chunk::cost_of);
+        if !streams.make_room(cut, cost, largest) {
+            return Err(TOO_LARGE);
+        }
+    }
+    take(streams, piece)
 }
 
 /// Sends chunks that a member is about to need, along with a vote. That usually spares it a fetch

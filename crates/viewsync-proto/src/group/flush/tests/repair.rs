@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
-use crate::group::flush::{Repair, offer, serve_fetch, take_offer};
+use crate::group::flush::{Repair, offer, serve_fetch, take_fetched, take_offer};
 use crate::group::rig::{self, A, Arrival, B, C, D, E, Rig, chunk, name};
-use crate::group::stream::Streams;
+use crate::group::stream::{Shares, Streams};
 use crate::ranks::Rank;
 use crate::settings::MAX_MESSAGE_BYTES;
 use crate::status::Change;
@@ -146,12 +146,43 @@ fn fetch_without_end(rig: &mut Rig, streams: &mut Streams) -> Result<(), Malform
     })
 }
 
-/// A true cut may need two large chunks of each sender, so a forged one cannot be refused any sooner.
 #[test]
-#[should_panic(expected = "promise 6")]
-fn known_issue_a_forged_cut_outgrows_a_small_budget() {
+fn a_forged_cut_does_not_outgrow_a_small_budget() {
     let (mut rig, mut streams, allowed) = small_streams();
     let _ = fetch_without_end(&mut rig, &mut streams);
+    assert!(streams.bytes() <= allowed, "promise 6 allows less than {}", streams.bytes());
+}
+
+#[test]
+fn a_true_cut_of_two_large_chunks_from_each_sender_is_fetched_within_a_small_budget() {
+    let (mut rig, mut streams, allowed) = small_streams();
+    streams.mark_view_delivered();
+    for sender in 0..streams.len() {
+        streams.push(sender, chunk(MAX_MESSAGE_BYTES));
+        streams.next_to_queue(sender, 2);
+        streams.mark_delivered(sender, 2);
+    }
+    streams.wedge();
+    streams.set_final_shares(&Shares::new(rig.now, &streams, A));
+    let cut = vec![3; streams.len()];
+    let mut repair = Repair::new(&rig.proposal(&cut, B));
+    for sender in 0..streams.len() {
+        let arrival = Arrival::of(&[(sender, 3)], MAX_MESSAGE_BYTES);
+        repair.handle_repair(&rig.cx(), &mut streams, &name(B), arrival.pieces()).unwrap();
+        assert!(streams.bytes() <= allowed, "promise 6 allows less than {}", streams.bytes());
+    }
+    assert!(streams.holds(&cut) && streams.is_stable_within(&[2; 10]));
+}
+
+/// A founder may truly lack two large chunks of each sender, and need both for its replay.
+#[test]
+#[should_panic(expected = "promise 6")]
+fn known_issue_a_founders_fetch_outgrows_a_small_budget() {
+    let (_, mut streams, allowed) = small_streams();
+    for number in 2..200 {
+        let arrival = Arrival::of(&[(B, number)], MAX_MESSAGE_BYTES);
+        let _ = take_fetched(&mut streams, &[200; 10], arrival.pieces());
+    }
     assert!(streams.bytes() <= allowed, "promise 6 allows less than {}", streams.bytes());
 }
 
