@@ -31,14 +31,27 @@ Row 5 of the review's list from this journal (seed 1948673093) **is the judge's,
 No server can order two connections, or speak once it is dead. In the library there is one queue, and news of a minority goes to its head.
 `refusals` already allowed for exactly this. The auditor's `refused-for-cause` failed on the same seed and did not, so the check could still fail by chance. Its findings now pass through the same function, `died_untold`.
 
-## `BUSY` at a server that hardly runs
+## `BUSY` on a modest connection
 
-Seed 2027622878 broke `known-errors`. In the bout `stall`, a cache server ran for 2 ms at a time for 7 s. It logged an overload, and answered `BUSY` to five requests for a group that it was not in, on connections with almost nothing unanswered.
-**That is the product's doing**: the fix for H5 sheds such requests on purpose, and the manual describes it. It is a cost of that fix against C20, which said that such a connection is never refused. The judge predates the fix.
-Seeds 970582353 and 2008434409 then showed the same at a stalled server that was on the roster and had been evicted, and so was forwarding as an outsider does. A first change to the judge had not allowed for that.
+Four runs broke `known-errors`, because a cache server answered `BUSY` on a connection with almost nothing unanswered. Each time it had logged an overload, and was not in the group's view.
 
-The judge now accepts `BUSY` on such a connection only at a server that is off the roster, or has logged during the stall that it lost its place, and only from when the driver has stalled it for 2 s until 5 s after that ends. It is looser than it was by exactly that.
-A machine that is starved enough could draw the same answer with no stall. That would still fail, and has not been seen.
+| seed | the server |
+| --- | --- |
+| 2027622878 | was off the roster, and the bout `stall` had let it run for 2 ms at a time for seconds |
+| 970582353, 2008434409 | was stalled so, was on the roster, and had been evicted |
+| 4162464220 | was off the roster and not stalled, but its two cores were saturated. Its answers had been taking up to 0.9 s |
+
+**That is the product's doing.** The fix for H5 sheds such requests on purpose. It is a cost of that fix against C20, which said that such a connection is never refused. No answer was wrong, and the judge predates the fix.
+
+The judge now accepts such a `BUSY` only if both of these hold, and **is looser than it was by exactly that**. Two narrower changes, which asked for the driver's stall, each failed on the next runs.
+
+- The server is off the roster, or in this bout it was ended or logged that it had lost its place.
+- By the clients' own record, most requests at that server in the 2 s before waited 40 ms or more. Those are the manual's figures. In the records that were kept, at least 94% had.
+
+## A connection that was found broken late
+
+Seed 2726723769 broke `connections-last` once, and **the judge was wrong**. A server took 3 s to stop. 12 ms after its exit was seen, and 1 ms after its restart, a client wrote one more request to the old connection, and found it closed.
+The judge allowed a second for noticing, but counted it from when the driver began to wait for the exit. It now also accepts the loss of a connection that was in use before its server was ended, since none can outlive that.
 
 ## A retired server's note that names the dead
 
@@ -59,7 +72,8 @@ One blemish is the product's: after the correction, `status` no longer said whos
 | --- | --- | --- | --- |
 | `slow-links` | Failed on a starved machine | As above | Ten doctored cases in `test_doctored_paths.py` that must still fail |
 | The audit's `refused-for-cause` | Failed on the race above | Has the allowance of `refusals` | The seven doctored cases of `refusals`, which now test both |
-| `known-errors` | `BUSY` only on a connection that overloads its server | Also as above | Seven doctored cases that must still fail |
+| `known-errors` | `BUSY` only on a connection that overloads its server | Also as above | Six doctored cases that must still fail |
+| `connections-last` | Failed if a client was late to notice the end of a slow stop | As above | A doctored case in which a later connection is lost |
 | `file_names_the_dead` | After the correction, `force` could name nobody | It names the dead server if a retired server's note does | |
 | `notes-are-written` | Passed a stale note of a larger roster | Stricter: the note is intact, and of exactly the new roster | `test_disks.py` |
 | `allow_for_the_order` | Believed `status` that an application had yet to join | Stricter: only if the driver's client at that server had had no answer to `JOIN` when `status` was asked | The runs below. The driver's part has no doctored case |
@@ -77,8 +91,11 @@ Each is `check/run short` on a fresh seed and two cores of its own, with the aud
 | run | at the commit | seed | verdict |
 | --- | --- | --- | --- |
 | 1 | Record that the scenarios hold with all the fixes | 2268460206 | held, with one slow link left out |
-| 2 | the same | 2027622878 | **failed**: `known-errors`, [as above](#busy-at-a-server-that-hardly-runs). One slow link was left out. Judged again with the change, the record holds |
+| 2 | the same | 2027622878 | **failed**: `known-errors`, [as above](#busy-on-a-modest-connection). One slow link was left out. Judged again with the change, the record holds |
 | 3 | the same | 2515809489 | held |
 | 4 | Stop searching a log's early entries again for each one that arrives | 38790212 | held |
 | 5 | the same | 970582353 | **failed**: `known-errors` at an evicted server, and [`forms-anew`](#a-retired-servers-note-that-names-the-dead) |
 | 6 | the same | 2008434409 | **failed**: `known-errors` at an evicted server. Judged again with the change, this record and that of run 5 pass that judge |
+| 7 | Evict the hung and the blocked beside servers that stall, and spare thin paths | 498315469 | held |
+| 8 | the same | 2726723769 | **failed**: [`connections-last`](#a-connection-that-was-found-broken-late). Judged again with the change, the record holds |
+| 9 | the same | 4162464220 | **failed**: `known-errors` on saturated cores. Judged again with the change, the record holds |

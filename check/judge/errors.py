@@ -11,26 +11,32 @@ from .views import DEADLINE
 
 DOCUMENTED = (None, "CLUSTERDOWN", "LOADING", "INDOUBT", "HALTED", "LOST")
 DEADLY = ("kill", "vanish", "stop")
-OVERLOADED_AFTER = 2 * SECOND
+OVERLOADED_AFTER, STARVED_ROUND_TRIP = 2 * SECOND, SECOND // 25  # from the manual
 
 
-def _is_outside(requests: Requests, request: Request, since: float) -> bool:
-    """Whether its server is off the group's roster, or has logged since then that it lost its place."""
+def _may_be_outside(requests: Requests, request: Request) -> bool:
+    """Whether its server is off the group's roster, or was ended or logged the loss of its place in this bout."""
+    timeline, server = requests.timeline, request.server
     group = next(group for group in requests.plan.groups if group.name == request.group)
-    upsets = (t for t, *who in requests.warnings if who == [request.server, group.name])
-    is_listed = request.server in requests.timeline.wanted(group, request.end).roster
-    return not is_listed or any(since < t < request.end for t in upsets)
+    bout = max((bout["t"] for bout in timeline.lines["bout"] if bout["t"] < request.began), default=0)
+    upsets = (t for t, *who in requests.warnings if who == [server, group.name])
+    return (
+        server not in timeline.wanted(group, request.end).roster
+        or any(bout < t < request.end for t in upsets)
+        or bool(timeline.hits(server, bout, request.end, DEADLY))
+    )
+
+
+def _has_been_slow(requests: Requests, request: Request) -> bool:
+    """Whether its server's clients, for the two seconds before, mostly waited as long as overload takes."""
+    lately = requests.begun(request.began - OVERLOADED_AFTER, request.began)
+    waits = [it.end - it.began for it in lately if it.server == request.server]
+    return 2 * sum(wait >= STARVED_ROUND_TRIP for wait in waits) > len(waits)
 
 
 def _is_overloaded(requests: Requests, request: Request) -> bool:
-    """Its connection is, or else its server is outside the group and has hardly run for two seconds."""
-    span = request.began - DEADLINE, request.end - OVERLOADED_AFTER
-    return request.rushed or any(
-        fault["kind"] == "stall"
-        and fault["until"] - fault["began"] > OVERLOADED_AFTER
-        and _is_outside(requests, request, fault["began"])
-        for fault in requests.timeline.hits(request.server, *span, ("slow",))
-    )
+    """Either its connection is, or its server is and would have had to ask another."""
+    return request.rushed or _may_be_outside(requests, request) and _has_been_slow(requests, request)
 
 
 def known_errors(requests: Requests, verdict: Verdict):
@@ -83,12 +89,16 @@ def connections_last(requests: Requests, verdict: Verdict):
     """A client loses its connection only to a fault that ended the server."""
     restarted = {undo["id"]: undo["t"] for undo in requests.timeline.lines["undo"]}
     deaths = [fault for fault in requests.timeline.faults if fault["do"] in DEADLY]
+    opened = {(it.server, it.connection): it.began for it in reversed(requests.all)}
     for request in (request for request in requests.all if request.error == "LOST"):
         # A restart waits for a graceful stop to end, and a client may notice a closed connection late.
         ended = any(
             request.server in fault["servers"]
             and fault["began"] <= request.end
-            and request.began <= max(fault["until"] + SECOND, restarted.get(fault["id"], NEVER))
+            and (
+                request.began <= max(fault["until"] + SECOND, restarted.get(fault["id"], NEVER))
+                or opened[request.server, request.connection] < fault["began"]
+            )
             for fault in deaths
         )
         verdict.expect(ended, "%s, from a server that nobody had ended", request)

@@ -360,23 +360,35 @@ class Doctored(Trial):
     def test_cache(self):
         self.hold(cache_record, judge_cache, CACHE_CASES)
 
-    def test_a_modest_connection_gets_busy_only_at_an_outsider_that_has_hardly_run_for_two_seconds(self):
-        def is_broken(server="d", stalled="d", began=5.0, until=9.0, kind="stall", dropped=0.0):
+    def test_a_modest_connection_gets_busy_only_at_an_outsider_whose_clients_have_been_waiting(self):
+        def is_broken(server="d", waits=(0.05, 0.05, 0.01), began=7.0, dropped=0.0, faults=()):
             change("requests", 8.2, server=server, connection="d.0")(record := cache_record())
-            record["faults"] += [fault(began, 9, "slow", stalled) | {"kind": kind}]
-            record["faults"] += [line(until, "undo", id=9, began=until * SECOND)]
+            asked = {"server": server, "command": ["GET", "g:other:1"], "reply": None}
+            record["requests"] += [line(began + it, "request", began=began * SECOND, **asked) for it in waits]
+            record["faults"] += [line(5, "bout"), *faults]
             record["warnings"] = [(dropped * SECOND, server, "g")]
             return bool(judge_cache(record)["known-errors"].broken)
 
         self.assertFalse(is_broken())
-        self.assertFalse(is_broken(server="a", stalled="a", dropped=6))
-        self.assertTrue(is_broken(server="a", stalled="a", dropped=4))
-        self.assertTrue(is_broken(server="a", stalled="a", dropped=8.5))
-        self.assertTrue(is_broken(stalled="a"))
-        self.assertTrue(is_broken(began=6.5))
-        self.assertTrue(is_broken(until=6))
-        self.assertTrue(is_broken(began=0.1, until=3))
-        self.assertTrue(is_broken(kind="slow-link"))
+        self.assertTrue(is_broken(waits=()))
+        self.assertTrue(is_broken(waits=(0.05, 0.03, 0.01)))
+        self.assertTrue(is_broken(began=6))
+        self.assertFalse(is_broken(server="b", dropped=6))
+        self.assertFalse(is_broken(server="b", faults=[fault(6, 9, "kill", "b")]))
+        self.assertTrue(is_broken(server="b", faults=[fault(6, 9, "pause", "b")]))
+        self.assertTrue(is_broken(server="b", dropped=4))
+        self.assertTrue(is_broken(server="b", dropped=8.5))
+
+    def test_a_connection_may_be_found_broken_late_only_if_it_was_to_the_process_that_ended(self):
+        def is_broken(connection: str) -> bool:
+            change("requests", 18, t=19_600_000, began=19_500_000, connection=connection)(
+                record := cache_record()
+            )
+            record["faults"].append(line(17.8, "undo", id=1, began=17_700_000, disks={}))
+            return bool(judge_cache(record)["connections-last"].broken)
+
+        self.assertFalse(is_broken("a.0"))
+        self.assertTrue(is_broken("a.1"))
 
     def test_a_watched_fault_excuses_a_bystanders_errors_only_on_a_starved_machine(self):
         def is_broken(*waits):
