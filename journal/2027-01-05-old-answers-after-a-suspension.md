@@ -14,7 +14,7 @@ The second answer must be to a question that was asked after the first had come 
 
 **Tests.** The stories `a_suspended_member_does_not_take_old_answers_for_a_majority` and `losing_an_outsiders_relay_ends_no_minority` fail without the fix. The seed passes.
 
-**The cost.** A minority ends one round trip later. No eviction comes later for it.
+**The cost.** A minority ends one round trip later.
 
 **What no rule can mend.** A machine may be suspended just after its second question, and read the answer when it wakes. It sees exactly what it would if it had been suspended just after reading that answer, and so had rightly left the minority.
 It is then like any member that is suspended while it has a majority: it takes sends for a moment when it wakes, and they end in doubt.
@@ -22,5 +22,5 @@ It is then like any member that is suspended while it has a majority: it takes s
 ## Tests that changed
 
 - The expected failure is now an ordinary story in `minority.rs`, with the same steps.
-- The simulator's check excused any member that had just woken from a pause. It now excuses one only if its clock stood still in that pause. Its bound, two and a half times `evict_after_ms` and at most half a second with the default, stays:
-  that is the longest round trip over which a majority may form (see H12), and an answer cannot be known to be any younger than its question.
+- The simulator's check excused any member that had just woken from a pause. It now excuses one only if its clock stood still in that pause. Its bound, two and a half times `evict_after_ms` and at most half a second with the default, cannot go back to one `evict_after_ms`:
+  majorities must form over longer round trips than that, and an answer cannot be known to be any younger than its question. H12 says what the bound is on slow paths.

@@ -133,6 +133,12 @@ impl Timing {
     pub fn long_wait(self) -> Duration {
         self.evict_after.max(5 * self.beat)
     }
+
+    /// The same for an answer from a majority whose round trip is `distance` (200 ms more than that,
+    /// and between 500 ms and 1.5 s).
+    pub fn long_wait_at(self, distance: Duration) -> Duration {
+        (distance + 2 * self.beat).clamp(self.long_wait(), self.most_patience())
+    }
 }
 
 /// Patience.
@@ -316,10 +322,10 @@ impl Timing {
         ahead.min(8) as u32 * self.beat
     }
 
-    /// How long each phase of a ballot may take (500 ms). Members that are slow to promise get this
-    /// long once in each flush.
-    pub fn phase_timeout(self) -> Duration {
-        self.long_wait()
+    /// How long each phase of a ballot may take (500 ms, or more at a `distance` of over 300 ms).
+    /// Members that are slow to promise get this long once in each flush.
+    pub fn phase_timeout(self, distance: Duration) -> Duration {
+        self.long_wait_at(distance)
     }
 
     /// How long the accept phase may take if a holder of the cut has crashed (25 ms).
@@ -329,8 +335,8 @@ impl Timing {
 
     /// How long a member that has promised waits for its coordinator, which may itself be waiting
     /// for a straggler (600 ms).
-    pub fn coordinator_timeout(self) -> Duration {
-        self.phase_timeout() + self.beat
+    pub fn coordinator_timeout(self, distance: Duration) -> Duration {
+        self.phase_timeout(distance) + self.beat
     }
 
     /// How long a coordinator rests after it has been outbid or unanswered `setbacks` times before
@@ -513,7 +519,8 @@ mod tests {
     /// From a verdict to a decision, in a ballot that has to wait for a straggler.
     fn flush(timing: Timing) -> Duration {
         // The wait for everyone to answer overlaps with the wait for its turn.
-        timing.turn_to_coordinate(MAX_MEMBERS).max(timing.long_wait()) + 2 * timing.phase_timeout()
+        timing.turn_to_coordinate(MAX_MEMBERS).max(timing.long_wait())
+            + 2 * timing.phase_timeout(Duration::ZERO)
     }
 
     /// These sums count the waiting, and take round trips to be short. The simulator holds whole
@@ -572,7 +579,10 @@ mod tests {
         for timing in [50, 200, 500, 5000, 60_000].map(|ms| Timing::new(Duration::from_millis(ms)))
         {
             assert!(timing.opinion_lasts() > 2 * timing.beat, "one may be lost");
-            assert!(timing.phase_timeout() > 2 * timing.beat, "a vote is asked for again");
+            assert!(
+                timing.phase_timeout(Duration::ZERO) > 2 * timing.beat,
+                "a vote is asked for again"
+            );
             assert!(timing.evict_after >= 2 * timing.beat, "the accused is asked twice");
             assert!(timing.behind_borne() > timing.beat, "the others hear of it first");
             assert!(timing.standing_lasts() > 2 * timing.inquiry_interval(), "one may be lost");

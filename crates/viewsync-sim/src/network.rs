@@ -47,6 +47,10 @@ impl Path {
         matches!(self, Path::Open | Path::Slow(_))
     }
 
+    fn delay(self) -> Option<Micros> {
+        if let Path::Slow(extra) = self { Some(extra) } else { None }
+    }
+
     fn carries(self, packet: &Packet) -> bool {
         let is_small = packet.bytes().is_none_or(|bytes| bytes.len() <= NARROW_BYTES);
         self.passes() || self == Path::Narrow && is_small
@@ -118,6 +122,8 @@ pub(crate) struct Network {
     dice: Dice,
     hosts: Vec<Host>,
     paths: Vec<Path>,
+    /// When each slow path ceased to be so, and what it had added.
+    past_delays: Vec<(Micros, Micros)>,
     ends: Vec<End>,
     /// Sockets that need [`Network::receive`], and when.
     pub due: Agenda<Socket>,
@@ -130,6 +136,7 @@ impl Network {
             dice,
             hosts: vec![Host::NoProcess; servers],
             paths: vec![Path::Open; servers * servers],
+            past_delays: Vec::new(),
             ends: Vec::new(),
             due: Agenda::new(),
         }
@@ -141,6 +148,12 @@ impl Network {
 
     pub fn path(&self, from: usize, to: usize) -> Path {
         self.paths[from * self.hosts.len() + to]
+    }
+
+    /// The most that any path has added to a packet's time since then.
+    pub fn longest_delay_since(&self, time: Micros) -> Micros {
+        let past = self.past_delays.iter().filter(|(ended, _)| *ended >= time).map(|it| it.1);
+        self.paths.iter().filter_map(|path| path.delay()).chain(past).max().unwrap_or(0)
     }
 
     pub fn dials(&self) -> usize {
@@ -230,6 +243,7 @@ impl Network {
 
     pub fn set_path(&mut self, from: usize, to: usize, path: Path) {
         let index = from * self.hosts.len() + to;
+        self.past_delays.extend(self.paths[index].delay().map(|delay| (self.due.now(), delay)));
         if std::mem::replace(&mut self.paths[index], path).passes() || !path.passes() {
             return;
         }

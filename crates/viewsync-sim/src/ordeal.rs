@@ -53,7 +53,7 @@ impl<'a> Ordeal<'a> {
         let mut rest = dice.shuffled(world.servers_of(world.latest_view(0)?));
         let victim = rest.pop().filter(|_| rest.len() >= 2)?;
         let slow = Path::Slow(dice.between(20 * MS, 150 * MS));
-        // A path that is twice as slow is a known issue, with a story in `lasting_faults.rs`.
+        // A path that is twice as slow can take longer: a known issue, with a story of its own.
         // Of three, two that are cut apart are no majority without the third.
         let handicaps = [
             Handicap::Throttled(dice.between(60 * MS, 95 * MS), dice.spread(15 * MS, SECOND)),

@@ -12,6 +12,8 @@ const MARKS: [Mark; 2] =
     ["cannot reach a majority, and refuses sends", "the majority is back in reach"];
 /// A running server takes a turn at least once a beat, so a longer gap is a pause.
 const LONGEST_GAP: Micros = 150 * MS;
+/// Two pongs and an answer, each as slow as any is waited for.
+const DELAY_MATTERS_FOR: Micros = 4_500 * MS;
 
 /// What is noted of one server.
 #[derive(Default)]
@@ -32,6 +34,15 @@ impl MajorityWatch {
 }
 
 impl World {
+    /// A member cannot tell which part of a round trip was slow, so an answer may be as old as all of it.
+    /// Through a relay it has four legs, and it stays fresh for two beats.
+    fn longest_slow_answer(&self, evict_after: Micros) -> Micros {
+        match self.network.longest_delay_since(self.now().saturating_sub(DELAY_MATTERS_FOR)) {
+            0 => 0,
+            delay => (4 * delay + evict_after).min(evict_after * 15 / 2),
+        }
+    }
+
     /// Call after each of a server's turns.
     pub(super) fn check_majority(&mut self, server: usize) -> Checked {
         let offset = self.process(server).clock_offset;
@@ -49,7 +60,8 @@ impl World {
             let Some((me, view)) = status.me.zip(status.view) else { continue };
             // Half a second with the default, since a slow network earns some patience.
             let evict_after = view.configuration.evict_after.as_micros() as u64;
-            let lately = now.saturating_sub((evict_after * 5 / 2).min(500 * MS).max(evict_after));
+            let usual = (evict_after * 5 / 2).min(500 * MS).max(evict_after);
+            let lately = now.saturating_sub(usual.max(self.longest_slow_answer(evict_after)));
             if status.phase == Phase::Minority {
                 self.servers[server].majority.in_minority.push(me);
             // One whose clock has stopped cannot tell how old an answer is.

@@ -1,7 +1,7 @@
 //! Promises that are still broken. Each story asserts the promise and is expected to fail, so it fails
 //! the suite once its bug is fixed. The README lists them under "Known issues".
 
-use viewsync_sim::{MS, Micros, Path, SECOND};
+use viewsync_sim::{MS, Micros, Path};
 
 use crate::stage::Stage;
 

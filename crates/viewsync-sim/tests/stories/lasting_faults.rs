@@ -451,16 +451,44 @@ fn a_majority_that_is_joined_only_by_a_slow_path_goes_on_when_its_relay_dies() {
     }
 }
 
-/// A ballot is given half a second with the default, so no patience can make up for this distance.
+/// That is longer than a ballot is given, or an answer stays fresh, among servers that are near.
 #[test]
-#[should_panic(expected = "it did not come true")]
-fn known_issue_a_majority_that_is_over_half_a_second_apart_goes_on() {
+fn a_majority_that_is_over_half_a_second_apart_goes_on() {
     let (mut stage, [a, b, c]) = Stage::of();
     stage.set_load(Some(STEADY));
     stage.set_paths(&[a], &[b], Path::Slow(300 * MS));
     stage.wait(3 * SECOND);
     stage.crash(c);
     stage.until_view_of(&[a, b]);
+}
+
+fn time_to_a_view_of_two_that_are_a_second_apart() -> Micros {
+    let (mut stage, [a, b, c]) = Stage::of();
+    stage.set_load(Some(STEADY));
+    stage.set_paths(&[a], &[b], Path::Slow(500 * MS));
+    stage.wait(3 * SECOND);
+    stage.vanish(c);
+    let since = stage.now();
+    while stage.views().len() == 1 && stage.now() < since + 20 * SECOND {
+        stage.wait(10 * MS);
+    }
+    let took = stage.now() - since;
+    stage.wait(2 * SECOND);
+    stage.send_until_stable(a);
+    took
+}
+
+#[test]
+fn a_majority_that_is_a_second_apart_goes_on_in_the_end() {
+    assert!(time_to_a_view_of_two_that_are_a_second_apart() < 10 * SECOND);
+}
+
+/// A new connection, the answers and the ballot take six round trips between them.
+#[test]
+#[should_panic(expected = "there is no view in time")]
+fn known_issue_a_majority_that_is_a_second_apart_has_a_view_in_time() {
+    let took = time_to_a_view_of_two_that_are_a_second_apart();
+    assert!(took <= 5 * SECOND, "there is no view in time");
 }
 
 #[test]
