@@ -42,6 +42,11 @@ impl Audit {
         !self.allows(logs.iter().map(Log::bytes).sum())
     }
 
+    /// What a donor's logs may come to. Its own audit may not have seen the last sixteenth.
+    pub fn most_donated_bytes(&self) -> usize {
+        self.limit_bytes.saturating_add(self.limit_bytes / 16)
+    }
+
     pub fn allows(&self, log_bytes: usize) -> bool {
         log_bytes <= self.limit_bytes
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::wire::Place;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Serialize)]
 pub(super) struct Log {
     /// The present term, and the index of its opening. Term 0 has none.
     pub term: u32,
@@ -30,7 +30,32 @@ fn cost(entry: &Bytes) -> usize {
     size_of_val(entry) + entry.len()
 }
 
+/// Decodes the next value, and moves past it.
+pub(super) fn take<'a, T: Deserialize<'a>>(encoded: &mut &'a [u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(encoded).ok()?;
+    *encoded = rest;
+    Some(value)
+}
+
 impl Log {
+    /// Decodes a donor's log, and takes its [size](Log::bytes) from `room_bytes`. An empty entry is one byte in a
+    /// snapshot and many in memory, so this gives up as soon as the room has run out.
+    pub fn decode(encoded: &mut &[u8], room_bytes: &mut usize) -> Option<Log> {
+        let (term, opened_at, settled, applied) = take(encoded)?;
+        let mut log = Log { term, opened_at, settled, applied, ..Log::default() };
+        for _ in 0..take::<usize>(encoded)? {
+            let entry = take(encoded)?;
+            *room_bytes = room_bytes.checked_sub(cost(&entry))?;
+            log.entries.push_back(entry);
+        }
+        for _ in 0..take::<usize>(encoded)? {
+            let early: (u32, Place, Bytes) = take(encoded)?;
+            *room_bytes = room_bytes.checked_sub(size_of_val(&early) + early.2.len())?;
+            log.early.push(early);
+        }
+        log.is_possible().then_some(log)
+    }
+
     /// The last index.
     pub fn len(&self) -> u64 {
         self.applied + self.entries.len() as u64
@@ -45,7 +70,7 @@ impl Log {
     }
 
     /// Whether a donor could have come by it. Only then is its arithmetic in range.
-    pub fn is_possible(&self) -> bool {
+    fn is_possible(&self) -> bool {
         self.applied < u64::MAX / 2 && self.early.iter().all(|(term, ..)| *term > self.term)
     }
 

@@ -476,10 +476,35 @@ async fn a_donor_whose_logs_never_end_is_given_up_on() {
     let part = Step::SnapshotPart(vec![1; MAX_MESSAGE_BYTES].into());
     follower.catch_up(&[Step::Reset], None);
     follower.catch_up(&vec![part; (112 << 20) / MAX_MESSAGE_BYTES], None);
+    assert!(gives_up(&mut follower).await, "it takes logs without end");
+}
 
-    // The real group has this server as a member, so to give up is to be excluded.
+/// The real group has this server as a member, so to give up is to be excluded.
+async fn gives_up(follower: &mut Follower) -> bool {
     let real = &mut follower._real_events;
     let excluded = poll_fn(|cx| real.poll_next(cx).map(|it| matches!(it, Some(Event::Excluded))));
-    let excluded = tokio::time::timeout(Duration::from_secs(30), excluded).await;
-    assert_eq!(excluded, Ok(true), "it takes logs without end");
+    tokio::time::timeout(Duration::from_secs(30), excluded).await == Ok(true)
+}
+
+#[tokio::test]
+async fn a_snapshot_whose_logs_are_missing_or_cannot_be_read_is_given_up_on() {
+    let unreadable = vec![Bytes::from_static(b"a sale"), Bytes::new()];
+    for parts in [Vec::new(), unreadable[..1].to_vec(), unreadable] {
+        let (mut follower, _) = Follower::start().await;
+        let mut steps = vec![Step::Reset];
+        steps.extend(parts.into_iter().map(Step::SnapshotPart).chain([Step::SnapshotEnd]));
+        follower.catch_up(&steps, None);
+        assert!(gives_up(&mut follower).await, "it joins without the state");
+    }
+}
+
+#[tokio::test]
+async fn a_donors_logs_that_would_swell_in_memory_are_not_taken_up() {
+    let ((mut follower, _), entries) = (Follower::start().await, 8_usize << 20);
+    let head = (ViewId::default(), 1_usize, [0_u8; 4], entries);
+    let logs = encode(&head, &vec![0; entries + 1]);
+    let parts = logs.chunks(MAX_MESSAGE_BYTES).map(|part| logs.slice_ref(part));
+    let parts = parts.chain([Bytes::new()]).map(Step::SnapshotPart);
+    follower.catch_up(&Vec::from_iter([Step::Reset].into_iter().chain(parts)), None);
+    assert_eq!(follower.unapplied(), 0, "8 MiB of a snapshot took 256 MiB");
 }

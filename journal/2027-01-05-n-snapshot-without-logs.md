@@ -1,0 +1,17 @@
+# A joiner took a snapshot whose logs it could not read
+
+**How it showed.** By reading, in an attempt to break the fixes for [S6](2027-01-05-s6-nonsense-ends-servers.md) and [S7](2027-01-05-s7-peer-takes-memory.md), and then in the tests below. It takes a donor that is faulty, or is another program under a member's name.
+
+1. A snapshot of `Owners` begins with the donor's logs. If those could not be read, the joiner warned, and went on without the decisions in them. If they never ended, as in an empty snapshot, the application was given no part at all.
+   Either way it joined and owned keys, and a cache was not halted, so it could sell seats again.
+2. The logs were limited by their length in the snapshot. An empty entry is one byte there and 32 in memory, so the 96 MiB that were allowed became 3 GiB.
+
+**Fix.** A joiner gives up such an attempt, and seeks a donor again. It decodes logs entry by entry, and stops at the audit's limit.
+
+**Tests.** `a_snapshot_whose_logs_are_missing_or_cannot_be_read_is_given_up_on` and `a_donors_logs_that_would_swell_in_memory_are_not_taken_up` both failed before the fix.
+
+**Cost.** A server whose only donors are faulty stays out.
+
+## Tests that changed
+
+The end of `a_donor_whose_logs_never_end_is_given_up_on` has moved into a function that the new test shares. Its demand and its time limit are the same.
