@@ -16,3 +16,9 @@ and `looks_are_far_apart_and_no_answer_is_older_than_its_question` in `glance.rs
 ## Attempts to break it
 
 An independent reviewer read the change, and reran the review's reproduction, which passes. A flood of TLS greetings in records of one byte at the operator port delayed no client's `PING` by over 0.01 s. The operator's own requests were not tried during it.
+
+A second reviewer tried the operator's own requests under six floods, each from two processes: `/healthz`, `/readyz`, whole TLS greetings, greetings in records of one byte, silent connections from 60 addresses, and posts with a wrong token from 20.
+Under each, all 10 reloads from an operator who was 50 ms away and all 10 probes were answered, and no client's `PING` took over 0.006 s.
+
+**A stranger had ten seconds, where five are promised.** The time for the head of a request began again at the first byte, or after the handshake. It is now one deadline: `a_stranger_gains_no_time_by_holding_back_its_first_byte` failed before that.
+The cost is that an operator's handshake and request must fit in five seconds together.

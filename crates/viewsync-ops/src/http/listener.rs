@@ -9,14 +9,14 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use viewsync::tls::tokio_rustls::TlsAcceptor;
 
 use super::callers::{Caller, Callers, Rationed};
 use super::routes::Port;
 
 const MAX_HEAD_BYTES: usize = 32 << 10;
-/// For the first byte and the handshake, and again for the head of the request.
+/// For the handshake and the head of the request together.
 const TIME_TO_ASK: Duration = Duration::from_secs(5);
 /// For everything, a survey of a dead fleet included.
 const LIFETIME: Duration = Duration::from_secs(30);
@@ -51,7 +51,7 @@ async fn greet(
 ) {
     let _ = stream.set_nodelay(true);
     let mut first = [0];
-    let deadline = tokio::time::Instant::now() + TIME_TO_ASK;
+    let deadline = Instant::now() + TIME_TO_ASK;
     let Ok(Ok(1)) = tokio::time::timeout_at(deadline, stream.peek(&mut first)).await else {
         return;
     };
@@ -60,10 +60,10 @@ async fn greet(
     match tls {
         Some(tls) if first == [TLS_HANDSHAKE] => {
             if let Ok(Ok(stream)) = tokio::time::timeout_at(deadline, tls.accept(stream)).await {
-                answer(stream, true, port, caller).await;
+                answer(stream, true, deadline, port, caller).await;
             }
         }
-        _ => answer(stream, local, port, caller).await,
+        _ => answer(stream, local, deadline, port, caller).await,
     }
 }
 
@@ -71,6 +71,7 @@ async fn greet(
 async fn answer(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     private: bool,
+    deadline: Instant,
     port: Arc<Port>,
     caller: Arc<Caller>,
 ) {
@@ -83,7 +84,7 @@ async fn answer(
         .half_close(true)
         .max_buf_size(MAX_HEAD_BYTES)
         .timer(TokioTimer::new())
-        .header_read_timeout(TIME_TO_ASK)
+        .header_read_timeout(deadline.saturating_duration_since(Instant::now()))
         .serve_connection(TokioIo::new(stream), service_fn(respond))
         .await;
 }

@@ -101,3 +101,22 @@ fn strangers_cannot_displace_a_request_that_has_shown_the_token() {
     let _ = operator.write_all(b"?").and_then(|()| operator.read_to_string(&mut answer));
     assert!(answer.starts_with("HTTP/1.1 400"), "{answer:?}");
 }
+
+#[test]
+fn a_stranger_gains_no_time_by_holding_back_its_first_byte() {
+    let cluster = Cluster::formed("a", &[SECURED, &channel("g", "a")]);
+    let connect = || TcpStream::connect(("127.0.0.1", cluster.http_port('a'))).unwrap();
+    let (mut late, mut prompt) = (connect(), connect());
+    prompt.write_all(b"G").unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let _ = late.write_all(b"G");
+
+    // The time of the one that called first is up by then too.
+    prompt.set_read_timeout(Some(PATIENCE)).unwrap();
+    let _ = prompt.read_to_end(&mut Vec::new());
+    assert_eq!(cluster.get('a', "/healthz").unwrap().0, 200);
+    let mut answer = String::new();
+    let _ = late.write_all(b"ET /healthz HTTP/1.1\r\n\r\n");
+    let _ = late.read_to_string(&mut answer);
+    assert!(!answer.starts_with("HTTP/1.1 200"), "{answer:?}");
+}
