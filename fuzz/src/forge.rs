@@ -86,9 +86,9 @@ pub fn invent(real: &[u8], view: Option<&View>, serial: u64, input: &mut Input) 
 }
 
 /// How many kinds of frame [`link_frame`] makes.
-pub const LINK_KINDS: usize = 9;
+pub const LINK_KINDS: usize = 11;
 
-/// A frame that belongs to no group: a ping, a pong, a seek, an offer, or one of the five direct messages.
+/// A frame that belongs to no group: a ping, a pong, a seek, an offer, one of the six direct messages, or word of a frame.
 pub fn link_frame(about: &Name, now: Time, input: &mut Input) -> Vec<u8> {
     let kind = input.below(LINK_KINDS) as u8;
     let (about, number) = (postcard::to_stdvec(about).unwrap(), encode(input.number()));
@@ -98,6 +98,7 @@ pub fn link_frame(about: &Name, now: Time, input: &mut Input) -> Vec<u8> {
         2 => [vec![3], about, asked_at].concat(),
         3 => [vec![4], about, asked_at, number].concat(),
         5 => [vec![5, 1], encode(1), number, piece(0, input)].concat(),
+        10 => vec![6],
         _ => [vec![5, kind - 4], number, piece(0, input)].concat(),
     }
 }
