@@ -27,9 +27,11 @@ pub(super) struct Channels {
 
 /// Who waits on one connection. Dropping it tells them all that the connection has ended.
 #[derive(Default)]
-pub(super) struct Calls {
+pub(crate) struct Calls {
     to_open: Vec<oneshot::Sender<()>>,
     askers: HashMap<u64, oneshot::Sender<Outcome>>,
+    /// The requests made since the connection last took bytes from the node. None of them has left.
+    pub unsent: Vec<u64>,
 }
 
 /// A message in an inbox.
@@ -79,6 +81,14 @@ impl Calls {
             Envelope::OneWay(_) | Envelope::Request(..) => return,
         };
         self.askers.remove(&number).map(|asker| asker.send(result));
+    }
+}
+
+impl Drop for Calls {
+    fn drop(&mut self) {
+        for number in std::mem::take(&mut self.unsent) {
+            self.conclude(Envelope::Declined(number), Bytes::new());
+        }
     }
 }
 
@@ -165,6 +175,7 @@ impl State {
             askers.retain(|_, asker| !asker.is_closed());
         }
         askers.insert(number, asker);
+        link.calls.unsent.push(number);
         self.node.send_direct(now, id, Envelope::Request(channel, number), payload);
         Placed::Sent { on: Some(id), reply }
     }

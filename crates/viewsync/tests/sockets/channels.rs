@@ -238,3 +238,18 @@ async fn known_issue_16_mib_of_one_way_messages_at_once_close_a_healthy_connecti
     let (answer, ()) = soon(async { tokio::join!(channel.ask(&to, ""), burst) }).await;
     assert!(answer.is_ok(), "a healthy connection outlasts a burst of messages");
 }
+
+/// The asker's thread is blocked, as in a pause, so its server has yet to read the close.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_request_is_not_written_behind_a_close_that_has_yet_to_be_read() {
+    for mut cluster in [Cluster::of(&["a", "b"]), Cluster::of(&["a", "b"]).with_tls()] {
+        let b = cluster.boot("b", cluster.fleet_of("b")).await.unwrap();
+        echo(b.channel("x").1);
+        let a = Server::start(cluster.fleet_of("a"), "a").await.unwrap();
+        let ((channel, _), to) = (a.channel("x"), name("b"));
+        soon(channel.ask(&to, "")).await.unwrap();
+        cluster.crash("b");
+        assert_eq!(soon(channel.ask(&to, "")).await, Err(AskError::NotDelivered));
+    }
+}
