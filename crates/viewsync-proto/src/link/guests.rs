@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use super::Links;
+use super::peer::Peer;
 use crate::name::Name;
 use crate::time::Time;
 use crate::timing::{
-    CALL_UNANSWERED, GUEST_ANSWER_COUNTS_FOR, LONGEST_CALL_UNANSWERED, STARVED_FOR,
+    CALL_UNANSWERED, GUEST_ANSWER_COUNTS_FOR, LONGEST_CALL_UNANSWERED, STARVED_FOR, STARVED_REDIAL,
     STARVED_ROUND_TRIP,
 };
 
@@ -22,9 +23,19 @@ const ROUND_TRIPS_BORNE: u32 = 16;
 pub(super) struct GuestAnswers([(Duration, Time); ANSWERS_KEPT]);
 
 impl GuestAnswers {
-    pub fn record(&mut self, now: Time, round_trip: Duration) {
+    fn record(&mut self, now: Time, round_trip: Duration) {
         self.0.rotate_right(1);
         self.0[0] = (round_trip, now);
+    }
+
+    /// A dial takes one round trip each for TCP, for TLS if there is any, and for the hello. If all took as
+    /// long as the first, it is no sign of load.
+    pub fn record_dial(&mut self, now: Time, took: Duration, connected_in: Option<Duration>) {
+        let is_steady = |it: Duration| [2, 3].iter().any(|&n| took.abs_diff(n * it) <= it / 8);
+        self.record(
+            now,
+            if connected_in.is_some_and(is_steady) { Duration::ZERO } else { took / 3 },
+        );
     }
 
     /// Distance is steady, and load is not. So a round trip that repeats the fastest on its connection
@@ -54,11 +65,12 @@ impl Links {
     /// Whether to leave the path to a peer as it is, with no new dial and no relay. Starved members
     /// would otherwise all shake hands with each other, again and again, and that would keep them starved.
     pub(super) fn is_given_time(&self, now: Time, server: &Name) -> bool {
-        self.is_starved(now)
-            && self
-                .peers
-                .get(server)
-                .is_some_and(|it| it.silent_for(now) < self.guest_patience(now))
+        let is_in_time = |peer: &Peer| {
+            let patience = self.guest_patience(now);
+            peer.silent_for(now)
+                < if peer.is_guest { patience } else { patience.min(STARVED_REDIAL) }
+        };
+        self.is_starved(now) && self.peers.get(server).is_some_and(is_in_time)
     }
 
     /// How long a server may be silent before direct messages for it fail.
@@ -81,6 +93,7 @@ mod tests {
     use crate::action::ConnectionId;
     use crate::link::Reach;
     use crate::settings::Config;
+    use crate::timing::{CONNECT_TIMEOUT, SLOWEST_REDIAL};
     use crate::wire::Hello;
 
     fn at(millis: u64) -> Time {
@@ -156,9 +169,43 @@ mod tests {
 
     #[test]
     fn a_starved_server_is_in_no_hurry_to_replace_its_connections_to_members() {
-        assert_eq!(member_is_redialled_at(125, true), 4000);
+        assert_eq!(member_is_redialled_at(125, true), 2500);
         assert_eq!(member_is_redialled_at(125, false), 500, "its guests are only far away");
         assert_eq!(member_is_redialled_at(1, true), 500, "it has only been stalled");
+    }
+
+    /// Promise 5 allows this long for a connection after a cut.
+    #[test]
+    fn however_slow_its_guests_a_starved_server_replaces_a_members_connection_in_time_for_a_view() {
+        let allowed = (CONNECT_TIMEOUT + SLOWEST_REDIAL).as_millis() as u64;
+        assert!([150, 250, 490].iter().all(|&took| member_is_redialled_at(took, true) <= allowed));
+    }
+
+    /// Eight guests are dialled. So many milliseconds pass until each has connected, said hello, and answered.
+    fn usual_after_dials([connected, greeted, answered]: [u64; 3]) -> Duration {
+        let config = Config::of("a".parse().unwrap());
+        let mut links = Links::new(&config, 1, fastrand::Rng::with_seed(1));
+        let names = Vec::from_iter((0..8).map(|n| format!("x{n}").parse::<Name>().unwrap()));
+        links.set_fleet(at(0), names.iter().cloned().collect());
+        for guest in &names {
+            let Reach::Dialling(id) = links.reach(at(0), guest) else {
+                panic!("it is not dialled")
+            };
+            let mut hello = Vec::new();
+            Hello { server: guest.clone(), ..links.me.clone() }.encode(&mut hello);
+            links.handle_connected(at(connected), id);
+            links.handle_bytes(at(greeted), id, &hello, |_, _, _, _, _| Ok(()));
+        }
+        let after_dials = links.usual_round_trip(at(greeted));
+        names.iter().for_each(|it| links.handle_pong(at(answered), it, Default::default()));
+        after_dials.max(links.usual_round_trip(at(answered)))
+    }
+
+    #[test]
+    fn a_far_server_that_keeps_dialling_new_guests_does_not_find_them_slow() {
+        assert_eq!(usual_after_dials([450, 1355, 1810]), Duration::ZERO);
+        assert_eq!(usual_after_dials([450, 905, 1360]), Duration::ZERO, "with no TLS");
+        assert_eq!(usual_after_dials([1, 1350, 1800]), Duration::from_millis(450), "with load");
     }
 
     /// Each guest takes 400 ms to answer, and then so long.

@@ -77,8 +77,12 @@ impl Links {
     pub fn handle_connected(&mut self, now: Time, id: ConnectionId) {
         if let Some(connection) = self.connections.get_mut(&id)
             && connection.stage == Stage::Dialling
-            && let Some(peer) = connection.peer.as_ref().and_then(|server| self.peers.get(server))
+            && let Some(peer) =
+                connection.peer.as_ref().and_then(|server| self.peers.get_mut(server))
         {
+            if peer.dial == Some(id) {
+                peer.connected_in = Some(now - peer.dialled_at);
+            }
             connection.stage = Stage::AwaitingHello;
             // While a relay serves, the direct path must show that it is quick.
             if peer.is_served_by_relay(now) && connection.via.is_none() {
@@ -191,8 +195,7 @@ impl Links {
         connection.stage = Stage::Open;
         peer.generation = peer.generation.max(hello.generation);
         if peer.dial.take_if(|dial| *dial == id).is_some() && peer.is_guest {
-            // One round trip each for TCP, TLS and the hello.
-            self.guest_answers.record(now, (now - peer.dialled_at) / 3);
+            self.guest_answers.record_dial(now, now - peer.dialled_at, peer.connected_in);
         }
         peer.detour.take_if(|dial| *dial == id);
         peer.namesakes.note_hello(now, hello.process);
