@@ -11,10 +11,12 @@ use crate::cache::{Cache, SlowLookup};
 use crate::command::{self, COMMANDS};
 use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::pipeline::Pipeline;
+use crate::queue::BUSY;
 use crate::resume;
 use crate::wire::Request;
 
 const MAX_MGET_BYTES: usize = 128 * MAX_VALUE_BYTES;
+const HELD_UP_AFTER: Duration = Duration::from_millis(400);
 
 pub struct Client {
     cache: Arc<Cache>,
@@ -37,6 +39,9 @@ impl Session for Client {
             ("config", [verb, names @ ..]) => config(verb, names).into(),
             ("resume", args) => self.resume(args, by_operator).await.into(),
             _ => match command::parse(name, &args) {
+                Ok((keys, _)) if !by_operator && self.is_futile(keys, waited) => {
+                    Value::error(BUSY).into()
+                }
                 Ok((keys, op)) => self.start(name, keys, op, by_operator, waited).await,
                 Err(text) => Value::error(text).into(),
             },
@@ -54,6 +59,14 @@ impl Client {
     pub fn new(cache: Arc<Cache>) -> Client {
         cache.metrics.connections.inc();
         Client { account: cache.unread.open(), pipeline: Pipeline::new(), slow_lookup: None, cache }
+    }
+
+    /// Replies leave in order. So on a connection that is held up, an overloaded fleet would spend what
+    /// little it has on commands whose clients have given up, and have sent them again elsewhere.
+    fn is_futile(&self, keys: &[Bytes], waited: Duration) -> bool {
+        waited.max(self.pipeline.longest_wait()) >= HELD_UP_AFTER
+            && self.cache.peers.is_overloaded()
+            && keys.iter().any(|key| self.cache.is_outside_the_group_of(key))
     }
 
     /// Pipelined commands run side by side, except that those for one key keep their order.

@@ -10,6 +10,8 @@ use viewsync::owners::Term;
 /// How long an answer counts, from when its question was asked. The answer itself may have waited in the
 /// socket while this server was paused.
 pub const PROOF_LASTS: Duration = Duration::from_secs(1);
+/// The same while other servers are slow. It is less than an idle connection is kept for.
+const SLOW_PROOF_LASTS: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Contact {
@@ -43,12 +45,31 @@ impl Contact {
         is_recent(self.served.get(owner).filter(|it| it.0 == term).map(|it| it.1), now)
     }
 
-    pub fn is_proven(&self, server: &Name, now: Instant) -> bool {
-        is_recent(self.proven_at.get(server).copied(), now)
+    /// Whether a server should be asked something harmless before it is sent a write.
+    pub fn is_unproven(
+        &self,
+        server: &Name,
+        now: Instant,
+        is_slow: bool,
+        is_connected: impl FnOnce() -> bool,
+    ) -> bool {
+        if is_slow {
+            return self.proven_at(server).is_none_or(|at| now - at >= SLOW_PROOF_LASTS)
+                && is_connected();
+        }
+        self.may_have_slept(now) || !self.is_proven(server, now) && is_connected()
+    }
+
+    pub fn proven_at(&self, server: &Name) -> Option<Instant> {
+        self.proven_at.get(server).copied()
+    }
+
+    fn is_proven(&self, server: &Name, now: Instant) -> bool {
+        is_recent(self.proven_at(server), now)
     }
 
     /// Whether this server may just have woken from a pause, with all its connections being made again.
-    pub fn may_have_slept(&self, now: Instant) -> bool {
+    fn may_have_slept(&self, now: Instant) -> bool {
         !is_recent(self.latest, now) || is_recent(self.woke_at, now)
     }
 }
@@ -68,5 +89,17 @@ mod tests {
         assert!(!contact.is_proven(&a, at(50)) && contact.may_have_slept(at(50)));
         contact.note_answer(&b, at(50));
         assert!(!contact.is_proven(&a, at(51)) && contact.may_have_slept(at(51)));
+    }
+
+    /// Pongs that have waited through this server's own pause make every other server seem slow.
+    #[test]
+    fn an_open_connection_is_tested_after_a_long_pause_even_if_servers_seem_slow() {
+        let (mut contact, owner) = (Contact::default(), "a".parse().unwrap());
+        let start = Instant::now();
+        contact.note_answer(&owner, start);
+        let is_tested =
+            |after, is_open| contact.is_unproven(&owner, start + after, true, || is_open);
+        assert!(is_tested(SLOW_PROOF_LASTS, true));
+        assert!(!is_tested(SLOW_PROOF_LASTS, false) && !is_tested(PROOF_LASTS, true));
     }
 }

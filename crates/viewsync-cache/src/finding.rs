@@ -17,7 +17,7 @@ use crate::wire::{Answer, Question, Route};
 /// A server with no view may just have been quicker to answer than those that have one.
 const BELIEVE_NO_VIEW_AFTER: Duration = Duration::from_secs(1);
 /// Long enough for every connection to have been given up on, and made afresh.
-const BELIEVE_CUT_OFF_AFTER: Duration = Duration::from_secs(2);
+pub const BELIEVE_CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 const IDLE_AFTER: Duration = Duration::from_secs(3);
 /// How long the servers that should have the view get, before others are asked where the group is.
 const LOOK_UP_AFTER: Duration = Duration::from_millis(100);

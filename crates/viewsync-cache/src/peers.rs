@@ -52,13 +52,13 @@ impl Peers {
 
     /// Whether a question would go on a connection that may be dead, or be about to be replaced.
     /// A busy server's fresh dial is trusted, or in a wide fleet nearly every write would wait for a test.
-    /// Nor is anything tested while other servers are very slow, since that would add to their load.
+    /// While other servers are slow a test adds to their load, so only a long silence calls for one.
     pub fn is_unproven(&self, peer: &Name, term: Term) -> bool {
+        let is_slow =
+            self.channel.usual_round_trip() >= PROOF_LASTS / 4 || self.load().is_strained();
         let (contact, now) = (self.contact.lock().unwrap(), Instant::now());
         !contact.has_served(peer, term, now)
-            && (contact.may_have_slept(now)
-                || !contact.is_proven(peer, now) && self.channel.is_connected(peer))
-            && self.channel.usual_round_trip() < PROOF_LASTS / 4
+            && contact.is_unproven(peer, now, is_slow, || self.channel.is_connected(peer))
     }
 
     pub fn note_served(&self, owner: &Name, term: Term, sent_at: Instant) {
@@ -76,6 +76,28 @@ impl Peers {
     /// This pause, or a longer one while other servers are slow to answer.
     pub fn paced(&self, pause: Duration) -> Duration {
         pause.max(self.load().pace())
+    }
+
+    pub fn usual_round_trip(&self) -> Duration {
+        self.channel.usual_round_trip()
+    }
+
+    pub fn is_too_slow(&self) -> bool {
+        self.load().is_too_long
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.load().is_overloaded()
+    }
+
+    /// If not, it is dialled.
+    pub fn is_connected(&self, peer: &Name) -> bool {
+        self.channel.is_connected(peer)
+    }
+
+    /// Whether it has answered a question that was asked then, or later.
+    pub fn has_answered_since(&self, peer: &Name, then: Instant) -> bool {
+        self.contact.lock().unwrap().proven_at(peer) >= Some(then)
     }
 
     pub fn is_shedding(&self) -> bool {

@@ -26,9 +26,10 @@ use crate::forwarding::{Doubt, Trip};
 use crate::ledger::BatchId;
 use crate::op::{Replies, Reply, error};
 use crate::shard::{Shard, longer};
+use crate::silence::SUSPECT_AFTER;
 use crate::wire::{BATCH_BYTES, Batch, PATIENCE, Request, Route};
 
-const BUSY: &str = "BUSY overloaded";
+pub const BUSY: &str = "BUSY overloaded";
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);
 /// A request with less time left than this is refused. Sent, it might be under way at its deadline,
 /// and so be in doubt although every attempt had been turned back.
@@ -76,15 +77,29 @@ impl Job {
     }
 
     /// A connection has only so many requests in flight, so more wait behind those for a group that is
-    /// failing. That wait counts then. It does not otherwise, since a bulk load waits there too.
-    fn is_due(&self, now: Instant, route: &Route, failed_at: Option<Instant>) -> bool {
-        let queued_at = self.deadline - PATIENCE;
+    /// failing. That wait counts then. Otherwise only as much counts as a lookup might take, since
+    /// a bulk load waits there too.
+    fn is_due(
+        &self,
+        now: Instant,
+        route: &Route,
+        failed_at: Option<Instant>,
+        is_overloaded: bool,
+    ) -> bool {
+        let queued_at = self.queued_at();
         let least = if route.assignment().is_some() { LAST_CHANCE } else { Duration::ZERO };
+        let tenth = route.holds_for() / 10;
+        // An overloaded server reads requests and writes replies late.
+        let lateness = if is_overloaded { tenth } else { Duration::ZERO };
         let held_for = match failed_at.is_some_and(|at| queued_at < at + FAILING_FOR) {
-            true => route.holds_for().saturating_sub(self.waited).max(least),
-            false => route.holds_for(),
+            true => route.holds_for().saturating_sub(self.waited + lateness).max(least),
+            false => route.holds_for() - self.waited.min(tenth) - lateness,
         };
         self.is_awaited() && queued_at + held_for <= now
+    }
+
+    fn queued_at(&self) -> Instant {
+        self.deadline - PATIENCE
     }
 
     fn is_awaited(&self) -> bool {
@@ -122,6 +137,8 @@ struct Lane {
     /// With a batch, or with the pause after one that was turned back.
     busy: bool,
     pause: Duration,
+    /// Its owner answered the last batch, however late. So it is not failing, whatever other lanes are.
+    is_served: bool,
 }
 
 /// How a lane's batch, or its pause, has ended.
@@ -220,7 +237,7 @@ impl<'a> Queue<'a> {
             (self.view, self.lanes) = (view, Vec::new());
         }
         match route {
-            Route::Minority => self.fail_waiting(|_| true),
+            Route::Minority => self.fail_waiting(|_, _| true),
             Route::Primary(assignment) if self.view == view => {
                 // A route that merely lacks the term may be out of date, or from a takeover that fails.
                 // So may one from another epoch, since a wrong clock can put epochs out of order.
@@ -313,6 +330,7 @@ impl<'a> Queue<'a> {
     fn finish(&mut self, Arrival { assignment, term, end }: Arrival<'a>) {
         let (shard, lane) = (self.shard, &mut self.lanes[usize::from(term.partition)]);
         lane.busy = false;
+        lane.is_served = matches!(&end, End::Replies(it) if it.iter().any(Option::is_some));
         let replies = match end {
             End::Replies(replies) => replies,
             End::Fenced(id) => return self.given_up.retain(|(it, _)| it.number != id.number),
@@ -326,7 +344,7 @@ impl<'a> Queue<'a> {
                 }));
             }
         };
-        if replies.iter().any(Option::is_some) {
+        if lane.is_served {
             lane.pause = Duration::ZERO;
             lane.waiting.note_answered(replies.len(), lane.sent.len());
         } else if !lane.sent.is_empty() {
@@ -361,28 +379,42 @@ impl<'a> Queue<'a> {
 
     fn expire(&mut self, route: &Route) {
         let (now, before, failed_at) = (Instant::now(), self.failed_at, Cell::new(self.failed_at));
-        let is_due = |job: &Job| {
-            let is_due = job.is_due(now, route, before);
+        let suspect = Cell::new(None);
+        let is_overloaded = self.shard.peers.is_overloaded();
+        let is_due = |job: &Job, is_served: bool| {
+            let is_due = job.is_due(now, route, before.filter(|_| !is_served), is_overloaded);
             failed_at.set(is_due.then_some(now).or(failed_at.get()));
+            if now - job.queued_at() >= SUSPECT_AFTER {
+                suspect.set(route.assignment().map(|it| it.owner(it.term_of(&job.request.key))));
+            }
             is_due
         };
         self.fail_waiting(is_due);
-        let in_doubt = self.set_aside.iter_mut().flat_map(|(.., jobs)| jobs);
-        let sent = self.lanes.iter_mut().flat_map(|lane| &mut lane.sent).chain(in_doubt);
-        sent.filter(|job| is_due(job)).for_each(|job| job.abandon(self.shard));
+        let in_doubt = self.set_aside.iter_mut().map(|(.., jobs)| (jobs, false));
+        let sent = self.lanes.iter_mut().map(|lane| (&mut lane.sent, lane.is_served));
+        for (jobs, is_served) in sent.chain(in_doubt) {
+            let due = jobs.iter_mut().filter(|job| is_due(job, is_served));
+            due.for_each(|job| job.abandon(self.shard));
+        }
         self.failed_at = failed_at.get();
+        if let Some(owner) = suspect.get() {
+            self.shard.suspect.send_replace(Some(owner.server.clone()));
+        }
     }
 
-    fn fail_waiting(&mut self, fails: impl Fn(&Job) -> bool) {
-        let stays = |job: &mut Job| {
-            if fails(job) {
+    /// `fails` is also told whether the job's lane [is served](Lane::is_served).
+    fn fail_waiting(&mut self, fails: impl Fn(&Job, bool) -> bool) {
+        let stays = |job: &mut Job, is_served| {
+            if fails(job, is_served) {
                 job.answer(self.shard.unavailable());
             }
             job.is_awaited()
         };
-        self.unsorted.retain_mut(stays);
-        self.held.retain_mut(stays);
-        self.lanes.iter_mut().for_each(|lane| lane.waiting.retain_mut(stays));
+        self.unsorted.retain_mut(|job| stays(job, false));
+        self.held.retain_mut(|job| stays(job, false));
+        for lane in &mut self.lanes {
+            lane.waiting.retain_mut(|job| stays(job, lane.is_served));
+        }
     }
 }
 

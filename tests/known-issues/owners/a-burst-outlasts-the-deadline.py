@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """docs/cache.md: a request that cannot be served gets its error after 10 s, and an overloaded cache says BUSY.
 
-A fleet says BUSY only once it has been slow for two seconds. What it let in before then can wait for longer than 10 s.
+A fleet says BUSY only once it has been slow for two seconds. What it let in before then used to wait for longer than 10 s.
 Here 200 servers share four cores, and buyers ask any of them: 200 times a second, and for five seconds 2,000."""
 import collections, random, select
 from caches import *

@@ -233,6 +233,66 @@ async fn the_wait_at_the_client_port_counts_only_once_the_group_is_failing() {
     }
 }
 
+#[tokio::test]
+async fn the_wait_for_a_lookup_counts_towards_the_ten_seconds() {
+    let (shard, _silent) = serving_alone().await;
+    let (mut queue, lookup) = (Queue::new(&shard), Duration::from_millis(900));
+    let (client, mut reply) = oneshot::channel();
+    let mut job = Job::new(add("seat", 1), account(), client).having_waited(lookup);
+    job.deadline -= PATIENCE - lookup;
+    queue.unsorted.push(job);
+    queue.expire(&shard.route());
+    assert!(reply.try_recv().is_ok());
+}
+
+/// The connection is ten seconds behind, and each batch is still under way after half a second.
+#[tokio::test]
+async fn an_owner_that_answers_late_ends_the_early_errors_of_a_connection_that_is_behind() {
+    let (shard, _silent) = serving_alone().await;
+    let (mut queue, route) = (Queue::new(&shard), shard.route());
+    queue.failed_at = Some(Instant::now());
+    for is_first in [true, false] {
+        let mut reply = queue.submit(add("seat", 1));
+        let job = &mut queue.lanes[0].sent[0];
+        (job.waited, job.deadline) = (PATIENCE, job.deadline - LAST_CHANCE);
+        queue.failed_at = queue.failed_at.map(|_| Instant::now());
+        queue.expire(&route);
+        assert_eq!(reply.try_recv().is_ok(), is_first, "only the first is given up on");
+        let arrival = queue.under_way.next().await.unwrap();
+        queue.finish(arrival);
+    }
+}
+
+/// The old owner's machine has lost power, so nothing closes the connection. For all that the outsider can
+/// tell, that happened only after the owner had applied the write.
+#[tokio::test]
+#[should_panic(expected = "a write that came after the loss is in doubt")]
+async fn known_issue_a_write_within_a_second_of_a_silent_loss_is_not_in_doubt() {
+    let address = format!("127.0.0.1:{}", viewsync_ops::free_ports(1).unwrap());
+    let fleet = Fleet::builder("test").server("a", "127.0.0.1:1").server("old", address.clone());
+    let old = Server::start(fleet.group("g", ["a"]).build().unwrap(), "old").await.unwrap();
+    let (old_peers, mut inbox) = Peers::open(old);
+    let (member, _silent) = serving_alone().await;
+    let (name, corrections) = (member.name.clone(), mpsc::unbounded_channel().0);
+    let outsider = Shard::new(name, member.peers.clone(), corrections, Arc::default());
+    let (now, owner) = (member.assignment().await.unwrap(), old_peers.server.name());
+    outsider.server.introduce(owner.clone(), address);
+    let before = in_epoch(&now, 1, owner);
+    // It has only just been served, however slowly this test runs.
+    let term = before.assignment().unwrap().term_of(b"seat");
+    outsider.peers.note_served(owner, term, Instant::now() + PATIENCE);
+    outsider.set_route(before);
+
+    let mut queue = Queue::new(&outsider);
+    let reply = queue.submit(add("seat", 1));
+    let lost = async {
+        drop(inbox.next().await);
+        outsider.set_route(Route::Primary(now));
+    };
+    let (reply, ()) = tokio::join!(queue.run_until(reply), lost);
+    assert!(!is_in_doubt(reply), "a write that came after the loss is in doubt");
+}
+
 #[test]
 fn processes_that_start_at_the_same_instant_draw_different_origins() {
     let first_origin = || {

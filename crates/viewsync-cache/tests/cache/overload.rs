@@ -130,3 +130,52 @@ fn commands_that_wait_behind_those_for_a_dead_group_do_not_each_wait_in_full() {
     let took = began.elapsed();
     assert!(took < Duration::from_secs(10), "{took:?}");
 }
+
+/// The search for a route then gives each member three seconds, so the error used to take nine.
+#[test]
+fn a_group_that_stops_just_after_a_slow_spell_is_soon_found_to_be_out_of_reach() {
+    let fleet = Fleet::start_relayed(
+        4,
+        "groups.g.roster = ['s0', 's1', 's2']\nsettings.evict_after_ms = 2000",
+    );
+    fleet.until(0..3, "members=3");
+    let (mut outsider, reads) = (fleet.client(3), || (0..30).map(|seat| format!("GET {seat}")));
+    eventually("the outsider to serve", || outsider.pipeline(reads()) == ["nil"; 30]);
+    let began = Instant::now();
+    fleet.relays.iter().for_each(|relay| relay.set(State::Sluggish));
+    while began.elapsed() < Duration::from_secs(3) {
+        outsider.pipeline(reads());
+    }
+    (0..3).for_each(|server| fleet.signal(server, "STOP"));
+    let began = Instant::now();
+    outsider.transcript("GET 0 => CLUSTERDOWN...");
+    assert!(began.elapsed() < Duration::from_secs(6), "{:?}", began.elapsed());
+}
+
+/// Its reply could not leave before the one that is held up, by when its client would have asked elsewhere.
+#[test]
+fn an_overloaded_server_forwards_nothing_for_a_connection_that_is_held_up() {
+    let groups =
+        (0..8).map(|n| format!("groups.g{n} = {{ roster = ['s{n}'], app.prefix = '{n}:' }}\n"));
+    let own = "groups.own = { roster = ['s8', 's9'], app.prefix = 'own:' }";
+    let toml = format!("{}{own}\nsettings.evict_after_ms = 8000", groups.collect::<String>());
+    let fleet = Fleet::start_relayed(10, &toml);
+    fleet.until([8], "members=2");
+    let (mut client, reads) = (fleet.client(8), || (0..8).map(|group| format!("GET {group}:a")));
+    eventually("every group to be served", || client.pipeline(reads()) == ["nil"; 8]);
+    eventually("a refusal behind a write that waits", || {
+        fleet.relays[..8].iter().for_each(|relay| relay.set(State::Slow));
+        if client.pipeline(reads()) == ["nil"; 8] {
+            return false;
+        }
+        // No other question is under way by the time that the read is sent.
+        fleet.signal(9, "STOP");
+        client.0.send_packed_command(b"SET own:b ann\n").unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+        client.0.send_packed_command(b"GET 0:a\n").unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+        fleet.signal(9, "CONT");
+        assert_eq!(client.0.recv_response().unwrap(), redis::Value::Okay);
+        matches!(client.0.recv_response(), Ok(redis::Value::ServerError(it)) if it.code() == "BUSY")
+    });
+}

@@ -104,3 +104,17 @@ fn only_the_operator_is_served_and_a_refill_that_was_lost_again_does_not_open_th
         .transcript(&format!("SET seat ann => OK \n {} => OK", advised_resume(&fleet)));
     fleet.client(0).transcript("SET seat bob NX GET => ann");
 }
+
+#[test]
+fn an_outsider_that_was_idle_through_the_loss_resumes_the_group_at_the_first_try() {
+    let mut fleet = Fleet::start(4, FLEET);
+    fleet.until(0..3, "members=3");
+    fleet.client(3).transcript("SET seat ann => OK");
+    // With no request under way, it does not look for a newer route.
+    fleet.signal(3, "STOP");
+    cut_power(&mut fleet);
+    let resume = advised_resume(&fleet);
+    fleet.signal(3, "CONT");
+    operator(&fleet, 3).transcript(&format!("{resume} => OK"));
+    fleet.client(3).transcript("SET seat ann NX => OK");
+}

@@ -15,6 +15,8 @@ pub enum State {
     Reset,
     /// Bytes take a quarter of a second each way, as they do to a server that is overloaded.
     Slow,
+    /// They take 140 ms, which is slow but is not overload.
+    Sluggish,
 }
 
 struct Connection {
@@ -66,15 +68,18 @@ impl Connection {
             let bytes = from.read(&mut buffer).unwrap_or(0);
             let state = self.state.lock().unwrap();
             let state = *self.changed.wait_while(state, |state| *state == State::Frozen).unwrap();
-            if state == State::Slow {
-                std::thread::sleep(Duration::from_millis(250));
+            match state {
+                State::Slow => std::thread::sleep(Duration::from_millis(250)),
+                State::Sluggish => std::thread::sleep(Duration::from_millis(140)),
+                _ => {}
             }
+            let is_open = matches!(state, State::Open | State::Slow | State::Sluggish);
             match state {
                 State::Stale if bytes == 0 => return,
-                State::Open | State::Slow if bytes == 0 => {
+                _ if is_open && bytes == 0 => {
                     return drop(to.shutdown(Shutdown::Write));
                 }
-                State::Open | State::Slow if to.write_all(&buffer[..bytes]).is_ok() => {}
+                _ if is_open && to.write_all(&buffer[..bytes]).is_ok() => {}
                 _ => return self.close(),
             }
         }
