@@ -12,8 +12,20 @@ connection then goes on for as long as replies are being written, and is closed 
 
 **Cost.** A client that has closed its own side loses the commands that have not started, if no reply comes for 5 s.
 
-**What is left.** A close that is still in the client's kernel, behind more data than the server's socket takes, cannot be seen until that kernel gives up, which took 343 s when measured. Nothing can be sent to provoke a reset, since RESP2 has no reply that was not asked for.
-`known_issue_a_close_behind_a_full_socket_is_seen_within_seconds` shows it.
+## A close behind a full socket
+
+A close that was still in the client's kernel, behind more data than the server's socket takes, was not seen until that kernel gave up, which took 343 s when measured.
+
+**Fix.** Once a connection with 32 KiB unread has been neither read nor written for a second, the server asks the kernel for the state of the client's own socket (`far_end.rs`). That works for a client in the same network namespace, as a sidecar's usually is.
+A close that it shows is treated like any other. Of a client elsewhere, the server gets the same packets whether it is dead or is being pushed back on, so that connection is closed once nothing has moved for 30 s.
+
+**Passed over.** Any byte would provoke a reset, but RESP2 has no reply that was not asked for. Urgent data would too, but it enters a live client's stream if that has not read up to the last such byte. Reading ahead only moves the point at which the socket is full.
+
+**Tests.** `a_close_behind_a_full_socket_is_seen_within_seconds` was the expected failure, and is unchanged. `only_a_client_out_of_sight_is_given_up_for_a_full_socket_on_which_nothing_moves` holds the 30 s,
+and `a_live_client_on_this_machine_is_pushed_back_on_for_as_long_as_it_takes` guards the other side.
+
+**Cost.** A live client on another machine loses its connection if it pipelines over 32 KiB behind a command that gets no answer for 30 s, as in a stuck group. Its sends that had started are then in doubt.
+A proxy on the sidecar's machine is itself the client, so it has to notice its own client's death.
 
 ## Attempts to break it
 

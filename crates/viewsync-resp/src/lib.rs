@@ -30,6 +30,7 @@
 mod admission;
 mod command;
 mod connection;
+mod far_end;
 mod handshake;
 mod intake;
 mod limits;

@@ -41,6 +41,7 @@ pub struct Limits {
     /// Unanswered commands of all connections together. Small ones may take half of it.
     pub shared_bytes: usize,
     /// How long a client may take to finish a large command, or to take a buffer of replies.
+    /// Also how long the full socket of a client on another machine may be neither read nor written.
     pub stall: Duration,
 }
 

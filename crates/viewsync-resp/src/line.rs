@@ -3,19 +3,26 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
+use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
 use std::sync::{Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf, Ready};
 use tokio::net::{TcpStream, UnixStream};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use crate::far_end::FarEnd;
 use crate::limits::{STRANGER_BYTES, STRANGER_BYTES_PER_TURN};
 
 /// How often a socket whose input is not being read is asked whether the client has closed it.
 const HANG_UP_CHECK: Duration = Duration::from_millis(250);
+/// How often a socket that is neither read nor written is asked about its far end.
+const FAR_END_CHECK: Duration = Duration::from_secs(1);
+/// A full socket holds at least this much.
+const FULL_BYTES: usize = 32 << 10;
 
 pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Socket for T {}
@@ -27,6 +34,16 @@ pub(crate) trait RawSocket: Socket {
 
     /// Whether the end of the input has arrived, however much is unread before it.
     fn has_hung_up(&self) -> bool;
+
+    /// Whether the end of the input is waiting to get in. Only TCP holds it back.
+    fn far_end(&self) -> FarEnd {
+        FarEnd::Open
+    }
+
+    /// Whether so much is unread that it may be held back.
+    fn may_be_full(&self) -> bool {
+        false
+    }
 }
 
 impl RawSocket for TcpStream {
@@ -36,6 +53,16 @@ impl RawSocket for TcpStream {
 
     fn has_hung_up(&self) -> bool {
         is_read_closed(self.ready(Interest::READABLE))
+    }
+
+    fn far_end(&self) -> FarEnd {
+        let ends = self.peer_addr().ok().zip(self.local_addr().ok());
+        ends.map_or(FarEnd::Closed, |(client, server)| FarEnd::of(client, server))
+    }
+
+    fn may_be_full(&self) -> bool {
+        let unread = SockRef::from(self).peek(&mut [MaybeUninit::uninit(); FULL_BYTES]);
+        unread.is_ok_and(|bytes| bytes == FULL_BYTES)
     }
 }
 
@@ -62,6 +89,8 @@ struct State {
     /// `None` once the client has been admitted.
     ration: Option<Ration>,
     has_written: bool,
+    /// Whether it has been read or written since [`Line::hung_up`] last looked.
+    has_moved: bool,
 }
 
 /// What a stranger may still send. It is counted here since blank lines, and TLS records with little
@@ -74,7 +103,7 @@ struct Ration {
 impl Line {
     pub fn new(socket: Box<dyn RawSocket>) -> Line {
         let ration = Some(Ration { bytes: STRANGER_BYTES, bytes_this_turn: 0 });
-        Line(Mutex::new(State { socket, ration, has_written: false }))
+        Line(Mutex::new(State { socket, ration, has_written: false, has_moved: false }))
     }
 
     /// A stranger is read from only while its task polls this, which it does at the start of each turn.
@@ -98,11 +127,29 @@ impl Line {
 
     /// Completes once the client has closed its side, even if nothing is reading. An idle connection
     /// sets no timer.
-    pub async fn hung_up(&self) {
+    ///
+    /// A dead client that is out of sight behind a full socket looks just like one that is being
+    /// pushed back on. So this fails once such a connection has not moved for all of `stall`.
+    pub async fn hung_up(&self, stall: Duration) -> io::Result<()> {
+        let mut moved_at = Instant::now();
         while !self.state().socket.has_hung_up() {
             poll_fn(|cx| self.state().socket.poll_input(cx)).await;
-            sleep(HANG_UP_CHECK).await;
+            let is_still = moved_at.elapsed() >= FAR_END_CHECK && !self.state().has_moved;
+            sleep(if is_still { FAR_END_CHECK } else { HANG_UP_CHECK }).await;
+            let mut state = self.state();
+            if std::mem::take(&mut state.has_moved) {
+                moved_at = Instant::now();
+            } else if is_still && state.socket.may_be_full() {
+                match state.socket.far_end() {
+                    FarEnd::Closed => break,
+                    FarEnd::Hidden if moved_at.elapsed() >= stall => {
+                        return Err(io::Error::other("its socket is full, and nothing moves"));
+                    }
+                    FarEnd::Hidden | FarEnd::Open => {}
+                }
+            }
         }
+        Ok(())
     }
 
     /// Completes once nothing has been written for a whole `patience`.
@@ -150,11 +197,13 @@ impl AsyncRead for &Line {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let State { socket, ration, .. } = &mut *self.state();
-        match ration {
+        let State { socket, ration, has_moved, .. } = &mut *self.state();
+        let read = match ration {
             Some(ration) => ration.poll_read(Pin::new(socket), cx, buffer),
             None => Pin::new(socket).poll_read(cx, buffer),
-        }
+        };
+        *has_moved |= read.is_ready();
+        read
     }
 }
 
@@ -178,6 +227,7 @@ impl AsyncWrite for &Line {
             _ => Pin::new(&mut state.socket).poll_write_vectored(cx, slices),
         };
         state.has_written |= written.is_ready();
+        state.has_moved |= written.is_ready();
         written
     }
 
@@ -187,5 +237,88 @@ impl AsyncWrite for &Line {
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.state().socket).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    const STALL: Duration = Duration::from_secs(30);
+
+    /// A socket with unread input, whose client is at such a far end.
+    struct Unread {
+        far_end: FarEnd,
+        is_full: bool,
+    }
+
+    impl RawSocket for Unread {
+        fn poll_input(&self, _: &mut Context<'_>) -> Poll<()> {
+            Poll::Ready(())
+        }
+
+        fn has_hung_up(&self) -> bool {
+            false
+        }
+
+        fn far_end(&self) -> FarEnd {
+            self.far_end
+        }
+
+        fn may_be_full(&self) -> bool {
+            self.is_full
+        }
+    }
+
+    impl AsyncRead for Unread {
+        fn poll_read(
+            self: Pin<&mut Self>,
+            _: &mut Context<'_>,
+            _: &mut ReadBuf<'_>,
+        ) -> Poll<io::Result<()>> {
+            Poll::Pending
+        }
+    }
+
+    impl AsyncWrite for Unread {
+        fn poll_write(
+            self: Pin<&mut Self>,
+            _: &mut Context<'_>,
+            bytes: &[u8],
+        ) -> Poll<io::Result<usize>> {
+            Poll::Ready(Ok(bytes.len()))
+        }
+
+        fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+
+        fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+    }
+
+    /// After how many seconds the client is given up, if it gets so many replies, 20 s apart.
+    async fn given_up_after(far_end: FarEnd, is_full: bool, replies: usize) -> Option<u64> {
+        let (line, began) = (Line::new(Box::new(Unread { far_end, is_full })), Instant::now());
+        let reply = async {
+            for _ in 0..replies {
+                sleep(Duration::from_secs(20)).await;
+                (&line).write_all(b"+OK\r\n").await.unwrap();
+            }
+        };
+        let (ended, ()) = tokio::join!(timeout(100 * STALL, line.hung_up(STALL)), reply);
+        ended.ok().map(|_| began.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_client_out_of_sight_is_given_up_for_a_full_socket_on_which_nothing_moves() {
+        assert_eq!(given_up_after(FarEnd::Hidden, true, 0).await, Some(30));
+        assert_eq!(given_up_after(FarEnd::Hidden, true, 5).await, Some(130));
+        assert_eq!(given_up_after(FarEnd::Hidden, false, 0).await, None);
+        assert_eq!(given_up_after(FarEnd::Open, true, 0).await, None);
     }
 }

@@ -263,8 +263,7 @@ async fn a_close_is_seen_during_any_wait_and_behind_unread_commands() {
 /// The close stays in the client's kernel, behind the commands for which the server has no room.
 #[cfg(target_os = "linux")]
 #[tokio::test]
-#[should_panic(expected = "a close is seen during every wait")]
-async fn known_issue_a_close_behind_a_full_socket_is_seen_within_seconds() {
+async fn a_close_behind_a_full_socket_is_seen_within_seconds() {
     let (address, counts, _) = serve(Limits::default(), None).await;
     let mut client = Client::connect(address).await;
     client.write("stuck\r\n").await;
@@ -273,6 +272,18 @@ async fn known_issue_a_close_behind_a_full_socket_is_seen_within_seconds() {
     drop(client);
     let seen = timeout(Duration::from_secs(12), until(&counts.dropped, 1)).await;
     assert!(seen.is_ok(), "a close is seen during every wait");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_live_client_on_this_machine_is_pushed_back_on_for_as_long_as_it_takes() {
+    let limits = Limits { stall: Duration::from_secs(1), ..Limits::default() };
+    let (address, counts, _) = serve(limits, None).await;
+    let mut client = Client::connect(address).await;
+    client.write("stuck\r\n").await;
+    let more = "PING\r\n".repeat(10_000);
+    while timeout(Duration::from_secs(9), client.write(&more)).await.is_ok() {}
+    assert_eq!(counts.dropped.load(Ordering::SeqCst), 0);
 }
 
 #[tokio::test]
