@@ -163,7 +163,9 @@ pub async fn serve(mut inbox: Inbox, answer: impl Fn(Option<&str>, Question) -> 
                 };
                 let pending = answer(group, question);
                 replies.push(async move {
-                    request.reply(encode(&timeout(PATIENCE, pending).await.unwrap_or(Answer::Lost)));
+                    // Thousands of small reads may be in hand, each with a large answer.
+                    let answer = timeout(PATIENCE, pending).await.unwrap_or(Answer::Lost);
+                    request.reply_if_room(encode(&answer));
                     room
                 });
             }

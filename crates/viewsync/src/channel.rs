@@ -110,7 +110,8 @@ impl Channel {
     }
 
     /// Sends a message that needs no reply. It is lost if there is no connection yet, if the connection
-    /// breaks, or if it is larger than [`MAX_MESSAGE_BYTES`].
+    /// breaks, if it is larger than [`MAX_MESSAGE_BYTES`], or if it would leave over 15 MiB waiting for that
+    /// server. A sender that can outrun the path should [`ask`](Channel::ask), which waits for room.
     pub fn send(&self, to: &Name, payload: impl Into<Bytes>) {
         let payload = payload.into();
         if let Some(mut state) = self.server.lock().filter(|_| payload.len() <= MAX_MESSAGE_BYTES) {
@@ -195,12 +196,26 @@ impl Drop for Inbox {
 
 impl Request {
     /// Replies, unless the message came from [`Channel::send`]. A reply that is larger than
-    /// [`MAX_MESSAGE_BYTES`] counts as none. So does one that would leave over 15 MiB waiting for the
-    /// asker, which takes some forty large replies to requests that were all in hand at once.
+    /// [`MAX_MESSAGE_BYTES`] counts as none.
+    ///
+    /// The reply is kept until the asker reads it. No more of that server's requests are handed out while
+    /// 4 MiB wait for it, so beyond that it holds only the replies to requests that were in hand together.
     pub fn reply(mut self, payload: impl Into<Bytes>) {
         let payload = payload.into();
         if payload.len() <= MAX_MESSAGE_BYTES {
             self.conclude(Envelope::Reply, payload);
+        }
+    }
+
+    /// Like [`Request::reply`], but a reply that would leave over 15 MiB waiting for the asker counts as
+    /// none. It is for an application that takes more requests at once than it has memory to answer.
+    pub fn reply_if_room(self, payload: impl Into<Bytes>) {
+        let (payload, on) = (payload.into(), self.reply_to.and_then(|(on, _)| on));
+        let has_room = |on| {
+            self.server.lock().is_some_and(|it| it.node.has_room_for_message(on, payload.len()))
+        };
+        if on.is_none_or(has_room) {
+            self.reply(payload);
         }
     }
 

@@ -10,11 +10,11 @@ use crate::wire::{Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Hello};
 
 /// A peer that leaves this much of our control traffic unread loses its connection.
 const MAX_URGENT_BYTES: usize = 1 << 20;
-/// Likewise for the application's direct messages.
+/// Likewise for direct messages other than replies. Those are as many as the application had in hand.
 const MAX_DIRECT_BYTES: usize = 16 << 20;
 /// Beyond this many, requests in either direction wait. The rest is for replies that are already owed.
 const DIRECT_BYTES_FOR_REQUESTS: usize = MAX_DIRECT_BYTES / 4;
-/// What no reply may take, so that there is always room to say that one was dropped.
+/// What no message that can be dropped may take, so that there is always room to answer a request.
 const DIRECT_BYTES_SPARE: usize = 1 << 20;
 /// One frame of a lane can wait while the one before it is written. More would only delay the others.
 const FRAMES_PER_LANE: usize = 2;
@@ -59,8 +59,11 @@ pub(super) struct Output {
     /// Heartbeats and votes, which go ahead of all bulk.
     urgent: Vec<u8>,
     bulk: VecDeque<(Lane, Frame)>,
-    direct: VecDeque<Frame>,
+    /// Each with whether it is a reply.
+    direct: VecDeque<(Frame, bool)>,
+    /// The memory that they all take, and that the replies among them do.
     direct_bytes: usize,
+    reply_bytes: usize,
     /// Whether the driver has been told that there is something to write.
     pub announced: bool,
     /// Whether some lane is waiting for room.
@@ -79,17 +82,18 @@ impl Output {
     }
 
     /// False if the peer has stopped reading.
-    pub fn push_direct(&mut self, frame: Frame) -> bool {
-        self.direct_bytes += frame.len();
-        self.direct.push_back(frame);
-        self.direct_bytes <= MAX_DIRECT_BYTES
+    pub fn push_direct(&mut self, frame: Frame, is_reply: bool) -> bool {
+        self.direct_bytes += frame.cost();
+        self.reply_bytes += if is_reply { frame.cost() } else { 0 };
+        self.direct.push_back((frame, is_reply));
+        self.direct_bytes - self.reply_bytes <= MAX_DIRECT_BYTES
     }
 
     pub fn has_room_for_request(&self) -> bool {
         self.direct_bytes < DIRECT_BYTES_FOR_REQUESTS
     }
 
-    pub fn has_room_for_reply(&self, bytes: usize) -> bool {
+    pub fn has_room_for_message(&self, bytes: usize) -> bool {
         self.direct_bytes + bytes <= MAX_DIRECT_BYTES - DIRECT_BYTES_SPARE
     }
 
@@ -118,9 +122,10 @@ impl Output {
         // These have a turn of their own, so that neither they nor the groups can starve the other.
         let before = self.direct_bytes;
         while before - self.direct_bytes < FRAME_TARGET_BYTES
-            && let Some(frame) = self.direct.pop_front()
+            && let Some((frame, is_reply)) = self.direct.pop_front()
         {
-            self.direct_bytes -= frame.len();
+            self.direct_bytes -= frame.cost();
+            self.reply_bytes -= if is_reply { frame.cost() } else { 0 };
             frame.finish(|segment| out.push_back(segment));
         }
         bytes > 0 || before > 0

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use tracing::debug;
 
 use super::Links;
+use super::connection::Output;
 use super::peer::Peer;
 use crate::action::ConnectionId;
 use crate::name::Name;
@@ -93,15 +94,19 @@ impl Links {
         envelope: Envelope,
         payload: &Bytes,
     ) {
-        // The groups use this connection too, so it is better to lose the one reply.
-        if let (Envelope::Reply(number), Some(connection)) = (envelope, self.connections.get(&id))
-            && !connection.output.has_room_for_reply(payload.len())
+        // The groups use this connection too, so it is better to lose the one message.
+        if matches!(envelope, Envelope::OneWay(_)) && !self.has_room_for_message(id, payload.len())
         {
-            return self.send_direct(now, id, Envelope::Dropped(number), &Bytes::new());
+            return;
         }
         let mut frame = Frame::new(&Head::Direct(envelope));
         frame.push(0, 0, payload);
-        if self.is_open(id) && self.write(id, |output| output.push_direct(frame)) == Some(false) {
+        if !self.has_room_for_request(id) {
+            frame.shrink_to_fit();
+        }
+        let push =
+            |output: &mut Output| output.push_direct(frame, matches!(envelope, Envelope::Reply(_)));
+        if self.is_open(id) && self.write(id, push) == Some(false) {
             debug!("closed a connection on which direct messages were not being read");
             self.close(now, id);
         }
@@ -109,6 +114,10 @@ impl Links {
 
     pub fn has_room_for_request(&self, id: ConnectionId) -> bool {
         self.connections.get(&id).is_none_or(|it| it.output.has_room_for_request())
+    }
+
+    pub fn has_room_for_message(&self, id: ConnectionId, bytes: usize) -> bool {
+        self.connections.get(&id).is_none_or(|it| it.output.has_room_for_message(bytes))
     }
 
     /// Part of a frame has come. A guest hears nothing else from this server, and on a slow path its
@@ -189,12 +198,24 @@ mod tests {
     }
 
     #[test]
-    fn replies_that_do_not_fit_are_dropped_and_only_a_peer_that_never_reads_is_hung_up_on() {
+    fn one_way_messages_that_do_not_fit_are_dropped_and_replies_are_kept() {
+        let (large, now) = (Bytes::from(vec![0; 256 << 10]), Time::default());
+        for (envelope, sent) in [(Envelope::OneWay(1), 59), (Envelope::Reply(1), 100)] {
+            let (mut links, id) = with_guest("a", "x");
+            (0..100).for_each(|_| links.send_direct(now, id, envelope, &large));
+            assert!(links.is_open(id) && !links.has_room_for_message(id, large.len()));
+            assert_eq!(output(&mut links, id).len() / large.len(), sent);
+        }
+    }
+
+    /// Each of its requests is put off with a few bytes, which take about a hundred while they wait.
+    #[test]
+    fn a_peer_that_asks_and_never_reads_is_hung_up_on() {
         let ((mut links, id), now) = (with_guest("a", "x"), Time::default());
-        let large = Bytes::from(vec![0; 256 << 10]);
-        (0..100).for_each(|number| links.send_direct(now, id, Envelope::Reply(number), &large));
-        assert!(links.is_open(id));
-        (0..1 << 18).for_each(|number| links.send_direct(now, id, Envelope::Reply(number), &large));
+        for number in 0..1 << 18 {
+            links.send_direct(now, id, Envelope::Deferred(number), &Bytes::new());
+            assert!(links.is_open(id) || number > 1 << 16);
+        }
         assert!(!links.is_open(id));
     }
 

@@ -205,8 +205,7 @@ async fn strangers_on_this_thread(cluster: &Cluster) -> [Server; 2] {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a reply on a healthy connection reaches its asker")]
-async fn known_issue_replies_beyond_15_mib_that_are_given_at_once_are_dropped() {
+async fn replies_beyond_15_mib_that_are_given_at_once_all_arrive() {
     let cluster = Cluster::of(&["a", "b"]);
     let [a, b] = strangers_on_this_thread(&cluster).await;
     let ((channel, _), (_, mut inbox)) = (a.channel("x"), b.channel("x"));
@@ -224,8 +223,25 @@ async fn known_issue_replies_beyond_15_mib_that_are_given_at_once_are_dropped() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "a healthy connection outlasts a burst of messages")]
-async fn known_issue_16_mib_of_one_way_messages_at_once_close_a_healthy_connection() {
+async fn replies_that_are_given_only_if_there_is_room_stop_at_15_mib() {
+    let cluster = Cluster::of(&["a", "b"]);
+    let [a, b] = strangers_on_this_thread(&cluster).await;
+    let ((channel, _), (_, mut inbox)) = (a.channel("x"), b.channel("x"));
+    let (mut asks, mut in_hand) = (tokio::task::JoinSet::new(), Vec::new());
+    for channel in std::iter::repeat_n(channel, 100) {
+        asks.spawn(async move { channel.ask(&name("b"), "").await.err() });
+    }
+    while in_hand.len() < 100 {
+        in_hand.push(soon(inbox.next()).await.unwrap());
+    }
+    let reply = Bytes::from(vec![0; MAX_MESSAGE_BYTES]);
+    in_hand.into_iter().for_each(|request| request.reply_if_room(reply.clone()));
+    let errors = Vec::from_iter(soon(asks.join_all()).await.into_iter().flatten());
+    assert_eq!(errors, [AskError::NoReply; 41]);
+}
+
+#[tokio::test]
+async fn a_burst_of_one_way_messages_closes_no_healthy_connection() {
     let cluster = Cluster::of(&["a", "b"]);
     let [a, b] = strangers_on_this_thread(&cluster).await;
     let ((channel, _), (_, mut inbox), to) = (a.channel("x"), b.channel("x"), name("b"));
