@@ -18,8 +18,7 @@ To have answers say how much their author holds was rejected, since it misses a 
 **The cost.** There is a new message, `Blocked`. An older build closes the connection on which it gets one, and reconnects.
 The member rejoins whenever its snapshot gets through, and holds the group up for three seconds again, with a probation that doubles each time.
 
-**What is left.** A server that loses large packets can still be chosen as the relay for a slow path, again and again, since its pongs are prompt. That takes two faults at once and a handshake that is small enough to pass.
-`known_issue_a_relay_that_loses_large_packets_is_given_up_for_a_slow_path` shows it, and the ordeals leave that pair of faults out.
+**A relay that loses large packets** was the rest of this bug, and has [its own entry](2027-01-05-n-relay-that-loses-large-packets.md).
 
 ## Attempts to break it
 

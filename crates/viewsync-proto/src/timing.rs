@@ -150,6 +150,12 @@ impl Timing {
         self.evict_after.max(10 * self.beat)
     }
 
+    /// How long one that is reached through a relay may take (1 s). That is time to find that the relay
+    /// has failed, and to connect by a slow path.
+    pub fn relayed_patience(self) -> Duration {
+        self.starting_patience()
+    }
+
     /// The most that congestion or stalls can earn (1.5 s).
     pub fn most_patience(self) -> Duration {
         3 * self.long_wait()

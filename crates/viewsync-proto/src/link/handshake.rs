@@ -75,6 +75,8 @@ impl Links {
     }
 
     pub fn handle_connected(&mut self, now: Time, id: ConnectionId) {
+        let server = self.connections.get(&id).and_then(|it| it.peer.as_ref());
+        let doubts_relay = server.is_some_and(|server| self.doubts_relay(server));
         if let Some(connection) = self.connections.get_mut(&id)
             && connection.stage == Stage::Dialling
             && let Some(peer) =
@@ -85,7 +87,7 @@ impl Links {
             }
             connection.stage = Stage::AwaitingHello;
             // While a relay serves, the direct path must show that it is quick.
-            if peer.is_served_by_relay(now) && connection.via.is_none() {
+            if peer.is_served_by_relay(now) && !doubts_relay && connection.via.is_none() {
                 connection.deadline = now + self.timing.prompt_handshake(peer.round_trip);
             } else if connection.via.is_none() {
                 connection.deadline =
@@ -227,6 +229,7 @@ impl Links {
         let replaced = peer.current.replace(id);
         peer.meet(now, hello.process);
         (peer.round_trip, peer.fastest, peer.congestion, peer.told) = Default::default();
+        peer.left_relay_at = peer.was_relayed.then_some(now).or(peer.left_relay_at);
         peer.was_relayed = via.is_some();
         (peer.via, peer.search, peer.opened_at) = (via, Default::default(), now);
         (peer.problem, peer.late_hellos, peer.replacement) = Default::default();

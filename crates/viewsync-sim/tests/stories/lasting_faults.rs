@@ -512,10 +512,9 @@ fn a_path_that_fails_just_before_a_flush_costs_nobody_a_place() {
     }
 }
 
-/// Its pongs are prompt, so it is chosen again each time that the connection through it clogs.
+/// Both of the sender's connections clog at once, and it must reach the slow path before it is evicted.
 #[test]
-#[should_panic(expected = "the slow path is not used")]
-fn known_issue_a_relay_that_loses_large_packets_is_given_up_for_a_slow_path() {
+fn a_relay_that_loses_large_packets_is_given_up_for_a_slow_path() {
     let (mut stage, [a, b, c]) = Stage::of();
     stage.set_paths(&[a], &[b], Path::Slow(80 * MS));
     stage.chatter(&[a], SECOND);
@@ -523,6 +522,31 @@ fn known_issue_a_relay_that_loses_large_packets_is_given_up_for_a_slow_path() {
     let message = stage.send_bytes(a, 20_000, false).unwrap();
     stage.wait(5 * SECOND);
     assert!(stage.has(b, message), "the slow path is not used");
+}
+
+/// Whichever member relays, and whether or not it is a neighbour of the two, large sends go on.
+#[test]
+fn large_sends_go_on_beside_a_relay_that_loses_them() {
+    fn play<const N: usize>(one_way: Micros) {
+        let (mut stage, ranks) = Stage::of::<N>();
+        let (a, b, narrow) = (ranks[0], ranks[1], ranks[N - 1]);
+        // Only one member has a quick path to the second.
+        stage.set_paths(&[b], &ranks[..N - 1], Path::Slow(one_way));
+        stage.chatter(&[a], SECOND);
+        assert_eq!(stage.relay_between(a, b), Some(narrow));
+        stage.set_paths(&[narrow], &ranks, Path::Narrow);
+        for _ in 0..8 {
+            let message = stage.send_bytes(a, 20_000, false);
+            stage.wait(5 * SECOND);
+            assert!(stage.has(b, message.unwrap()), "{N} members, {one_way} µs apart");
+        }
+        assert!(stage.views().iter().all(|it| it.contains(&a)), "{N} members, {one_way} µs apart");
+    }
+    for one_way in [50, 80, 150].map(|it| it * MS) {
+        play::<3>(one_way);
+        play::<5>(one_way);
+        play::<12>(one_way);
+    }
 }
 
 /// Congestion leaves every server so patient that no answer on these paths is ever overdue.
