@@ -11,9 +11,20 @@ That also ends a handshake with a machine that has rebooted in the middle of it,
 
 **The cost.** A dial holds a second descriptor until it is open.
 
-**What is left.** The option exists only on Linux. And a TCP proxy that acknowledges a handshake, never passes it on and never closes it looks just like a starved peer, so it can hold a dial for 16 s.
-To dial afresh beside the old handshake would mend that, but would give a starved server several times as many handshakes, which is what the doubling is there to prevent.
-`known_issue_a_handshake_that_a_proxy_swallows_does_not_outlast_the_heal` shows it.
+## A handshake that is swallowed
+
+That option exists only on Linux. And a TCP proxy that acknowledges a handshake, never passes it on and never closes it looks just like a starved peer, so it held a dial for up to 16 s. So did a machine that rebooted once it had acknowledged the hello.
+
+**The fix.** A dial whose hello is 2 s late keeps its time, and a brief dial is made beside it every 2 s (`Links::dial_beside`). Those have a lower generation. Otherwise a starved peer that got round to one which had been given up would close the patient one for it.
+
+**The tests.** `a_handshake_that_a_proxy_swallows_does_not_outlast_the_heal`, and `a_dial_beside_a_late_one_is_kept_only_if_that_was_swallowed`. Both fail without the fix.
+
+**The cost.** A starved or paused server has two handshakes under way with each member of its groups, where it had one. Servers outside its groups make none. Generations go up by two. No format changed.
+
+### Tests that changed
+
+The rig in `tests/slow_handshakes.rs` took it that there is one dial at a time, and now follows each connection. `only_a_peer_whose_host_answers_is_given_ever_longer` demands the same times of the patient dials, and also that there are never more than two.
+The expected failure demanded that no dial lasts 5 s, which contradicted that test. It now demands that a fresh one begins at least every 2.5 s, which is what promise 5's sum allows.
 
 ## Attempts to break it
 

@@ -29,7 +29,8 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub const LONGEST_HANDSHAKE: Duration = Duration::from_secs(16);
 /// For TLS and the hello. A peer whose host answers and whose process does not may be starved, and
 /// a fixed limit would have it spend all that it has on handshakes that come too late. So a dialler
-/// waits twice as long each time, and whoever is dialled always waits the longest.
+/// waits twice as long each time, and whoever is dialled always waits the longest. Brief dials
+/// are made meanwhile, in case the handshake was swallowed.
 pub(crate) const HELLO_TIMEOUTS: [Duration; 3] =
     [Duration::from_secs(4), Duration::from_secs(8), LONGEST_HANDSHAKE];
 /// How long a connection that has been turned down stays open, so that its last bytes can leave.

@@ -90,7 +90,8 @@ impl Links {
         let mut unwanted = Vec::new();
         self.peers.retain(|server, peer| {
             let is_kept = keep(&self.admission, server, peer);
-            let connections = [peer.current, peer.dial, peer.detour].into_iter().flatten();
+            let connections =
+                [peer.current, peer.dial, peer.detour, peer.side_dial].into_iter().flatten();
             unwanted.extend(connections.filter(|_| !is_kept));
             is_kept
         });

@@ -149,7 +149,12 @@ impl Links {
         self.peers.retain(|_, peer| {
             let is_over = peer.called_at.take_if(|at| now - *at >= CALL_LASTS).is_some();
             let hangs_up = is_over && peer.is_guest;
-            idle.extend([peer.current, peer.dial].into_iter().flatten().filter(|_| hangs_up));
+            idle.extend(
+                [peer.current, peer.dial, peer.side_dial]
+                    .into_iter()
+                    .flatten()
+                    .filter(|_| hangs_up),
+            );
             !hangs_up
         });
         idle.into_iter().for_each(|id| self.close(now, id));

@@ -25,7 +25,8 @@ impl Links {
         else {
             return;
         };
-        peer.generation = peer.generation.saturating_add(1);
+        // The generation in between is for the dials beside this one.
+        peer.generation = peer.generation.saturating_add(2);
         match via {
             Some(_) => peer.detour = Some(id),
             None => (peer.dial, peer.dialled_at) = (Some(id), now),
@@ -33,6 +34,30 @@ impl Links {
         connection.via = via.as_ref().map(|relay| relay.server.clone());
         (connection.generation, connection.process) = (peer.generation, peer.process);
         self.actions.push_back(Action::Dial { connection: id, server: server.clone(), via });
+    }
+
+    /// A proxy that has swallowed a handshake looks just like a starved peer. So the dial keeps its time,
+    /// and brief ones beside it find out when the path has healed. They lose to it, or a peer that gets
+    /// round to one that has been given up would close the one that has not. Returns when the next is due.
+    pub(super) fn dial_beside(&mut self, now: Time, server: &Name) -> Time {
+        let Some(peer) = self.peers.get(server).filter(|it| it.side_dial.is_none()) else {
+            return Time::NEVER;
+        };
+        let late = peer.dial.and_then(|id| self.connections.get(&id));
+        let Some(late) = late.filter(|it| it.stage == Stage::AwaitingHello) else {
+            return Time::NEVER;
+        };
+        if now < peer.side_dial_at {
+            return peer.side_dial_at;
+        }
+        let (generation, until) = (late.generation - 1, now + CONNECT_TIMEOUT);
+        let id = self.add_connection(until, Stage::Dialling, Some(server.clone()));
+        self.connections.entry(id).and_modify(|it| it.generation = generation);
+        self.peers
+            .entry(server.clone())
+            .and_modify(|it| (it.side_dial, it.side_dial_at) = (Some(id), until));
+        self.actions.push_back(Action::Dial { connection: id, server: server.clone(), via: None });
+        Time::NEVER
     }
 
     /// A lost peer is back, so a cut may have healed. Dials that it swallowed begin again now, and
@@ -79,19 +104,19 @@ impl Links {
         let doubts_relay = server.is_some_and(|server| self.doubts_relay(server));
         if let Some(connection) = self.connections.get_mut(&id)
             && connection.stage == Stage::Dialling
-            && let Some(peer) =
-                connection.peer.as_ref().and_then(|server| self.peers.get_mut(server))
+            && let Some(peer) = connection.peer.as_ref().and_then(|it| self.peers.get_mut(it))
         {
             if peer.dial == Some(id) {
                 peer.connected_in = Some(now - peer.dialled_at);
             }
             connection.stage = Stage::AwaitingHello;
             // While a relay serves, the direct path must show that it is quick.
-            if peer.is_served_by_relay(now) && !doubts_relay && connection.via.is_none() {
+            if peer.is_served_by_relay(now) && !doubts_relay && peer.dial == Some(id) {
                 connection.deadline = now + self.timing.prompt_handshake(peer.round_trip);
-            } else if connection.via.is_none() {
+            } else if peer.dial == Some(id) {
                 connection.deadline =
                     now + *HELLO_TIMEOUTS.get(peer.late_hellos).unwrap_or(&LONGEST_HANDSHAKE);
+                peer.side_dial_at = now + CONNECT_TIMEOUT;
             }
             let generation = connection.generation;
             self.say_hello(now, id, generation);
@@ -200,6 +225,7 @@ impl Links {
             self.guest_answers.record_dial(now, now - peer.dialled_at, peer.connected_in);
         }
         peer.detour.take_if(|dial| *dial == id);
+        let is_side_dial = peer.side_dial.take_if(|dial| *dial == id).is_some();
         peer.namesakes.note_hello(now, hello.process);
 
         // Between equal generations, the dial of the server whose name sorts first wins.
@@ -224,8 +250,11 @@ impl Links {
             let dial = &self.connections[dial];
             precedence(dial) < offered || dial.stage == Stage::Dialling && via.is_some()
         };
-        let dials =
-            [peer.dial.take_if(|it| is_outdated(it)), peer.detour.take_if(|it| is_outdated(it))];
+        let dials = [
+            peer.dial.take_if(|it| is_side_dial || is_outdated(it)),
+            peer.detour.take_if(|it| is_outdated(it)),
+            peer.side_dial.take_if(|it| is_outdated(it)),
+        ];
         let replaced = peer.current.replace(id);
         peer.meet(now, hello.process);
         (peer.round_trip, peer.fastest, peer.congestion, peer.told) = Default::default();
@@ -293,6 +322,9 @@ impl Links {
             peer.search.repeat_by(now + self.timing.seek_again_after(peer.owed_for(now)));
             self.deadline = now;
             return;
+        } else if peer.side_dial.take_if(|dial| *dial == id).is_some() {
+            self.deadline = now;
+            return;
         } else if peer.dial.take_if(|dial| *dial == id).is_none() {
             return;
         } else if peer.via.is_some() {
@@ -321,5 +353,51 @@ impl Links {
                 half_open.into_iter().for_each(|id| self.close(now, id));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+    use crate::settings::Config;
+
+    fn links(me: &str, peer: &str) -> Links {
+        let mut links =
+            Links::new(&Config::of(me.parse().unwrap()), 1, fastrand::Rng::with_seed(1));
+        links.me.cluster = "cluster".parse().unwrap();
+        links.set_peers(Time::default(), vec![[peer.parse().unwrap()].into()]);
+        links
+    }
+
+    fn carry(now: Time, from: (&mut Links, ConnectionId), to: (&mut Links, ConnectionId)) {
+        let mut out = VecDeque::new();
+        while from.0.poll_transmit(from.1, &mut out) {}
+        let bytes = Vec::from_iter(out.into_iter().flatten());
+        to.0.handle_bytes(now, to.1, &bytes, |_, _, _, _, _| Ok(()));
+    }
+
+    /// A peer reads the hellos of these dials, where 0 is the first and 1 is beside it. Returns the one
+    /// that both ends keep.
+    fn kept_after(hellos: &[usize]) -> usize {
+        let (mut a, mut b, mut now) = (links("a", "b"), links("b", "a"), Time::default());
+        let mut dials = Vec::new();
+        for _ in 0..2 {
+            a.poll(now);
+            let Some(Action::Dial { connection, .. }) = a.actions.pop_back() else { panic!() };
+            a.handle_connected(now, connection);
+            dials.push((connection, b.handle_accepted(now, None)));
+            now = now + CONNECT_TIMEOUT;
+        }
+        hellos.iter().for_each(|&it| carry(now, (&mut a, dials[it].0), (&mut b, dials[it].1)));
+        hellos.iter().for_each(|&it| carry(now, (&mut b, dials[it].1), (&mut a, dials[it].0)));
+        assert_eq!(a.connections.len(), 1);
+        dials.iter().position(|&(out, back)| a.is_open(out) && b.is_open(back)).unwrap()
+    }
+
+    #[test]
+    fn a_dial_beside_a_late_one_is_kept_only_if_that_was_swallowed() {
+        assert_eq!([kept_after(&[1]), kept_after(&[0]), kept_after(&[0, 1])], [1, 0, 0]);
     }
 }
