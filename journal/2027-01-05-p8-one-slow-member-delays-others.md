@@ -1,8 +1,12 @@
 # P8: one slow member does delay others (open)
 
-**A slow hub.** In a view of twelve whose oldest member is 40 ms away, every commit takes about four times that. A sender takes its round trip from its own hub, so its patience grows to fit, and it never calls for the rows.
-The cure would be to compare commits with the round trip to a majority of neighbours. A sender by the hubs does not measure those, and a view that is slow all over must keep to the hubs. It has not been tried yet.
-The story `known_issue_a_slow_hub_delays_no_commit` is expected to fail.
+**A slow hub (fixed).** In a view of twelve whose oldest member was 40 ms away, every commit took about four times that. A sender takes its round trip from its own hub, so its patience grew to fit, and it never called for the rows.
+Now any member calls for them while its pings to its hub take 8 ms more than four times as long as those to half of its neighbours (`spread/far_hub.rs`). It first pings them all for 300 ms, which tells a far hub from one that has paused, and from a view that has become slow all over.
+It goes by pings and not by commits, since those would have the view try the hubs again and again.
+
+`a_slow_hub_delays_no_commit` was the expected failure, and has only moved to the stories' `far_hubs.rs`. The others there play other ranks, distances and sparse senders, the return to the hubs, and the two cases that must cause no call.
+
+The cost is that such a view stays on the rows, at about five times the frames, and that the hub's children ping their neighbours once a second. Finding the hub takes up to 1.4 s after it becomes slow, and 300 ms in each new view. A hub that is under 4 ms away is left alone. No format changed.
 
 **A stall inside a takeover.** A cache member that stalls between its fence and its opening has already stopped the partition's healthy owner, and those keys wait until it wakes or is evicted.
 The fenced owner would have to fence the next term in its turn, which needs the owners' model first. It has not been tried yet. `tests/known-issues/owners/one-stall-in-a-takeover-holds-keys-up.py` is expected to fail.

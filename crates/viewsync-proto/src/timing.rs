@@ -220,6 +220,11 @@ impl Timing {
         self.long_wait().max(patience).min(CONNECT_TIMEOUT) + (4 * way_round).min(CONNECT_TIMEOUT)
     }
 
+    /// For how long a hub's pongs must stand out before the rows are called for (300 ms).
+    pub fn far_hub_tested_for(self) -> Duration {
+        3 * self.beat
+    }
+
     /// How much older than a seek a relay's ping may be, for its pong to bring an offer (25 ms).
     pub fn negligible_head_start(self) -> Duration {
         self.beat / 4
