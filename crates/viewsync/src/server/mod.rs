@@ -40,6 +40,8 @@ struct Inner {
     local_addr: SocketAddr,
     hold: Hold,
     fleet: watch::Sender<Arc<Fleet>>,
+    /// A copy for the application, which may call this server while it has that borrowed.
+    published: watch::Sender<Arc<Fleet>>,
     network: Arc<Network>,
     data_dir: Option<DataDir>,
     notes_at_start: NotesAtStart,
@@ -203,9 +205,10 @@ impl Server {
         self.0.fleet.borrow().clone()
     }
 
-    /// Changes with each [`Server::reload`], so that the application can join new groups.
+    /// Changes with each [`Server::reload`], so that the application can join new groups. A reload
+    /// does not return while the value is borrowed.
     pub fn watch_fleet(&self) -> watch::Receiver<Arc<Fleet>> {
-        self.0.fleet.subscribe()
+        self.0.published.subscribe()
     }
 
     /// This server's certificate, for its other ports. `None` if the fleet does not use TLS.

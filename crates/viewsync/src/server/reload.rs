@@ -33,7 +33,10 @@ impl Server {
         }
         self.brief_node(&mut state, &new);
         self.0.fleet.send_replace(new);
+        drop(state);
         self.0.news.notify_one();
+        // Read afresh, since a later reload may have got here first.
+        self.0.published.send_modify(|published| *published = self.fleet());
         Ok(())
     }
 

@@ -102,7 +102,7 @@ impl ServerBuilder {
         let wall_clock = UNIX_EPOCH.elapsed().unwrap_or_default();
         let config = Config { cluster, server: name.clone(), seed, wall_clock, settings };
         let shared = Arc::new(Shared::new(config));
-        let fleet = watch::Sender::new(fleet);
+        let (published, fleet) = (watch::Sender::new(fleet.clone()), watch::Sender::new(fleet));
         let network = Arc::new(Network::new(shared.clone(), fleet.subscribe(), credentials));
         let stopped = Answer::new();
         let driver = Driver {
@@ -127,6 +127,7 @@ impl ServerBuilder {
             name,
             local_addr,
             hold,
+            published,
             fleet,
             network,
             data_dir,

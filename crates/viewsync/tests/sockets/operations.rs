@@ -35,6 +35,31 @@ async fn carry_out(cluster: &Cluster, servers: &[&str], order: Order) {
 }
 
 #[tokio::test]
+async fn a_server_can_be_called_during_a_reload_by_one_who_has_its_fleet_borrowed() {
+    let mut cluster = Cluster::of(&["a"]);
+    let server = cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
+    cluster.change(|fleet| fleet.group("new", ["a"]));
+    let (fleets, new) = (server.watch_fleet(), cluster.fleet_of("a"));
+    let (joined, has_joined) = std::sync::mpsc::channel();
+    let runtime = tokio::runtime::Handle::current();
+    std::thread::scope(|threads| {
+        let borrowed = fleets.borrow();
+        threads.spawn(|| server.reload(new).unwrap());
+        threads.spawn(|| {
+            let _entered = runtime.enter();
+            while server.join("new").is_err() {
+                std::thread::yield_now();
+            }
+            joined.send(()).unwrap();
+        });
+        let outcome = has_joined.recv_timeout(std::time::Duration::from_secs(30));
+        drop(borrowed);
+        outcome.expect("the reload and the join wait for each other");
+    });
+    assert!(fleets.borrow().group("new").is_some());
+}
+
+#[tokio::test]
 async fn reloading_adds_a_server_and_a_group_and_removes_a_server() {
     let mut cluster = Cluster::of(&["a", "b", "c", "d"]).with(|fleet| fleet.group(GROUP, ALL));
     let [a, b, c] = cluster.form().await;
