@@ -3,7 +3,7 @@
 use std::{collections::HashMap, time::Duration};
 
 use viewsync::owners::{Owners, Update};
-use viewsync::{Bytes, Fleet, Server};
+use viewsync::{Bytes, Fleet, Origin, Server};
 
 /// A claim and a sale are both "SEAT BUYER".
 fn seat_of(sale: &[u8]) -> &[u8] {
@@ -47,6 +47,7 @@ async fn main() -> anyhow::Result<()> {
             // As a member: this is the only place where the state changes.
             Some(update) = owners.next() => match update {
                 Update::Apply(sale) | Update::SnapshotPart(sale) => drop(sold.insert(seat_of(&sale).into(), sale)),
+                Update::View(view) => anyhow::ensure!(view.origin != Origin::MayHaveLost, "sales may be lost"),
                 Update::Reset => sold.clear(),
                 Update::SnapshotWanted(writer) => writer.send(Vec::from_iter(sold.values().cloned())),
                 _ => {}

@@ -57,6 +57,9 @@ redis-cli -p $((port + 2)) -r -1 NEXT chat >"$run/listener.log" &
 eventually grep -x 'hello there' "$run/listener.log"
 redis-cli -p "$port" HELP SEND | grep -q payload || fail "redis-cli has no help for SEND"
 
+echo "the Python example with a full pool, and off the roster"
+"$deps/venv/bin/python" -B examples/python/test_tally.py "$port"
+
 declare -a member
 start() {
   local command=("$deps/venv/bin/python" examples/python/tally.py)

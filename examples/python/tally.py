@@ -11,6 +11,7 @@ two can share a group.
 
 import sys
 import threading
+import time
 from collections import Counter
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -32,6 +33,8 @@ class Tally:
     def __init__(self, port):
         self.member = connect(port, single_connection_client=True)
         self.pool = connect(port)
+        # A pool of its own, since waiting counts can fill the other.
+        self.giver = connect(port)
         self.lock = threading.Lock()
         self.counts = Counter()
         self.in_primary = False
@@ -41,10 +44,20 @@ class Tally:
         self.member.execute_command("JOIN", GROUP)
         while True:
             for event in self.member.execute_command("NEXT", GROUP):
-                if event[0] == "left":
+                if event == ["left"]:
                     return
+                if event[0] == "left":
+                    self.join_again()
                 with self.lock:
                     self.apply(event)
+
+    def join_again(self):
+        """This server has been taken off the roster, and may be put back."""
+        while True:
+            try:
+                return self.member.execute_command("JOIN", GROUP)
+            except redis.ResponseError:
+                time.sleep(1)
 
     def apply(self, event):
         match event:
@@ -72,8 +85,8 @@ class Tally:
     def give(self, snapshot, parts):
         try:
             for part in parts:
-                self.pool.execute_command("SNAPSHOT", GROUP, snapshot, "PART", part)
-            self.pool.execute_command("SNAPSHOT", GROUP, snapshot, "END", len(parts))
+                self.giver.execute_command("SNAPSHOT", GROUP, snapshot, "PART", part)
+            self.giver.execute_command("SNAPSHOT", GROUP, snapshot, "END", len(parts))
         except redis.ResponseError as error:
             print("snapshot:", error, flush=True)  # The joiner has gone, or will ask again.
 
@@ -82,6 +95,8 @@ class Tally:
             return 200, self.pool.execute_command("SEND", GROUP, name)
         except redis.ResponseError as error:
             return 503, str(error)  # REFUSED may be retried. INDOUBT may have counted.
+        except redis.exceptions.MaxConnectionsError:
+            return 503, "REFUSED too many counts are waiting"
 
     def show(self):
         with self.lock:

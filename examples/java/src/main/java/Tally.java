@@ -40,7 +40,7 @@ public final class Tally {
     pool.setMaxTotal(64);
   }
 
-  public static void main(String[] args) throws IOException {
+  public static void main(String[] args) throws IOException, InterruptedException {
     var tally = new Tally(Integer.parseInt(args[0]));
     var http = HttpServer.create(new InetSocketAddress("127.0.0.1", Integer.parseInt(args[1])), 0);
     http.createContext("/", tally::serve);
@@ -55,16 +55,30 @@ public final class Tally {
   }
 
   /** Takes part in the group until it has left. Each NEXT acknowledges the events before it. */
-  private void run() {
+  private void run() throws InterruptedException {
     try (Connection member = pool.getResource()) {
       call(member, "JOIN");
       while (true) {
         for (Object event : (List<?>) call(member, "NEXT")) {
-          if (((List<?>) event).get(0).equals("left")) {
+          if (event.equals(List.of("left"))) {
             return;
+          } else if (((List<?>) event).get(0).equals("left")) {
+            joinAgain(member);
           }
           apply((List<?>) event);
         }
+      }
+    }
+  }
+
+  /** This server has been taken off the roster, and may be put back. */
+  private static void joinAgain(Connection member) throws InterruptedException {
+    while (true) {
+      try {
+        call(member, "JOIN");
+        return;
+      } catch (JedisDataException error) {
+        Thread.sleep(1000);
       }
     }
   }
