@@ -24,6 +24,7 @@ mod orders;
 mod paths;
 mod rosters;
 mod shares;
+mod slow_steps;
 mod sources;
 mod stage;
 mod stragglers;
