@@ -50,10 +50,31 @@ Three real servers at 80,000 messages a second, on four cores, with one paused f
 | 256 MiB | 331 / 338 / 335 | 443 / 500 / 403 |
 | 900 MiB | 710 / 725 / 805 | 1,993 / 1,081 / 998 |
 
+## The third fix: a disk that works is room enough
+
+Two limits left a learner with no room although its disk had plenty.
+
+- The file for a snapshot ended at 1 GiB. It may now take half of the disk's free space, if that is more. See `a_snapshot_may_take_half_of_a_large_disk` and `snapshots_go_to_a_store_of_their_own_kind`.
+- In a budget below 16 MiB, the parts on their way to the disk could outgrow the stash. A part that would overshoot its memory now goes to the disk, and the donor is paused by the size of the parts.
+  `a_disk_that_works_holds_any_snapshot_whatever_the_budget_and_the_parts` fails without that. The stash can then take a fifth of a budget of 4 MiB, and in a smaller one two of the three messages that promise 6 allows for queues.
+
+A learner that was itself paused for 1.5 s, while it waited for its disk, also blamed the disk. See `a_pause_of_the_whole_server_is_not_held_against_its_disk`.
+
 ## What is left
 
-A survivor with no room for the snapshot is still reset while the founder is the only copy, if nobody can go before it. That takes a snapshot above 1 GiB, a broken disk, no `data_dir` and a snapshot above an eighth of the budget,
-or a budget below 16 MiB with parts of the largest size. `known_issue_a_survivor_with_no_room_is_reset_before_it_has_the_whole_snapshot` shows it. Only an application that can hold two states at once could do better.
+A learner whose disk is missing, broken, stuck for 1.5 s or too full, and whose snapshot does not fit in its memory, is still reset at the first part of its next attempt. If every donor then crashes, its older state is gone too.
+`known_issue_a_survivor_with_no_room_is_reset_before_it_has_the_whole_snapshot` shows it.
+
+No rule can prevent that and still let such a server rejoin. Its application holds one state at a time, promise 6 bounds the memory, and there is no disk. So on the way from the old state to the new there is a moment at which it holds neither,
+and the donors may crash just then. It can only stay out, and two ways of doing so were tried.
+
+| it keeps its state, and stays out | what happened |
+| --- | --- |
+| whenever it has no room | 49 of 1,000 seeds never got their roster back |
+| only while it is the last copy beside a lone founder | The expected failure passed. But three stories failed that demand its return, as did 2 of 1,000 seeds, and a crash of a larger view still lost its state |
+
+Neither was kept, since the new fault is worse than the old. The founder goes on alone, so one crash loses every sale of the new epoch, at any time until an operator acts, where the old window lasts for one transfer.
+And an operator who cannot mend the disk can only restart the server, which opens that same window.
 
 ## Attempts to break it
 

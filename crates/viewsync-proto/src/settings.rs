@@ -69,7 +69,8 @@ impl Settings {
         self.group_budget_bytes / 4
     }
 
-    /// What a learner keeps in memory of a snapshot that it holds back from its application.
+    /// What a learner keeps in memory of a snapshot that it holds back from its application. In a
+    /// budget below 16 MiB, up to two parts on their way to the disk may overshoot it.
     pub(crate) fn stash_bytes(&self) -> usize {
         self.group_budget_bytes / 8
     }

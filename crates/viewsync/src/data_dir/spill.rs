@@ -55,6 +55,12 @@ impl SpillFile {
         Ok(SpillFile { file: file.map_err(name_dir)?, capacity, read: 0, written: 0 })
     }
 
+    /// A snapshot that does not fit costs its learner the state that it has, so this may be larger.
+    pub fn for_a_snapshot(dir: &Path) -> io::Result<SpillFile> {
+        let spill = SpillFile::create(dir, MAX_BYTES)?;
+        Ok(SpillFile { capacity: snapshot_capacity(free_bytes(&spill.file)), ..spill })
+    }
+
     fn used(&self) -> u64 {
         self.written - self.read
     }
@@ -84,6 +90,21 @@ impl SpillFile {
     }
 }
 
+/// Half of the disk is left for notes, and for whatever else is on it.
+fn snapshot_capacity(free_bytes: u64) -> u64 {
+    MAX_BYTES.max(free_bytes / 2)
+}
+
+#[cfg(target_os = "linux")]
+fn free_bytes(beside: &File) -> u64 {
+    rustix::fs::fstatvfs(beside).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn free_bytes(_beside: &File) -> u64 {
+    0
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::VecDeque;
@@ -107,6 +128,15 @@ mod tests {
             model.extend((needed <= 1000).then_some(record));
         }
         assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_snapshot_may_take_half_of_a_large_disk() {
+        assert_eq!([0, 3 * MAX_BYTES].map(snapshot_capacity), [MAX_BYTES, 3 * MAX_BYTES / 2]);
+        let dir = tempfile::tempdir().unwrap();
+        let spill = SpillFile::for_a_snapshot(dir.path()).unwrap();
+        // Others may be using the disk meanwhile.
+        assert!(spill.capacity >= MAX_BYTES.max(free_bytes(&spill.file) / 4));
     }
 
     #[test]

@@ -29,7 +29,8 @@ pub(super) trait Store {
 /// Opens an empty store.
 type Open = dyn Fn() -> io::Result<Box<dyn Store>> + Send + Sync;
 
-pub(super) struct WriteBehind(Arc<Shared>);
+/// With what opens the store for snapshots.
+pub(super) struct WriteBehind(Arc<Shared>, Arc<Open>);
 
 struct Shared {
     open: Arc<Open>,
@@ -95,13 +96,16 @@ impl WriteBehind {
         read_ahead_bytes: usize,
         open: impl Fn() -> io::Result<Box<dyn Store>> + Send + Sync + 'static,
     ) -> Self {
-        let open = Arc::new(open);
-        WriteBehind(Arc::new(Shared {
-            open,
-            read_ahead_bytes,
-            state: Mutex::default(),
-            changed: Condvar::new(),
-        }))
+        let (open, state, changed) = (Arc::new(open), Mutex::default(), Condvar::new());
+        WriteBehind(Arc::new(Shared { open: open.clone(), read_ahead_bytes, state, changed }), open)
+    }
+
+    pub fn with_snapshots_in(
+        mut self,
+        open: impl Fn() -> io::Result<Box<dyn Store>> + Send + Sync + 'static,
+    ) -> Self {
+        self.1 = Arc::new(open);
+        self
     }
 }
 
@@ -154,7 +158,7 @@ impl Spill for WriteBehind {
     }
 
     fn for_snapshots(&self) -> Option<Box<dyn Spill>> {
-        let open = self.0.open.clone();
+        let open = self.1.clone();
         Some(Box::new(WriteBehind::new(self.0.read_ahead_bytes / 4, move || open())))
     }
 }
@@ -337,6 +341,18 @@ mod tests {
         assert!(second.push(&record(99)));
         first.clear();
         assert_eq!(second.pop(), Poll::Ready(Some(record(99))));
+    }
+
+    #[test]
+    fn snapshots_go_to_a_store_of_their_own_kind() {
+        let full = WriteBehind::new(READ_AHEAD_BYTES, || Err(io::ErrorKind::FileTooLarge.into()));
+        let roomy = || Ok(Box::new(Stalling(VecDeque::new(), Arc::default())) as Box<dyn Store>);
+        let mut spill = full.with_snapshots_in(roomy).for_snapshots().unwrap();
+        assert!((0..10).all(|number| spill.push(&record(number))));
+        while spill.memory_bytes() > cost(&record(0)) {
+            std::thread::yield_now();
+        }
+        assert_eq!(spill.pop(), Poll::Ready(Some(record(0))));
     }
 
     #[test]

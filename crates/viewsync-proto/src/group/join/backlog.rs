@@ -39,8 +39,17 @@ impl Backlog {
     }
 
     pub fn push(&mut self, tag: u8, item: &[u8]) -> Result<(), Overflow> {
+        self.append(tag, item, self.bytes < self.limit_bytes)
+    }
+
+    /// The same, but an item that would overshoot the share of memory goes to the spill, if there is one.
+    pub fn push_or_spill(&mut self, tag: u8, item: &[u8]) -> Result<(), Overflow> {
+        self.append(tag, item, self.bytes + cost_of(item.len() + 1) <= self.limit_bytes)
+    }
+
+    fn append(&mut self, tag: u8, item: &[u8], fits: bool) -> Result<(), Overflow> {
         let record = [&[tag], item].concat();
-        if self.spilled == 0 && self.bytes < self.limit_bytes {
+        if self.spilled == 0 && fits {
             self.bytes += cost_of(record.len());
             self.memory.push_back(record.into());
         } else if let Some(spill) = &mut self.spill
@@ -93,11 +102,11 @@ impl Backlog {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
     /// Takes every record, and never gets one to its disk.
-    struct Stuck(usize);
+    pub struct Stuck(pub usize);
 
     impl Spill for Stuck {
         fn push(&mut self, record: &[u8]) -> bool {

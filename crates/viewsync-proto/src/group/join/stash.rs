@@ -15,6 +15,8 @@ pub(crate) struct Stash {
     parts: Backlog,
     limit_bytes: usize,
     has_spill: bool,
+    /// The cost of the largest part so far.
+    largest_bytes: usize,
     /// To try again would keep this server out for ever, so it takes its next snapshot as it comes.
     has_failed: bool,
 }
@@ -22,7 +24,8 @@ pub(crate) struct Stash {
 impl Stash {
     pub fn new(limit_bytes: usize, spill: Option<Box<dyn Spill>>) -> Stash {
         let has_spill = spill.is_some();
-        Stash { parts: Backlog::new(limit_bytes, spill), limit_bytes, has_spill, has_failed: false }
+        let parts = Backlog::new(limit_bytes, spill);
+        Stash { parts, limit_bytes, has_spill, largest_bytes: 0, has_failed: false }
     }
 
     pub fn is_usable(&self) -> bool {
@@ -30,15 +33,25 @@ impl Stash {
     }
 
     pub fn push(&mut self, part: &[u8]) -> Result<(), Overflow> {
-        if self.bytes() + cost_of(part.len() + 1) > self.limit_bytes {
+        let cost = cost_of(part.len() + 1);
+        self.largest_bytes = self.largest_bytes.max(cost);
+        // What a donor may still send after it was last told to go on.
+        let on_the_way = self.limit_bytes / 8 + self.largest_bytes;
+        if self.has_spill && self.bytes() + cost > self.pause_bytes() + on_the_way {
             return Err(Overflow);
         }
-        self.parts.push(0, part)
+        self.parts.push_or_spill(0, part)
+    }
+
+    /// Never less than is in memory once the disk has caught up: a quarter of the limit here, and
+    /// an eighth and one part that the spill has read ahead.
+    fn pause_bytes(&self) -> usize {
+        (self.limit_bytes / 4 * 3).max(self.limit_bytes / 8 * 3 + self.largest_bytes)
     }
 
     /// Whether the donor should pause, so that the disk can catch up.
     pub fn awaits_writes(&self) -> bool {
-        self.has_spill && self.bytes() > self.limit_bytes / 4 * 3
+        self.has_spill && self.bytes() > self.pause_bytes()
     }
 
     /// `None` if there are no more, or the next is still on its way from the disk.
@@ -61,6 +74,7 @@ impl Stash {
     /// An attempt to learn has ended.
     pub fn clear(&mut self) {
         self.parts.clear();
+        self.largest_bytes = 0;
     }
 
     /// This server has been admitted.
@@ -70,5 +84,69 @@ impl Stash {
 
     pub fn bytes(&self) -> usize {
         self.parts.bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Mutex};
+    use std::task::Poll;
+
+    use super::*;
+    use crate::settings::{MAX_MESSAGE_BYTES, Settings};
+
+    /// What a spill has read ahead, and what it has yet to write.
+    struct Disk {
+        read_ahead_bytes: usize,
+        front_bytes: usize,
+        back_bytes: Arc<Mutex<usize>>,
+    }
+
+    impl Spill for Disk {
+        fn push(&mut self, record: &[u8]) -> bool {
+            match self.front_bytes < self.read_ahead_bytes {
+                true => self.front_bytes += record.len(),
+                false => *self.back_bytes.lock().unwrap() += record.len(),
+            }
+            true
+        }
+
+        fn pop(&mut self) -> Poll<Option<Bytes>> {
+            Poll::Pending
+        }
+
+        fn clear(&mut self) {}
+
+        fn memory_bytes(&self) -> usize {
+            self.front_bytes + *self.back_bytes.lock().unwrap()
+        }
+    }
+
+    #[test]
+    fn a_disk_that_works_holds_any_snapshot_whatever_the_budget_and_the_parts() {
+        for budget in [1, 2, 4, 8, 15, 64].map(|mib| mib << 20) {
+            for size in [1000, 60_000, 200_000, MAX_MESSAGE_BYTES] {
+                let limit = Settings { group_budget_bytes: budget }.stash_bytes();
+                let (back_bytes, part) = (Arc::<Mutex<usize>>::default(), vec![0; size]);
+                let disk = Disk {
+                    read_ahead_bytes: budget / 64,
+                    front_bytes: 0,
+                    back_bytes: back_bytes.clone(),
+                };
+                let mut stash = Stash::new(limit, Some(Box::new(disk)));
+                for _ in 0..20 {
+                    // The donor sends all that it may, and the disk writes only when it must.
+                    for _ in 0..(budget / 64).div_ceil(cost_of(size)) {
+                        assert!(stash.push(&part).is_ok(), "parts of {size} in {budget}");
+                    }
+                    let most = if budget < 4 << 20 { limit + 2 * size } else { budget / 5 };
+                    assert!(stash.bytes() <= most, "parts of {size} in {budget}");
+                    if stash.awaits_writes() {
+                        *back_bytes.lock().unwrap() = 0;
+                    }
+                    assert!(!stash.awaits_writes(), "parts of {size} in {budget}");
+                }
+            }
+        }
     }
 }
