@@ -86,4 +86,5 @@ A survivor now holds the snapshot back whenever its state is from an earlier epo
 The cost is that every survivor of a recovery loads its snapshot after the transfer. With that, 49 more rounds at `stable` and 48 at `committed` lost no confirmed sale.
 
 A server that hangs while it loads the only state was reported as one whose application should be started. Acting on that would have discarded the state, so `status` and `force` now say to wait while it is `learning`.
+`a_server_that_is_loading_the_only_state_is_named_and_shown_as_learning` and `advice_that_could_discard_a_state_says_to_wait_for_a_server_that_is_learning` hold that.
 The review's reproduction passes. The bound on memory was only worked out, beyond what the simulator's oracle checks: kept chunks, the backlog and the stash come to a half, a quarter and an eighth of the budget.

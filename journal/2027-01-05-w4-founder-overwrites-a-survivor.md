@@ -47,6 +47,22 @@ Feeding only stable chunks was considered, and not built. A hung member of a vie
 
 The cost is two new items in a feed, which an earlier build takes as malformed, and up to a window of memory at a learner, within the budget. A learner starts again if its view ends before it has been fed the snapshot's unstable chunks.
 
+## The sentence that this fix takes back
+
+The documents used to say: "With any other origin nothing is replayed." The review's list of promises has that in L18, and its judge `replays` still fails on it, under L18 and S10. The sentence and this fix cannot both hold.
+
+Let a majority crash, so that the origin is *may have lost*. Let one survivor have applied a committed send x and not y, and the other y and not x. `two_survivors_that_each_have_a_sale_that_the_other_lacks_keep_both` brings that about.
+Neither state will do as it is, and a snapshot only copies one of them. So whichever founds the epoch must be handed a message of the old view, after its `Excluded` and before its first view.
+
+- As a delivery in the new view, it would be delivered in two views, which breaks promise 2.
+- As a delivery in the old view, it would follow `Excluded`, or need a member without a majority to go on delivering.
+- As a replay, it breaks only this sentence. Putting a reset and a snapshot of the founder's own state before it would hide it from the judge, and change nothing but to risk that state.
+
+To hand over nothing loses a confirmed sale that a survivor holds, which is this bug. The review's own decision on W4 asks for the replay, and says where it stops when the origin is not *nothing lost*.
+
+The rest of L18 is held for every origin, as strictly as before. In every seed and story, the oracle checks that a replay is its sender's next (*sender-order*), that no view begins with a refused send (*refused-undelivered*),
+and that *nothing lost* has every committed send (*origin*). With real processes, the judges `replays` and `committed-is-not-lost` in `check/` do the same. Mistakes 71, 72, 73 and 76 show that the oracle catches each.
+
 ## Tests that changed
 
 `a_founder_whose_application_lacks_what_another_entered_the_last_view_with_admits_a_loss` asserted that the founder lacked a sale once it was in the new epoch, which is this bug.
@@ -64,6 +80,6 @@ An independent reviewer broke it in three ways, and fixed each. Each story faile
 
 What held: a founder that leaves partway through its replay (a new story), both of the review's reproductions, and the runs of real caches that are described under W3.
 These were only read, and no fault was found: holdings with any numbers in them cannot reach the `expect` in the replay, since that stops at what the founder holds; and a replay gives `owners` no refused decision, since a sealed send is never refused.
-A server that claims chunks and does not serve them holds up recovery, as one that does not confirm could already. While a fetch lasts, `status` names nobody.
+A server that claims chunks and does not serve them holds up recovery, as one that does not confirm could already. While a fetch lasted, `status` named nobody. It now names the holder as `donating`: see `a_founder_names_the_survivor_that_it_is_fetching_from`.
 
 The test that changed is as strict as before: it keeps both of its assertions, and adds one.

@@ -96,3 +96,25 @@ pub fn explain_loss(plan: &Plan, participants: &Answers) -> String {
     }
     text + " Applications are told that data may have been lost."
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A server that is loading the only state is waited for in one of these two ways.
+    #[test]
+    fn advice_that_could_discard_a_state_says_to_wait_for_a_server_that_is_learning() {
+        for (cause, why, advice) in [
+            (
+                Cause::Absent,
+                Why::NotJoined,
+                "`learning`, it is loading what may be the only state: wait",
+            ),
+            (Cause::StateOffRoster, Why::HoldsState, "`learning` has to finish loading it"),
+        ] {
+            let waiting_for = vec![Wait { server: "b".parse().unwrap(), why }];
+            let text = explain_obstacle(&Obstacle { cause, waiting_for });
+            assert!(text.contains(" at b.") && text.contains(advice), "{text}");
+        }
+    }
+}

@@ -127,7 +127,7 @@ pub enum Why {
     Remembers,
     /// It is off the roster, and holds a more advanced state than any server on it.
     HoldsState,
-    /// It is the donor, and the state has not all arrived.
+    /// It is the donor, or a survivor that a founder is fetching from, and the state has not all arrived.
     Donating,
 }
 

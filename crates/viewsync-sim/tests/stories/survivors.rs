@@ -1,6 +1,6 @@
 //! A survivor keeps what it has: no recovery puts a lesser state in the place of its own.
 
-use viewsync_proto::{Delivery, Origin, Phase};
+use viewsync_proto::{Cause, Delivery, Origin, Phase, Why};
 use viewsync_sim::{Disk, Layout, MS, MessageId, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
@@ -451,4 +451,58 @@ fn a_learner_lets_go_of_what_has_become_stable() {
     let status = stage.status(learner, 0).unwrap();
     assert!(status.phase == Phase::Learning && stage.has(learner, sales[sales.len() - 1]));
     assert!(sales.len() > 60 && status.memory_bytes < 1_500_000, "{}", status.memory_bytes);
+}
+
+/// Neither state would do as it is, so an epoch that may have lost data cannot do without replays.
+#[test]
+fn two_survivors_that_each_have_a_sale_that_the_other_lacks_keep_both() {
+    for delivery in [Delivery::OnReceipt, Delivery::Safe] {
+        let (mut stage, _) = Stage::with::<7>(delivery);
+        let (everyone, lost) = ([0, 1, 2, 3, 4, 5, 6], [2, 3, 4, 5, 6]);
+        stage.isolate(1);
+        let first = [(); 3].map(|()| sell(&mut stage, 2, 0));
+        stage.isolate(0);
+        stage.unmute(3, &[1]);
+        let second = [(); 3].map(|()| sell(&mut stage, 3, 1));
+        assert!(!stage.has(1, first[0]) && !stage.has(0, second[0]));
+        lose(&mut stage, &lost);
+        stage.sever(0, 1);
+        stage.heal();
+
+        // The oracle sees that replays come in order, and that none was refused.
+        stage.until_view_of(&everyone);
+        assert_eq!(stage.view().origin, Origin::MayHaveLost);
+        for sale in first.into_iter().chain(second) {
+            assert!(everyone.iter().all(|&server| stage.has(server, sale)));
+        }
+    }
+}
+
+#[test]
+fn a_founder_names_the_survivor_that_it_is_fetching_from() {
+    let (mut stage, _) = Stage::of::<5>();
+    let (founder, holder) = (0, 1);
+    stage.isolate(founder);
+    sell(&mut stage, 2, holder);
+    stage.until_it(holder, "wedged");
+    lose(&mut stage, &[2, 3, 4]);
+    stage.sever(founder, holder);
+    stage.heal();
+    stage.until_it(founder, "fetching chunks from a witness");
+    let waits = stage.status(founder, 0).unwrap().waiting_for;
+    assert_eq!(stage.named(&waits), [(holder, Why::Donating)]);
+}
+
+#[test]
+fn a_server_that_is_loading_the_only_state_is_named_and_shown_as_learning() {
+    let (mut stage, sale) = feed_the_only_other_survivor(with_a_disk(5));
+    stage.until_it(1, "a learner holds a whole snapshot");
+    stage.set_pace(1, 0, MS);
+    stage.until(|stage| !stage.has(1, sale));
+    stage.set_pace(1, 0, NEVER);
+    lose(&mut stage, &[0]);
+    [2, 3, 4].into_iter().for_each(|server| stage.start(server, Disk::Kept));
+    stage.wait(3 * SECOND);
+    assert_eq!(stage.obstacle(), (Cause::Absent, vec![(1, Why::NotJoined)]));
+    assert_eq!(stage.status(1, 0).unwrap().phase, Phase::Learning);
 }

@@ -84,6 +84,12 @@ impl Salvage {
         }
     }
 
+    /// The survivor that a founder was last fetching from.
+    pub(super) fn source(&self) -> Option<&Name> {
+        let reached = self.reached()?;
+        self.views.iter().find(|it| it.view.id == reached)?.source.as_ref()
+    }
+
     /// Only for a founder whose fetch is complete.
     pub fn replay(mut self, now: Time, inbox: &mut Inbox) {
         match self.reached().and_then(|view| self.of(view)) {
@@ -110,6 +116,8 @@ pub(crate) struct Remains {
     goal: Vec<u64>,
     /// For each sender, the last chunk that it has asked for.
     asked: Vec<u64>,
+    /// The survivor that it has asked for those.
+    source: Option<Name>,
     fetch_at: Time,
 }
 
@@ -128,6 +136,7 @@ impl Remains {
             goal: given.clone(),
             given,
             asked: Vec::new(),
+            source: None,
             fetch_at: Time::default(),
         }
     }
@@ -157,6 +166,7 @@ impl Remains {
             given: Vec::new(),
             goal: Vec::new(),
             asked: Vec::new(),
+            source: None,
             fetch_at: Time::default(),
         }
     }
@@ -195,7 +205,7 @@ impl Remains {
                 want.first > theirs.discarded[want.sender] && Some(want.sender) != self.me
             });
             if !wants.is_empty() {
-                self.asked = vec![0; self.streams.len()];
+                (self.asked, self.source) = (vec![0; self.streams.len()], Some(server.clone()));
                 wants.iter().for_each(|want| self.asked[want.sender] = want.last);
                 if cx.every(cx.beat(), &mut self.fetch_at) {
                     debug!("fetching chunks from a witness");
