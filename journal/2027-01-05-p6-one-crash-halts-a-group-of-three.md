@@ -24,6 +24,7 @@ A joiner that has restarted proves nothing, since its earlier self may have inst
 
 In `acceptors.rs`, `one_crash_while_an_evicted_member_rejoins_loses_nothing` was the expected failure. `no_one_crash_at_any_moment_of_an_admission_is_said_to_lose_data` crashes each of the three at twenty moments, and fails without the fix too.
 `a_successor_whose_joiner_has_restarted_may_have_run` holds the other side, and catches mistake 132. `an_accepted_successor_loses_nothing_only_if_half_of_it_will_never_install_it` tests the rule alone.
+`spec/forming.pml` has the rule under `ACCEPTORS=1`. It holds with three servers and two attempts, and with four and one. It fails without `successor_never_runs` or `joiner_same_name`.
 
 ## Cost
 

@@ -58,6 +58,8 @@ Two limits left a learner with no room although its disk had plenty.
 - In a budget below 16 MiB, the parts on their way to the disk could outgrow the stash. A part that would overshoot its memory now goes to the disk, and the donor is paused by the size of the parts.
   `a_disk_that_works_holds_any_snapshot_whatever_the_budget_and_the_parts` fails without that. The stash can then take a fifth of a budget of 4 MiB, and in a smaller one two of the three messages that promise 6 allows for queues.
 
+With real servers under load, an evicted member held 1.5 GiB whole and was back in 2.0 s (1.1 s when it was reset at the first part). With a budget of 2 MiB it held 64 MiB, and was back in 0.7 s (0.4 s).
+
 A learner that was itself paused for 1.5 s, while it waited for its disk, also blamed the disk. See `a_pause_of_the_whole_server_is_not_held_against_its_disk`.
 
 ## What is left

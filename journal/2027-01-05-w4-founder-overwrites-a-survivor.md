@@ -22,7 +22,7 @@ The founder fetched and replayed the last view's chunks only for the origin *not
 - `survivors::a_founder_that_may_have_lost_data_still_fetches_what_another_survivor_has`, `a_lone_survivor_is_replayed_what_its_application_had_not_taken` and
   `a_founder_whose_application_is_views_behind_is_replayed_the_rest_of_the_view_that_it_is_in` fail without the fix.
 - The oracle has a new property, *epoch-keeps-applied*. Without the fix, 4 of the first 509 seeds break it.
-- `spec/salvage.pml` has `survivor_keeps`, which fails without `tail_whatever_the_origin` or `tail_from_every_survivor`.
+- `spec/salvage.pml` has `survivor_keeps`, which fails without `tail_whatever_the_origin` or `tail_from_every_survivor`. With `LEARNER=1` it also needs `learner_keeps_chunks` and `snapshot_brings_chunks`.
 
 ## Cost
 
@@ -40,12 +40,21 @@ A learner kept no chunks. If its application was ahead of every surviving member
 - The donor says what is stable after each sixteenth of a window, and the learner lets go of that.
 - It keeps them until its application has passed the view, which for a joiner is after it is admitted. Under safe delivery it reports them as committed, since a donor feeds nothing else but a decided cut.
 
+If only learners survive, the same loss came back among them, since the founder was chosen by name. A standing now says how many chunks of its view a learner has been fed, and the one with the most founds.
+It also fetches what any other survivor still has beyond that, unless it has been admitted or its feed has left the view. See `of_two_learners_that_alone_survive_the_one_that_is_behind_overwrites_nothing` and `a_learner_that_founds_an_epoch_fetches_what_a_member_holds`.
+
 Feeding only stable chunks was considered, and not built. A hung member of a view of two would then keep out the one learner that could outvote it.
 
 `a_learner_that_is_ahead_of_every_surviving_member_is_not_overwritten` was the expected failure. It and `a_learner_that_is_ahead_is_not_overwritten_whenever_the_other_members_crash` fail with mistake 130, and
 `a_sale_that_a_learner_has_only_from_its_snapshot_is_not_overwritten` with mistake 131. `a_learner_lets_go_of_what_has_become_stable` holds the memory. The oracle's *epoch-keeps-applied* now covers learners too.
 
-The cost is two new items in a feed, which an earlier build takes as malformed, and up to a window of memory at a learner, within the budget. A learner starts again if its view ends before it has been fed the snapshot's unstable chunks.
+The cost is two new items in a feed, which an earlier build takes as malformed, one more number in the standing of a server that has a state, and up to a window of memory at a learner, within the budget. A learner starts again if its view ends before it has been fed the snapshot's unstable chunks.
+
+## What is left
+
+A learner keeps those chunks in half of its budget, less what it still holds of the view that dropped it. A view's unstable chunks fit in that, unless the learner's budget is smaller than the members', or holds only a few messages.
+Then promise 6 comes first, and the oldest go. `known_issue_a_learner_with_a_small_budget_cannot_keep_all_that_it_is_ahead_by` shows it. None of that was stable, and the epoch says that data may have been lost.
+To abandon the attempt instead would keep such a learner out for as long as a member is slow, and it is by becoming ready that it narrows the view's window.
 
 ## The sentence that this fix takes back
 

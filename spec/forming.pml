@@ -32,6 +32,9 @@
 #ifndef CUT_OFF     /* 1: the servers that an `init` names as absent need not be stopped, but only not yet running the group */
 #define CUT_OFF 0
 #endif
+#ifndef ACCEPTORS   /* 1: for the origin, a member that accepted a successor counts if half of that will never install it */
+#define ACCEPTORS 0
+#endif
 /* Ways to form anew while a roster server is absent. The protocol has none of them; checks.txt shows why. */
 #define plain      1    /* all but one of the roster answer */
 #define paired     2    /* and a first view has two members, so that no server is a primary by itself */
@@ -48,7 +51,7 @@ mtype = {
     confirming_gives_up, founder_checks_itself, ballot_above_epochs, half_are_witnesses, witness_accepted_nothing,
     witness_has_one_founder, first_view_once, first_view_no_higher, donor_is_newer,
     founder_most_advanced, origin_needs_witnesses, init_needs_majority, init_needs_blank, confirm_same_note,
-    plan_names_processes,
+    plan_names_processes, successor_never_runs, joiner_same_name,
     /* Assumptions, which only the operator can keep. */
     gone_means_gone
 };
@@ -57,8 +60,8 @@ mtype = {
 #endif
 bit one_epoch, votes_are_remembered, nothing_lost_is_true = SPLIT_ONLY == 1;
 bit founder_keeps_state = SPLIT_ONLY != 0, first_start_is_true = SPLIT_ONLY != 0;
-bit half_is_unused, force_is_unused, second_epoch_is_unreached;     /* see PROBE */
-#ifndef PROBE       /* 1, 2, 3: fail on founding by half, by force, a second time; shows that the search gets there */
+bit half_is_unused, force_is_unused, second_epoch_is_unreached, acceptors_are_unused;     /* see PROBE */
+#ifndef PROBE       /* 1 to 4: fail on founding by half, by force, a second time, by acceptors; shows that the search gets there */
 #define PROBE 0
 #endif
 
@@ -67,12 +70,14 @@ bit half_is_unused, force_is_unused, second_epoch_is_unreached;     /* see PROBE
 typedef View {
     byte epoch, members, before;
     byte stay;          /* servers that are, or may yet become, the member that it lists */
+    byte installed;     /* with ACCEPTORS: every server that has ever installed it */
     byte votes          /* members that accepted its successor */
 };
 View views[VIEWS];
 byte used, changes;
 byte tip;               /* the newest view installed in the epoch founded last */
 byte sealed;            /* views that a founder has declared to be the last of their epoch */
+byte stillborn;         /* views whose successor a founder has declared never to have run */
 #define DECIDED(v)   (views[v].before == NONE || MAJORITY(views[views[v].before].votes, views[views[v].before].members))
 #define NEWER(v, w)  (v != NONE && (w == NONE || views[v].epoch > views[w].epoch || views[v].epoch == views[w].epoch && v > w))
 
@@ -94,9 +99,10 @@ typedef Attempt {
     byte answered;      /* in this round; in the second, those who confirmed */
     byte willing;       /* answered the first round, and would confirm */
     byte newest, witnesses, best, best_holders;     /* folded from the standings */
+    byte sworn, unborn;     /* with ACCEPTORS: members of `newest`, whatever they accepted; those who have yet to install a view that lists them */
     byte needed, waiting;                           /* who must confirm; who did, and would install the first view */
     bool remembered,                                /* whether any who answered is in `handed` */
-         nothing_lost, by_half, by_force, by_init
+         nothing_lost, by_acceptors, by_half, by_force, by_init
 };
 Attempt attempts[BALLOTS + 1];
 #define attempt attempts[b]
@@ -125,7 +131,8 @@ inline close(a) {
     attempts[a].willing = 0; attempts[a].newest = 0; attempts[a].witnesses = 0; attempts[a].best = 0;
     attempts[a].best_holders = 0; attempts[a].needed = 0; attempts[a].waiting = 0;
     attempts[a].nothing_lost = false; attempts[a].by_half = false; attempts[a].by_force = false;
-    attempts[a].by_init = false; attempts[a].remembered = false
+    attempts[a].by_init = false; attempts[a].remembered = false;
+    attempts[a].sworn = 0; attempts[a].unborn = 0; attempts[a].by_acceptors = false
 }
 inline crash() {
     end_stay(me);
@@ -154,6 +161,7 @@ inline install(w) {
     CHECK(votes_are_remembered, last[me] != w);
     for (i : 0 .. VIEWS - 1) { views[i].stay = views[i].stay & ~(i == last[me] -> BIT(me) : 0) }
     ADD(me, views[w].stay);
+    views[w].installed = views[w].installed | (ACCEPTORS -> BIT(me) : 0);
     last[me] = w; REMOVE(me, pledged); backed[me] = 0; REMOVE(me, learners); ADD(me, stateful);
     tip = (tip != NONE && views[w].epoch == views[tip].epoch && w > tip -> w : tip);
     change_place(me)
@@ -178,9 +186,17 @@ inline answer() {
     ADD(me, attempt.answered); ADD(me, attempt.willing);
     attempt.remembered = attempt.remembered || IN(me, handed);
     if
-    :: NEWER(last[me], attempt.newest) -> attempt.newest = last[me]; attempt.witnesses = 0
+    :: NEWER(last[me], attempt.newest) -> attempt.newest = last[me]; attempt.witnesses = 0; attempt.sworn = 0
     :: else
     fi;
+    if
+    :: ACCEPTORS && last[me] != NONE && last[me] == attempt.newest && (me != attempt.founder || !IN(me, pledged)) -> ADD(me, attempt.sworn)
+    :: else
+    fi;
+    for (i : 0 .. VIEWS - 1) {  /* These searches have one proposed successor, so the set need not say which. */
+        attempt.unborn = attempt.unborn | (ACCEPTORS && views[i].before != NONE && last[me] != i &&
+                                           (IN(me, views[i].stay) || !RULE(joiner_same_name)) -> BIT(me) : 0)
+    }
     /* Others have the laxer test, except with ABSENT: they may have confirmed anybody. */
     if
     :: last[me] != NONE && last[me] == attempt.newest && (!ACCEPTED(me) || !RULE(witness_accepted_nothing)) &&
@@ -198,6 +214,16 @@ inline answer() {
 #define ENOUGH_WITNESSES (attempt.newest != NONE && IN(me, attempt.witnesses) && \
                           2 * COUNT(attempt.witnesses) >= COUNT(views[attempt.newest].members) && \
                           (ABSENT != cautious || COUNT(attempt.witnesses) >= 2))
+
+inline judge_acceptors() {
+    for (v : 0 .. VIEWS - 1) {
+        attempt.by_acceptors = attempt.by_acceptors ||
+            ACCEPTORS && !attempt.nothing_lost && attempt.newest != NONE && views[v].before == attempt.newest &&
+            IN(me, attempt.sworn) && 2 * COUNT(attempt.sworn) >= COUNT(views[attempt.newest].members) &&
+            (2 * COUNT(attempt.unborn & views[v].members) >= COUNT(views[v].members) || !RULE(successor_never_runs))
+    }
+    attempt.sworn = 0; attempt.unborn = 0
+}
 
 inline judge() {
     if
@@ -221,6 +247,7 @@ inline judge() {
        (attempt.newest == NONE || b > views[attempt.newest].epoch || !RULE(ballot_above_epochs)) ->
         attempt.round = confirming;
         attempt.nothing_lost = ENOUGH_WITNESSES || !RULE(origin_needs_witnesses) && last[me] != NONE;
+        judge_acceptors();
         attempt.needed = (RULE(second_round) -> attempt.answered : BIT(me));
         attempt.answered = 0; attempt.newest = 0; attempt.witnesses = 0;
         attempt.remembered = false;
@@ -234,6 +261,9 @@ inline found() {
     CHECK(force_is_unused, !attempt.by_force);
     CHECK(second_epoch_is_unreached, PROBE != 3 || used < 1 + (START != 0) + changes);
     CHECK(nothing_lost_is_true, !attempt.nothing_lost || last[me] == tip);
+    CHECK(acceptors_are_unused, PROBE != 4 || !attempt.by_acceptors);
+    CHECK(nothing_lost_is_true, !attempt.by_acceptors || last[me] == tip || views[tip].before == last[me]);
+    stillborn = stillborn | (attempt.by_acceptors -> BIT(last[me]) : 0);
     CHECK(first_start_is_true, !attempt.by_init || !has_run);
     for (i : 0 .. SERVERS - 1) {
         CHECK(founder_keeps_state, tip == NONE || attempt.by_init || last[i] != tip || last[me] == tip && IN(me, stateful))
@@ -360,7 +390,8 @@ inline check_invariants() {
         if
         :: v < used && DECIDED(v) ->
             CHECK(one_epoch, views[v].epoch == views[tip].epoch || !MAJORITY(views[v].stay & ~views[v].votes, views[v].members));
-            CHECK(nothing_lost_is_true, views[v].before == NONE || !IN(views[v].before, sealed))
+            CHECK(nothing_lost_is_true, views[v].before == NONE || !IN(views[v].before, sealed));
+            CHECK(nothing_lost_is_true, views[v].before == NONE || !IN(views[v].before, stillborn) || !MAJORITY(views[v].installed, views[v].members))
         :: else
         fi
     }

@@ -21,6 +21,9 @@
 #ifndef BEHIND      /* 1: the founder's application begins in the view before N, with a committed chunk of that still to take */
 #define BEHIND 0
 #endif
+#ifndef LEARNER     /* 1: a learner takes a snapshot from any member, is fed by it, and survives */
+#define LEARNER 0
+#endif
 #define fetched    1    /* the founder fetches all that any survivor holds */
 #define own        2    /* it fetches nothing, and claims no loss only if it holds all that any witness does */
 #define own_tight  3    /* the same, but overlooking chunks that too few members can have held to commit them */
@@ -35,7 +38,8 @@
 mtype = {
     tail_is_delivered, tail_covers_witnesses, held_in_second_round, confirming_stops_acks, commit_needs_majority,
     half_are_witnesses, witness_keeps_chunks, keep_until_stable, unproved_tail_is_bounded, tail_after_second_round,
-    origin_needs_drained, only_unsealed_refused, tail_whatever_the_origin, tail_from_every_survivor
+    origin_needs_drained, only_unsealed_refused, tail_whatever_the_origin, tail_from_every_survivor,
+    learner_keeps_chunks, snapshot_brings_chunks
 };
 bit committed_survives, survivor_keeps, tail_can_be_fetched, uniform, refused_is_final, witnesses_suffice = !EAGER;
 
@@ -53,6 +57,9 @@ byte cut;
 
 byte founder, answered, confirmed, witnesses, reported[SERVERS];
 bool started, founded, claimed;     /* `claimed`: the new epoch says that nothing was lost */
+
+byte learnt, learner_holds;         /* what the learner has applied, and what it keeps of that */
+bool has_snapshot, learner_confirmed;
 
 byte c, i, set, heard;        /* scratch */
 hidden byte wanted, offered, proved, bound;
@@ -100,6 +107,7 @@ inline weigh_reports() {
 inline find_bound() {
     bound = (heard == heard_commits -> committed : 0);
     for (i : 0 .. SERVERS - 1) { bound = bound | (IN(i, (confirmed | BIT(me)) & ~restarted) -> taken[i] : 0) }
+    bound = bound | (SAFE -> learner_holds : 0);
     if
     :: proved || !RULE(unproved_tail_is_bounded) -> bound = CHUNKS
     :: else -> bound = (heard == heard_the_cut && decided -> cut : (SAFE -> bound : CHUNKS))
@@ -108,7 +116,7 @@ inline find_bound() {
 
 /* Leaves in `set` what the founder must fetch before it goes on, whatever the origin. */
 inline find_reported() {
-    set = 0;
+    set = learner_holds;
     for (i : 0 .. SERVERS - 1) { set = set | reported[i] }
     set = (TAIL == fetched && RULE(tail_covers_witnesses) && IN(me, drained) && (proved || RULE(tail_whatever_the_origin)) -> set & bound : 0)
 }
@@ -168,6 +176,14 @@ end:
         fi;
         tidy() }
 
+    :: d_step { /* feed the learner, which lets go of what is stable */
+        LEARNER && !learner_confirmed && IN(me, entered & ~out) ->
+        set = (RULE(learner_keeps_chunks) && (has_snapshot || RULE(snapshot_brings_chunks)) -> taken[me] & ~learnt : 0);
+        learner_holds = (learner_holds | set) & ~stable;
+        learnt = learnt | taken[me]; has_snapshot = true;
+        tidy() }
+    :: d_step { LEARNER && me == founder -> learner_confirmed = true }
+
     :: d_step { ACTIVE(me) -> ADD(me, wedged) }
     :: d_step { /* accept a successor */
         IN(me, wedged & ~accepted & ~out) ->
@@ -197,8 +213,9 @@ end:
     :: d_step { /* fetch from the survivors */
         TAIL == fetched && me == founder ->
         for (i : 0 .. SERVERS - 1) { held[me] = held[me] | (IN(i, confirmed) -> KEPT(i) : 0) }
+        held[me] = held[me] | (learner_confirmed -> learner_holds : 0);
         tidy() }
-    :: atomic { me == founder -> select(heard : heard_nothing .. heard_the_cut); d_step { found(); tidy(); heard = 0 } }
+    :: atomic { me == founder && (learner_confirmed || !LEARNER) -> select(heard : heard_nothing .. heard_the_cut); d_step { found(); tidy(); heard = 0 } }
     od
 }
 
@@ -212,6 +229,7 @@ inline check_invariants() {
             || SUBSET(taken[i] & committed, taken[founder]));
         CHECK(refused_is_final, !(refused & (taken[i] | committed)))
     }
+    CHECK(survivor_keeps, !founded || !IN(founder, drained) || SUBSET(learnt & committed, taken[founder]));
     tidy()
 }
 

@@ -506,3 +506,86 @@ fn a_server_that_is_loading_the_only_state_is_named_and_shown_as_learning() {
     assert_eq!(stage.obstacle(), (Cause::Absent, vec![(1, Why::NotJoined)]));
     assert_eq!(stage.status(1, 0).unwrap().phase, Phase::Learning);
 }
+
+/// Every member crashes. The learner that is first by name has stopped hearing from its donor.
+#[test]
+fn of_two_learners_that_alone_survive_the_one_that_is_behind_overwrites_nothing() {
+    for is_stable in [false, true] {
+        let (mut stage, _) = Stage::of::<5>();
+        let (behind, ahead, members) = (0, 1, [2, 3, 4]);
+        [behind, ahead].into_iter().for_each(|server| stage.pause(server, false));
+        stage.until_view_of(&members);
+        let old = stage.send_until_stable(2);
+        [behind, ahead].into_iter().for_each(|server| stage.resume(server));
+        stage.until(|stage| stage.has(behind, old) && stage.has(ahead, old));
+        // Neither is admitted while it is not heard.
+        [behind, ahead].into_iter().for_each(|server| stage.mute(server, &members));
+        stage.isolate(behind);
+        let sale = sell(&mut stage, 2, ahead);
+        if is_stable {
+            // So much that the other learner is told to let go of the sale.
+            flood(&mut stage, &[2], 25 * MS);
+            stage.wait(20 * MS);
+        }
+        lose(&mut stage, &members);
+        stage.heal();
+        stage.wait(2 * SECOND);
+        stage.until_view_of(&[0, 1, 2, 3, 4]);
+        assert!(stage.has(ahead, sale), "{KEEPS_ITS_STATE}");
+    }
+}
+
+#[test]
+fn a_learner_that_founds_an_epoch_fetches_what_a_member_holds() {
+    let (mut stage, _) = Stage::of::<5>();
+    let (learner, slow, members) = (0, 1, [1, 2, 3, 4]);
+    stage.pause(learner, false);
+    stage.until_view_of(&members);
+    let old = stage.send_until_stable(2);
+    stage.resume(learner);
+    let donor = stage.until_anyone("began to feed a learner");
+    stage.until(|stage| stage.has(learner, old));
+    stage.mute(learner, &members);
+    // The learner's application goes on into a view that the member's never takes.
+    stage.set_pace(slow, 0, NEVER);
+    let (seller, reader, crashed) = if donor == 4 { (4, 2, 3) } else { (2, 3, 4) };
+    stage.crash(crashed);
+    stage.until_it(learner, "a learner followed its donor into another view");
+    stage.wait(20 * MS);
+    stage.set_pace(learner, 0, NEVER);
+    let unread = sell(&mut stage, seller, reader);
+    stage.wait(10 * MS);
+    stage.isolate(learner);
+    let unfed = sell(&mut stage, seller, reader);
+    lose(&mut stage, &[2, 3, 4]);
+    stage.sever(learner, slow);
+    stage.heal();
+    stage.until_it(learner, "installed a view");
+
+    [learner, slow].into_iter().for_each(|server| stage.set_pace(server, 0, 0));
+    stage.until_view_of(&[0, 1, 2, 3, 4]);
+    assert!(stage.has(slow, unread) && stage.has(slow, unfed));
+}
+
+/// It is further ahead than its own budget lets it keep, so the oldest chunks go.
+#[test]
+#[should_panic(expected = "a survivor keeps its state until it has another")]
+fn known_issue_a_learner_with_a_small_budget_cannot_keep_all_that_it_is_ahead_by() {
+    let (members, learner) = ([0, 1, 2], 3);
+    let mut layout = Layout::plain(4, Delivery::OnReceipt);
+    layout.servers[learner].group_budget_bytes = 2 << 20;
+    let (mut stage, _) = Stage::from::<4>(layout);
+    stage.pause(learner, false);
+    stage.until_view_of(&members);
+    stage.resume(learner);
+    let seller = stage.until_anyone("began to feed a learner");
+    let (behind, other) = ((seller + 1) % 3, (seller + 2) % 3);
+    stage.isolate(behind);
+    let sale = sell(&mut stage, seller, learner);
+    flood(&mut stage, &[seller], 30 * MS);
+    stage.wait(10 * MS);
+    lose(&mut stage, &[seller, other]);
+    stage.heal();
+    let broken = stage.wait_despite_the_operator(3 * SECOND);
+    assert!(stage.has(learner, sale) && broken.is_empty(), "{KEEPS_ITS_STATE}");
+}

@@ -15,4 +15,4 @@ pub(crate) use backlog::Backlog;
 pub(crate) use donor::Donor;
 pub(crate) use learner::{Learner, Lesson};
 pub(crate) use stash::Stash;
-pub(crate) use tail::Tails;
+pub(crate) use tail::{Learnt, Tails};

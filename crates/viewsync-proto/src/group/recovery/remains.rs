@@ -15,6 +15,7 @@ use tracing::debug;
 use crate::group::app::{Inbox, Unread};
 use crate::group::context::Context;
 use crate::group::flush::{ClosedView, serve_fetch, take_fetched};
+use crate::group::join::Learnt;
 use crate::group::stream::Streams;
 use crate::name::Name;
 use crate::ranks::Rank;
@@ -32,7 +33,7 @@ pub(crate) struct Salvage {
     /// The view that it was a member of, and the one before if it still had those chunks. Or the
     /// view that its application was in as a learner.
     views: Vec<Remains>,
-    /// For an application that had reached neither.
+    /// For an application that had reached no view as a member.
     unread: Unread,
 }
 
@@ -44,7 +45,7 @@ impl Salvage {
 
     /// Call before the inbox drops what the application has not taken.
     pub fn keep_unread(&mut self, inbox: &mut Inbox) {
-        if self.reached().is_none() {
+        if !self.views.iter().any(|it| it.is_reached && it.me.is_some()) {
             inbox.set_aside(&mut self.unread);
         }
     }
@@ -61,6 +62,12 @@ impl Salvage {
     /// The chunks that the history does not count as well.
     pub fn bytes(&self) -> usize {
         self.views.iter().map(|it| it.streams.bytes() - it.shared_bytes).sum()
+    }
+
+    /// How far a learner had come in its view.
+    pub(super) fn learnt_chunks(&self) -> Option<u64> {
+        let remains = self.views.iter().find(|it| it.me.is_none())?;
+        Some(remains.given.iter().fold(0, |sum, last| last.saturating_add(sum)))
     }
 
     pub fn unread_bytes(&self) -> usize {
@@ -92,10 +99,13 @@ impl Salvage {
 
     /// Only for a founder whose fetch is complete.
     pub fn replay(mut self, now: Time, inbox: &mut Inbox) {
-        match self.reached().and_then(|view| self.of(view)) {
-            Some(remains) => remains.replay(now, inbox),
-            None => inbox.push_unread(now, self.unread),
+        let unread = std::mem::take(&mut self.unread);
+        let remains = self.reached().and_then(|view| self.of(view));
+        // A learner counts as given all that was queued, and so needs both.
+        if remains.as_ref().is_none_or(|it| it.me.is_none()) {
+            inbox.push_unread(now, unread);
         }
+        remains.into_iter().for_each(|it| it.replay(now, inbox));
     }
 }
 
@@ -152,7 +162,8 @@ impl Remains {
     }
 
     /// What a learner has kept for a founder to fetch. `closed` may be this view, if it was admitted.
-    pub fn of_learner(view: Arc<View>, streams: Streams, closed: Option<&ClosedView>) -> Remains {
+    pub fn of_learner(learnt: Learnt, closed: Option<&ClosedView>) -> Remains {
+        let Learnt { view, streams, is_level } = learnt;
         let closed = closed.filter(|it| it.view().id == view.id);
         Remains {
             me: None,
@@ -160,11 +171,11 @@ impl Remains {
                 .and_then(ClosedView::streams)
                 .map_or(0, |it| streams.bytes_also_in(it)),
             cut: closed.map(|it| it.decision().cut.clone()),
-            is_reached: false,
+            is_reached: is_level,
             view,
+            given: streams.all_held(),
+            goal: streams.all_held(),
             streams,
-            given: Vec::new(),
-            goal: Vec::new(),
             asked: Vec::new(),
             source: None,
             fetch_at: Time::default(),

@@ -75,7 +75,7 @@ impl Standing {
     fn holding(self, view: ViewId) -> Standing {
         let earlier_epochs = (1..view.epoch.round).map(|round| id(round, 1).epoch).collect();
         let mark = StateMark { view, as_member: true };
-        Standing { held: Some(HeldState { mark, earlier_epochs }), ..self }
+        Standing { held: Some(HeldState { mark, earlier_epochs, learnt_chunks: 0 }), ..self }
     }
 
     fn unjoined(self) -> Standing {
