@@ -1,4 +1,4 @@
-# P12, in part: two views each overshoot the budget (partly open)
+# P12, in part: two views each overshoot the budget
 
 **How it showed.** With every member sending messages of the largest size across a view change, nine members with 1 MiB held 4.5 MiB, where 4.0 is promised. Forty with 8 MiB passed their 18 MiB.
 
@@ -11,7 +11,11 @@ The story `a_closed_view_that_overshoots_is_freed_as_soon_as_the_next_is_stable`
 To lose them is worse than to overshoot, so it was taken back.
 
 **The fix, for the second cause,** frees only [what a sender's next chunk proves to be stable](2027-01-05-p12-offered-chunks.md), which every member has delivered. Forty members with 8 MiB now keep the bound:
-`a_member_that_wedges_before_it_hears_what_is_stable_frees_that_for_the_cut` fails without it. Forty with 1 MiB still pass it by one message (12,592,320 bytes for 12,331,776), so `known_issue_a_sender_overshoots_its_share_by_only_one_message` remains. That has not been traced.
+`a_member_that_wedges_before_it_hears_what_is_stable_frees_that_for_the_cut` fails without it. 
+
+**A third cause** kept forty with 1 MiB over the bound by one message. A sender that knew its last chunk to be stable sent in the next view at once, to members that had wedged before they heard so, and still kept that chunk in the closed view.
+Its first chunk in the next view proves the same as its next in the old one, since what is unstable in both counts against one share. So the closed view frees those too, again only if there is no other room (`ClosedView::make_room`).
+`a_sender_overshoots_its_share_by_only_one_message` was the expected failure, and is unchanged. It costs nothing more, and no format changed.
 
 ## Attempts to break it
 

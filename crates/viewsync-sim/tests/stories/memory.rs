@@ -100,10 +100,9 @@ fn a_member_that_wedges_before_it_hears_what_is_stable_frees_that_for_the_cut() 
     changes_view_under_the_largest_messages::<40>(8 * BUDGET_BYTES);
 }
 
-/// Only the smaller budget is overshot.
+/// A sender whose last chunk is stable sends in the next view at once, before the others have heard so.
 #[test]
-#[should_panic(expected = "over its budget")]
-fn known_issue_a_sender_overshoots_its_share_by_only_one_message() {
+fn a_sender_overshoots_its_share_by_only_one_message() {
     changes_view_under_the_largest_messages::<40>(8 * BUDGET_BYTES);
     changes_view_under_the_largest_messages::<40>(BUDGET_BYTES);
 }

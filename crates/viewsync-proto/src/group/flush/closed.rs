@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::repair::serve_fetch;
+use crate::chunk::{self, MAX_CHUNK_BYTES};
 use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::name::Name;
@@ -61,6 +62,18 @@ impl ClosedView {
                 cx.review_peers();
             }
         }
+    }
+
+    /// Until the next view is stable, each sender has only its `base_bytes` there. So its first chunk in
+    /// that view shows which of those that it sent in this one were stable, and need not be kept beside it.
+    pub fn make_room(&mut self, next: &Streams, base_bytes: usize) {
+        let Some(streams) = self.streams.as_mut().filter(|it| it.overshoots()) else { return };
+        let members = self.decision.next.members.iter().enumerate();
+        let senders = members.filter(|&(rank, _)| next.held(rank) > Streams::VIEW_CHUNK);
+        for sender in senders.filter_map(|(_, member)| self.view.rank_of(member)) {
+            streams.note_sealed_later(sender, base_bytes);
+        }
+        streams.make_room(&self.decision.cut, next.bytes(), chunk::cost_of(MAX_CHUNK_BYTES));
     }
 
     pub fn answer(&self, cx: &mut Context, from: &Name, body: &InView) {

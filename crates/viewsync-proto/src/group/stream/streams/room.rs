@@ -29,6 +29,14 @@ impl Streams {
         }
     }
 
+    /// The sender has sealed a chunk in the next view. What it sealed in this one counted against its `share` there.
+    pub fn note_sealed_later(&mut self, sender: Rank, share: usize) {
+        if let Some(final_share) = self.final_shares.get_mut(sender) {
+            *final_share = share;
+            self.note_sealed(sender);
+        }
+    }
+
     /// Whether one more chunk of this cut fits. A joiner may have been promised the chunks that must be stable,
     /// so they are freed only if there is no other room.
     pub fn make_room(&mut self, cut: &[u64], chunk_bytes: usize, largest_bytes: usize) -> bool {
