@@ -99,3 +99,6 @@ Each is `check/run short` on a fresh seed and two cores of its own, with the aud
 | 7 | Evict the hung and the blocked beside servers that stall, and spare thin paths | 498315469 | held |
 | 8 | the same | 2726723769 | **failed**: [`connections-last`](#a-connection-that-was-found-broken-late). Judged again with the change, the record holds |
 | 9 | the same | 4162464220 | **failed**: `known-errors` on saturated cores. Judged again with the change, the record holds |
+| 10 | Free what a fetched chunk proves to be stable, and keep a cut within the budget | 2464244543 | held, with one slow link left out |
+| 11 | the same | 162724441 | held |
+| 12 | the same | 3038326519 | held, with one slow link left out |
