@@ -56,6 +56,11 @@ impl Load {
         }
     }
 
+    /// Round trips are long only because this server hardly runs. To refuse would relieve nobody.
+    pub fn note_own_stalls(&mut self, round_trip: Duration) {
+        (self.round_trip, self.is_too_long, self.too_long) = (round_trip, true, None);
+    }
+
     /// How long to give one server before troubling another.
     pub fn pace(&self) -> Duration {
         (ROUND_TRIPS_UNTIL_SLOW * self.round_trip).min(LONGEST_PACE)

@@ -68,8 +68,12 @@ impl Peers {
     fn load(&self) -> MutexGuard<'_, Load> {
         let round_trip = self.channel.usual_round_trip();
         let is_starved = round_trip >= STARVED_ROUND_TRIP && self.channel.is_starved();
+        let is_own_trouble = is_starved && !self.channel.are_others_congested();
         let mut load = self.load.lock().unwrap();
-        load.note(Instant::now(), round_trip, is_starved);
+        match is_own_trouble {
+            true => load.note_own_stalls(round_trip),
+            false => load.note(Instant::now(), round_trip, is_starved),
+        }
         load
     }
 

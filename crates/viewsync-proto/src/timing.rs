@@ -73,7 +73,9 @@ pub(crate) const REASSURE_EVERY: Duration = Duration::from_millis(100);
 /// A server counts as starved for so long after a stall, if the usual round trip to its guests is this long.
 pub(crate) const STARVED_FOR: Duration = Duration::from_secs(2);
 pub(crate) const STARVED_ROUND_TRIP: Duration = Duration::from_millis(20);
-/// The longest silence for which it then leaves a member's connection alone. Promise 5 has no room for more.
+/// A server whose pongs come this late on average is on a network, or among machines, that are overloaded.
+pub(crate) const CONGESTED_LATENESS: Duration = Duration::from_millis(8);
+/// The longest silence for which a starved server leaves a member's connection alone. Promise 5 has no room for more.
 pub(crate) const STARVED_REDIAL: Duration = Duration::from_millis(2500);
 
 /// How long a relay honours a pass: longer than a seeker takes to settle on an offer and connect.

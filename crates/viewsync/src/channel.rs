@@ -140,6 +140,12 @@ impl Channel {
         self.server.lock().is_some_and(|state| state.node.is_starved(self.server.now()))
     }
 
+    /// Whether half of the latest servers to answer have said that others are slow to answer them too.
+    /// If this one is starved and they have not, the trouble is its own.
+    pub fn are_others_congested(&self) -> bool {
+        self.server.lock().is_some_and(|state| state.node.are_guests_congested())
+    }
+
     /// The quickest round trip on the present connection to this server, or zero if there is none.
     pub(crate) fn distance(&self, to: &Name) -> Duration {
         self.server.lock().map_or(Duration::ZERO, |state| state.node.distance(to))

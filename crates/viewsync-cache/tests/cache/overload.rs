@@ -1,7 +1,9 @@
 //! What clients can cost a server, and each other.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use crate::failures::StopOnDrop;
 use crate::fleet::{COMMITTED, Fleet, eventually};
 use crate::relay::State;
 
@@ -177,5 +179,31 @@ fn an_overloaded_server_forwards_nothing_for_a_connection_that_is_held_up() {
         fleet.signal(9, "CONT");
         assert_eq!(client.0.recv_response().unwrap(), redis::Value::Okay);
         matches!(client.0.recv_response(), Ok(redis::Value::ServerError(it)) if it.code() == "BUSY")
+    });
+}
+
+/// Its round trips are as long as in an overloaded fleet, but its owners say that theirs are not.
+#[test]
+fn a_server_that_hardly_runs_refuses_nothing_if_the_fleet_is_well() {
+    let groups =
+        (0..8).map(|n| format!("groups.g{n} = {{ roster = ['s{n}'], app.prefix = '{n}:' }}\n"));
+    let fleet = Fleet::start(9, &groups.collect::<String>());
+    let (mut client, reads) = (fleet.client(8), || (0..8).map(|group| format!("GET {group}:a")));
+    eventually("every group to be served", || client.pipeline(reads()) == ["nil"; 8]);
+    let (stop, began) = (AtomicBool::new(false), Instant::now());
+    std::thread::scope(|scope| {
+        let _stop = StopOnDrop(&stop);
+        scope.spawn(|| {
+            while !stop.load(Relaxed) {
+                fleet.signal(8, "STOP");
+                std::thread::sleep(Duration::from_millis(200));
+                fleet.signal(8, "CONT");
+                std::thread::sleep(Duration::from_micros(100));
+            }
+        });
+        while began.elapsed() < Duration::from_secs(8) {
+            let replies = client.pipeline(reads());
+            assert!(!replies.iter().any(|reply| reply.starts_with("BUSY")), "{replies:?}");
+        }
     });
 }

@@ -10,22 +10,28 @@ use super::peer::Peer;
 use crate::name::Name;
 use crate::time::Time;
 use crate::timing::{
-    CALL_UNANSWERED, GUEST_ANSWER_COUNTS_FOR, LONGEST_CALL_UNANSWERED, STARVED_FOR, STARVED_REDIAL,
-    STARVED_ROUND_TRIP,
+    CALL_UNANSWERED, CONGESTED_LATENESS, GUEST_ANSWER_COUNTS_FOR, LONGEST_CALL_UNANSWERED,
+    STARVED_FOR, STARVED_REDIAL, STARVED_ROUND_TRIP,
 };
+use crate::wire::Congestion;
 
 const ANSWERS_KEPT: usize = 8;
 /// How many of the usual round trips a silence may last.
 const ROUND_TRIPS_BORNE: u32 = 16;
 
-/// The latest round trips to guests, and when each ended.
+/// The latest round trips to guests and when each ended, and how late the latest guests found their own peers.
 #[derive(Default)]
-pub(super) struct GuestAnswers([(Duration, Time); ANSWERS_KEPT]);
+pub(super) struct GuestAnswers([(Duration, Time); ANSWERS_KEPT], [Congestion; ANSWERS_KEPT]);
 
 impl GuestAnswers {
     fn record(&mut self, now: Time, round_trip: Duration) {
         self.0.rotate_right(1);
         self.0[0] = (round_trip, now);
+    }
+
+    pub fn record_congestion(&mut self, theirs: Congestion) {
+        self.1.rotate_right(1);
+        self.1[0] = theirs;
     }
 
     /// A dial takes one round trip each for TCP, for TLS if there is any, and for the hello. If all took as
@@ -60,6 +66,13 @@ impl Links {
     pub fn is_starved(&self, now: Time) -> bool {
         self.stalled_at.is_some_and(|at| now - at < STARVED_FOR)
             && self.usual_round_trip(now) >= STARVED_ROUND_TRIP
+    }
+
+    /// Whether half of the latest guests have said that their own peers are late. If not, then a starved
+    /// server has only itself to blame for its long round trips.
+    pub fn are_guests_congested(&self) -> bool {
+        let is_late = |it: &&Congestion| Duration::from_micros(it.0.into()) >= CONGESTED_LATENESS;
+        2 * self.guest_answers.1.iter().filter(is_late).count() >= ANSWERS_KEPT
     }
 
     /// Whether to leave the path to a peer as it is, with no new dial and no relay. Starved members
@@ -206,6 +219,22 @@ mod tests {
         assert_eq!(usual_after_dials([450, 1355, 1810]), Duration::ZERO);
         assert_eq!(usual_after_dials([450, 905, 1360]), Duration::ZERO, "with no TLS");
         assert_eq!(usual_after_dials([1, 1350, 1800]), Duration::from_millis(450), "with load");
+    }
+
+    #[test]
+    fn guests_that_are_slow_only_to_this_server_are_not_congested() {
+        let are_congested = |late: usize| {
+            let (mut links, guests) = with_guests();
+            for (nth, (guest, _)) in guests[..ANSWERS_KEPT].iter().enumerate() {
+                links.handle_pong(
+                    at(400),
+                    guest,
+                    Congestion(if nth < late { 20_000 } else { 500 }),
+                );
+            }
+            links.are_guests_congested()
+        };
+        assert_eq!([0, 3, 4].map(are_congested), [false, false, true]);
     }
 
     /// Each guest takes 400 ms to answer, and then so long.
