@@ -65,15 +65,63 @@ So every build pauses when the machine is this full. These runs neither show nor
 **Held.** Six outsiders ran for 20 s with round trips of 0.2 to 0.8 s, pipelines of `INCR`, resets, and a killed or stopped member. After 74,000 answers and 596,000 `BUSY`, every counter was exact and in order.
 One stall of 3 s, at 50 ms, gave no `BUSY`. The fix for distance passed 5,000 fresh seeds.
 
-**Still open.** Both scripts are in `tests/known-issues/owners`.
-
-- `errors-come-late-after-a-slow-spell.py`: if a group stops just after round trips have grown to 280 ms, `CLUSTERDOWN` takes 9 s, where about two are promised.
-- `a-burst-outlasts-the-deadline.py`: what is let in as a burst begins waits for over 10 s. Its one run gave just over 10.5 s.
-
-**Only read.** `is_given_time` puts off no eviction, and a stall excuses only so much silence. But a server that stays starved, with round trips over 150 ms, may take over five seconds to replace a connection after a short cut.
-One overloaded group among healthy ones gets no `BUSY` from this rule. No document promises that, so it has no expected failure. The fix changed no existing test.
+**Left open then:** errors that came late after a slow spell or a burst, and three doubts from reading. They are [taken up below](#what-was-left).
+One overloaded group among healthy ones gets no `BUSY` from this rule. No document promises that, so it has no expected failure.
 
 ## On a quiet machine
 
 With a release build, the review's reproduction no longer showed the bug. The median wait was 10 ms before the burst, `BUSY` was said 4,268 times, no answer took over 7.3 s, and ten seconds after the burst the longest was 20 ms.
-One more run, beside other tests, could not be played. The runs on 600 servers have not been made.
+One more run, beside other tests, could not be played.
+
+## On 600 servers, the refusals were too few
+
+At 78766f6 both of the review's runs ended with every buyer answered, no halt, and no seat sold twice or lost. But ten attempts timed out for each `BUSY`, and after 24 s at 8,000 a second a request at 1,000 a second still waited up to 39 s.
+
+**Cause.** It was traced on 120 and 150 servers with four cores. The processors go mostly to the broadcasts of the groups of 40, and in the worst seconds nearly all of that work was for buyers who had already asked again: of 3,200 commands served in a second, 85 took under one.
+
+- A server refused only within two seconds of a stall of its own, and one with little to do is seldom stalled. Refusals also shortened the round trips, which ended the refusals.
+- Replies leave in order. Behind one slow command, every later one timed out, and was still carried out.
+
+**Fix.** A spell of overload goes on until round trips are under 10 ms, for at most ten seconds after they were last too long. An overloaded server forwards nothing for a connection that is held up by 400 ms.
+
+A server that is itself stalled in a healthy fleet used to refuse modest connections, which the check from outside found. Each pong already says how late its sender finds its own peers, so a starved server now refuses only if half of its latest guests say 8 ms or more.
+
+These are 150 servers at 900 a second for 24 s, which is about twice what they can carry, and then at 110. Each row is one run, beside other work.
+
+| build | attempts timed out, and `BUSY` | longest wait at 110 a second |
+| --- | --- | --- |
+| 78766f6 | 63,000 and 52,000 | 33 s |
+| with longer spells alone | 67,000 and 68,000 | 56 s, and some buyers gave up |
+| with the rule for connections too | 29,000 and 82,000 | 24 s |
+| as it is now | 24,000 and 66,000 | 13 s. From 10 s after the overload, p99 was 0.4 s |
+
+Longer spells alone were enough for 120 servers, where the longest wait fell from 35 s to 20. One question under way in place of two, refusing members' own requests, and longer pauses made no clear difference, and were left out.
+
+**Tests.** `a_server_that_is_starved_only_now_and_then_refuses_until_round_trips_are_short`, `an_overloaded_server_forwards_nothing_for_a_connection_that_is_held_up` and `a_server_that_hardly_runs_refuses_nothing_if_the_fleet_is_well`. Each fails without its fix.
+
+**Cost.** In an overloaded fleet a modest connection can get `BUSY`, which the manual once denied. Refusals can go on for ten seconds at a server whose round trips jitter. `Channel` has one more method.
+
+## What was left
+
+Each test here was seen to fail without its fix.
+
+| what | cause and fix | test |
+| --- | --- | --- |
+| `CLUSTERDOWN` took 9 s after a slow spell | The search gave each member three seconds in turn. If an owner is silent for half a second, four more members are now asked at once (`silence.rs`). The script gives 2.3 s | `a_group_that_stops_just_after_a_slow_spell_is_soon_found_to_be_out_of_reach` |
+| A burst's first requests waited 10.5 to 11 s | A command's time began after its lookup, and a starved server is late at both ends. Up to a tenth of the deadline now counts for the wait at the port, and an overloaded server takes off another tenth | `the_wait_for_a_lookup_counts_towards_the_ten_seconds` |
+| `is_given_time` kept a member's dead connection for up to 8 s | It is now 2.5 s, which is what promise 5 allows for a new connection | `however_slow_its_guests_a_starved_server_replaces_a_members_connection_in_time_for_a_view` |
+| `Job::is_due` kept failing an owner that needs over half a second | Each early error renewed the failure. A partition whose last batch was answered now gets its full time | `an_owner_that_answers_late_ends_the_early_errors_of_a_connection_that_is_behind` |
+| A far server that dials new owners looked overloaded | A dial and its first pong now count as distance if they repeat the time that TCP took to connect | `a_far_server_that_keeps_dialling_new_guests_does_not_find_them_slow` |
+
+**Cost.** An error can come after 9 s in place of 10, or 8 s under overload. In a view of over nine, five members that fall silent together during a slow spell can cause a `CLUSTERDOWN` although a majority is up.
+The first pong on a connection that the other side dialled, and distance behind a TCP proxy, still count as load.
+
+**Still open.** With round trips of 400 ms, or at a starved server, `CLUSTERDOWN` can take up to 10 s. One round trip to suspect the owner and four to dial and ask another member come to two seconds,
+so until then a stopped group and a slow one look the same. `errors-come-late-after-a-slow-spell.py` is the expected failure.
+
+**The first fix's unit tests** were run with its four rules taken out. Those for patience with guests, for a starved server's connections, for distance and for refusals each failed, as did the test with real servers.
+
+## Tests that changed
+
+- `a_starved_server_is_in_no_hurry_to_replace_its_connections_to_members` expects the new dial at 2.5 s, where it was 4 s. It still demands that exact time, and both controls.
+- `errors-come-late-after-a-slow-spell.py` keeps its case of 280 ms and its limit, and has gained one of 450 ms. `a-burst-outlasts-the-deadline.py` is unchanged, and is no longer an expected failure.

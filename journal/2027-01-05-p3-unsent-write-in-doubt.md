@@ -15,7 +15,16 @@ It does not ask an owner that has carried out a batch in that term within the la
 That costs such a write one more round trip, and adds `Channel::is_connected` to the library. `an_outsider_that_wakes_after_a_loss_sends_no_write_into_a_closed_connection` fails without it.
 A first attempt tested only connections that were already open, and the check from outside still saw one `INDOUBT`, 102 ms after a server woke. A second took any answer after the pause as proof, and it saw one more, after 14 ms.
 
-A write that is sent to an owner within a second of its last answer can still be in doubt after a loss. It was then under way as the group lost its data, which is a cause that the manual gives.
+**A third fix** rests on no timer. The library now calls a request not delivered if its connection ended before taking it, and on Linux it asks the kernel whether the peer has closed a connection before it writes a request there.
+So a write is never in doubt for having gone to a process whose end had already reached this machine. That costs one system call for each write of requests.
+`a_request_is_not_written_behind_a_close_that_has_yet_to_be_read` fails without it.
+
+Pongs that wait through a server's own pause do count as slow round trips, so five of them turned the question off, as was suspected. While servers seem slow, an open connection is now tested once its owner has answered nothing for four seconds.
+`an_open_connection_is_tested_after_a_long_pause_even_if_servers_seem_slow` fails without that.
+
+**What is left.** An owner's machine vanishes and closes nothing, and the group is formed anew with a loss, all within a second of that owner's last answer (four, while servers are slow). A write that comes then is in doubt.
+The outsider sees exactly the same if the owner vanished just after applying the write, and no member of the new epoch can speak for the old. So its fate cannot be known once it is sent.
+A question before every write would double what an outsider sends, and would still leave one round trip. `known_issue_a_write_within_a_second_of_a_silent_loss_is_not_in_doubt` is the expected failure.
 
 **Tests.** `a_write_that_was_never_sent_is_not_in_doubt_when_its_route_turns_out_to_be_from_before_a_loss` is deterministic, and fails without the fix. `writes_in_doubt_hold_up_no_other_key` is no longer ignored.
 

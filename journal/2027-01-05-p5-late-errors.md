@@ -22,4 +22,4 @@ Twelve connections pipelined up to 300 `INCR` each through a newly started outsi
 overtook another for its key, and no refused one had an effect. The file was right in those runs, so a key that a lookup moves to another group was not tried.
 
 `Job::is_due` was only read. What it fails early is `INDOUBT` if it has been sent, and is never sent afterwards if it has not. A partition that answers within half a second is not harmed by another's failure.
-But an early failure itself renews `failed_at`. So after one real timeout, a connection that is ten seconds behind may go on getting errors from an owner that needs over half a second, until it has caught up. That was not reproduced.
+But an early failure itself renews `failed_at`. So after one real timeout, a connection that is ten seconds behind may go on getting errors from an owner that needs over half a second, until it has caught up. A unit test has since shown that, and [it is fixed](2027-01-05-h5-fleet-never-recovers.md#what-was-left).
