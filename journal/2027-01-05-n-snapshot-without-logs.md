@@ -3,12 +3,12 @@
 **How it showed.** By reading, in an attempt to break the fixes for [S6](2027-01-05-s6-nonsense-ends-servers.md) and [S7](2027-01-05-s7-peer-takes-memory.md), and then in the tests below. It takes a donor that is faulty, or is another program under a member's name.
 
 1. A snapshot of `Owners` begins with the donor's logs. If those could not be read, the joiner warned, and went on without the decisions in them. If they never ended, as in an empty snapshot, the application was given no part at all.
-   Either way it joined and owned keys, and a cache was not halted, so it could sell seats again.
+   Either way it joined and owned keys, and a cache was not halted, so it could sell seats again. With real processes, and a sidecar as the donor, a restarted cache said `serving` with none of the group's keys.
 2. The logs were limited by their length in the snapshot. An empty entry is one byte there and 32 in memory, so the 96 MiB that were allowed became 3 GiB.
 
-**Fix.** A joiner gives up such an attempt, and seeks a donor again. It decodes logs entry by entry, and stops at the audit's limit.
+**Fix.** A joiner gives up such an attempt, rests, and turns to another donor. (At first it asked the same one again, 130 times a second, since to resign forgot whom it had tried.) It decodes logs entry by entry, and stops at the audit's limit.
 
-**Tests.** `a_snapshot_whose_logs_are_missing_or_cannot_be_read_is_given_up_on` and `a_donors_logs_that_would_swell_in_memory_are_not_taken_up` both failed before the fix.
+**Tests.** `a_joiner_that_is_given_an_empty_snapshot_turns_to_another_donor`, `a_snapshot_whose_logs_are_missing_or_cannot_be_read_is_given_up_on` and `a_donors_logs_that_would_swell_in_memory_are_not_taken_up` each failed before the fix.
 
 **Cost.** A server whose only donors are faulty stays out.
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 use tokio::time::timeout;
 use viewsync::owners::{Decision, MAX_DECISION_BYTES, Owners, Policy, Stage, Term, Update};
 use viewsync::{
-    Bytes, Event, Origin, Outcome, Refusal, SendError, SnapshotWriter, Uncommitted, View, ViewId,
+    Bytes, Event, Origin, Outcome, Phase, Refusal, SendError, SnapshotWriter, Uncommitted, View,
+    ViewId,
 };
 
 use crate::harness::*;
@@ -367,6 +368,56 @@ async fn a_member_whose_logs_outgrow_the_budget_gives_up_its_place() {
         }
     })
     .await;
+}
+
+/// A joiner asks the younger member first, which the faulty `b` becomes by a restart.
+#[tokio::test]
+async fn a_joiner_that_is_given_an_empty_snapshot_turns_to_another_donor() {
+    let is_whole = |cluster: &Cluster| {
+        let is_in = |name| cluster.status(name).phase == Phase::Primary;
+        let has_all = |name| cluster.status(name).view.is_some_and(|it| it.members.len() == 3);
+        ["a", "b", "c"].into_iter().all(|name| is_in(name) && has_all(name))
+    };
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    let honest = cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
+    let mut owners = Owners::join(&honest, GROUP).unwrap();
+    tokio::spawn(async move {
+        while let Some(update) = owners.next().await {
+            let Update::SnapshotWanted(mut writer) = update else { continue };
+            let _ = writer.write(Bytes::from_static(b"state")).await.map(|()| writer.finish());
+        }
+    });
+    for (turn, name) in ["b", "c", "b"].into_iter().enumerate() {
+        if turn == 2 {
+            eventually(|| is_whole(&cluster)).await;
+            cluster.crash(name);
+        }
+        let faulty = cluster.boot(name, cluster.fleet_of(name)).await.unwrap();
+        let (_, mut events) = faulty.join(GROUP).unwrap();
+        tokio::spawn(async move {
+            while let Some(event) = events.next().await {
+                let Event::SnapshotWanted(writer) = event else { continue };
+                writer.finish();
+            }
+        });
+    }
+    eventually(|| is_whole(&cluster)).await;
+
+    cluster.crash("c");
+    let joiner = cluster.boot("c", cluster.fleet_of("c")).await.unwrap();
+    let (mut owners, mut state) = (Owners::join(&joiner, GROUP).unwrap(), Bytes::new());
+    let join = async {
+        loop {
+            match owners.next().await.unwrap() {
+                Update::Reset => state.clear(),
+                Update::SnapshotPart(part) => state = part,
+                Update::View(_) => break,
+                _ => {}
+            }
+        }
+    };
+    soon(join).await;
+    assert_eq!(state, "state");
 }
 
 /// The deputies take every message and confirm none, as when only their notes are held up.
