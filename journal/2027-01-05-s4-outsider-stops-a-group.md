@@ -27,6 +27,12 @@ A server that has just started, and whose file names none of a group's members, 
 server whose file named nobody alive. Keeping that rule for holders of state broke `a_member_that_slept_through_a_move_is_found_by_servers_that_it_never_knew`.
 The wait alone, which grows with `evict_after_ms`, broke `replacing_every_server_in_one_edit_under_load_keeps_the_data`.
 
+Later, a server whose own note lists it was made to follow no caller that it cannot trace. That turned the expected failure green, but it left honest groups stuck with every server up.
+Four stories failed, among them both in which `force` puts a retired holder back on the roster, where the others' files are right and name nobody who can vouch for it. So did 3 of the first 470 seeds, two of them for good. It was undone.
+Nor would it have been complete, since a rebuilt server and a newcomer have no such note, and must follow callers.
+No rule can do better without signatures. In one run b and c move the group to x while a is cut off, and then die. In the other they only die, and x lies. a has the same memory, hears nothing from b and c, and gets the same bytes from x.
+It must follow x in the first run, or never rejoin, and must not in the second.
+
 ## Tests that changed
 
 `a_split_on_disjoint_rosters_waits_for_an_operator` demanded that a healthy group stop at the word of a server that none of its rosters or files named, which is this bug. It now demands that the side
@@ -44,4 +50,4 @@ What stays narrower than before is a side that has never named any server of the
 the reviewer accepts that, and the change to `a_split_on_disjoint_rosters_waits_for_an_operator`, which keeps every later demand.
 
 By reading only: a large `evict_after_ms` lengthens the wait before a caller is heeded, which delays only a newcomer that names no member and has a silent server on its roster. An outsider that
-keeps claiming four high epochs can displace a real rival's claim, and so hide a split that a mistaken order has made.
+kept claiming four high epochs could displace a real rival's claim. That was real, and [is fixed](2027-01-05-n-outsider-hides-a-split.md).

@@ -112,6 +112,24 @@ fn an_outsiders_claim_is_answered_so_that_it_can_stop_but_stops_nothing_here() {
 }
 
 #[test]
+fn an_outsiders_claims_neither_hide_a_real_split_nor_put_the_outsider_in_it() {
+    let higher = (1..=8).map(|nonce| Epoch { round: u64::MAX, nonce });
+    for made_up in [Vec::from_iter(higher), vec![BALLOT]] {
+        let (mut a, view) = running();
+        let (b, x) = (a.connect("b"), a.connect("x"));
+        let claim = |epoch| {
+            let claim = Claim { epoch, outlived: Some(view.id.epoch) };
+            Victim::frame(&Message::Recovery(Recovery::Claim(claim)))
+        };
+        a.deliver(b, claim(BALLOT));
+        made_up.into_iter().for_each(|epoch| a.deliver(x, claim(epoch)));
+        a.wait(Duration::from_millis(500));
+        let split = a.node.standing(a.now, &name("g")).split;
+        assert_eq!(split.map(|it| it.servers), Some([name("a"), name("b")]));
+    }
+}
+
+#[test]
 fn a_server_that_is_cut_off_takes_its_state_into_no_epoch_of_an_outsiders() {
     let (mut a, view) = seeking();
     a.wait(Duration::from_secs(2));

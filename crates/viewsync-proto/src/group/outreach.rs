@@ -18,11 +18,8 @@ use crate::time::Time;
 use crate::view::{Epoch, View};
 use crate::wire::{Claim, Recovery, Split};
 
-/// So that made-up claims cannot fill memory.
-const MOST_RIVALS: usize = 4;
-
 struct Rival {
-    server: Name,
+    epoch: Epoch,
     /// Begun when its claim was first heard.
     barrier: BarrierId,
     /// Whether it has passed a barrier since it heard of this epoch.
@@ -32,7 +29,8 @@ struct Rival {
 #[derive(Default)]
 pub(super) struct Outreach {
     claim_at: Time,
-    rivals: BTreeMap<Epoch, Rival>,
+    /// One for each server, so that made-up claims can neither fill memory nor displace a true one.
+    rivals: BTreeMap<Name, Rival>,
 }
 
 impl Outreach {
@@ -51,15 +49,12 @@ impl Outreach {
         if claim.epoch == view.id.epoch {
             return;
         }
-        if self.rivals.len() == MOST_RIVALS && !self.rivals.contains_key(&claim.epoch) {
-            self.rivals.pop_first();
+        if self.rivals.get(from).is_none_or(|rival| rival.epoch != claim.epoch) {
+            let rival =
+                Rival { epoch: claim.epoch, barrier: barriers.begin(), has_outlived: false };
+            self.rivals.insert(from.clone(), rival);
         }
-        let rival = self.rivals.entry(claim.epoch).or_insert_with(|| Rival {
-            server: from.clone(),
-            barrier: barriers.begin(),
-            has_outlived: false,
-        });
-        rival.server = from.clone();
+        let rival = self.rivals.get_mut(from).expect("it was there, or has been inserted");
         rival.has_outlived |= claim.outlived == Some(view.id.epoch);
     }
 
@@ -84,14 +79,14 @@ impl Outreach {
                 }
             }
         }
-        for (&theirs, rival) in &self.rivals {
+        for (server, rival) in &self.rivals {
             if !barriers.has_passed(rival.barrier) {
             } else if rival.has_outlived {
-                let servers = [cx.server().clone(), rival.server.clone()];
-                return Some(Split { epochs: [epoch, theirs], servers });
+                let servers = [cx.server().clone(), server.clone()];
+                return Some(Split { epochs: [epoch, rival.epoch], servers });
             } else {
-                let claim = Claim { epoch, outlived: Some(theirs) };
-                cx.send_recovery(&rival.server, Recovery::Claim(claim));
+                let claim = Claim { epoch, outlived: Some(rival.epoch) };
+                cx.send_recovery(server, Recovery::Claim(claim));
             }
         }
         // A rival that is real claims again, and is then answered again.
