@@ -82,11 +82,17 @@ impl World {
             self.oracles[group].founded_in_ignorance.push(epoch);
         }
         self.oracles[group].agreed_before.insert(epoch, last);
-        let files_agree = participants.app_settings.iter().all(|it| *it == first.configuration.app);
+        // A founder that is alone has its new view by the time that its answer is recorded.
+        let is_earlier =
+            |note: &&Note| note.identity == first.identity && note.as_of.epoch != epoch;
+        let notes = participants.notes.iter().filter(is_earlier);
+        let noted = notes.max_by_key(|note| note.as_of).map(|note| &note.configuration.app);
+        let mut settings = participants.app_settings.iter().chain(noted);
+        let files_agree = settings.all(|it| *it == first.configuration.app);
         require!(
             first.id.number > 1 || first.app_settings_in_doubt != files_agree,
             "settings-in-doubt",
-            "{epoch} is wrong about whether a participant's file has other settings"
+            "{epoch} is wrong about whether a participant's file, or the newest note, has other settings"
         );
         Ok(())
     }

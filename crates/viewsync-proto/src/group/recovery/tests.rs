@@ -436,6 +436,20 @@ fn one_file_with_other_settings_for_the_application_puts_them_in_doubt() {
 }
 
 #[test]
+fn files_that_replace_the_noted_configuration_put_other_settings_for_the_application_in_doubt() {
+    let carry_on = |it: &mut Standing| Arc::make_mut(it.wanted.as_mut().unwrap()).app = "on".into();
+    let moved = [blank("x", "x"), rebooted("a", "a").wanting("x").unjoined()];
+    let shrunk =
+        [rebooted("a", "ab").wanting("a").eager(), rebooted("b", "ab").wanting("a").eager()];
+    for (answers, order) in [(moved, force("")), (shrunk, None)] {
+        assert!(!plan(&answers, order.clone()).app_settings_in_doubt);
+        let plan = plan(&answers.map(|it| it.with(carry_on)), order);
+        assert_eq!((plan.configuration.roster.len(), plan.origin), (1, Origin::MayHaveLost));
+        assert!(plan.app_settings_in_doubt);
+    }
+}
+
+#[test]
 fn a_note_that_is_replaced_within_its_epoch_names_its_servers_only_to_an_order() {
     let survivor = witness("a", "abc", "abc");
     let with = |c| [survivor.clone(), rebooted("b", "abc"), c];
