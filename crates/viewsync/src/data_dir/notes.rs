@@ -104,14 +104,21 @@ impl Notes {
 
     /// Blocks on the disk.
     pub fn delete(&self, group: &Name) -> io::Result<()> {
+        self.delete_and_sync(group, |dir| File::open(dir)?.sync_all())
+    }
+
+    /// Unless the directory is synced, a loss of power can bring a removed group back. That is so even
+    /// if the files are gone already, since an earlier attempt may have failed at the sync.
+    fn delete_and_sync(
+        &self,
+        group: &Name,
+        sync: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> io::Result<()> {
         let _writing = lock(&self.writing);
         lock(&self.unwritten).remove(group);
         let mut files = self.files().into_iter().filter(|(owner, _)| owner == group);
-        // Unless the directory is synced, a loss of power can bring a removed group back.
-        files.try_for_each(|(_, path)| {
-            std::fs::remove_file(path)?;
-            File::open(&self.dir)?.sync_all()
-        })
+        files.try_for_each(|(_, path)| std::fs::remove_file(path))?;
+        if self.dir.is_dir() { sync(&self.dir) } else { Ok(()) }
     }
 
     /// The groups whose latest note has yet to reach the disk.
@@ -195,6 +202,22 @@ mod tests {
 
         notes.delete(&group).unwrap();
         assert!(notes.all().is_empty());
+    }
+
+    #[test]
+    fn a_note_counts_as_deleted_only_once_its_directory_has_been_synced_without_it() {
+        let temp = tempfile::tempdir().unwrap();
+        let (notes, group) = (Notes::new(temp.path().into()), "g".parse::<Name>().unwrap());
+        notes.queue(&group, note("a"));
+        assert!(notes.write(&group));
+        let failing_sync = |dir: &Path| {
+            assert!(dir == temp.path() && !notes.path(&group).exists());
+            Err(ErrorKind::StorageFull.into())
+        };
+        for _attempt in 0..2 {
+            assert!(notes.delete_and_sync(&group, failing_sync).is_err());
+        }
+        notes.delete(&group).unwrap();
     }
 
     #[test]
