@@ -19,12 +19,16 @@ And (3) `init` started a second primary although the first one's servers kept ca
 
 **Tests.** The stories in `false_orders.rs`; `a_caller_that_force_called_gone_is_trouble_although_no_file_has_it`; `a_server_with_another_authority_holds_up_an_order_until_it_is_excused` and `a_server_of_another_version_holds_up_an_order`.
 
+[`spec/orders.pml`](../spec/orders.pml) models the first fix, with several epochs running at once. After one false order, neither a server that it called gone nor the forced side overwrites the other, and true orders stop nothing.
+
 **Cost.**
 
 - Format: a view's `sole_survivor` flag became an optional record. A view with no `force` behind it is encoded as before, and one with a `force` behind it is not. Notes are unchanged. `/status` has `turned_away`.
 - Availability: a server that was called gone while it was only paused or cut off now stops the group when it returns, even if it had confirmed nothing meanwhile. One server with a bad certificate, or a stranger who poses as one, makes orders need one more name.
 
 **What is left.** The names are only in memory, for the last eight orders, and at most 128 for each. If every server of the forced side restarts they are forgotten, and that side then has no state of its own to lose.
+The record knows a side only by the servers that were called gone. A server that no order named, and that then learns from the old side, is not protected once it is that side's last holder. The model also shows two false orders, each against the other's side, defeating the record.
+Both lie outside the promises, which assume true orders, and in both the side that goes on has already said that data may have been lost.
 
 ## Tests that changed
 
