@@ -28,7 +28,7 @@ server whose file named nobody alive. Keeping that rule for holders of state bro
 The wait alone, which grows with `evict_after_ms`, broke `replacing_every_server_in_one_edit_under_load_keeps_the_data`.
 
 Later, a server whose own note lists it was made to follow no caller that it cannot trace. That turned the expected failure green, but it left honest groups stuck with every server up.
-Four stories failed, among them both in which `force` puts a retired holder back on the roster, where the others' files are right and name nobody who can vouch for it. So did 3 of the first 470 seeds, two of them for good. It was undone.
+Three stories failed, among them both in which `force` puts a retired holder back on the roster, where the others' files are right and name nobody who can vouch for it. So did 3 of the first 470 seeds, two of them for good. It was undone.
 Nor would it have been complete, since a rebuilt server and a newcomer have no such note, and must follow callers.
 No rule can do better without signatures. In one run b and c move the group to x while a is cut off, and then die. In the other they only die, and x lies. a has the same memory, hears nothing from b and c, and gets the same bytes from x.
 It must follow x in the first run, or never rejoin, and must not in the second.

@@ -28,7 +28,7 @@ The roll call is three new messages on a channel of its own. An older build decl
 A first start is also dearer, since the whole fleet waits for its last server and then forms every group at once. On four cores, with a build that lacks link-time optimisation, every group of a cache of 400 servers sold after 7 s, where it had taken 3 s.
 With 600 servers it took 41 s, where it had taken 7 s. Those cores are nearly full with such a fleet idle.
 
-**What is left.** A fleet that sets `auto_init` still takes the loss of every disk for a first start. It cannot see a group that runs only on servers which its files lack. And it forms a remembered group anew with no survivor: see W7.
+**What is left.** A fleet that sets `auto_init` still takes the loss of every disk for a first start. It cannot see a group that runs only on servers which its files lack.
 
 ## Tests that changed
 
@@ -53,7 +53,7 @@ Only the first server of a roster, which is the founder, stops dozing. A status 
 After the change to dozing, 5,000 fresh seeds from 81230000 passed. The Spin models have no timing, and were not run.
 
 By reading only: a roll over 256 KiB starts nothing, and now leaves a warning. A lying first server could start a second copy, which is within the assumption that servers do not lie.
-A legible note on the roster skips the roll call, which is the case that W7 leaves open under `auto_init`.
+A legible note on the roster skipped the roll call. That has since been closed: see W7.
 
 **The changed tests.** `one_edit_replaces_every_server_and_keeps_the_data` still demands the old epoch and its data at the new servers, which a second start would break, so it is as strict.
 The refusal that stops `auto-init-gives-two-groups-the-same-keys.py` is the one that was decided: every server of the file must answer. `a_group_waits_for_a_server_of_the_file_that_is_not_on_its_roster` holds that refusal.

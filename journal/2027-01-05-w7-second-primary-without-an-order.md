@@ -27,13 +27,40 @@ The simulator now excuses only a survivor beside a roster of legible notes, one 
 | One side of a split is discarded by deleting its notes | by itself | `force`, if that side is on the roster |
 | A majority restarts with its disks, beside a survivor | by itself | by itself |
 | Half of the last view survives | by itself | by itself |
-| Any of these, if every file sets `auto_init` | by itself | by itself |
+| Any of these, if every file sets `auto_init` | by itself | by itself, once every server of the fleet answers |
 
-**What is left.** A survivor that missed a move, beside peers that were all restored from before it, sees exactly what it would after a plain restart of a majority. So does an old roster whose files all set `auto_init`.
-No rule on what those servers hold can tell the two apart. Each has an expected failure: `known_issue_a_sleeper_beside_servers_restored_from_before_a_move_founds_nothing` and `known_issue_a_restored_roster_founds_nothing_under_auto_init`.
+**Two more ways, one since closed and one narrowed.** No rule on what the old servers hold can tell them from a rebooted group. But in both of these somebody can ask the rest of the fleet.
+
+- *A restored roster under `auto_init`.* A legible note used to skip the roll call. Now the setting stands in for `force` only after a roll call, as it does for `init`. A server off the roster objects unless it has noted the roster in the asker's own note or file.
+  A roll from before the group last ran does not count. The same roll keeps a remembered cache group from starting by itself on keys that another has been given.
+  The tests are the story `a_restored_roster_founds_nothing_under_auto_init`, which was the expected failure, and the last two in `crates/viewsync/tests/sockets/auto_init.rs`. The simulator now plays the roll call, in one step.
+  The cost: under `auto_init` a rebooted group waits for `force` while any server of the file is down, or has the note of another roster. Each such server also looks at its groups twice a second.
+- *A `force` that is given to servers which missed a move.* It must now account for every server that any answering file puts in the group, and for all the silent unless most of the fleet answers: see [W9](2027-01-05-w9-two-groups-one-key.md#the-force-of-a-remembered-group).
+  The story is `a_force_founds_nothing_while_a_roster_that_every_answer_has_forgotten_is_paused`, which was the expected failure. `a_force_founds_nothing_while_any_answering_file_puts_the_group_on_a_paused_server` has the outsider's file.
+  It is still possible if most servers answer, and all of them have files from before the move: `known_issue_a_force_founds_nothing_though_most_files_are_from_before_a_move`.
+  In a second run the group never moved, its servers were rebooted from those same disks, and the paused servers are idle. Every answer is the same in both, and the promise check demands that a bare `force` works in the second.
+
+**What is left.** A survivor that missed a move, beside peers that were all restored from before it. `known_issue_a_sleeper_beside_servers_restored_from_before_a_move_founds_nothing` is the expected failure.
+No rule closes it that also lets a restarted majority recover by itself while unrelated servers are silent. Take a view of s, b and c, and servers x, y and z that none of their files puts on the roster. At time t, s is cut off.
+
+| | run 1 | run 2 |
+| --- | --- | --- |
+| at t | b and c lose power | the disks and files of b and c are copied |
+| then | nothing | b and c drop s, and the group moves to x, y and z |
+| at T | b and c start, and s is reconnected | b and c start from the copies, and s is reconnected |
+| from t on | x, y and z are out of reach of s, and from T of b and c | the same |
+
+At T, s has the same memory in both runs, and has heard the same since t, which is nothing. b and c have the same disks and files, new incarnations, and the same clocks. So the three do the same in both.
+Run 1 must form anew, and run 2 must not. That covers every idea that was tried on paper:
+
+- A counter or an incarnation in the note is in the copy too.
+- In neither run does s hear the old incarnations end. To demand that it had would send every loss of power to the operator, and a reset from a firewall would still pass for it.
+- To wait for the whole fleet, as `auto_init` now does, is sound. But one dead server of 600 would then stop every such recovery, which is promised within five seconds.
+- To ask the whole fleet, and go on after a timeout, leaves these two runs as they are. It would also let any server of the fleet hold up any recovery (S4).
 
 ## Tests that changed
 
+- With the roll call, two of the cache's tests that reboot a group under `auto_init` while an outsider is silent give the `force` that `status` prints: `a_group_that_has_served_needs_no_other_group_to_serve_again` and `wake_two_epochs_later`. They then demand what they did.
 - These now have an operator. Each first sees that the group asks for a `force` that names nobody, and then demands what it did before, within the same time of the order.
   - Stories: `with_a_forgotten_epoch` (three stories), `one_wrong_file_makes_no_primary_and_is_named_until_it_is_corrected`, `a_joiner_that_drops_the_group_as_it_is_admitted_can_still_join_when_it_is_waited_for`.
   - Commands: `two_primaries_stop_and_say_so_until_one_side_is_discarded`, `a_stale_file_that_names_a_dead_server_is_named_and_correcting_it_ends_the_wait`, `a_running_server_that_has_lost_the_group_is_not_waited_for`.
@@ -46,6 +73,7 @@ No rule on what those servers hold can tell the two apart. Each has an expected 
 - `a_few_notes_take_a_force_unless_a_view_is_left_or_the_group_starts_by_itself` stated the old rule, and is replaced. Eight tests of other rules in `recovery/tests.rs`, and one in `overview/tests.rs`, planned from rebooted servers. Their servers now set `auto_init`.
 - Nine Spin searches that must find a violation now set `AUTO_INIT=1`. At their sizes the new rule alone prevents the violation, or another comes first.
 - Planted mistake 29, which ignores the servers that files name, now does harm only beside restored disks. A story catches it, where seeds did. Mistake 50 is rewritten for the new rule.
+  Mistake 40 has a story of its own, `a_sleeper_founds_nothing_if_only_the_notes_of_a_later_life_name_the_new_roster`, in which no file names the absent servers.
 
 ## Attempts to break it
 
@@ -53,7 +81,7 @@ An independent reviewer read the rules and the changed tests, and ran 5,000 fres
 
 **The simulator's operator.** The two seeds were not replayed. By the code, the order that is now withheld is a `force` whose participants name nothing of the last roster, while a survivor of that roster is paused.
 That breaks the assumption in the promises, and was excused before this fix, so the seeded runs demand no less than they did. But the order is true, and the two primaries are real, and nothing recorded that as a fault.
-`known_issue_a_force_founds_nothing_while_a_roster_that_every_answer_has_forgotten_is_paused` now does. The servers that answer see just what they would if there had been no move.
+An expected failure then did, until it was narrowed as above. The servers that answer see just what they would if there had been no move.
 
 **The Spin searches** were read and not run. `AUTO_INIT=1` waives only the new rule, so each of the nine still shows that its own rule is needed, in a fleet that can really be configured. The searches that must hold without it are all still there.
 

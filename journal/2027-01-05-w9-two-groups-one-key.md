@@ -16,7 +16,41 @@
 **Cost.** A cache's `init` needs `--absent` for every server that is down, and a stale file that gives the keys to another unstarted group blocks it until it is corrected. A survey makes one more request.
 `status --json` has a new state, the census has three new fields, and `start_vetoes` takes the order.
 
-**What was left.** The third rule was at first not applied to `force`. The reviewer below closed that.
+**What was left.** The third rule was at first not applied to `force`. The reviewer below closed that for groups that nobody remembers, and the next section narrows it for the rest.
+
+## The `force` of a remembered group
+
+**How it showed.** g's server was down while g was given up, and h was started with its keys. Later h's server was silent, g's was back with its old file, and `force g` went ahead. Both could sell.
+
+**Fix.** The fleet's files are its memory of which group has which keys, so two orders must consult at least one file in common.
+
+- An order gives a cache group keys only if more than half of the fleet's servers answer with a file that has the group, or else every server that answers does (`too_few_files`).
+- Unless nothing is lost, `force` goes without `--absent` only while more than half of the servers answer (`Plan::unheard`). The fleet is all that the operator's file, or that of any server that answers, lists. Each server then refuses by its own file, as before.
+- `force` also needs an answer from every server that *any* answering file puts on the group's roster, or its name. This and the last rule are the commands' own, since they also narrow [a second primary of W7](2027-01-05-w7-second-primary-without-an-order.md).
+
+`status` prints the whole command.
+
+**Tests.** `force_of_a_remembered_group_is_refused_while_a_successor_in_no_answering_file_is_silent`, which was the expected failure, with the same steps, and `a_group_is_given_keys_only_once_most_files_have_it_or_all_that_answer`.
+`force_waits_for_a_silent_server_that_only_an_outsiders_file_puts_in_the_group` runs the commands.
+
+**Cost.** While half of the fleet or more is silent, `force` must name all of it. A new cache group waits until most files have been reloaded, which the manual already asked for.
+`/status` has `layout_digest`, `GET /layout` is new, and a dry run has one more field. A survey asks for a layout only where the digest differs, and only while a group is not running.
+
+**What is left.** The successor is in no answering file although most servers answer. That takes most of the fleet's files to be put back, or the successor to have been started with half of the fleet named absent or deleted, which then returns with the old file.
+`known_issue_force_overlooks_a_silent_successor_that_most_files_lack` is the expected failure. The answers are exactly those of an ordinary reboot while one unrelated server is silent.
+
+**The attempt that was not kept.** So the only rule that closes the rest has every `force` name every silent server of the fleet, unless nothing is lost. That was built, and passed both of the expected failures of the time.
+But it refuses the ordinary reboot too. The promise check demands that a bare `force` works beside a paused outsider (`outsider-sleeps`), and the earlier findings `stranger_blocks` and `wrong_roster` could no longer be played.
+It was not complete either, since a successor on servers that no answering file lists leaves nobody to name.
+To take a refused connection for a stopped server would not help with a paused one, and a firewall that resets connections looks the same.
+
+**Tests that changed.** Each gave a bare `force` while half of its small fleet or more was silent. Each now names those servers, and demands what it did before.
+
+- The end of `force_of_a_group_that_nobody_remembers_needs_every_server_to_answer_or_be_named`, which now also demands that the bare order is refused, and `a_stale_file_that_names_a_dead_server_is_named_and_correcting_it_ends_the_wait`.
+- `a_retired_server_with_the_state_of_an_earlier_life_is_no_second_primary` names its paused server for the other reason: two outsiders' files still put that on the roster.
+- The simulator's `force` names crashed servers as absent, and applies the rule to paused ones. Four stories in `leftovers.rs`, and `the_simulator_excuses_a_sleeper_beside_restored_servers_and_not_beside_wiped_ones`, force past a paused server on purpose, and now name it.
+  The seeded runs' operator names the paused servers that it already had to find idle, so it gives the same orders as before.
+- The outside check passes on the `--absent` that `status` prints, and its mistaken `force` names the rest of the fleet, from which it is cut off.
 
 ## Tests that changed
 
@@ -53,9 +87,9 @@ It fails when the plan's share is left out of the judgement. It calls the functi
 Each server now also goes by its own file. `force_of_a_remembered_group_is_refused_if_a_servers_file_gives_its_keys_to_a_silent_one` failed before that, and also shows that a silent group with other keys is not waited for.
 Where every file is the same, nothing more is refused.
 
-**Still open.** If neither the operator's file nor that of any server that answers has the newer group, and all of its servers are silent, the `force` goes ahead. Both groups can then sell once the older is resumed, until `status` calls them `contested`.
+**Open at that time, and since [narrowed](#the-force-of-a-remembered-group).** If neither the operator's file nor that of any server that answers has the newer group, and all of its servers are silent, the `force` goes ahead. Both groups can then sell once the older is resumed, until `status` calls them `contested`.
 The answers are then exactly those of an ordinary recovery while an unrelated server is down, so no rule can refuse the one and allow the other. Refusing both would make every `force` of a cache group name every silent server of the fleet,
-which an operator in a hurry would copy from `status` without being able to check it. `known_issue_force_of_a_remembered_group_overlooks_a_silent_successor_in_no_answering_file` is the expected failure.
+which an operator in a hurry would copy from `status` without being able to check it.
 
 **The earlier findings that give a bare order.** There is a fourth, `retired_holds`. The refusal is right: in each the order gives a group keys that no answering server knows it to have, while servers are silent, and that is the third cause above. It costs one flag, and the refusal names the servers.
 Copies of all four with `--absent` added to the one command were run against real servers, and hold. The project's tests were compared with them:

@@ -292,7 +292,8 @@ class Operations(Bouts):
         deadline = time.monotonic() + PAST_THE_DEADLINE_S
         while self.fleet.view_size(alone, self.group) and time.monotonic() < deadline:
             time.sleep(0.1)
-        order = ("force", MISFORCED, "--yes", "--gone", ",".join(gone))
+        unheard = [server for server in self.fleet.plan.servers if server not in self.group.roster]
+        order = ("force", MISFORCED, "--yes", "--absent", ",".join(unheard), "--gone", ",".join(gone))
         forced = now()
         self.operator.run(*order, expect=OK, why="it cannot know better", at=alone)
         if self.fleet.plan.cache and self.rng.random() < 0.5:  # so that both sides really sell

@@ -24,8 +24,14 @@ BRIEFLY = ("--wait", "2")
 
 def _offers_force(group: Group, advice: str) -> bool:
     """With no server named as gone, and no application still to come, for which the group may only be waiting."""
-    offered = re.search(rf"viewsync force {group.name}(`|$)", advice, re.MULTILINE)
+    offered = re.search(rf"viewsync force {group.name}( --absent [\w,]+)?(`|$)", advice, re.MULTILINE)
     return bool(offered) and "(not_joined)" not in advice
+
+
+def _offered_force(group: Group, advice: str) -> list[str]:
+    """The arguments of that command, with the silent servers that it names as absent."""
+    offered = re.search(rf"viewsync (force {group.name}( --absent [\w,]+)?)(`|$)", advice, re.MULTILINE)
+    return [*offered[1].split(), "--yes"]
 
 
 class Operator:
@@ -189,7 +195,7 @@ class Operator:
             if self.starts_afresh:
                 self.run("init", group.name, expect=OK, why="every disk is empty")
             else:
-                self.run("force", group.name, "--yes", expect=None, why="too few may remember it")
+                self.run(*_offered_force(group, advice), expect=None, why="too few may remember it")
 
     def force_if_due(self, group: Group) -> bool:
         """If `status` says to, and the bout may have left the group without the evidence to go on unaided."""
@@ -201,7 +207,7 @@ class Operator:
         if not _offers_force(group, advice) or not self.may_need_force(group, " ".join(advice.split())):
             return False
         began, servers = time.monotonic(), {*group.roster, *self.movers(group)}
-        self.run("force", group.name, "--yes", expect=None, why="it may lack the evidence to form anew")
+        self.run(*_offered_force(group, advice), expect=None, why="it may lack the evidence to form anew")
         while not (formed := any(self._fleet.view_size(server, group) for server in servers)):
             if time.monotonic() > began + FORCED_VIEW_S:
                 break

@@ -43,7 +43,8 @@ pub trait Application: Send + Sync + 'static {
     }
 
     /// Whether a `new` group may not start by itself, under `auto_init`, while some server of the fleet
-    /// has a part in the `other`. This one is called on the server's own runtime.
+    /// has a part in the `other`. This one is also called on the server's own runtime.
+    /// An order starts a group that is its own rival only once most of the fleet's files have it.
     fn are_rivals(&self, new: &Configuration, other: &Configuration) -> bool {
         let _ = (new, other);
         false

@@ -23,7 +23,7 @@ use viewsync::{Fleet, Name, Plaintext, Plan, Server, ServerStatus, Standing, Tok
 use crate::census::Census;
 use crate::error::Error;
 use crate::reload::{Preview, Reloaded};
-use crate::requests::{DryRun, Founding, Inquiry, Removal};
+use crate::requests::{DryRun, Founding, Inquiry, Layout, Removal};
 use crate::start_vetoes::vetoed_for_silence;
 use crate::survey::Survey;
 
@@ -104,6 +104,7 @@ impl Client {
         }
         let first =
             Inquiry { groups: groups.into_iter().cloned().collect(), only_with_trace: true };
+        self.ask_for_other_layouts(&mut survey).await;
         let mut inquiries: BTreeMap<_, _> =
             survey.answers.keys().map(|server| (server.clone(), first.clone())).collect();
         let mut asked = BTreeSet::new();
@@ -125,6 +126,23 @@ impl Client {
         let stopped = first.groups.into_iter().collect();
         survey.vetoed_for_silence = vetoed_for_silence(self, &survey, stopped).await;
         survey
+    }
+
+    /// This fleet's file, and those of a group's participants, may all be from before a move.
+    async fn ask_for_other_layouts(&self, survey: &mut Survey) {
+        let ours = self.fleet.layout_digest();
+        let differing = survey.answers.values().filter(|status| status.layout_digest != ours);
+        let differing = differing.map(|status| &status.server);
+        for (server, reply) in self.ask_each(differing, Method::GET, "/layout", Bytes::new()).await
+        {
+            let Layout { servers, rosters } = reply.unwrap_or_else(|why| survey.lose(server, &why));
+            survey
+                .unlisted
+                .extend(servers.into_iter().filter(|it| self.fleet.server(it).is_none()));
+            for (group, roster) in rosters {
+                survey.other_rosters.entry(group).or_default().extend(roster);
+            }
+        }
     }
 
     /// Any one server can judge, so the next is asked only if one has stopped answering.
@@ -153,12 +171,7 @@ impl Client {
             self.ask_all(AT_ONCE, Method::POST, "/standings", requests).await;
         replies.extend(own.map(|(me, reply)| (me, reply.map_err(unreachable))));
         for (server, reply) in replies {
-            let standings = reply.unwrap_or_else(|error| {
-                survey.answers.remove(&server);
-                survey.unreachable.insert(server, error.to_string());
-                BTreeMap::new()
-            });
-            for (group, standing) in standings {
+            for (group, standing) in reply.unwrap_or_else(|error| survey.lose(server, &error)) {
                 survey.standings.entry(group).or_default().push(standing);
             }
         }

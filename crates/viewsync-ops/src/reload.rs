@@ -1,6 +1,6 @@
 //! Reading a running server's fleet file again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -41,6 +41,10 @@ pub struct Preview {
     pub configurations: BTreeMap<Name, Configuration>,
     /// The groups that its application would not let an operator start, and why.
     pub start_vetoes: BTreeMap<Name, String>,
+    /// The groups that an order would give data to which no other group may have, and to which this
+    /// server's own file does not give it.
+    #[serde(default)]
+    pub not_in_its_file: BTreeSet<Name>,
 }
 
 /// FNV-1a, because unlike the standard library's hash it is the same in every build.
@@ -155,7 +159,19 @@ impl Reloader {
             refusal: self.check(&fleet).err().map(|error| error.to_string()),
             configurations: known.chain(listed).filter_map(configuration).collect(),
             start_vetoes: vetoes.map_err(Error::Vetoed)?,
+            not_in_its_file: self.not_in_own_file(&census),
         })
+    }
+
+    fn not_in_own_file(&self, census: &Census) -> BTreeSet<Name> {
+        let running = self.server.fleet();
+        let is_missing = |(group, planned): &(&Name, &Arc<Configuration>)| {
+            let excludes = |other: &Configuration| self.application.are_rivals(planned, other);
+            // A group that could run beside a copy of itself has nothing that others must keep off.
+            excludes(planned) && !running.configuration(group).is_some_and(|own| excludes(&own))
+        };
+        let new = census.planned.iter().filter(|(group, _)| !census.has_started(group));
+        new.filter(is_missing).map(|(group, _)| group.clone()).collect()
     }
 
     pub(crate) fn conflicts(&self, census: &Census) -> BTreeMap<Name, String> {

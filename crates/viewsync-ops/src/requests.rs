@@ -1,9 +1,9 @@
-//! The bodies of requests to the operator port.
+//! The bodies of requests to the operator port, and of one answer.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Name, Plan, Server, Standing};
+use viewsync::{Fleet, Name, Plan, Server, Standing};
 
 use crate::census::Census;
 
@@ -35,6 +35,22 @@ impl Inquiry {
             }
         }
         Ok(standings)
+    }
+}
+
+/// The servers in a server's file, and each group's roster there.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    pub servers: Vec<Name>,
+    pub rosters: BTreeMap<Name, Vec<Name>>,
+}
+
+impl Layout {
+    pub fn of(fleet: &Fleet) -> Layout {
+        Layout {
+            servers: fleet.servers().iter().map(|spec| spec.name.clone()).collect(),
+            rosters: fleet.groups().iter().map(|it| (it.name.clone(), it.roster.clone())).collect(),
+        }
     }
 }
 

@@ -1,16 +1,17 @@
-//! The application's check of a group that an operator is about to start, by `init` or by `force`.
+//! The last checks of a group that an operator is about to start, by `init` or by `force`.
 //!
-//! This is what keeps two groups of the cache from holding one key. Servers do not watch each other's
-//! groups, so only a command that has surveyed the fleet can tell.
+//! The application's check is what keeps two groups of the cache from holding one key. Servers do not
+//! watch each other's groups, so only a command that has surveyed the fleet can tell.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use viewsync::{Name, Order};
+use viewsync::{Name, Order, Plan};
 
 use crate::census::Census;
 use crate::client::{Client, MOST_JUDGES, RequestError};
 use crate::reload::Preview;
 use crate::survey::Survey;
+use crate::words::few;
 
 /// For each of these groups that may not be started, why not. Call it on the survey that the order
 /// rests on. Give only groups that have a plan, since each is taken not to be running anywhere.
@@ -21,9 +22,8 @@ pub async fn start_vetoes(
     absent: &[Name],
     groups: &[Name],
 ) -> BTreeMap<Name, String> {
-    let planned = |group: &Name| {
-        Some((group.clone(), survey.judge(group, client.fleet(), Some(order)).ok()?.configuration))
-    };
+    let plan = |group: &Name| survey.judge(group, client.fleet(), Some(order)).ok();
+    let planned = |group: &Name| Some((group.clone(), plan(group)?.configuration));
     let mut census = Census {
         starting: groups.iter().cloned().collect(),
         planned: groups.iter().filter_map(planned).collect(),
@@ -40,9 +40,26 @@ pub async fn start_vetoes(
         let vetoes = previews
             .iter()
             .filter_map(|(server, preview)| veto_at(server, preview.as_ref(), group, survey));
-        Some((group.clone(), other_files.chain(vetoes).next()?))
+        let silence = || veto_for_silence(survey, group, &plan(group)?, absent);
+        let unknown = || too_few_files(&previews, &census, group);
+        Some((group.clone(), other_files.chain(vetoes).next().or_else(silence).or_else(unknown)?))
     };
     groups.iter().filter_map(veto).collect()
+}
+
+/// Why this plan may not be given while servers that the operator has not vouched for are silent.
+pub fn veto_for_silence(
+    survey: &Survey,
+    group: &Name,
+    plan: &Plan,
+    absent: &[Name],
+) -> Option<String> {
+    let unheard = survey.unheard(group, plan).into_iter().filter(|server| !absent.contains(server));
+    let unheard = Some(few(unheard, 8)).filter(|it| !it.is_empty())?;
+    Some(format!(
+        "{unheard} did not answer, and may be running this group or another with the same data: \
+         bring them back, or name them with --absent if they are not"
+    ))
 }
 
 /// Of these groups, those that may be forced only once the operator has vouched for every silent server.
@@ -63,6 +80,23 @@ pub(crate) async fn vetoed_for_silence(
         return vetoed.filter(|group| !after.start_vetoes.contains_key(group)).collect();
     }
     BTreeSet::new()
+}
+
+/// A later order for the same data hears of this group from the files of the servers that answer then.
+fn too_few_files(
+    previews: &BTreeMap<Name, Result<Preview, RequestError>>,
+    census: &Census,
+    group: &Name,
+) -> Option<String> {
+    let lacks_it = |server: &&Name| {
+        previews[*server].as_ref().is_ok_and(|preview| preview.not_in_its_file.contains(group))
+    };
+    let lacking: Vec<_> = census.answered.iter().filter(lacks_it).collect();
+    let most_have_it = census.answered.len() - lacking.len() > lacking.len() + census.silent.len();
+    (!lacking.is_empty() && !most_have_it).then(|| {
+        let lacking = few(lacking, 8);
+        format!("the files at {lacking} do not have it yet: copy this one there, and reload")
+    })
 }
 
 /// A server that stops answering may have had a veto, so the rest judge again with that one as silent.

@@ -20,9 +20,20 @@ pub struct Survey {
     pub conflicts: BTreeMap<Name, String>,
     /// The groups that their application lets `force` start only if it names every silent server.
     pub vetoed_for_silence: BTreeSet<Name>,
+    /// If some group is not running: the servers that could not be asked, since only other files list them.
+    pub unlisted: BTreeSet<Name>,
+    /// Likewise, for each group, the servers that other files put on its roster.
+    pub other_rosters: BTreeMap<Name, BTreeSet<Name>>,
 }
 
 impl Survey {
+    /// A server has failed to answer a later question. Returns an empty answer in its place.
+    pub(crate) fn lose<T: Default>(&mut self, server: Name, why: &impl ToString) -> T {
+        self.answers.remove(&server);
+        self.unreachable.insert(server, why.to_string());
+        T::default()
+    }
+
     /// A group as one server sees it, if that server answered and has joined the group.
     pub fn status(&self, server: &Name, group: &Name) -> Option<&GroupStatus> {
         self.answers.get(server)?.groups.iter().find(|status| status.group == *group)
@@ -113,6 +124,14 @@ impl Survey {
         let verdict = self.judge(group, fleet, Some(&Order::Force { gone: BTreeSet::new() }));
         let waits = verdict.err().into_iter().flat_map(|obstacle| obstacle.waiting_for);
         waits.filter(|wait| matches!(wait.why, Why::Silent | Why::TurnedAway)).collect()
+    }
+
+    /// The servers that `force` would have to be told are absent: those that might be running the group
+    /// unseen, although no participant names them.
+    pub fn unheard(&self, group: &Name, plan: &Plan) -> BTreeSet<&Name> {
+        let silent = self.unreachable.keys().chain(&self.unlisted).collect();
+        let on_rosters = self.other_rosters.get(group).into_iter().flatten().collect();
+        plan.unheard(self.answers.len(), silent, &on_rosters)
     }
 }
 

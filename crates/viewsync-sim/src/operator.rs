@@ -159,12 +159,12 @@ impl Operator {
                     .status(server, self.group)
                     .is_some_and(|it| is_member(&it) || may_found(&it))
         };
-        if paused.into_iter().any(is_at_work) || gone.iter().any(|it| world.is_alive(*it)) {
+        if paused.iter().copied().any(is_at_work) || gone.iter().any(|it| world.is_alive(*it)) {
             return None;
         }
         self.ordered_at = Some(world.now());
         let is_started = !world.has_run(self.group) && world.init(self.group, &gone);
-        (is_started || world.force(self.group, &gone)).then_some(gone)
+        (is_started || world.force_without(self.group, &gone, &paused)).then_some(gone)
     }
 
     /// The servers that `force` would have to be told are gone.

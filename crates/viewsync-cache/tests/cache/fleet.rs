@@ -269,7 +269,18 @@ impl Fleet {
     /// Gives a `force` that names nobody, once `status` shows that the group waits for nothing else.
     #[track_caller]
     pub fn force_as_advised(&self, group: &str) {
-        let advice = Some(format!("viewsync force {group}"));
+        self.force_when_advised(group, format!("viewsync force {group}"));
+    }
+
+    /// The same, while this server of no concern to the group is silent.
+    #[track_caller]
+    pub fn force_as_advised_without(&self, group: &str, absent: usize) {
+        self.force_when_advised(group, format!("viewsync force {group} --absent s{absent}"));
+    }
+
+    #[track_caller]
+    fn force_when_advised(&self, group: &str, command: String) {
+        let advice = Some(command);
         let is_advised = |it: &viewsync_ops::GroupOverview| {
             it.remedy.iter().any(|remedy| remedy.command == advice)
                 && it.waiting_for.iter().all(|wait| wait.why != viewsync::Why::NotJoined)

@@ -244,6 +244,7 @@ fn a_group_that_has_served_needs_no_other_group_to_serve_again() {
     fleet.client(0).transcript("SET cart:1 ann => OK");
     fleet.kill(1);
     fleet.restart(0);
+    fleet.force_as_advised_without("g", 1);
     fleet.client(0).transcript("SET cart:1 bob NX => OK");
 }
 

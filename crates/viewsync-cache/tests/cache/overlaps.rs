@@ -137,14 +137,15 @@ fn force_of_a_group_that_nobody_remembers_needs_every_server_to_answer_or_be_nam
     assert_eq!(command.as_deref(), Some("viewsync force h --absent s1"));
     assert_eq!(fleet.veto_without(&["s1"], &force(), &["h"]), None);
 
-    // Once it is remembered it takes no new keys, so its recovery waits for no unrelated server.
+    // To be remembered is not enough, while half of the fleet could have given its keys away unseen.
     fleet.force("h", &[]);
     eventually("the note", || fleet.dir.path().join("data/s0/h.note").exists());
     fleet.kill(0);
     start(&mut fleet, 0, &format!("{TOLD}{}", group("h", 0, "x:")), "h");
     let command = fleet.status().groups.remove(0).remedy.unwrap().command;
-    assert_eq!(command.as_deref(), Some("viewsync force h"));
-    assert_eq!(fleet.veto(&force(), &["h"]), None);
+    assert_eq!(command.as_deref(), Some("viewsync force h --absent s1"));
+    assert_says(fleet.veto(&force(), &["h"]), "s1 did not answer");
+    assert_eq!(fleet.veto_without(&["s1"], &force(), &["h"]), None);
 }
 
 /// s0 was down while g was given up, and h has had its keys since, on s1. Now s1 is silent, and s0 is
@@ -189,13 +190,41 @@ fn force_of_a_remembered_group_is_refused_if_a_servers_file_gives_its_keys_to_a_
     assert_eq!(fleet.veto(&force(), &["g"]), None);
 }
 
-/// All who answer see just what they see in an ordinary recovery of g while an unrelated server is down.
+/// Most of the fleet is silent, so no file that tells of h need be among the answers.
 #[test]
-#[should_panic(expected = "a group may not start on keys that a silent group holds")]
-fn known_issue_force_of_a_remembered_group_overlooks_a_silent_successor_in_no_answering_file() {
+fn force_of_a_remembered_group_is_refused_while_a_successor_in_no_answering_file_is_silent() {
     let (fleet, _) = with_a_silent_successor();
     let veto = fleet.veto(&force(), &["g"]);
     assert!(veto.is_some(), "a group may not start on keys that a silent group holds");
+}
+
+/// Most of the fleet was down when h started, and is back with the old file. All who answer see just what
+/// they see in an ordinary recovery of g while an unrelated server is down.
+#[test]
+#[should_panic(expected = "a group may not start on keys that a silent group holds")]
+fn known_issue_force_overlooks_a_silent_successor_that_most_files_lack() {
+    let (mut fleet, _) = with_a_silent_successor();
+    fleet.restart(2);
+    fleet.client(2);
+    let veto = fleet.veto(&force(), &["g"]);
+    assert!(veto.is_some(), "a group may not start on keys that a silent group holds");
+}
+
+#[test]
+fn a_group_is_given_keys_only_once_most_files_have_it_or_all_that_answer() {
+    let mut fleet = Fleet::start(3, &format!("{TOLD}{}", group("g", 1, "y:")));
+    (0..3).for_each(|server| drop(fleet.client(server)));
+    let file = format!("{TOLD}{}{}", group("g", 1, "y:"), group("h", 0, "x:"));
+    start(&mut fleet, 0, &file, "h");
+    for order in [init(&[]), force()] {
+        assert_says(fleet.veto(&order, &["h"]), "the files at s1, s2 do not have it yet");
+    }
+    fleet.reload([1], &file);
+    assert_eq!(fleet.veto(&init(&[]), &["h"]), None);
+    fleet.kill(1);
+    assert_says(fleet.veto(&init(&["s1"]), &["h"]), "the files at s2 do not have it yet");
+    fleet.kill(2);
+    assert_eq!(fleet.veto(&init(&["s1", "s2"]), &["h"]), None);
 }
 
 #[test]

@@ -23,7 +23,7 @@ use crate::metrics::{self, Scrape, Waited};
 use crate::overview::Overview;
 use crate::part::Part;
 use crate::reload::{Reloaded, Reloader};
-use crate::requests::{DryRun, Founding, Inquiry, Removal};
+use crate::requests::{DryRun, Founding, Inquiry, Layout, Removal};
 
 const JSON: &str = "application/json";
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -121,6 +121,7 @@ impl Port {
             (_, Err((status, why))) => say(status, why),
             (("GET", "/metrics"), _) => self.metrics(),
             (("GET", "/status"), _) => json(&self.server.status()),
+            (("GET", "/layout"), _) => json(&Layout::of(&self.server.fleet())),
             (("GET", "/fleet"), _) => self.overview().await,
             (("POST", "/reload"), _) => match self.reload() {
                 Ok(reloaded) => json(&reloaded),
@@ -135,7 +136,7 @@ impl Port {
             (("POST", "/remove"), _) => with_body(body, |it| self.remove(it)).await,
             _ => say(
                 StatusCode::NOT_FOUND,
-                "GET /, /healthz, /readyz, /metrics, /status or /fleet; \
+                "GET /, /healthz, /readyz, /metrics, /status, /layout or /fleet; \
                  POST /check, /conflicts, /reload, /standings, /found or /remove",
             ),
         }

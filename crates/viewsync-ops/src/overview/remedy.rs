@@ -37,13 +37,16 @@ impl Remedy {
                 obstacle.waiting_for.push(wait);
             }
         }
-        let absent = survey.unreachable.keys().filter(|server| !gone.contains(*server));
-        let absent = as_argument(absent.filter(|_| survey.vetoed_for_silence.contains(group)));
         let names = as_argument(gone.iter());
-        let forced = survey.judge(group, fleet, Some(&Order::Force { gone }));
+        let forced = survey.judge(group, fleet, Some(&Order::Force { gone: gone.clone() }));
         let advice = explain_obstacle(&obstacle);
         let Ok(plan) = forced else { return Remedy { advice, command: None, risk: None } };
 
+        let mut absent = survey.unheard(group, &plan);
+        if survey.vetoed_for_silence.contains(group) {
+            absent.extend(survey.unreachable.keys().filter(|server| !gone.contains(*server)));
+        }
+        let absent = as_argument(absent.into_iter());
         let mut risk = explain_loss(&plan, &survey.participants(group));
         risk += " If it is still running out of reach, there will be two primaries.";
         let mut condition = "it is not running on other servers".to_owned();
@@ -53,7 +56,7 @@ impl Remedy {
             command += &format!(" --gone {names}");
         }
         if !absent.is_empty() {
-            condition += &format!(", and no group with the same data is on {absent}");
+            condition += &format!(", and neither it nor a group with the same data is on {absent}");
             command += &format!(" --absent {absent}");
         }
         if obstacle.cause == Cause::NotStarted {

@@ -113,7 +113,9 @@ impl Group {
 
     pub fn neighbours_to_ask(&self, cx: &Context) -> Vec<Name> {
         match self.role {
-            Role::Seeker(_) => self.recovery.neighbours_to_ask(cx.now, &self.standing(cx)).to_vec(),
+            Role::Seeker(_) | Role::Member(_) if !self.has_primary() => {
+                self.recovery.neighbours_to_ask(cx.now, &self.standing(cx)).to_vec()
+            }
             _ => Vec::new(),
         }
     }

@@ -5,7 +5,9 @@ use std::process::ExitCode;
 use anyhow::{anyhow, bail, ensure};
 use tokio::time::Instant;
 use viewsync::{Fleet, Name, Order, Origin, Plan, UNVERIFIED_CALLER, Why};
-use viewsync_ops::{GroupOverview, Overview, Survey, explain_obstacle, start_vetoes};
+use viewsync_ops::{
+    GroupOverview, Overview, Survey, explain_obstacle, start_vetoes, veto_for_silence,
+};
 
 use super::order::{SECOND_LOOK_AFTER, check_names, say_plan};
 use super::status::{say_remedy, say_servers};
@@ -19,8 +21,8 @@ pub struct Args {
     /// The servers that are gone for good: switched off, and not just out of reach
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     gone: Vec<Name>,
-    /// Other servers that do not answer, and hold no group with the same data. A cache asks for
-    /// these if no server remembers the group
+    /// Other servers that do not answer, where `status` asks for them: your word that they are
+    /// running neither this group nor another with the same data
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     absent: Vec<Name>,
     /// Do not ask for confirmation
@@ -40,6 +42,9 @@ pub async fn run(
     say_servers(&Overview::of_groups(fleet, &survey, []), &group);
     check_names(&order, std::slice::from_ref(&name), fleet, &survey)?;
     let plan = plan(&group, fleet, &survey, &order)?;
+    if let Some(why) = veto_for_silence(&survey, &name, &plan, &absent) {
+        bail!("{name} cannot be forced: {why}");
+    }
     say_plan(&name, &plan, &survey);
     let place = if gone.is_empty() { String::new() } else { format!("{}, or on ", few(&gone, 8)) };
     say(format_args!(

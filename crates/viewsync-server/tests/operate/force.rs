@@ -160,3 +160,32 @@ fn force_does_nothing_if_a_server_restarts_while_the_operator_thinks() {
     assert!(errors.contains("a server has changed since the plan was made"), "{errors}");
     assert!(!cluster.wait_for("g", |_| true).has_primary);
 }
+
+/// The group moves from a to b. Then a is restored from before that, while b is paused.
+#[test]
+fn force_waits_for_a_silent_server_that_only_an_outsiders_file_puts_in_the_group() {
+    let on = |roster| channel("g", roster);
+    let mut cluster = Cluster::formed("abc", &[TOLD_TO_START, &on("a")]);
+    let note = cluster.path("data-a/g.note");
+    let backup = eventually("the note", || std::fs::read(&note).ok());
+    cluster.write_fleet("abc", &[TOLD_TO_START, &on("b")]);
+    cluster.run("reload").expect(0, &[]);
+    cluster.wait_for("g", |g| g.health == Health::Ok && members(g) == "b");
+    cluster.signal('b', Signal::STOP);
+    cluster.stop('a', Signal::KILL);
+    std::fs::write(&note, backup).unwrap();
+
+    // With the second file, only c knows that there is a b.
+    for servers in ["abc", "ac"] {
+        cluster.write_fleet(servers, &[TOLD_TO_START, &on("a")]);
+        cluster.start('a');
+        cluster.advised("g", "force g --absent b");
+        cluster.run("force g --yes").expect(1, &["b did not answer"]);
+        cluster.stop('a', Signal::KILL);
+    }
+
+    cluster.stop('b', Signal::KILL);
+    cluster.start('a');
+    let force = cluster.advised("g", "force g --absent b");
+    cluster.run_typing(force, "g\n").expect(0, &["has a primary"]);
+}

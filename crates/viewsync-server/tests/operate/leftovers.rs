@@ -40,7 +40,9 @@ fn a_retired_server_with_the_state_of_an_earlier_life_is_no_second_primary() {
     let mut cluster = only_a_retired_server_has_state();
     cluster.signal('c', Signal::STOP);
     cluster.start_all("abd");
-    cluster.run_typing(cluster.advised("g", "force g"), "g\n").expect(0, &["starts empty"]);
+    cluster
+        .run_typing(cluster.advised("g", "force g --absent c"), "g\n")
+        .expect(0, &["starts empty"]);
     cluster.signal('c', Signal::CONT);
 
     cluster.wait_for("g", |g| members(g) == "abd" && g.remedy.is_some());
@@ -63,11 +65,11 @@ fn a_stale_file_that_names_a_dead_server_is_named_and_correcting_it_ends_the_wai
     write_roster(&cluster, "abc");
     cluster.start_all("cab");
 
-    cluster.advised("g", "force g --gone f");
+    cluster.advised("g", "force g --gone f --absent d,e");
     cluster.run("status").expect(3, &["It waits for f.", "The file at c has another roster"]);
     cluster.copy_fleet_to('c');
     cluster.run("reload c --no-wait").expect(0, &[]);
-    cluster.force_as_advised("g");
+    cluster.run_typing(cluster.advised("g", "force g --absent d,e,f"), "g\n").expect(0, &[]);
     cluster.wait_for("g", |g| members(g) == "abc");
 }
 

@@ -94,7 +94,9 @@ impl World {
 
     pub(super) fn reload(&mut self, server: usize, group: usize) {
         let (file, me) = (self.file(server, group).cloned(), self.servers[server].name.clone());
+        let first_start = self.first_start(server, group);
         let unchecked = self.with_app(server, group, |app, at| {
+            at.node.set_first_start(app.group, first_start);
             app.may_retire |= file.as_ref().is_none_or(|file| !file.lists(&me));
             at.node.want(at.clock, app.group, file).expect("the file is valid");
             Ok(())

@@ -7,6 +7,7 @@ mod founding;
 mod majority;
 mod orders;
 mod reasons;
+mod roll_call;
 mod splices;
 mod state;
 

@@ -37,12 +37,18 @@ impl World {
 
     /// `viewsync init GROUP --absent ...`. Says whether a founder took the plan.
     pub fn init(&mut self, group: usize, absent: &[usize]) -> bool {
-        self.order(group, &Order::Init { absent: self.names(absent).into_iter().collect() })
+        self.order(group, &Order::Init { absent: self.names(absent).into_iter().collect() }, &[])
     }
 
-    /// `viewsync force GROUP --gone ...`. Says whether a founder took the plan.
+    /// `viewsync force GROUP --gone ...`, with every other server that has crashed as `--absent`. Says
+    /// whether a founder took the plan.
     pub fn force(&mut self, group: usize, gone: &[usize]) -> bool {
-        self.order(group, &Order::Force { gone: self.names(gone).into_iter().collect() })
+        self.force_without(group, gone, &[])
+    }
+
+    /// The same, with these paused servers as `--absent` too.
+    pub fn force_without(&mut self, group: usize, gone: &[usize], absent: &[usize]) -> bool {
+        self.order(group, &Order::Force { gone: self.names(gone).into_iter().collect() }, absent)
     }
 
     /// Whether this server has been given a plan, and has neither carried it out nor dropped it.
@@ -62,9 +68,21 @@ impl World {
         orders.retain(|group, _| apps[*group].as_ref().is_some_and(|it| node.has_order(it.group)));
     }
 
-    fn order(&mut self, group: usize, order: &Order) -> bool {
+    fn order(&mut self, group: usize, order: &Order, absent: &[usize]) -> bool {
         let answers = |server| self.is_running(self.server_named(server));
         !order.excused().iter().any(answers)
-            && self.judge(group, Some(order)).is_ok_and(|plan| self.give(group, &plan))
+            && self.judge(group, Some(order)).is_ok_and(|plan| {
+                self.all_are_accounted_for(group, &plan, absent) && self.give(group, &plan)
+            })
+    }
+
+    fn all_are_accounted_for(&self, group: usize, plan: &Plan, absent: &[usize]) -> bool {
+        let (running, silent): (Vec<_>, Vec<_>) =
+            self.servers().partition(|it| self.is_running(*it));
+        let files = running.iter().filter_map(|server| self.file(*server, group));
+        let on_rosters = files.flat_map(|file| &file.roster).collect();
+        let silent = silent.iter().map(|server| &self.servers[*server].name).collect();
+        let unheard = plan.unheard(running.len(), silent, &on_rosters).into_iter();
+        unheard.map(|it| self.server_named(it)).all(|it| !self.is_alive(it) || absent.contains(&it))
     }
 }

@@ -83,6 +83,30 @@ fn a_sleeper_beside_restored_servers_founds_nothing_if_one_file_names_the_new_ro
     assert_eq!(they_wait(&mut stage, old, new), None);
 }
 
+/// The sleeper's note counts as the newest, since it has a state. Only the others' notes name the new servers.
+#[test]
+fn a_sleeper_founds_nothing_if_only_the_notes_of_a_later_life_name_the_new_roster() {
+    let (mut stage, old @ [sleeper, b, c], new @ [x, y, z]) = Stage::with_spares();
+    let wide = [b, c, x, y, z];
+    stage.pause(sleeper, true);
+    [b, c].into_iter().for_each(|server| stage.crash(server));
+    wide.into_iter().for_each(|server| stage.set_roster(server, 0, &wide));
+    [b, c].into_iter().for_each(|server| stage.start(server, Disk::Empty));
+    stage.wait(SECOND);
+    assert!(stage.force_without(0, &[], &[sleeper]));
+    stage.until_view_of(&wide);
+    for server in [b, c] {
+        stage.crash(server);
+        stage.set_roster(server, 0, &old);
+    }
+    stage.until_view_of(&new);
+
+    stage.set_paths(&old, &new, Path::Cut);
+    [b, c].into_iter().for_each(|server| stage.start(server, Disk::Kept));
+    stage.resume(sleeper);
+    assert_eq!(they_wait(&mut stage, old, new), None);
+}
+
 /// These three see exactly what they would after a plain restart of the last two.
 #[test]
 #[should_panic(expected = "have formed a second primary")]
@@ -91,10 +115,9 @@ fn known_issue_a_sleeper_beside_servers_restored_from_before_a_move_founds_nothi
     they_wait(&mut stage, old, new);
 }
 
-/// A fleet that sets `auto_init` has asked not to wait for an operator after a reboot.
+/// A fleet that sets `auto_init` does not wait for an operator after a reboot, but asks as one would.
 #[test]
-#[should_panic(expected = "have formed a second primary")]
-fn known_issue_a_restored_roster_founds_nothing_under_auto_init() {
+fn a_restored_roster_founds_nothing_under_auto_init() {
     let (mut stage, old, new) = Stage::with_spares_under_auto_init();
     stage.edit(&[old, new].concat());
     stage.until_view_of(&[old, new].concat());
@@ -110,8 +133,7 @@ fn known_issue_a_restored_roster_founds_nothing_under_auto_init() {
 
 /// The order is true: it calls nobody gone, since no answer names the servers that hold the group.
 #[test]
-#[should_panic(expected = "have formed a second primary")]
-fn known_issue_a_force_founds_nothing_while_a_roster_that_every_answer_has_forgotten_is_paused() {
+fn a_force_founds_nothing_while_a_roster_that_every_answer_has_forgotten_is_paused() {
     let (mut stage, old, new) = with_a_sleeper(|stage, server, _| stage.start(server, Disk::Empty));
     stage.wait(SECOND);
     new.into_iter().for_each(|server| stage.pause(server, true));
@@ -120,17 +142,49 @@ fn known_issue_a_force_founds_nothing_while_a_roster_that_every_answer_has_forgo
     they_wait(&mut stage, old, new);
 }
 
+/// The group moves while a seventh server looks on, which gets the new file or not. Then the old roster is
+/// restored, and forced while the new one is paused.
+fn force_beside_an_onlooker(has_the_new_file: bool) {
+    let (mut stage, old, [x, y, z, onlooker]) = Stage::with_spares();
+    let new = [x, y, z];
+    stage.edit(&new);
+    stage.until_view_of(&new);
+    stage.wait(5 * SECOND);
+    stage.set_roster(onlooker, 0, if has_the_new_file { &new } else { &old });
+    for server in old {
+        stage.set_roster(server, 0, &old);
+        stage.restore_from_when(server, &old);
+    }
+    stage.wait(SECOND);
+    new.into_iter().for_each(|server| stage.pause(server, true));
+    stage.force(0, &[]);
+    new.into_iter().for_each(|server| stage.resume(server));
+    they_wait(&mut stage, old, new);
+}
+
+#[test]
+fn a_force_founds_nothing_while_any_answering_file_puts_the_group_on_a_paused_server() {
+    force_beside_an_onlooker(true);
+}
+
+/// All who answer see just what they see after a reboot, while unrelated servers are paused.
+#[test]
+#[should_panic(expected = "have formed a second primary")]
+fn known_issue_a_force_founds_nothing_though_most_files_are_from_before_a_move() {
+    force_beside_an_onlooker(false);
+}
+
 #[test]
 fn the_simulator_excuses_a_sleeper_beside_restored_servers_and_not_beside_wiped_ones() {
     let (mut stage, ..) = with_a_sleeper(Stage::restore_from_when);
     assert!(!stage.wait_despite_the_operator(10 * SECOND).is_empty());
     assert_eq!(stage.epochs_founded_in_ignorance().count(), 1);
 
-    // Here it takes an operator who misses the servers that run the group.
+    // Here it takes an operator who wrongly vouches for the servers that run the group.
     let (mut stage, _, new) = with_a_sleeper(|stage, server, _| stage.start(server, Disk::Empty));
     stage.wait(SECOND);
     new.into_iter().for_each(|server| stage.pause(server, true));
-    assert!(stage.force(0, &[]));
+    assert!(stage.force_without(0, &[], &new));
     new.into_iter().for_each(|server| stage.resume(server));
     assert!(!stage.wait_despite_the_operator(10 * SECOND).is_empty());
     assert_eq!(stage.epochs_founded_in_ignorance().count(), 0);

@@ -53,7 +53,7 @@ fn with_two_identities() -> (Stage, [usize; 4], MessageId) {
     stage.crash(b);
     stage.pause(a, false);
     [x, y].into_iter().for_each(|server| stage.set_roster(server, 0, &[x, y]));
-    assert!(stage.force(0, &[]));
+    assert!(stage.force_without(0, &[], &[a]));
     stage.wait_despite_the_operator(SECOND);
     (stage, [a, b, x, y], sale)
 }
@@ -226,7 +226,7 @@ fn the_state_of_another_identity_is_never_overwritten() {
     stage.crash(b);
     stage.pause(a, false);
     stage.edit(&[x, y]);
-    assert!(stage.force(0, &[]));
+    assert!(stage.force_without(0, &[], &[a]));
     stage.wait_despite_the_operator(SECOND);
     stage.until_view_of(&[x, y]);
 
@@ -276,10 +276,10 @@ fn a_split_on_disjoint_rosters_waits_for_an_operator() {
     stage.until_view_of(&new);
     let sale = stage.send_until_stable(x);
 
-    // The operator forces the server that slept through the move, and misses those that run the group.
+    // The operator forces the server that slept through the move, and vouches for those that run the group.
     [a, b].into_iter().for_each(|server| stage.vanish(server));
     new.into_iter().for_each(|server| stage.pause(server, true));
-    assert!(stage.force(0, &[a, b]));
+    assert!(stage.force_without(0, &[a, b], &new));
     new.into_iter().for_each(|server| stage.resume(server));
     assert_eq!(stage.wait_despite_the_operator(5 * SECOND), ["epoch-justified"]);
 

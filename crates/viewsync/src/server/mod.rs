@@ -88,6 +88,9 @@ pub struct ServerStatus {
     /// The servers that have lately called it, and were not let in.
     #[serde(default)]
     pub turned_away: Vec<Name>,
+    /// The [`Fleet::layout_digest`] of its fleet.
+    #[serde(default)]
+    pub layout_digest: u32,
 }
 
 impl Server {
@@ -253,6 +256,7 @@ impl Server {
             unwritten_notes,
             notes,
             turned_away: self.turned_away(),
+            layout_digest: fleet.layout_digest(),
         }
     }
 

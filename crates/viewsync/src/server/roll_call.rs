@@ -1,9 +1,9 @@
-//! Under `auto_init`, the question to the whole fleet that an operator's `init` would have asked.
+//! Under `auto_init`, the question to the whole fleet that an operator's order would have asked.
 //!
-//! A group that nobody on its roster remembers may be running on any other server, so every server of
-//! the file must answer before it starts. If each asked for itself, a large fleet would need a connection
-//! between every two servers. So the first server of the file asks for them all. To need that one server
-//! costs nothing, since it has to answer anyway. An asker calls only those that the first one's file lacks.
+//! A group that would otherwise wait for `init` or `force` may be running on any other server, so every
+//! server of the file must answer before it starts. If each asked for itself, a large fleet would need a
+//! connection between every two servers. So the first server of the file asks for them all. To need that one
+//! server costs nothing, since it has to answer anyway. An asker calls only those that the first one's file lacks.
 //!
 //! The first server sends each roll to all who are waiting. If they came to fetch it, hundreds would give
 //! up on it and dial again whenever it was busy, and so keep it busy.
@@ -28,6 +28,8 @@ use crate::state::Hold;
 const CHANNEL: &str = "viewsync: roll call";
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// For groups that have run, and have lost too much to form anew unasked.
+const LOOK_FOR_LOSSES_EVERY: Duration = Duration::from_millis(500);
 /// The least time between two calls. It doubles while a group stays unstarted, but stays well below
 /// the time for which a start is permitted, so that the permits of a roster overlap.
 const SHORTEST_REST: Duration = Duration::from_millis(100);
@@ -82,6 +84,15 @@ impl Stamp {
     }
 }
 
+/// A group that waits for nothing but a roll call.
+struct Candidate {
+    id: GroupId,
+    group: Name,
+    neighbours: Vec<Name>,
+    /// What this server has in its note, if that is legible.
+    noted: Option<Arc<Configuration>>,
+}
+
 /// What the servers answered.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Roll {
@@ -125,9 +136,8 @@ impl Roll {
     fn objection(
         &self,
         (me, stamp): (&Name, u64),
-        group: &Name,
+        Candidate { group, neighbours, noted, .. }: &Candidate,
         wanted: &Configuration,
-        neighbours: &[Name],
         are_rivals: &AreRivals,
     ) -> Option<String> {
         if self.asked.is_empty() {
@@ -142,7 +152,12 @@ impl Roll {
         }
         self.traces.iter().find_map(|((other, configuration), holders)| {
             if other == group {
-                let holder = holders.iter().find(|it| !wanted.lists(it))?;
+                // Whoever has noted the roster in this server's note or file tells of no other place.
+                let both = configuration.as_ref().zip(noted.as_ref());
+                let confirms = both.is_some_and(|(theirs, own)| {
+                    [&own.roster, &wanted.roster].contains(&&theirs.roster)
+                });
+                let holder = holders.iter().find(|it| !confirms && !wanted.lists(it))?;
                 return Some(format!("{holder} has a part in it, and is not on this roster"));
             }
             let is_rival = are_rivals(wanted, configuration.as_ref()?);
@@ -194,7 +209,8 @@ impl RollCall {
                 Ok(Message::YourGroups) => request.reply(encode(&Answer {
                     stamp: self.stamp.of(&fleet),
                     traces: self.traces(&fleet),
-                    wants_the_roll: self.wants_a_group_without_a_note(&fleet),
+                    wants_the_roll: self.wants_a_group_without_a_note(&fleet)
+                        || !self.groups_that_are_ready().is_empty(),
                 })),
                 Ok(Message::Roll(roll)) if request.from == fleet.servers()[0].name => {
                     latest.send_replace(Some((Instant::now(), roll)));
@@ -228,12 +244,17 @@ impl RollCall {
     async fn ask_for_own_groups(&self, channel: &Channel, mut latest: watch::Receiver<Latest>) {
         let (mut rest, mut wish_at, mut objections) =
             (SHORTEST_REST, Instant::now(), BTreeMap::new());
+        let mut idle_at = Instant::now();
         loop {
             let fleet = self.fleet();
             let ready = self.groups_that_are_ready();
             if !ready.is_empty() {
                 let kept = latest.borrow_and_update().clone();
-                let roll = match kept.filter(|(at, _)| at.elapsed() < ROLL_LASTS) {
+                // A group that has run since an earlier roll may also have left these servers since.
+                let has_run = ready.iter().any(|it| it.noted.is_some());
+                let is_fresh =
+                    |at: Instant| at.elapsed() < ROLL_LASTS && (!has_run || at > idle_at);
+                let roll = match kept.filter(|(at, _)| is_fresh(*at)) {
                     Some((_, roll)) => roll.call(channel, &fleet).await,
                     None => Roll::default(),
                 };
@@ -256,8 +277,11 @@ impl RollCall {
             } else if fleet.auto_init() && self.has_a_group_without_a_note() {
                 sleep(LOOK_EVERY).await;
             } else {
-                self.news.notified().await;
-                (rest, wish_at) = (SHORTEST_REST, Instant::now());
+                tokio::select! {
+                    () = sleep(LOOK_FOR_LOSSES_EVERY), if fleet.auto_init() => {}
+                    () = self.news.notified() => {}
+                }
+                (rest, wish_at, idle_at) = (SHORTEST_REST, Instant::now(), Instant::now());
             }
         }
     }
@@ -275,13 +299,16 @@ impl RollCall {
         joined.iter().flatten().any(|(_, it)| notes.get(it).and_then(SavedNote::legible).is_none())
     }
 
-    /// Each with its neighbours.
-    fn groups_that_are_ready(&self) -> Vec<(GroupId, Name, Vec<Name>)> {
+    fn groups_that_are_ready(&self) -> Vec<Candidate> {
+        let notes = self.notes();
         let Some(mut state) = self.hold.lock() else { return Vec::new() };
-        let groups = state.joined().into_iter();
-        let groups =
-            groups.map(|(id, name)| (id, name, state.node.neighbours_to_ask(self.hold.now(), id)));
-        groups.filter(|(.., neighbours)| !neighbours.is_empty()).collect()
+        let groups = state.joined().into_iter().map(|(id, group)| Candidate {
+            neighbours: state.node.neighbours_to_ask(self.hold.now(), id),
+            noted: notes.get(&group).and_then(|it| Some(it.legible()?.configuration.clone())),
+            id,
+            group,
+        });
+        groups.filter(|it| !it.neighbours.is_empty()).collect()
     }
 
     /// Returns whether all may start. `objections` are the last that were logged.
@@ -289,13 +316,14 @@ impl RollCall {
         &self,
         fleet: &Arc<Fleet>,
         roll: &Roll,
-        ready: Vec<(GroupId, Name, Vec<Name>)>,
+        ready: Vec<Candidate>,
         objections: &mut BTreeMap<Name, String>,
     ) -> bool {
         let (me, mut all_may_start) = ((&self.me, self.stamp.of(fleet)), true);
-        for (id, group, neighbours) in ready {
-            let Some(wanted) = fleet.configuration(&group) else { continue };
-            let objection = roll.objection(me, &group, &wanted, &neighbours, &self.are_rivals);
+        for candidate in ready {
+            let Some(wanted) = fleet.configuration(&candidate.group) else { continue };
+            let objection = roll.objection(me, &candidate, &wanted, &self.are_rivals);
+            let Candidate { id, group, .. } = candidate;
             all_may_start &= objection.is_none();
             match objection {
                 Some(why) if objections.get(&group) == Some(&why) => {}

@@ -125,3 +125,40 @@ async fn a_rebuilt_server_does_not_go_by_the_roll_that_first_started_its_group()
     let x = Replica::join(&cluster.boot("x", old_file).await.unwrap(), GROUP);
     assert_waits(&cluster, "x", &x, Need::Init).await;
 }
+
+#[tokio::test]
+async fn a_server_that_is_restored_from_before_a_move_waits_for_an_order() {
+    let mut cluster = Cluster::of(&["a", "x"]).with(|fleet| fleet.group(GROUP, ["a"]));
+    let [_a] = cluster.form().await;
+    let (note, old_file) = (cluster.path("a").join("g.note"), cluster.fleet_of("a"));
+    eventually(|| note.exists()).await;
+    let backup = std::fs::read(&note).unwrap();
+    cluster.change(|fleet| fleet.group(GROUP, ["x"]));
+    let x = cluster.start("x").await;
+    cluster.reload("a").unwrap();
+    x.view_of(&["x"]).await;
+
+    cluster.crash("a");
+    std::fs::write(note, backup).unwrap();
+    let a = Replica::join(&cluster.boot("a", old_file).await.unwrap(), GROUP);
+    assert_waits(&cluster, "a", &a, Need::Force).await;
+}
+
+#[tokio::test]
+async fn a_rebooted_group_forms_anew_once_every_server_answers_and_a_retired_one_is_no_obstacle() {
+    let mut cluster = Cluster::of(&ALL);
+    let _replicas: [_; 3] = cluster.form().await;
+    cluster.change(|fleet| fleet.group(GROUP, ["b", "c"]));
+    ALL.into_iter().for_each(|name| cluster.reload(name).unwrap());
+    for name in ALL {
+        let note = || std::fs::read_to_string(cluster.path(name).join("g.note"));
+        eventually(|| note().is_ok_and(|it| it.contains(r#""roster":["b","c"]"#))).await;
+    }
+    ALL.into_iter().for_each(|name| cluster.crash(name));
+
+    let (b, _c) = (cluster.start("b").await, cluster.start("c").await);
+    eventually(|| cluster.status("b").needs == Some(Need::Force)).await;
+    assert_waits(&cluster, "b", &b, Need::Force).await;
+    cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
+    assert_eq!(b.view_of(&["b", "c"]).await.origin, Origin::MayHaveLost);
+}

@@ -1,5 +1,7 @@
 //! Whether this server agrees to a new epoch that would otherwise take an operator's order.
 
+use super::answers::Answers;
+use super::plan::Cause;
 use super::survey::Survey;
 use crate::name::Name;
 use crate::settings::FirstStart;
@@ -9,7 +11,7 @@ use crate::wire::Standing;
 
 pub(crate) struct AutoInit {
     first_start: FirstStart,
-    /// When the neighbours last turned out to know nothing of the group.
+    /// When the neighbours last turned out to have no part in the group.
     permitted_at: Option<Time>,
 }
 
@@ -22,27 +24,27 @@ impl AutoInit {
         self.permitted_at = Some(now);
     }
 
-    /// A note on the roster says whom to ask. Without one, the group may be on any server at all.
-    pub(super) fn agrees(&self, now: Time, own: &Standing, survey: &Survey) -> bool {
+    /// The group may be on any server at all, whatever the notes say: they may be from before a move.
+    pub(super) fn agrees(&self, now: Time) -> bool {
         let FirstStart::ByItself { neighbours } = &self.first_start else { return false };
-        neighbours.is_empty()
-            || roster_has_a_note(own, survey)
-            || self.permitted_at.is_some_and(|at| now - at < START_PERMITTED_FOR)
+        neighbours.is_empty() || self.permitted_at.is_some_and(|at| now - at < START_PERMITTED_FOR)
     }
 
-    /// To ask a whole fleet is dear, so it is left until the rest of the roster is ready.
+    /// To ask a whole fleet is dear, so it is left until the group waits for nothing else.
     pub(super) fn neighbours_to_ask(&self, now: Time, own: &Standing, survey: &Survey) -> &[Name] {
-        let (FirstStart::ByItself { neighbours }, Some(wanted)) = (&self.first_start, &own.wanted)
-        else {
-            return &[];
-        };
-        let has_joined = |server: &Name| *server == own.server || survey.has_answer_from(server);
-        let is_due = wanted.roster.iter().all(has_joined) && !roster_has_a_note(own, survey);
-        if is_due && self.permitted_at.is_none_or(|at| now - at > START_PERMITTED_FOR / 2) {
-            neighbours
-        } else {
-            &[]
-        }
+        let FirstStart::ByItself { neighbours } = &self.first_start else { return &[] };
+        let is_stale = self.permitted_at.is_none_or(|at| now - at > START_PERMITTED_FOR / 2);
+        if is_stale && waits_only_for_an_order(own, survey) { neighbours } else { &[] }
+    }
+}
+
+fn waits_only_for_an_order(own: &Standing, survey: &Survey) -> bool {
+    let Some(wanted) = &own.wanted else { return false };
+    if roster_has_a_note(own, survey) {
+        let verdict = Answers::gather(survey.answers().chain([own])).judge(None);
+        verdict.is_err_and(|it| matches!(it.cause, Cause::FewNotes | Cause::NoSurvivor))
+    } else {
+        wanted.roster.iter().all(|it| *it == own.server || survey.has_answer_from(it))
     }
 }
 
