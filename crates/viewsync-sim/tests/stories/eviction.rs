@@ -1,7 +1,9 @@
 //! Who keeps its place, and who loses it.
 
-use viewsync_proto::Outcome;
-use viewsync_sim::{Disk, Load, MS, Micros, Path, SECOND};
+use std::time::Duration;
+
+use viewsync_proto::{Configuration, Delivery, Outcome};
+use viewsync_sim::{Disk, Layout, Load, MS, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -416,6 +418,34 @@ fn a_server_that_hardly_runs_is_dropped_and_stays_out_until_it_runs_again() {
         }
         stage.until_view_of(&everyone);
     }
+}
+
+#[test]
+fn a_throttled_server_keeps_its_place_though_another_of_its_groups_is_less_patient() {
+    let mut layout = Layout::plain(3, Delivery::OnReceipt);
+    layout.groups.push((vec![0, 1, 2], Delivery::OnReceipt));
+    let (mut stage, everyone @ [_, b, _]) = Stage::from(layout);
+    let hasty = Configuration { evict_after: Duration::from_millis(50), ..stage.first_file(1) };
+    everyone.into_iter().for_each(|server| stage.set_file(server, 1, Some(hasty.clone())));
+    stage.wait(5 * SECOND);
+    stage.set_load(Some(Load { gap: 10 * MS, burst: 1, bytes: 16 }));
+    for _ in 0..100 {
+        pause_for(&mut stage, b, 60 * MS);
+        stage.wait(10 * MS);
+    }
+    assert_eq!(stage.views().len(), 1);
+}
+
+/// A wedge cannot be undone, so that costs a view.
+#[test]
+fn a_laggard_that_catches_up_as_the_ballot_begins_keeps_its_place() {
+    let (mut stage, everyone @ [a, _, c]) = Stage::of();
+    stage.set_load(Some(Load { gap: 10 * MS, burst: 1, bytes: 16 }));
+    stage.set_pace(c, 0, NEVER);
+    stage.until_it(a, "began a ballot");
+    stage.set_pace(c, 0, 0);
+    stage.wait(SECOND);
+    assert_eq!(stage.views(), [everyone; 2]);
 }
 
 #[test]
