@@ -19,7 +19,7 @@ readable settings again. A share of 2^24 parts or more is unreadable. A rescue i
 
 They had never reached relays, direct messages, outsiders, the cache's messages or the records of `Owners`. The target `outsiders` now covers the first three, and seeded tests in the two crates cover the rest.
 The test of `Owners` found that a donor's log with an `applied` near 2^64 overflowed, which panics in a build with overflow checks. Such logs are no longer taken up: `a_donors_log_that_is_longer_than_any_can_be_is_not_taken_up`.
-After that, 200,000 seeds of each found nothing. `outsiders` has been run on random inputs only, without coverage.
+After that, 200,000 seeds of each found nothing. [Longer runs](fuzzing.md) have followed.
 
 ## Tests that changed
 
@@ -36,3 +36,6 @@ have the same digest. Otherwise it stays halted until it is restarted, and `stat
 The cost is one new kind of message and one of snapshot part, which are sent only after something has been skipped. `RESUME` answers `OK` even if such a member stays halted.
 
 The two changed tests only lose an `unwrap`, so they would no longer fail at once on an unreadable message. They still check every answer.
+
+A second reviewer attacked the digests, by reading, and found no way for correct members to resume with different data. A member that lies can forge the others' digests, as it can any message.
+**The fix itself broke in two other places**, both in a snapshot: [an impossible share](2027-01-05-n-share-in-a-snapshot.md) still ended the process, and [unreadable logs](2027-01-05-n-snapshot-without-logs.md) halted nothing.

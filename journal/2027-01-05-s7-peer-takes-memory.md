@@ -48,3 +48,9 @@ never confirm, and not with a fault in a real network. `Owners::decide` now fail
 The cost is that one partition in that state holds up the others' decisions until it settles. `View::window_bytes` is now public. The audit's allowance is 32 MiB, where the documents said 16.
 
 **The logs at the head of a snapshot had no limit.** A learner now gives up on them at the audit's: `a_donor_whose_logs_never_end_is_given_up_on`. The rest of a cache's snapshot had none either, until the ceiling above.
+
+A second reviewer attacked those two changes. **The limit on a snapshot's logs broke**, since [decoding swelled them 32 times](2027-01-05-n-snapshot-without-logs.md). [Answers to lookups](2027-01-05-n-made-up-names.md) were another way to take memory.
+A member that lies can keep the logs between the limit of `decide` and the audit's, so that every owner gets `Full`. That was only read, and is no more than a member can do anyway.
+
+The ceiling has been tried only by its author, on three real servers with a limit of 8 MiB. A member that broadcast 4.9 GB of keys took the others to 229 MiB; once it was replaced the group was halted, alike everywhere, and kept its earlier sale through `RESUME`.
+A donor that sent a snapshot without end took a joiner to 225 MiB, which then learnt from the other member. Twelve clients that filled and emptied the group for 20 s at `committed`, while its servers were paused in turn, got 53,386 `OOM`s, and no server reached the ceiling.

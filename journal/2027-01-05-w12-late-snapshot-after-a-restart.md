@@ -14,3 +14,6 @@ joiner began without two stable sales.
 ## Attempts to break it
 
 An independent reviewer read the change, reran the review's reproduction, which passes, and saw the test fail with ids that begin at 1. Nothing else was tried.
+
+A second reviewer had three sidecars rejoin eight times, by turns after a kill and after a closed connection. Whenever a snapshot was wanted, it first sent `PART`, `END` and `ABORT` for every earlier id, of any of the three processes.
+All 84 got `CANCELLED`, no id came twice or reached 2^53, and each joiner read only the fresh part.

@@ -39,3 +39,30 @@ With debug assertions and overflow checks on, and no sanitizer, since these crat
 | `nonsense`, at db48625 | 10 | 329,000 | nothing |
 
 `nonsense` manages only a few hundred inputs a second, so ten minutes is thin. It is weakest inside a learner's feed.
+
+## After the security review
+
+Each had ten minutes of one processor, twice: before the second set of fixes, and with nearly all of them. The second run began from the first one's corpus. The last three are the seeded tests, on fresh seeds.
+
+| Target | Inputs at 78766f6 | Inputs at 0d8b6fa | Found |
+|---|---|---|---|
+| `client` | 2.1M | 1.3M | nothing |
+| `config` | 24M | 23M | nothing |
+| `frames` | 853,000 | 722,000 | nothing |
+| `nonsense` | 93,000 | 68,000 | nothing |
+| `outsiders` | 138,000 | 108,000 | nothing |
+| `resp` | 15M | 19M | nothing |
+| the cache's messages | | 63M | nothing more |
+| the records of `Owners` | | 5.1M | nothing |
+| the library's channels | | 6.6M | nothing |
+
+**What they reach** was checked, since "nothing" says little otherwise. With a line printed at each of these places, the 5,368 inputs of the corpus of `outsiders` made 59,510 seeks, 38,204 offers, 1,928 splices and 130,089 direct messages,
+and had 39,397 frames screened out as an outsider's. There were four gaps, and all are now closed:
+
+- The cache's test altered only updates, records and questions. With every kind of message and snapshot part, and with routes, it found [a crash](2027-01-05-n-share-in-a-snapshot.md) within a second.
+  It also kept one replica for good, whose ledger admitted no batch once it had seen 65,536 origins, so long runs tested little.
+- The test of `Owners` sent none of the notes that members send to each other directly.
+- Direct messages reached the protocol, but never the library's channels and open requests. They now have a seeded test of their own.
+- The forge made no `Deferred` and no `Receiving`.
+
+No fuzzer reaches the cache's lookups and directory, or the library's copying of a splice.

@@ -1,0 +1,25 @@
+# Tracing what the security review only suspected
+
+Each of these ended as a bug with a test, or with the evidence that it is none.
+
+| suspicion | outcome |
+| --- | --- |
+| Relay passes can be predicted. | **A bug**, [now fixed](2027-01-05-n-predictable-relay-passes.md). |
+| A correct flush may hold two largest chunks for each sender. | **A bug**, shown by forty members with 8 MiB. [The first of the two is now freed](2027-01-05-p12-offered-chunks.md). |
+| `PassOn` to made-up names leaves an entry in `Problems` for each. | **No longer**: a question is passed on only to a member, and 100,000 such names took a real server from 11 to 12 MiB. But answers to lookups could do the same, [which is now bounded](2027-01-05-n-made-up-names.md). |
+| A sidecar's client that pipelines over 4 MiB of `NEXT` and goes away is not noticed. | **It was [H7](2027-01-05-h7-close-is-not-seen-while-a-command-waits.md).** With real processes, its seat was free after 0.03 s. With three times as many commands, which fill the server's socket, it was still held after 45 s until H7's remainder was fixed, and is now free after 7 s. |
+| The client port counts strangers by whole IPv6 address. | **A bug.** One host could displace every other caller before it had authenticated. It now counts by /64, as the other ports do. `a_storm_from_the_addresses_of_one_ipv6_host_displaces_only_itself` fails without that. It costs nothing. |
+
+## docs/security.md, sentence by sentence
+
+An independent reviewer read it against the code. These were also tried on three cache servers with TLS, and held: a dry run whose paths are all named pipes opens none; a peer that offers only TLS 1.2 is refused; plain text from another
+address runs no command at the client port, and gets 403 at the operator's; a made-up pass is hung up on; an unfinished handshake is closed after 16 s; and the checksum of a token is not taken for the token.
+
+Three sentences were not true.
+
+- A stranger at the operator port had [ten seconds, and not five](2027-01-05-s8-stranger-closes-operators-connections.md). The code was mended.
+- A cache that could not read a snapshot did not always halt: [it could serve with no keys](2027-01-05-n-snapshot-without-logs.md). The code was mended.
+- The steps for revoking a key left a thief's open connections at the client port working, the operator's among them, after both tokens had been changed. That clients stay in through a change of token is promised in
+  docs/sidecar.md, and a sidecar's client would lose its place otherwise. So the steps now end with a restart of each server.
+
+The sentences on servers on no roster, and the limits of channels, were only read.
