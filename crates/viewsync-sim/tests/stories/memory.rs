@@ -96,7 +96,7 @@ fn a_closed_view_that_overshoots_is_freed_as_soon_as_the_next_is_stable() {
 }
 
 #[test]
-fn a_member_that_wedges_before_it_hears_what_is_stable_frees_that_for_the_cut() {
+fn forty_members_keep_a_budget_of_8_mib_across_a_view_change() {
     changes_view_under_the_largest_messages::<40>(8 * BUDGET_BYTES);
 }
 
