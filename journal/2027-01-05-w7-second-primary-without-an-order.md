@@ -60,7 +60,7 @@ Run 1 must form anew, and run 2 must not. That covers every idea that was tried 
 
 ## Tests that changed
 
-- With the roll call, two of the cache's tests that reboot a group under `auto_init` while an outsider is silent give the `force` that `status` prints: `a_group_that_has_served_needs_no_other_group_to_serve_again` and `wake_two_epochs_later`. They then demand what they did.
+- With the roll call, three of the cache's tests that reboot a group under `auto_init` while an outsider is silent give the `force` that `status` prints: `a_group_that_has_served_needs_no_other_group_to_serve_again`, `an_outsider_that_was_idle_through_the_loss_resumes_the_group_at_the_first_try` and `wake_two_epochs_later`. They then demand what they did.
 - These now have an operator. Each first sees that the group asks for a `force` that names nobody, and then demands what it did before, within the same time of the order.
   - Stories: `with_a_forgotten_epoch` (three stories), `one_wrong_file_makes_no_primary_and_is_named_until_it_is_corrected`, `a_joiner_that_drops_the_group_as_it_is_admitted_can_still_join_when_it_is_waited_for`.
   - Commands: `two_primaries_stop_and_say_so_until_one_side_is_discarded`, `a_stale_file_that_names_a_dead_server_is_named_and_correcting_it_ends_the_wait`, `a_running_server_that_has_lost_the_group_is_not_waited_for`.

@@ -11,9 +11,14 @@ const FLEET: &str = "auth.operator_token_file = 'operator.token'
 const SOLD: usize = 5000;
 
 fn cut_power(fleet: &mut Fleet) {
+    cut_power_and(fleet, |_| {});
+}
+
+fn cut_power_and(fleet: &mut Fleet, once_restarted: impl FnOnce(&Fleet)) {
     (0..3).for_each(|server| fleet.signal(server, "STOP"));
     (0..3).for_each(|server| fleet.kill(server));
     (0..3).for_each(|server| fleet.restart(server));
+    once_restarted(fleet);
     fleet.until(0..3, "halted,");
     fleet.until(0..3, "members=3");
 }
@@ -112,7 +117,7 @@ fn an_outsider_that_was_idle_through_the_loss_resumes_the_group_at_the_first_try
     fleet.client(3).transcript("SET seat ann => OK");
     // With no request under way, it does not look for a newer route.
     fleet.signal(3, "STOP");
-    cut_power(&mut fleet);
+    cut_power_and(&mut fleet, |fleet| fleet.force_as_advised("g"));
     let resume = advised_resume(&fleet);
     fleet.signal(3, "CONT");
     operator(&fleet, 3).transcript(&format!("{resume} => OK"));
