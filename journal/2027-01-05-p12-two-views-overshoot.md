@@ -10,8 +10,8 @@ The story `a_closed_view_that_overshoots_is_freed_as_soon_as_the_next_is_stable`
 **An attempt that was taken back.** Having the installer free all that every member of the next view holds kept the forty within the bound too. But since W4's fix a founder replays from those very chunks, which are held and not yet delivered.
 To lose them is worse than to overshoot, so it was taken back.
 
-**The fix, for the second cause,** frees only [what a sender's next chunk proves to be stable](2027-01-05-p12-offered-chunks.md), which every member has delivered. Forty members with 8 MiB now keep the bound:
-`a_member_that_wedges_before_it_hears_what_is_stable_frees_that_for_the_cut` fails without it. 
+**The fix, for the second cause,** frees only [what a sender's next chunk proves to be stable](2027-01-05-p12-offered-chunks.md), which every member has delivered. `a_true_cut_of_two_large_chunks_from_each_sender_is_fetched_within_a_small_budget` fails without it.
+No story does: `forty_members_keep_a_budget_of_8_mib_across_a_view_change` passes either way.
 
 **A third cause** kept forty with 1 MiB over the bound by one message. A sender that knew its last chunk to be stable sent in the next view at once, to members that had wedged before they heard so, and still kept that chunk in the closed view.
 Its first chunk in the next view proves the same as its next in the old one, since what is unstable in both counts against one share. So the closed view frees those too, again only if there is no other room (`ClosedView::make_room`).

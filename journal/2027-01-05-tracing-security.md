@@ -5,7 +5,7 @@ Each of these ended as a bug with a test, or with the evidence that it is none.
 | suspicion | outcome |
 | --- | --- |
 | Relay passes can be predicted. | **A bug**, [now fixed](2027-01-05-n-predictable-relay-passes.md). |
-| A correct flush may hold two largest chunks for each sender. | **A bug**, shown by forty members with 8 MiB. [The first of the two is now freed](2027-01-05-p12-offered-chunks.md). |
+| A correct flush may hold two largest chunks for each sender. | **A bug**, which `a_true_cut_of_two_large_chunks_from_each_sender_is_fetched_within_a_small_budget` shows. [The first of the two is now freed](2027-01-05-p12-offered-chunks.md). |
 | `PassOn` to made-up names leaves an entry in `Problems` for each. | **No longer**: a question is passed on only to a member, and 100,000 such names took a real server from 11 to 12 MiB. But answers to lookups could do the same, [which is now bounded](2027-01-05-n-made-up-names.md). |
 | A sidecar's client that pipelines over 4 MiB of `NEXT` and goes away is not noticed. | **It was [H7](2027-01-05-h7-close-is-not-seen-while-a-command-waits.md).** With real processes, its seat was free after 0.03 s. With three times as many commands, which fill the server's socket, it was still held after 45 s until H7's remainder was fixed, and is now free after 7 s. |
 | The client port counts strangers by whole IPv6 address. | **A bug.** One host could displace every other caller before it had authenticated. It now counts by /64, as the other ports do. `a_storm_from_the_addresses_of_one_ipv6_host_displaces_only_itself` fails without that. It costs nothing. |
