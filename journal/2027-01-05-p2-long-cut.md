@@ -14,7 +14,13 @@ so on a thin link a large view would send the cut many times over.
 
 **The cost.** A holder that is no longer wanted may send up to 4 MiB for nothing. No format changed.
 
-**Still open.** If the path cannot carry a sender's share in five seconds, no fetch is quick enough. Shares would have to be limited by what the slowest member takes, which has not been tried.
+**Still open, and no fix is possible.** If the path cannot carry a sender's share in five seconds, no fetch is quick enough. To limit shares by what the slowest member takes would break another promise, and would still not be enough:
+
+- Take a view of three in which one member falls behind. No one slow member may delay a commit until the sender has used its share, so that whole share is committed by the other two. Its equal part alone is 10.7 MiB in the story below.
+- One of those two then crashes. The next view needs a majority, so it must keep the slow member, and by promise 2 that member must deliver all that was committed before it installs the view.
+- At 1.6 MB a second that takes 7 s, whatever the protocol does.
+
+Nor can a sender foresee it. The path may be wide for as long as the share is being sent to a member that is only paused, and become thin afterwards. So only a smaller `group_budget_mib` bounds the time.
 `known_issue_a_view_comes_in_time_however_thin_the_path_to_a_survivor` shows it, with a budget of 256 MiB and 1.6 MB a second.
 
 ## Attempts to break it

@@ -10,6 +10,7 @@ A server that is in the middle of a guest's frame tells it so every 100 ms.
 Both of the review's reproductions pass.
 
 **Tests.** `a_burst_of_large_requests_or_of_large_replies_is_answered_once_each`, `a_request_that_takes_seconds_to_cross_is_not_taken_for_silence` and those below.
+The first fails if requests neither wait nor are put off. The second turned out to pass without its fix, since it gave the asker empty reads, which count as signs of life. It no longer does, and now fails if `Receiving` is not sent.
 
 **Cost.** The wire format has two more variants, `Head::Receiving` and `Envelope::Deferred`, and an older server closes a connection on either. A deferred request crosses twice.
 
@@ -29,6 +30,7 @@ Queued messages are now counted by the memory that they hold. They were counted 
 ### Tests that changed
 
 `replies_that_do_not_fit_are_dropped_and_only_a_peer_that_never_reads_is_hung_up_on` demanded the bug. It is now `one_way_messages_that_do_not_fit_are_dropped_and_replies_are_kept` and `a_peer_that_asks_and_never_reads_is_hung_up_on`, which hangs up after as many messages as before.
+`a_request_that_takes_seconds_to_cross_is_not_taken_for_silence` is stricter, as said above.
 
 ## Attempts to break it
 

@@ -197,7 +197,10 @@ mod tests {
             asker.poll(now);
             assert_eq!(asker.reach(now, &owner.me.server), Reach::Open(out));
             owner.handle_bytes(now, back, bytes, |_, _, _, _, _| Ok(()));
-            asker.handle_bytes(now, out, &output(&mut owner, back), |_, _, _, _, _| Ok(()));
+            // Even an empty read would count as a sign of life.
+            for bytes in output(&mut owner, back).chunks(5000) {
+                asker.handle_bytes(now, out, bytes, |_, _, _, _, _| Ok(()));
+            }
         }
         assert_eq!(owner.directs.len(), 1);
     }

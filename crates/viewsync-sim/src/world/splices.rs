@@ -44,13 +44,6 @@ impl World {
         Some(self.server_named(&via))
     }
 
-    /// Whether the first one's status says that it is connected to the second.
-    pub fn is_connected(&self, server: usize, peer: usize) -> bool {
-        let Some(process) = &self.servers[server].process else { return false };
-        let peers = process.node.peers(process.clock(self.now()));
-        peers.iter().any(|it| it.server == self.servers[peer].name && it.connected)
-    }
-
     /// How many connections have been attempted so far.
     pub fn dials(&self) -> usize {
         self.network.dials()

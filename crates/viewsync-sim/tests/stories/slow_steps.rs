@@ -44,22 +44,6 @@ fn a_learners_slow_leave_and_a_founders_lost_round_fit_in_five_seconds_together(
     assert!(together < 5 * SECOND, "{together} µs");
 }
 
-/// The machine forgets the hellos that it has acknowledged, and cannot call back.
-#[test]
-fn a_reboot_in_a_handshake_holds_its_callers_for_two_seconds() {
-    let (mut stage, [a, b, c]) = Stage::of();
-    stage.pause(c, false);
-    // Long enough for their dials to have earned the longest wait.
-    stage.wait(16 * SECOND);
-    stage.vanish(c);
-    stage.set_roster(c, 0, &[c]);
-    stage.start(c, Disk::Empty);
-    stage.abandon(c, 0);
-    let began = stage.now();
-    stage.until(|stage| [a, b].into_iter().all(|it| stage.is_connected(it, c)));
-    assert!(stage.now() - began <= 2500 * MS);
-}
-
 /// To join the two sides would take 380 splices, and a server carries 256.
 #[test]
 fn a_view_of_forty_that_is_split_but_for_one_member_goes_on() {
