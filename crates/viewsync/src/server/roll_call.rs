@@ -128,6 +128,15 @@ impl Roll {
         self.present.insert(server, answer.stamp);
     }
 
+    /// Leaves for the next roll those whose stamps the last one lacked, and returns whether there are any.
+    /// Such a server may have got its file after a rival had answered. Meanwhile that one may have got its
+    /// own, and be late likewise for the roll of another first server, so that neither would see the other.
+    fn put_off_newcomers(&mut self, last_stamps: &BTreeMap<Name, u64>) -> bool {
+        let before = self.waiting.len();
+        self.waiting.retain(|server| self.present.get(server) == last_stamps.get(server));
+        self.waiting.len() < before
+    }
+
     async fn send_out(self, channel: &Channel) {
         ask_each(channel, self.waiting.clone(), &Message::Roll(self), ROLL_LASTS).await;
     }
@@ -145,8 +154,8 @@ impl Roll {
         } else if let Some(server) = neighbours.iter().find(|it| !self.present.contains_key(*it)) {
             return Some(format!("{server} does not answer, or does not set auto_init"));
         }
-        // Rolls are called one after another. So if each of two rivals is on the roll that it goes by,
-        // the later roll has them both.
+        // A server is sent only a roll that began after its stamp was drawn. So of two rivals, the one
+        // that got its file later goes by a roll that has them both.
         if self.present.get(me) != Some(&stamp) {
             return Some("the last roll is older than this server's file".into());
         }
@@ -234,9 +243,15 @@ impl RollCall {
     }
 
     async fn call_for_others(&self, channel: &Channel, is_wanted: &Notify) {
+        let mut stamps = BTreeMap::new();
         loop {
             is_wanted.notified().await;
-            Roll::default().call(channel, &self.fleet()).await.send_out(channel).await;
+            let mut roll = Roll::default().call(channel, &self.fleet()).await;
+            if roll.put_off_newcomers(&stamps) {
+                is_wanted.notify_one();
+            }
+            stamps = roll.present.clone();
+            roll.send_out(channel).await;
             sleep(SHORTEST_REST).await;
         }
     }

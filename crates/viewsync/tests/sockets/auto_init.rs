@@ -162,3 +162,42 @@ async fn a_rebooted_group_forms_anew_once_every_server_answers_and_a_retired_one
     cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
     assert_eq!(b.view_of(&["b", "c"]).await.origin, Origin::MayHaveLost);
 }
+
+/// Two files have different first servers, whose rolls overlap. Each has heard from one rival before that
+/// was given its file, and hears from the other afterwards.
+#[tokio::test]
+async fn rivals_that_are_late_for_two_overlapping_rolls_do_not_both_start() {
+    const NAMES: [&str; 4] = ["a", "b", "x", "y"];
+    let mut cluster = Cluster::of(&NAMES).with_proxies();
+    let file = |cluster: &Cluster, me: &'static str, servers: &[&str], group: &str| {
+        let (whole, fleet) = (cluster.fleet_of(me), Fleet::builder("test").auto_init(true));
+        let add = |fleet: viewsync::FleetBuilder, name: &&str| {
+            fleet.server(name, &whole.server(name).unwrap().address)
+        };
+        servers.iter().fold(fleet, add).group(group, [me]).build().unwrap()
+    };
+    // For a roll to be answered by all whom it can reach. Less could only hide the fault.
+    let settle = || tokio::time::sleep(std::time::Duration::from_secs(1));
+    for name in NAMES {
+        cluster.boot(name, file(&cluster, name, &NAMES, name)).await.unwrap();
+    }
+    cluster.cut_path("a", "x");
+    cluster.cut_path("b", "y");
+    let _a = Replica::join(cluster.server("a"), "a");
+    settle().await;
+    // A caller that is turned away would hold them up.
+    let keep_a_away = || ["b", "y"].into_iter().for_each(|name| cluster.cut_path("a", name));
+    keep_a_away();
+    cluster.server("b").reload(file(&cluster, "b", &NAMES[1..], "b")).unwrap();
+    let _b = Replica::join(cluster.server("b"), "b");
+    settle().await;
+
+    cluster.server("x").reload(file(&cluster, "x", &NAMES, GROUP)).unwrap();
+    cluster.server("y").reload(file(&cluster, "y", &NAMES[1..], GROUP)).unwrap();
+    let [x, y] = ["x", "y"].map(|name| Replica::join(cluster.server(name), GROUP));
+    cluster.heal();
+    keep_a_away();
+    let both = async { (x.view_of(&["x"]).await, y.view_of(&["y"]).await) };
+    let started = tokio::time::timeout(std::time::Duration::from_secs(4), both).await;
+    assert!(started.is_err(), "the group has two primaries");
+}
