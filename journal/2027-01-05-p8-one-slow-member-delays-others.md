@@ -10,3 +10,9 @@ The cost is that such a view stays on the rows, at about five times the frames, 
 
 **A stall inside a takeover.** A cache member that stalls between its fence and its opening has already stopped the partition's healthy owner, and those keys wait until it wakes or is evicted.
 The fenced owner would have to fence the next term in its turn, which needs the owners' model first. It has not been tried yet. `tests/known-issues/owners/one-stall-in-a-takeover-holds-keys-up.py` is expected to fail.
+
+Two cures were worked out on paper, and neither was built, since each changes the rules that keep a seat from being sold twice, for a delay at a setting that is not the default.
+
+- **Skipping the stalled member's term** needs every log to keep the entries that an opening has dropped, and a deputy's confirmation before an opening is settled.
+- **The old owner opens the next term itself**, once all its decisions are settled, since only one index is then possible. That would cover a hand-back, which is the script's case, but not a takeover with decisions in flight.
+  It has two traps. A witness that is already in the next term answers a late fence with a length of 0, which would let the successor drop settled decisions. And the successor's entries can arrive before the opening.

@@ -458,3 +458,29 @@ async fn an_owner_whose_decisions_do_not_settle_is_held_back_and_keeps_its_place
     assert!((16..64).contains(&taken), "it took {taken} decisions");
     assert!(owners.owns(term));
 }
+
+/// It answers pings between its updates, while a decision of its own would wait behind all the rest.
+#[tokio::test]
+#[should_panic(expected = "a slow owner keeps its keys")]
+async fn known_issue_an_owner_whose_application_is_far_behind_loses_its_keys() {
+    let names = ["a", "b", "c"];
+    let mut cluster = Cluster::of(&names).with_settings(PATIENT_MS, 64);
+    let mut apps = form(&mut cluster, &names, committed).await;
+    let term = apps[0].term().unwrap();
+    for _ in 0..20_000 {
+        drop(apps[2].owners.announce(term.view, b"news").unwrap());
+    }
+    run_until(&mut apps[1..], |rest| rest.iter().all(|it| it.applied.len() == 20_000)).await;
+    for _ in 0..5 {
+        apps[1].owners.suspect(term);
+        for _ in 0..2000 {
+            let update = soon(apps[0].owners.next()).await.unwrap();
+            apps[0].handle(update);
+            std::thread::sleep(Duration::from_micros(100));
+        }
+        for app in &mut apps[1..] {
+            app.step().await;
+        }
+    }
+    assert!(apps[1].term() != Some(term), "a slow owner keeps its keys");
+}
