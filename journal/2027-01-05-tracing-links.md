@@ -25,10 +25,14 @@ and the view is whole after the heal: `a_view_of_forty_that_is_split_but_for_one
 **A group with a very short `evict_after_ms` makes its server count as stalled in every group.** With 4 ms beside the default, and stalls of 3 to 40 ms, a silent member is still dropped in time, since [H2's fix](2027-01-05-h2-stalled-server-never-accuses.md) limits what stalls excuse:
 `a_very_impatient_group_keeps_no_other_from_dropping_a_silent_member`.
 
-## Not reproduced
+## Not fully traced
 
-**48 attempts found their connection broken at an unharmed server,** once, at cb11c4b. Four runs of that on-sale beside 16 busy loops had 6.5 million attempts time out and 5.5 million refused at unharmed servers, and none found its connection broken.
-The old run's records are gone, so its cause is not known. By reading there are two ways that need no fault of the server's. The front end learns that a kill has broken a connection only when it next uses it, which on a lagging harness may be after the fault has ended.
-And a client that takes no reply for 30 s is closed, as documented, while that run's slowest buyers waited 54 s.
+**48 attempts found their connection broken at an unharmed server,** once, at cb11c4b. It recurred in two of six runs of `starve.sh` with 16 busy loops, 266 and 155 times. Both were at f602d64, with buyers waiting a minute.
+The second logged how every client's connection failed. No server closed one for a timeout, for unread replies or for any other limit. The only failures were 11 broken pipes, in which the client had hung up first.
+
+So the evidence points to the harness. It calls a server unharmed unless it is the latest victim, and learns that a kill has broken a connection only when it gets round to it. On each such late error `FrontEnd::classify` also drops whichever connection
+is then current, which would give those broken pipes. The broken attempts were not matched with the kills one by one, so that is not proved.
+
+Those runs also showed that the sale has become worse under this load. 78766f6 answered every buyer, with a median of 0.9 s. f602d64 left 11,160 and 5,764 of 400,000 unanswered, bba742e 773, and b1f0d47 165, with medians of 16 to 26 s. The cause has not been traced.
 
 **85 committed sends were missing from the final states of one random run of the Rust API.** That was not looked into again. The review's 96 further runs of the seed were clean.
