@@ -18,26 +18,26 @@
 and `no_run_of_forged_views_outgrows_the_budget` in `viewsync-proto`.
 
 **What is left.** The inbox is checked after a cut has been queued, so within one poll it may be over by that cut. The logs of `Owners` are bounded beside the budget, and not within it.
+A member that lies can still fill the *store* with well-formed keys, or a joiner with a snapshot that never ends, since `max_memory_mib` is checked only by whoever decides a write.
+`known_issue_a_member_that_lies_fills_the_store_beyond_its_limit` shows that. A fix was tried, and [undone](#a-ceiling-for-the-store-which-was-undone).
 
 **Cost.** A member that lies can make the others give up their places. An honest owner with more than a budget of unsettled decisions would do the same.
 
-## The store, the ledger and a snapshot
+## A ceiling for the store, which was undone
 
-**How it showed.** Only whoever decides a write checked `max_memory_mib`. So a member that lied could fill the others with well-formed keys, and a donor could send a snapshot without end. Made-up origins grew the ledger likewise.
+**The attempt.** Each replica had a ceiling: twice the limit, and a budget for each member up to eight. It skipped what would pass that, gave up its place, and learnt the state again. The limit was the lower of the agreed one and
+the highest that the server's own file or note had had, since a view can be forged and a snapshot comes before any view. That stopped liars: a member that broadcast 4.9 GB of keys took the others to 229 MiB.
 
-**Fix.** `ceiling.rs` gives each replica a ceiling: twice the limit, and a budget for each member up to eight. The ledger's index has the same, apart. A replica skips what would pass it, as it does what it cannot read, and so halts. Deletes are still applied.
-The first time, it also gives up its place (`Owners::resign`, which is new). Members apply writes in different orders, so one may reach the ceiling alone. That one learns the others' state, and nothing stays halted or different.
-If all reach it, the group is formed anew from one of them, halted, and all inherit that one's state. A learner that reaches it abandons the attempt.
+**Correct servers reached it.** An independent reviewer showed two ways, with three real servers.
 
-The limit is the lower of the agreed one and the highest that the server's own file or note has had, since a view can be forged and a snapshot comes before any. After the limit is lowered, what was rightly held still counts.
+1. The group held 268 MiB, and `reload` lowered its limit from 1024 to 16, and exited with 0. A restarted server could then never rejoin. Restarting the three in turn, 25 s apart, **lost all 2,800 confirmed writes**. The build without the ceiling lost none.
+2. The limit was raised from 16 to 1024 while one server was down, and that server came back with its old file. At 224 MiB it gave up its place, dropped its copy to learn again, and could not. With another server down, the group went on as a view of one, in all five runs.
+   No write was lost in those, but the next crash would have lost them all. It also broke the promise that members go by the agreed limit and never by their own files.
 
-**Why twice.** A member may take new writes before the deletes that made room for them, and a delete of 120 KiB is a few bytes, so no window bounds that. To pass twice the limit, correct owners must refill the group twice over while two streams
-stall at one member, one after the other. The only bound that can be proved is the limit once for each partition, which for forty members protects nothing. Hence the lower ceiling, and a remedy that is harmless if a correct group reaches it at one member.
+**Why it was not mended.** A restarted server with a limit of 16 in its file and its note is sent the same bytes by a correct donor in the first case as by a donor that lies, and there may be no other server to ask. So a ceiling that it works out for itself
+refuses some true state, and one that it takes from a donor or a view is raised by whoever lies. The first turns a permitted edit into lost sales. The old bug needs a member's key or a faulty build, and such a member can already delete every key. So the ceiling was undone, and its two tests are expected failures again, with the same steps and limits.
 
-**Tests.** `a_member_that_lies_cannot_fill_the_store_without_limit` and `a_donor_that_lies_cannot_send_a_snapshot_without_limit` were the expected failures, and have the same steps and limits.
-`forged_views_do_not_raise_the_ceiling`, `made_up_origins_cannot_fill_the_ledger_without_limit` and the two in `replica/ceiling_tests.rs` also fail without the ceiling. `a_store_may_hold_twice_what_it_held_before_its_limit_was_lowered` guards the correct case.
-
-**Cost.** A server cannot join a group that holds more than its own ceiling, as after the limit has been lowered to under half of what is held. It stays out, tries again, and says why in `status`. It cannot tell that group from a donor that lies.
+`a_server_rejoins_a_group_whose_limit_was_lowered_far_below_what_it_holds` and `a_member_whose_file_has_an_old_low_limit_holds_all_that_the_agreed_one_allows` fail with the ceiling, and pass without it. Made-up origins can grow the ledger within a view just as keys grow the store.
 
 ## Attempts to break it
 
@@ -47,10 +47,8 @@ An independent reviewer reran the review's four reproductions, and none showed.
 never confirm, and not with a fault in a real network. `Owners::decide` now fails with `Full` while the logs hold two windows and 4 MiB: `an_owner_whose_decisions_do_not_settle_is_held_back_and_keeps_its_place` failed without that.
 The cost is that one partition in that state holds up the others' decisions until it settles. `View::window_bytes` is now public. The audit's allowance is 32 MiB, where the documents said 16.
 
-**The logs at the head of a snapshot had no limit.** A learner now gives up on them at the audit's: `a_donor_whose_logs_never_end_is_given_up_on`. The rest of a cache's snapshot had none either, until the ceiling above.
+**The logs at the head of a snapshot had no limit.** A learner now gives up on them at the audit's: `a_donor_whose_logs_never_end_is_given_up_on`. The rest of a cache's snapshot still has none, which
+`known_issue_a_donor_that_lies_sends_a_snapshot_beyond_the_limit` shows.
 
 A second reviewer attacked those two changes. **The limit on a snapshot's logs broke**, since [decoding swelled them 32 times](2027-01-05-n-snapshot-without-logs.md). [Answers to lookups](2027-01-05-n-made-up-names.md) were another way to take memory.
 A member that lies can keep the logs between the limit of `decide` and the audit's, so that every owner gets `Full`. That was only read, and is no more than a member can do anyway.
-
-The ceiling has been tried only by its author, on three real servers with a limit of 8 MiB. A member that broadcast 4.9 GB of keys took the others to 229 MiB; once it was replaced the group was halted, alike everywhere, and kept its earlier sale through `RESUME`.
-A donor that sent a snapshot without end took a joiner to 225 MiB, which then learnt from the other member. Twelve clients that filled and emptied the group for 20 s at `committed`, while its servers were paused in turn, got 53,386 `OOM`s, and no server reached the ceiling.

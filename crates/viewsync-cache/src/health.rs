@@ -12,7 +12,7 @@ pub fn of(group: &Name, epoch: Epoch, state: &State, settings: &GroupSettings) -
     let limit_mib = settings.max_memory_mib;
     if state.halted && state.skipped.may_differ_from_others() {
         AppState::Halted(
-            "it has skipped data that it could not read or hold, and not every member says the same, so \
+            "it has skipped data that it could not read, and not every member says the same, so \
              RESUME will not open it. 1. Stop any member that is faulty, or is another program or \
              build. 2. If only some members then report this, restart those, one at a time"
                 .into(),

@@ -20,8 +20,6 @@ const MAX_REPLY_BYTES: usize = 8 << 20;
 const LARGE_BYTES: usize = 16 << 10;
 /// Beyond this many records, those from before the last few views are dropped.
 const MAX_RECORDS: usize = 1 << 16;
-/// Covers a record's slots in the tables, which may be half empty.
-const RECORD_BYTES: usize = 256;
 const RECENT_VIEWS: usize = 8;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -129,11 +127,6 @@ impl Ledger {
             let dropped = self.applied.extract_if(|_, record| record.serial <= serial);
             dropped.for_each(|(_, record)| self.kept.remove(&record));
         }
-    }
-
-    /// What the records take apart from their replies. Within a view, each new origin adds to it.
-    pub fn index_bytes(&self) -> usize {
-        self.applied.len() * RECORD_BYTES
     }
 
     pub fn end_term(&mut self, partition: u8) {

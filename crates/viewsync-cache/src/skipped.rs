@@ -1,4 +1,4 @@
-//! What a replica has skipped because it could not read it, or had no room for it.
+//! What a replica has skipped because it could not read it.
 //!
 //! If another member could, this replica may lack a sale that a refill would not bring back, since an owner
 //! broadcasts only what changes. So it may be resumed only once every member has said that it skipped the same.

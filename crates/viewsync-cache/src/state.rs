@@ -11,7 +11,7 @@ use crate::ledger::{BatchId, Ledger, Page};
 use crate::op::Replies;
 use crate::record::Record;
 use crate::skipped::Skipped;
-use crate::store::{Store, cost_of};
+use crate::store::Store;
 
 const SNAPSHOT_PART_BYTES: usize = 64 << 10;
 /// Covers the encoding of a record.
@@ -56,8 +56,6 @@ pub struct State {
     /// Data may have been lost, and no operator has yet said to go on.
     pub halted: bool,
     pub skipped: Skipped,
-    /// It has itself skipped something for want of room, and not just inherited that.
-    pub has_overflowed: bool,
     epoch: Option<Epoch>,
 }
 
@@ -125,28 +123,8 @@ impl State {
         });
     }
 
-    /// Whether it would be within `ceiling_bytes` with this. Keys can always be deleted from a full store.
-    pub fn has_room_for(&self, message: &Message, ceiling_bytes: usize) -> bool {
-        let Message::Update { written, answers, .. } = message else { return true };
-        self.has_room_for_records(written, ceiling_bytes)
-            && (answers.is_none() || self.ledger.index_bytes() < ceiling_bytes)
-    }
-
-    pub fn has_room_for_part(&self, part: &SnapshotPart, ceiling_bytes: usize) -> bool {
-        match part {
-            SnapshotPart::Records(records) => self.has_room_for_records(records, ceiling_bytes),
-            SnapshotPart::Ledger(Page::Record(..)) => self.ledger.index_bytes() < ceiling_bytes,
-            _ => true,
-        }
-    }
-
-    fn has_room_for_records(&self, records: &[Record], ceiling_bytes: usize) -> bool {
-        let bytes: usize = records.iter().map(cost_of).sum();
-        records.is_empty() || self.store.bytes() + bytes <= ceiling_bytes
-    }
-
-    pub fn restore(&mut self, part: SnapshotPart) {
-        match part {
+    pub fn restore(&mut self, part: &[u8]) -> anyhow::Result<()> {
+        match postcard::from_bytes(part)? {
             SnapshotPart::Header { share, epoch, halted } => {
                 (self.share, self.epoch, self.halted) = (share, epoch, self.halted || halted);
             }
@@ -156,6 +134,7 @@ impl State {
                 records.into_iter().for_each(|record| self.store.insert(record));
             }
         }
+        Ok(())
     }
 }
 

@@ -10,7 +10,6 @@ use tokio::time::{MissedTickBehavior, interval};
 use viewsync::owners::Update;
 use viewsync::{AppState, Name, Server};
 
-use crate::ceiling::OVERFLOW;
 use crate::finding;
 use crate::health;
 use crate::metrics::Metrics;
@@ -113,12 +112,8 @@ impl Stay<'_> {
 
     /// Reporting wakes the protocol's driver, so an idle server must not do it at every sweep.
     fn report(&self, replica: &Replica) {
-        let (group, state) = (&self.shard.name, &replica.state);
-        let now = match replica.view() {
-            Some(view) => health::of(group, view.id.epoch, state, &replica.settings),
-            None if state.has_overflowed => AppState::Halted(OVERFLOW.into()),
-            None => return,
-        };
+        let Some(view) = replica.view() else { return };
+        let now = health::of(&self.shard.name, view.id.epoch, &replica.state, &replica.settings);
         let mut reported = self.reported.lock().expect("nothing panics while holding this lock");
         if *reported != now {
             replica.group().report(now.clone());

@@ -43,10 +43,6 @@ pub fn cost(key: &[u8], entry: Option<&Entry>) -> usize {
     entry.map_or(0, |entry| key.len() + entry.value.len() + ENTRY_OVERHEAD_BYTES)
 }
 
-pub fn cost_of(record: &Record) -> usize {
-    record.size() + ENTRY_OVERHEAD_BYTES
-}
-
 /// The key's branch, and its bucket there.
 fn place_of(key: &[u8]) -> (usize, usize) {
     let hash = hash(key, b"bucket");
@@ -77,7 +73,8 @@ impl Store {
 
     pub fn insert(&mut self, record: Record) {
         let expiry = record.expires_ms().map(|at| (at, record.clone()));
-        (self.keys, self.bytes) = (self.keys + 1, self.bytes + cost_of(&record));
+        (self.keys, self.bytes) =
+            (self.keys + 1, self.bytes + record.size() + ENTRY_OVERHEAD_BYTES);
         let (key, hash) = (record.key(), self.hasher.hash_one(record.key()));
         let is_same = |(its, it): &(u64, Record)| *its == hash && it.key() == key;
         let old = match self.bucket_mut(key).entry(hash, is_same, |(hash, _)| *hash) {
@@ -101,7 +98,7 @@ impl Store {
 
     fn forget(&mut self, old: Option<Record>) {
         let Some(old) = old else { return };
-        (self.keys, self.bytes) = (self.keys - 1, self.bytes - cost_of(&old));
+        (self.keys, self.bytes) = (self.keys - 1, self.bytes - old.size() - ENTRY_OVERHEAD_BYTES);
         if let Some(at) = old.expires_ms() {
             self.by_expiry.remove(&(at, old));
         }

@@ -11,7 +11,7 @@ use viewsync::Fleet;
 use super::*;
 use crate::op::MAX_VALUE_BYTES;
 
-pub(super) fn fleet_of_three(app: &str) -> Arc<Fleet> {
+fn fleet_of_three(app: &str) -> Arc<Fleet> {
     let mut text = format!(
         "cluster = 'test'\nauto_init = true\n\
          settings.evict_after_ms = 20000\ngroups.g.roster = ['a', 'b', 'c']\n\
@@ -23,15 +23,15 @@ pub(super) fn fleet_of_three(app: &str) -> Arc<Fleet> {
     Arc::new(Fleet::from_toml(&text).unwrap())
 }
 
-pub(super) struct Member(pub Replica, pub Server);
+struct Member(Replica, Server);
 
 impl Member {
-    pub(super) async fn join(fleet: Arc<Fleet>, name: &str) -> Member {
+    async fn join(fleet: Arc<Fleet>, name: &str) -> Member {
         let server = Server::start(fleet, name).await.unwrap();
         Member(Replica::join(&server, &"g".parse().unwrap()).unwrap(), server)
     }
 
-    pub(super) async fn run_until(&mut self, done: impl Fn(&Member) -> bool) {
+    async fn run_until(&mut self, done: impl Fn(&Member) -> bool) {
         while !done(self) {
             let update =
                 timeout(Duration::from_millis(10), poll_fn(|cx| self.0.poll_next(cx))).await;
@@ -43,7 +43,7 @@ impl Member {
         self.1.status().groups[0].counters.delivered
     }
 
-    pub(super) async fn run(&mut self) {
+    async fn run(&mut self) {
         self.run_until(|_| false).await;
     }
 
@@ -55,7 +55,7 @@ impl Member {
     }
 }
 
-pub(super) fn has_members(count: usize) -> impl Fn(&Member) -> bool {
+fn has_members(count: usize) -> impl Fn(&Member) -> bool {
     move |member| member.0.view().is_some_and(|view| view.members.len() == count)
 }
 
@@ -246,7 +246,7 @@ async fn a_refusal_that_may_be_withdrawn_is_neither_overtaken_nor_recorded() {
 }
 
 /// Has the first member send `RESUME`, and waits until every member has applied it.
-pub(super) async fn resume(members: &mut [Member]) {
+async fn resume(members: &mut [Member]) {
     // The first marker is behind its sender's word of what it has skipped, and ahead of the order.
     for at in 0..members.len() {
         let view = members[at].0.view().unwrap().id;

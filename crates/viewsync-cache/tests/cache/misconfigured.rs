@@ -86,3 +86,41 @@ fn a_member_keeps_to_the_agreed_memory_limit_until_every_file_has_the_new_one() 
     eventually("the limit to rise", || fleet.client(2).say("SET other 1") == "OK");
     assert_eq!(fleet.sell(2, "ann"), ["nil"]);
 }
+
+fn three_with_limit(mib: usize) -> String {
+    format!(
+        "settings.evict_after_ms = 20000\n\
+         groups.g = {{ roster = ['s0', 's1', 's2'], app.max_memory_mib = {mib} }}"
+    )
+}
+
+/// Writes 200 MiB, which is more than all the members' budgets, and returns what `INFO` then shows.
+fn fill_far_beyond_one_mib(fleet: &Fleet) -> &'static str {
+    let (mut client, value) = (fleet.client(0), "x".repeat(120_000));
+    (0..1750).for_each(|key| assert_eq!(client.say(&format!("SET {key} {value}")), "OK"));
+    "members=3,keys=1750,"
+}
+
+#[test]
+fn a_member_whose_file_has_an_old_low_limit_holds_all_that_the_agreed_one_allows() {
+    let mut fleet = Fleet::start(3, &three_with_limit(1));
+    fleet.until(0..3, "members=3");
+    fleet.kill(2);
+    fleet.reload(0..2, &three_with_limit(1024));
+    eventually("the limit to rise", || fleet.get(0, "/metrics").contains("} 1073741824"));
+    fleet.configure(&three_with_limit(1));
+    fleet.restart(2);
+    fleet.until(0..3, "members=3");
+    fleet.until(0..3, fill_far_beyond_one_mib(&fleet));
+}
+
+#[test]
+fn a_server_rejoins_a_group_whose_limit_was_lowered_far_below_what_it_holds() {
+    let mut fleet = Fleet::start(3, &three_with_limit(1024));
+    fleet.until(0..3, "members=3");
+    let whole = fill_far_beyond_one_mib(&fleet);
+    fleet.reload(0..3, &three_with_limit(1));
+    eventually("the limit to fall", || !fleet.get(2, "/metrics").contains("} 1073741824"));
+    fleet.restart(2);
+    fleet.until(0..3, whole);
+}
