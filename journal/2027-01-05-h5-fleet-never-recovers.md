@@ -97,6 +97,9 @@ These are 150 servers at 900 a second for 24 s, which is about twice what they c
 
 Longer spells alone were enough for 120 servers, where the longest wait fell from 35 s to 20. One question under way in place of two, refusing members' own requests, and longer pauses made no clear difference, and were left out.
 
+The review's reproduction could not be played with these changes, in two runs with no link-time optimisation on a busy machine. The ordinary rate was already slow and got some `BUSY`, the longest wait was 13.9 s, and one run had not recovered by its end.
+A fully optimised 78766f6 passed between the two. Whether the build or the changes made that difference is not known, so it needs a run with a release build.
+
 **Tests.** `a_server_that_is_starved_only_now_and_then_refuses_until_round_trips_are_short`, `an_overloaded_server_forwards_nothing_for_a_connection_that_is_held_up` and `a_server_that_hardly_runs_refuses_nothing_if_the_fleet_is_well`. Each fails without its fix.
 
 **Cost.** In an overloaded fleet a modest connection can get `BUSY`, which the manual once denied. Refusals can go on for ten seconds at a server whose round trips jitter. `Channel` has one more method.
