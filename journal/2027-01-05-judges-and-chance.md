@@ -46,7 +46,10 @@ Four runs broke `known-errors`, because a cache server answered `BUSY` on a conn
 The judge now accepts such a `BUSY` only if both of these hold, and **is looser than it was by exactly that**. Two narrower changes, which asked for the driver's stall, each failed on the next runs.
 
 - The server is off the roster, or in this bout it was ended or logged that it had lost its place.
-- By the clients' own record, most requests at that server in the 2 s before waited 40 ms or more. Those are the manual's figures. In the records that were kept, at least 94% had.
+- By the clients' own record, most requests at that server in the 2 s before waited 40 ms or more. Those are the manual's figures. In the records that were kept, at least 81% had.
+
+**The servers were then fixed for the stalled case** ("Refuse nothing at a server that is stalled while its fleet is well"). Runs 16 to 18 have that fix, each played `stall`, and none had such a `BUSY`.
+The judge would still accept one there, so only the cache's own test holds that fix. It would also fail a `BUSY` that the manual now allows, in the ten seconds after waits have fallen under 40 ms. No run has met that.
 
 ## A connection that was found broken late
 
@@ -86,7 +89,7 @@ None of these changes has had its independent review yet.
 
 ## Runs of the short form
 
-Each is `check/run short` on a fresh seed and two cores of its own, with the audit and the changes above, except those that its own failure or a later one led to. Other work kept the machine's load between 50 and 150 on 32 cores.
+Each is `check/run short` on a fresh seed and two cores of its own, with the audit and the changes above, except those that its own failure or a later one led to. Other work kept the machine's load between 80 and 190 on 32 cores.
 
 | run | at the commit | seed | verdict |
 | --- | --- | --- | --- |
@@ -102,3 +105,12 @@ Each is `check/run short` on a fresh seed and two cores of its own, with the aud
 | 10 | Free what a fetched chunk proves to be stable, and keep a cut within the budget | 2464244543 | held, with one slow link left out |
 | 11 | the same | 162724441 | held |
 | 12 | the same | 3038326519 | held, with one slow link left out |
+| 13 | Free a closed view's chunks that the next view proves to be stable | 1954333189 | held |
+| 14 | the same | 2395499632 | held, with one eviction at a slow link left out by `paths-evict-nobody` |
+| 15 | the same | 4190528863 | held, with one slow link left out |
+| 16 | Judge whether a server hardly runs by each group's own timeout, and trace three old failures | 3262391992 | held |
+| 17 | the same | 4079195465 | held |
+| 18 | the same | 4134008598 | held |
+
+So 13 of 18 held, and the last nine in a row, on three builds. Of 90 cases of `slow-links`, none failed, and five were left out that the old judge would have failed.
+The full form was not run. It needs about 18 cores for 30 minutes.
