@@ -112,5 +112,5 @@ Each is `check/run short` on a fresh seed and two cores of its own, with the aud
 | 17 | the same | 4079195465 | held |
 | 18 | the same | 4134008598 | held |
 
-So 13 of 18 held, and the last nine in a row, on three builds. Of 90 cases of `slow-links`, none failed, and five were left out that the old judge would have failed.
+So 13 of 18 held, and the last nine in a row, on three builds. Of 81 cases of `slow-links`, none failed, and five were left out that the old judge would have failed.
 The full form was not run. It needs about 18 cores for 30 minutes.
