@@ -9,3 +9,8 @@
 **Tests.** `made_up_addresses_take_bounded_memory_and_displace_no_earlier_one`, `made_up_names_take_bounded_memory_and_hide_no_real_problem` and `made_up_groups_take_bounded_memory`. Each fails without its limit.
 
 **Cost.** Once a peer that lies has filled a table, that server finds no further server or group that its file lacks, until its file has them.
+
+## Attempts to break it
+
+An independent reviewer only read this. A correct fleet reaches neither limit. The addresses are only those that a server's file lacks, and each reload forgets them. Groups that a process has had in earlier files do count towards the 512,
+but only until it restarts, and the limit never applies to a group that is in its file or that it is a member of. One answer from a peer that lies can fill the addresses until the next reload, which is the cost above. It displaces no address from a file.

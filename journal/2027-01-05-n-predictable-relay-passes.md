@@ -9,3 +9,7 @@
 **Test.** `a_pass_comes_from_the_drivers_source_and_not_from_the_seed` fails if the node ignores that source. No test can show that the library's source is unpredictable.
 
 **Cost.** One system call for each offer to relay.
+
+## Attempts to break it
+
+An independent reviewer only read the change, and found nothing. Every server of the library is given the source as it is made.

@@ -9,3 +9,7 @@
 **Test.** `a_snapshot_with_an_impossible_share_halts_the_group_and_not_the_server` panics without the fix.
 
 **Cost.** None.
+
+## Attempts to break it
+
+An independent reviewer read the change, found nothing, and reran the review's `lying-answer-to-a-lookup-crashes-a-cache.py`, which did not show.

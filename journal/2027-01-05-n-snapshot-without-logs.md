@@ -15,3 +15,11 @@
 ## Tests that changed
 
 The end of `a_donor_whose_logs_never_end_is_given_up_on` has moved into a function that the new test shares. Its demand and its time limit are the same.
+
+## Attempts to break it
+
+**A joiner that had refused an empty snapshot still claimed to have a state**, since a snapshot counted as one as soon as its end was taken. After a lost majority, the group could have been formed anew from that empty state.
+An independent reviewer showed the claim with real sockets, but did not stage such a recovery. A server that resigns before it has acknowledged the end of a snapshot now has no state: `a_joiner_that_has_refused_a_snapshot_claims_no_state` failed without that. It costs nothing.
+
+The reviewer only read the rest, and found no correct snapshot that is refused for good. A donor always sends its logs, even if they are empty; a log keeps no early entry of its own term; and the limit of 256 partitions is above any view's.
+A joiner with a much smaller budget than the members' can refuse logs that are large at that moment, and then asks again. No other resignation drops a state. The changed test is as strict as it was.

@@ -27,3 +27,5 @@ Without an operator token, whoever reaches the port sees 16 bits of the hash of 
 
 **Sixteen bits missed one replaced token in 65,536.** The checksum is now the whole HMAC-SHA256 of the cluster's name under the token. It opens no port, and no table made for another cluster helps to invert it. It would confirm a guess at a weak token,
 but so did sixteen bits and a few tries at the port. `reload_tells_apart_two_tokens_whose_hashes_begin_alike` fails without the change. The answer to `POST /reload` has `token_checksums` in place of `tokens`, so this `reload` reports another token at a server of the build before.
+
+A third reviewer read that change, and reran both reproductions, which did not show. The hash cannot be replayed, since every port compares the token itself. It lets whoever may reload test guesses at a weak token offline, and a token that `viewsync certs` makes is not weak.

@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::future::pending;
+use std::future::poll_fn;
+use std::task::Poll;
 use std::time::Duration;
 
 use tokio::time::timeout;
@@ -418,6 +420,37 @@ async fn a_joiner_that_is_given_an_empty_snapshot_turns_to_another_donor() {
     };
     soon(join).await;
     assert_eq!(state, "state");
+}
+
+/// If it claimed one, the group could be formed anew from its empty state.
+#[tokio::test]
+async fn a_joiner_that_has_refused_a_snapshot_claims_no_state() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]);
+    for name in ["a", "b", "c"] {
+        let faulty = cluster.boot(name, cluster.fleet_of(name)).await.unwrap();
+        let (_, mut events) = faulty.join(GROUP).unwrap();
+        tokio::spawn(async move {
+            while let Some(event) = events.next().await {
+                let Event::SnapshotWanted(writer) = event else { continue };
+                writer.finish();
+            }
+        });
+    }
+    let has_all = |name| cluster.status(name).view.is_some_and(|it| it.members.len() == 3);
+    let is_in = |name| cluster.status(name).state_as_of.is_some() && has_all(name);
+    eventually(|| ["a", "b", "c"].into_iter().all(is_in)).await;
+
+    cluster.crash("c");
+    let joiner = cluster.boot("c", cluster.fleet_of("c")).await.unwrap();
+    let mut owners = Owners::join(&joiner, GROUP).unwrap();
+    assert!(matches!(soon(owners.next()).await, Some(Update::Reset)));
+    let refuse = poll_fn(|cx| {
+        while owners.poll_next(cx).is_ready() {}
+        cx.waker().wake_by_ref();
+        let status = cluster.status("c");
+        if status.phase == Phase::Seeking { Poll::Ready(status) } else { Poll::Pending }
+    });
+    assert_eq!(soon(refuse).await.state_as_of, None);
 }
 
 /// The deputies take every message and confirm none, as when only their notes are held up.
