@@ -567,6 +567,71 @@ fn a_learner_that_founds_an_epoch_fetches_what_a_member_holds() {
     assert!(stage.has(slow, unread) && stage.has(slow, unfed));
 }
 
+#[test]
+fn a_learner_that_has_no_room_for_all_that_a_member_holds_still_founds_an_epoch() {
+    let mut layout = Layout::plain(5, Delivery::OnReceipt);
+    let (learner, slow, members) = (0, 1, [1, 2, 3, 4]);
+    layout.servers[learner].group_budget_bytes = 1 << 20;
+    let (mut stage, _) = Stage::from::<5>(layout);
+    stage.pause(learner, false);
+    stage.until_view_of(&members);
+    let old = stage.send_until_stable(2);
+    stage.resume(learner);
+    let donor = stage.until_anyone("began to feed a learner");
+    stage.until(|stage| stage.has(learner, old));
+    stage.mute(learner, &members);
+    stage.set_pace(slow, 0, NEVER);
+    let (seller, reader, crashed) = if donor == 4 { (4, 2, 3) } else { (2, 3, 4) };
+    stage.crash(crashed);
+    stage.until_it(learner, "a learner followed its donor into another view");
+    stage.wait(20 * MS);
+    stage.isolate(learner);
+    let first = sell(&mut stage, seller, reader);
+    flood(&mut stage, &[seller], 60 * MS);
+    lose(&mut stage, &[2, 3, 4]);
+    stage.sever(learner, slow);
+    stage.heal();
+    stage.until_it(learner, "installed a view");
+
+    stage.set_pace(slow, 0, 0);
+    stage.until_view_of(&[0, 1, 2, 3, 4]);
+    assert!(stage.has(slow, first));
+}
+
+/// The joiner was given the end of its view as it was admitted, and its server has since forgotten that view.
+#[test]
+fn a_joiner_that_founds_an_epoch_two_views_later_is_not_replayed_a_sale_twice() {
+    let (mut stage, _) = Stage::of::<7>();
+    let (joiner, slow, others) = (0, 1, [2, 3, 4, 5, 6]);
+    stage.pause(joiner, false);
+    stage.until_view_of(&[1, 2, 3, 4, 5, 6]);
+    let old = stage.send_until_stable(2);
+    stage.resume(joiner);
+    stage.until(|stage| stage.has(joiner, old));
+    // The joiner's application goes on into a view that the slow member's never takes.
+    stage.set_pace(slow, 0, NEVER);
+    stage.crash(6);
+    stage.until_it(joiner, "a learner followed its donor into another view");
+    stage.until_it(joiner, "a learner is ready to be admitted");
+    let coordinator = stage.until_anyone("wedged");
+    let sale = stage.send(if coordinator == 2 { 3 } else { 2 });
+    stage.set_pace(joiner, 0, NEVER);
+    stage.until_it(slow, "accepted a proposal");
+    stage.isolate(slow);
+    stage.until_it(joiner, "installed a view");
+    stage.until_it(joiner, "installed a view");
+    assert!(!stage.has(joiner, sale));
+    lose(&mut stage, &others);
+    stage.sever(joiner, slow);
+    stage.heal();
+    stage.until_it(joiner, "installed a view");
+
+    // The oracle sees that each replay is its sender's next.
+    [joiner, slow].into_iter().for_each(|server| stage.set_pace(server, 0, 0));
+    stage.until_view_of(&[0, 1, 2, 3, 4, 5, 6]);
+    assert!(stage.has(slow, sale));
+}
+
 /// It is further ahead than its own budget lets it keep, so the oldest chunks go.
 #[test]
 #[should_panic(expected = "a survivor keeps its state until it has another")]

@@ -185,10 +185,10 @@ pub(crate) fn take_offer(streams: &mut Streams, me: Rank, pieces: Pieces) -> Res
 }
 
 /// Takes chunks that were asked for, up to `last` of each sender. A founder may need a window beyond its own.
-pub(crate) fn take_fetched(
+pub(crate) fn take_fetched<'a>(
     streams: &mut Streams,
     last: &[u64],
-    pieces: Pieces,
+    pieces: impl IntoIterator<Item = Result<Piece<'a>, Malformed>>,
 ) -> Result<(), Malformed> {
     for piece in pieces {
         let piece = piece?;
