@@ -1,5 +1,7 @@
 //! What a simulated fleet is made of.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use viewsync_proto::{Configuration, Delivery, Name, Settings};
@@ -48,6 +50,8 @@ pub struct Layout {
     pub snapshot_ballast: usize,
     /// How many records a learner may spill to disk, if it has one.
     pub spill_records: Option<usize>,
+    /// A story sets this for as long as no disk is to give back what was spilled to it.
+    pub disks_hang: Arc<AtomicBool>,
 }
 
 impl Layout {
@@ -64,6 +68,7 @@ impl Layout {
             naps: false,
             snapshot_ballast: 0,
             spill_records: None,
+            disks_hang: Arc::default(),
         }
     }
 
@@ -120,6 +125,7 @@ impl Layout {
             naps: size >= LARGE_VIEW && dice.one_in(2),
             snapshot_ballast: dice.weighted(&[(12, 0), (7, 3_000), (1, 70_000)]),
             spill_records: dice.pick(&[None, Some(4), Some(10_000)]),
+            disks_hang: Arc::default(),
         }
     }
 }

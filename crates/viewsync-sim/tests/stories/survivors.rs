@@ -1,5 +1,7 @@
 //! A survivor keeps what it has: no recovery puts a lesser state in the place of its own.
 
+use std::sync::atomic::Ordering;
+
 use viewsync_proto::{Cause, Delivery, Origin, Phase, Why};
 use viewsync_sim::{Disk, Layout, MS, MessageId, Micros, NEVER, Path, SECOND};
 
@@ -360,6 +362,39 @@ fn an_evicted_member_is_not_reset_before_it_has_the_whole_snapshot() {
     lose(&mut stage, &[0, 1]);
     stage.wait(SECOND);
     assert!(stage.has(2, sale), "{KEEPS_ITS_STATE}");
+}
+
+/// Returns once the third has been reset, and its disk has stopped giving back the snapshot.
+fn hang_a_disk_that_holds_a_snapshot() -> (Stage, MessageId) {
+    let (mut stage, sale) = with_a_large_state_in::<3>(with_a_disk(3));
+    stage.pause(2, false);
+    stage.until_view_of(&[0, 1]);
+    stage.resume(2);
+    stage.until_it(2, "a learner holds a whole snapshot");
+    stage.layout().disks_hang.store(true, Ordering::Relaxed);
+    stage.until(|stage| !stage.has(2, sale));
+    (stage, sale)
+}
+
+#[test]
+fn an_evicted_member_returns_although_its_disk_hangs_with_the_snapshot_on_it() {
+    let (mut stage, sale) = hang_a_disk_that_holds_a_snapshot();
+    stage.until_view_of(&[0, 1, 2]);
+    assert!(stage.has(2, sale));
+}
+
+#[test]
+fn the_only_state_is_not_given_up_for_being_on_a_disk_that_hangs() {
+    for span in [0, SECOND] {
+        let (mut stage, sale) = hang_a_disk_that_holds_a_snapshot();
+        stage.wait(span);
+        lose(&mut stage, &[0, 1]);
+        stage.wait(5 * SECOND);
+        stage.layout().disks_hang.store(false, Ordering::Relaxed);
+        stage.heal();
+        stage.until_view_of(&[0, 1, 2]);
+        assert!(stage.has(0, sale), "{KEEPS_ITS_STATE}");
+    }
 }
 
 #[test]
