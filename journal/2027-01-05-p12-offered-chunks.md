@@ -27,3 +27,6 @@ Nothing changes at the default budget with under 48 members, unless a member hol
 
 An independent reviewer read the change and replayed the fuzzer's input, which passes. An offer that is dropped is only fetched later, so nothing is lost by it. (A founder's fetch shared that limit, and hung: see [W4](2027-01-05-w4-founder-overwrites-a-survivor.md).) The changed test is stricter for offers than the old one,
 and the old demand is kept for a fetch. No new input was tried.
+
+A second independent reviewer attacked the freeing of what a fetched chunk, or the next view, proves to be stable. A build that is not kept checked each such inference against what any member had truly known to be stable, and freed at once, whether or not it lacked room.
+In 4,000 seeds all 1,022 inferences were true, or the next view was already stable, and no promise was broken. A share that is lowered or granted during the flush was only read, and no fault was found.

@@ -29,3 +29,15 @@ In `acceptors.rs`, `one_crash_while_an_evicted_member_rejoins_loses_nothing` was
 ## Cost
 
 Format: a standing's optional witness is now one of four testimonies. The first two are encoded between servers as before. In the JSON that the operator's commands read, `witness` has become `testimony`.
+
+## Attempts to break it
+
+An independent reviewer found no way to a false *nothing lost*, and holds the rule to be sound.
+
+- **Read:** several ballots with different successors, acceptors that have restarted or have backed another founder, a joiner that confirms, and the gate of a successor that only some install.
+  The rule looks at each member's last acceptance alone, so it does not matter how many successors were proposed. The Spin model still has only one.
+- **Random stories, which are not kept.** Groups of three to six, under traffic and both kinds of delivery, admitted members again while coordinators crashed or were cut off in up to two earlier ballots, and acceptors and joiners were kept from
+  the decision. Then most of the others crashed, and it all happened a second time. None of 5,416 broke a promise, and the rule gave *nothing lost* about 680 times where true witnesses were too few. With mistake 132, 19 of 470 broke *origin*.
+  Rosters did not change in these.
+- **Real caches** of three and five, with 12 MB of state, under four buyers who raced for seats. A member was paused until it was evicted, and one to three servers were killed while it learnt or as the flush that admits it began.
+  In 150 rounds, 58 of them at `stable`, no seat of 655,000 was sold twice. 88 rounds formed anew with *nothing lost*, and had every confirmed sale. No single crash halted a group of three. How many rounds needed this rule was not counted.

@@ -90,3 +90,15 @@ The cost is that every survivor of a recovery loads its snapshot after the trans
 A server that hangs while it loads the only state was reported as one whose application should be started. Acting on that would have discarded the state, so `status` and `force` now say to wait while it is `learning`.
 `a_server_that_is_loading_the_only_state_is_named_and_shown_as_learning` and `advice_that_could_discard_a_state_says_to_wait_for_a_server_that_is_learning` hold that.
 The review's reproduction passes. The bound on memory was only worked out, beyond what the simulator's oracle checks: kept chunks, the backlog and the stash come to a half, a quarter and an eighth of the budget.
+
+### Every learner holds its snapshot
+
+A second independent reviewer found that **an evicted member stayed out for as long as its disk hung**, if that began with the whole snapshot at hand. It had been reset, and a learner that is loading never gave up.
+It now ends the attempt once its application has waited 1.5 s for the disk, and takes the next snapshot as it comes, but only while it sees a primary. Otherwise that disk may have the only state.
+`an_evicted_member_returns_although_its_disk_hangs_with_the_snapshot_on_it` fails without the fix, and `the_only_state_is_not_given_up_for_being_on_a_disk_that_hangs` without the condition.
+The cost is that such a learner falls under [What is left](#what-is-left): if the primary crashes during the second transfer, the copy on the disk is gone.
+
+The tests of the lifted bound of 1 GiB, and of the advice to wait for a server that is `learning`, fail when those changes are taken out. The first needs more than 4 GiB free to notice. The review's reproduction passes.
+
+These were only read. The file has no name, so a crash leaves nothing. The half of the disk is for each group, so two groups that learn at once, or two lying donors, can fill it. A write that fails frees that file, and notes are written again until they fit.
+The advice on free space counted only the largest state, and now counts every group's. No fault was found in the memory of small budgets, or in the rest that a learner takes when it resigns.

@@ -92,3 +92,18 @@ These were only read, and no fault was found: holdings with any numbers in them 
 A server that claims chunks and does not serve them holds up recovery, as one that does not confirm could already. While a fetch lasted, `status` named nobody. It now names the holder as `donating`: see `a_founder_names_the_survivor_that_it_is_fetching_from`.
 
 The test that changed is as strict as before: it keeps both of its assertions, and adds one.
+
+### What learners keep
+
+A second independent reviewer broke the fetch of a founder that was a learner in two ways, and fixed both. Each story fails without its fix.
+
+- **A sale was applied twice.** A joiner is given the rest of its view's cut as it is admitted. It knew that only from the closed view, which the next view change replaces. If its application was still in the old view then, and it founded an epoch,
+  it fetched those chunks from a survivor and was replayed them again. It now remembers that it was admitted. See `a_joiner_that_founds_an_epoch_two_views_later_is_not_replayed_a_sale_twice`.
+- **Recovery hung for good, beyond the budget.** A learner with a smaller budget than the members' asked for their whole window, refused what passed a flush's limit, and asked again. No view came in 20 s.
+  It now founds the epoch with what fits in half of its budget. The rest is lost, as [above](#what-is-left), and the epoch says that data may have been. See `a_learner_that_has_no_room_for_all_that_a_member_holds_still_founds_an_epoch`.
+
+What held: both of the review's reproductions, 6,000 fresh seeds, and the random stories and real caches that are described under [P6](2027-01-05-p6-one-crash-halts-a-group-of-three.md#attempts-to-break-it).
+About 1,500 more stories stopped applications and crashed servers while others learnt. No gap, reordering or replay of a refused send was seen.
+
+An evicted member of seven rejoined under a flood of sends while two others left and joined, up to 20 views a second. It was back within 1.9 s, and as soon as before this change wherever the two were compared, except with a budget of 1 MiB at 40 MB/s.
+There the simulator's disk, which gives back one record at a time, is too slow for the feed. With no churn neither build rejoined in 6 s, and with churn only the earlier one did. That was not traced further.

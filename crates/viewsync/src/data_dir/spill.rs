@@ -90,7 +90,7 @@ impl SpillFile {
     }
 }
 
-/// Half of the disk is left for notes, and for whatever else is on it.
+/// Half of the disk is left for notes, for other groups' snapshots, and for whatever else is on it.
 fn snapshot_capacity(free_bytes: u64) -> u64 {
     MAX_BYTES.max(free_bytes / 2)
 }
