@@ -10,3 +10,11 @@ A founder is replayed one sender after another, so it can meet that order. So ca
 **Test.** `a_long_term_that_comes_before_the_last_has_ended_does_not_freeze_its_member`, in `owners/log.rs`, fails without the fix and takes a fraction of a second with it.
 
 **Cost.** None. No format changes.
+
+## Attempts to break it
+
+An independent reviewer broke it with three terms. If a long term comes before both of those that it follows, the opening that the log waits for is not among the early entries, so each entry of the present term still searched all of them.
+`nor_does_a_long_term_that_comes_before_the_two_that_it_follows` had not finished after 90 s. The log now notes where the next term opens as it keeps that entry, and never searches. A joiner works that out from its snapshot,
+whose format is the same (`a_joiner_opens_a_term_whose_opening_was_waiting_in_its_snapshot`). Each new term still walks the early entries once.
+
+Stopping at a term's first opening is sound, by a reading of `partition.rs`: only the successor sends one, and it sends another only if that was refused.

@@ -24,6 +24,9 @@ pub(super) struct Log {
     unapplied_bytes: usize,
     /// Of later terms. They wait until the log reaches the place where the next one opens.
     early: Vec<(u32, Place, Bytes)>,
+    /// The index at which the next term opens, if that is among them. They can be too many to search.
+    #[serde(skip)]
+    next_opens_at: Option<u64>,
 }
 
 fn cost(entry: &Bytes) -> usize {
@@ -51,7 +54,7 @@ impl Log {
         for _ in 0..take::<usize>(encoded)? {
             let early: (u32, Place, Bytes) = take(encoded)?;
             *room_bytes = room_bytes.checked_sub(size_of_val(&early) + early.2.len())?;
-            log.early.push(early);
+            log.keep(early.0, early.1, early.2);
         }
         log.is_possible().then_some(log)
     }
@@ -81,30 +84,29 @@ impl Log {
     }
 
     pub fn insert(&mut self, term: u32, place: Place, payload: Bytes) {
-        // This keeps a long run of early entries from being searched again for each of them.
-        let may_open = place.opens || term <= self.term;
         self.append_or_keep(term, place, payload);
-        while may_open && let Some((term, opening)) = self.opening_within_reach() {
-            self.entries.truncate(opening.index.saturating_sub(self.applied + 1) as usize);
+        while let Some(index) = self.next_opens_at.filter(|&index| index <= self.len() + 1) {
+            self.entries.truncate(index.saturating_sub(self.applied + 1) as usize);
             self.unapplied_bytes = self.entries.iter().map(cost).sum();
-            (self.term, self.opened_at) = (term, opening.index);
+            (self.term, self.opened_at, self.next_opens_at) = (self.term + 1, index, None);
             for (term, place, payload) in std::mem::take(&mut self.early) {
                 self.append_or_keep(term, place, payload);
             }
         }
     }
 
-    /// A term has one opening, which comes before its other entries.
-    fn opening_within_reach(&self) -> Option<(u32, Place)> {
-        let &(term, opening, _) =
-            self.early.iter().find(|(term, place, _)| *term - 1 == self.term && place.opens)?;
-        (opening.index <= self.len() + 1).then_some((term, opening))
+    /// A term has one opening.
+    fn keep(&mut self, term: u32, place: Place, payload: Bytes) {
+        if place.opens && term.checked_sub(1) == Some(self.term) {
+            self.next_opens_at.get_or_insert(place.index);
+        }
+        self.early.push((term, place, payload));
     }
 
     /// An entry that is out of place was built on one that was refused.
     fn append_or_keep(&mut self, term: u32, place: Place, payload: Bytes) {
         if term > self.term {
-            self.early.push((term, place, payload));
+            self.keep(term, place, payload);
         } else if term == self.term && place.index == self.len() + 1 {
             self.settled = self.settled.max(place.settled);
             self.unapplied_bytes += cost(&payload);
@@ -144,5 +146,32 @@ mod tests {
             assert!(began.elapsed() < Duration::from_secs(90), "it has only come to {index}");
         }
         assert_eq!((log.term, log.opened_at, log.len()), (1, EACH + 1, 2 * EACH));
+    }
+
+    /// The opening that the log is waiting for may be behind a whole later term, or not have come at all.
+    #[test]
+    fn nor_does_a_long_term_that_comes_before_the_two_that_it_follows() {
+        const EACH: u64 = 400_000;
+        let (mut log, began) = (Log::default(), Instant::now());
+        for term in [2, 0, 1] {
+            let first = u64::from(term) * EACH + 1;
+            for index in first..first + EACH {
+                let opens = term > 0 && index == first;
+                log.insert(term, Place { index, settled: 0, opens }, Bytes::new());
+                assert!(began.elapsed() < Duration::from_secs(90), "it has only come to {index}");
+            }
+        }
+        assert_eq!((log.term, log.opened_at, log.len()), (2, 2 * EACH + 1, 3 * EACH));
+    }
+
+    #[test]
+    fn a_joiner_opens_a_term_whose_opening_was_waiting_in_its_snapshot() {
+        let place = |index, opens| Place { index, settled: 0, opens };
+        let mut donors = Log::default();
+        donors.insert(1, place(2, true), Bytes::new());
+        let encoded = postcard::to_allocvec(&donors).unwrap();
+        let mut log = Log::decode(&mut &encoded[..], &mut 1000).unwrap();
+        log.insert(0, place(1, false), Bytes::new());
+        assert_eq!((log.term, log.opened_at, log.len()), (1, 2, 2));
     }
 }
