@@ -15,3 +15,5 @@ Nothing becomes stable without a majority, so forming anew waits for a leaver no
 
 An independent reviewer had a simulated member leave with six seconds of work outstanding. All its sends became stable, and the story fails without the fix.
 When it was cut off meanwhile, or another member hung or crashed, it was gone within 1.3 s, and most of its sends were never reported stable. So a leave does not hang, but nor does it outlast a second in which nothing becomes stable.
+
+A second reviewer found two faults, and both are fixed: [a member that is taken off the roster](2027-01-05-n-retiring-drops-sends.md) still had only one second, and [a long leave ended like a crash](2027-01-05-n-long-leave-ends-like-a-crash.md) if its application then went.

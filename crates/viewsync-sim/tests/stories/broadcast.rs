@@ -1,7 +1,7 @@
 //! What becomes of a send.
 
 use viewsync_proto::{Delivery, MAX_MESSAGE_BYTES, Outcome, Refusal, SendError};
-use viewsync_sim::{MS, NEVER, SECOND};
+use viewsync_sim::{MS, MessageId, NEVER, SECOND};
 
 use crate::stage::Stage;
 
@@ -108,4 +108,56 @@ fn a_leaver_stays_for_as_long_as_the_sends_that_it_has_taken_are_getting_through
     stage.until_view_of(&[b, c]);
     assert!(sent.len() > 80, "they take longer than a leave that is stuck may");
     assert!(sent.iter().all(|&message| stage.is_stable(message)));
+}
+
+/// Every application is slow, and has seconds of this server's sends to work through.
+fn send_a_backlog(stage: &mut Stage, server: usize) -> Vec<MessageId> {
+    stage.servers().for_each(|server| stage.set_pace(server, 0, 50 * MS));
+    let mut sent = Vec::new();
+    for _ in 0..10 {
+        sent.extend(std::iter::from_fn(|| stage.send_bytes(server, 400, false).ok()));
+        stage.wait(MS);
+    }
+    sent
+}
+
+#[test]
+fn a_server_that_is_taken_off_the_roster_stays_while_its_sends_are_getting_through() {
+    let (mut stage, [a, b, c, d]) = Stage::with_budget(1 << 20);
+    let sent = send_a_backlog(&mut stage, a);
+    stage.edit(&[b, c, d]);
+    stage.wait(sent.len() as u64 * 50 * MS);
+    stage.until_view_of(&[b, c, d]);
+    let others = sent.iter().filter(|&&message| !stage.is_stable(message)).count();
+    assert_eq!(others, 0, "so many of {} sends did not become stable", sent.len());
+}
+
+#[test]
+fn a_server_that_is_taken_off_the_roster_goes_soon_once_its_sends_are_stuck() {
+    let (mut stage, [a, b, c, d]) = Stage::with_budget(1 << 20);
+    send_a_backlog(&mut stage, a);
+    stage.edit(&[b, c, d]);
+    stage.wait(SECOND / 2);
+    stage.servers().for_each(|server| stage.set_pace(server, 0, NEVER));
+    stage.wait(3 * SECOND / 2);
+    assert_eq!(stage.status(b, 0).unwrap().view.unwrap().members.len(), 3);
+}
+
+/// Three of five that went as if they had crashed would leave the others in a minority.
+#[test]
+fn leavers_that_stop_waiting_for_their_sends_after_seconds_still_go_by_a_view_change() {
+    let (mut stage, [a, b, c, d, e]) = Stage::with_budget(1 << 20);
+    let leavers = [a, b, c];
+    stage.servers().for_each(|server| stage.set_pace(server, 0, 50 * MS));
+    let sent = [(); 50].map(|()| {
+        stage.wait(5 * MS);
+        leavers.map(|server| stage.send(server))
+    });
+    leavers.into_iter().for_each(|server| stage.leave(server, 0));
+    stage.wait(4 * SECOND);
+    assert!(sent[49].iter().all(|&last| stage.outcome(last).is_none()), "they are still waiting");
+    leavers.into_iter().for_each(|server| stage.leave_without_waiting(server, 0));
+    stage.servers().for_each(|server| stage.set_pace(server, 0, 0));
+    stage.until_view_of(&[d, e]);
+    assert_eq!(stage.epochs(), 1);
 }
