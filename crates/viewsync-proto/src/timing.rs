@@ -270,6 +270,12 @@ impl Timing {
         3 * self.beat
     }
 
+    /// A member that is asked each beat, and is not heard for this long, is not merely far away (250 ms).
+    /// One such gap before its last frame and one after it add up to a long wait.
+    pub fn break_in_hearing(self) -> Duration {
+        self.long_wait() / 2
+    }
+
     /// How long a member may lack direct paths before that counts against it (500 ms). Relays are
     /// found meanwhile, and mended paths are returned to. More patience does not lengthen it, since
     /// that is for a member that may only be paused.
@@ -317,6 +323,11 @@ impl Timing {
     /// How long a member may acknowledge none of a sender's chunks before it is blamed (1 s).
     pub fn blocked_after(self) -> Duration {
         2 * self.long_wait()
+    }
+
+    /// The same if frames are trickling to it or from it (10 s).
+    pub fn trickle_borne(self) -> Duration {
+        10 * self.blocked_after()
     }
 
     /// How often a member says that frames trickle in (500 ms). Each time puts off blame for twice as long.

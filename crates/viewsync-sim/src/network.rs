@@ -122,8 +122,8 @@ pub(crate) struct Network {
     dice: Dice,
     hosts: Vec<Host>,
     paths: Vec<Path>,
-    /// When each slow path ceased to be so, and what it had added.
-    past_delays: Vec<(Micros, Micros)>,
+    /// For each path, the times at which it ceased to be slow, and what it had added.
+    past_delays: Vec<Vec<(Micros, Micros)>>,
     ends: Vec<End>,
     /// Sockets that need [`Network::receive`], and when.
     pub due: Agenda<Socket>,
@@ -136,7 +136,7 @@ impl Network {
             dice,
             hosts: vec![Host::NoProcess; servers],
             paths: vec![Path::Open; servers * servers],
-            past_delays: Vec::new(),
+            past_delays: vec![Vec::new(); servers * servers],
             ends: Vec::new(),
             due: Agenda::new(),
         }
@@ -150,10 +150,17 @@ impl Network {
         self.paths[from * self.hosts.len() + to]
     }
 
-    /// The most that any path has added to a packet's time since then.
-    pub fn longest_delay_since(&self, time: Micros) -> Micros {
-        let past = self.past_delays.iter().filter(|(ended, _)| *ended >= time).map(|it| it.1);
-        self.paths.iter().filter_map(|path| path.delay()).chain(past).max().unwrap_or(0)
+    /// The most that this path has added to a packet's time since then.
+    fn longest_delay(&self, from: usize, to: usize, since: Micros) -> Micros {
+        let past = self.past_delays[from * self.hosts.len() + to].iter();
+        let past = past.filter(|(ended, _)| *ended >= since).map(|it| it.1);
+        past.chain(self.path(from, to).delay()).max().unwrap_or(0)
+    }
+
+    /// The same for a round trip between two servers, direct or through any one relay.
+    pub fn longest_round_trip(&self, one: usize, other: usize, since: Micros) -> Micros {
+        let trip = |a, b| self.longest_delay(a, b, since) + self.longest_delay(b, a, since);
+        (0..self.hosts.len()).map(|relay| trip(one, relay) + trip(relay, other)).max().unwrap_or(0)
     }
 
     pub fn dials(&self) -> usize {
@@ -243,7 +250,7 @@ impl Network {
 
     pub fn set_path(&mut self, from: usize, to: usize, path: Path) {
         let index = from * self.hosts.len() + to;
-        self.past_delays.extend(self.paths[index].delay().map(|delay| (self.due.now(), delay)));
+        self.past_delays[index].extend(self.paths[index].delay().map(|it| (self.due.now(), it)));
         if std::mem::replace(&mut self.paths[index], path).passes() || !path.passes() {
             return;
         }

@@ -1,6 +1,6 @@
 //! Promise 4: a member may leave a minority only if a majority of its view has lately been running.
 
-use viewsync_proto::{Member, Phase};
+use viewsync_proto::{Member, Phase, View};
 
 use super::state::World;
 use crate::agenda::{MS, Micros};
@@ -34,12 +34,14 @@ impl MajorityWatch {
 }
 
 impl World {
-    /// A member cannot tell which part of a round trip was slow, so an answer may be as old as all of it.
-    /// Through a relay it has four legs, and it stays fresh for two beats.
-    fn longest_slow_answer(&self, evict_after: Micros) -> Micros {
-        match self.network.longest_delay_since(self.now().saturating_sub(DELAY_MATTERS_FOR)) {
-            0 => 0,
-            delay => (4 * delay + evict_after).min(evict_after * 15 / 2),
+    /// A member cannot tell which part of a round trip was slow, so an answer may be as old as all of it,
+    /// and it stays fresh for two beats.
+    fn longest_slow_answer(&self, server: usize, view: &View, evict_after: Micros) -> Micros {
+        let since = self.now().saturating_sub(DELAY_MATTERS_FOR);
+        let others = self.servers_of(view).into_iter().filter(|&other| other != server);
+        match others.map(|other| self.network.longest_round_trip(server, other, since)).max() {
+            None | Some(0) => 0,
+            Some(round_trip) => (round_trip + evict_after).min(evict_after * 15 / 2),
         }
     }
 
@@ -61,7 +63,8 @@ impl World {
             // Half a second with the default, since a slow network earns some patience.
             let evict_after = view.configuration.evict_after.as_micros() as u64;
             let usual = (evict_after * 5 / 2).min(500 * MS).max(evict_after);
-            let lately = now.saturating_sub(usual.max(self.longest_slow_answer(evict_after)));
+            let slow = self.longest_slow_answer(server, &view, evict_after);
+            let lately = now.saturating_sub(usual.max(slow));
             if status.phase == Phase::Minority {
                 self.servers[server].majority.in_minority.push(me);
             // One whose clock has stopped cannot tell how old an answer is.

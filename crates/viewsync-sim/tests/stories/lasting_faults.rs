@@ -415,6 +415,36 @@ fn a_network_that_is_thin_all_over_costs_nobody_a_place() {
     assert_eq!(stage.views().len(), 1, "healthy members were evicted");
 }
 
+/// How long a largest message takes to become stable in a view of twelve, if the paths of these ranks
+/// carry 160 KB a second. It gives up after twenty seconds.
+fn time_to_stable_over_thin_paths(thin: std::ops::Range<usize>) -> Micros {
+    let (mut stage, _) = Stage::with_wiring::<12>(|wiring| wiring.buffer_bytes = 8 << 10);
+    let ranks = stage.servers_of(&stage.view());
+    stage.set_paths(&ranks[thin], &ranks, Path::Slow(50 * MS));
+    stage.wait(3 * SECOND);
+    let since = stage.now();
+    let message = stage.send_bytes(ranks[0], MAX_MESSAGE_BYTES, false).unwrap();
+    while !stage.is_stable(message) && stage.now() < since + 20 * SECOND {
+        stage.wait(100 * MS);
+    }
+    stage.now() - since
+}
+
+/// Its frames trickle in for ever, since each new connection begins them again.
+#[test]
+fn a_member_that_no_frame_ever_finishes_reaching_holds_up_its_group_only_for_a_while() {
+    for thin in [1, 11] {
+        assert!(time_to_stable_over_thin_paths(thin..thin + 1) < 15 * SECOND);
+    }
+}
+
+/// Two hops would take it 3.3 s.
+#[test]
+#[should_panic(expected = "the send is never stable")]
+fn known_issue_a_frame_that_takes_over_a_second_gets_across() {
+    assert!(time_to_stable_over_thin_paths(0..12) < 20 * SECOND, "the send is never stable");
+}
+
 #[test]
 fn one_path_that_loses_large_packets_costs_nobody_a_place() {
     let (mut stage, ranks @ [a, ..]) = Stage::of::<12>();
@@ -489,6 +519,37 @@ fn a_majority_that_is_a_second_apart_goes_on_in_the_end() {
 fn known_issue_a_majority_that_is_a_second_apart_has_a_view_in_time() {
     let took = time_to_a_view_of_two_that_are_a_second_apart();
     assert!(took <= 5 * SECOND, "there is no view in time");
+}
+
+/// The near three are a majority, so they are no more patient with the others for their distance.
+#[test]
+#[should_panic(expected = "there is a storm of views")]
+fn known_issue_two_sites_that_become_far_apart_set_off_no_storm_of_views() {
+    let (mut stage, [a, b, c, d, e]) = Stage::of();
+    stage.set_load(Some(STEADY));
+    stage.set_paths(&[a, b, c], &[d, e], Path::Slow(300 * MS));
+    stage.wait(40 * SECOND);
+    // Each of the two may go once, and come back.
+    assert!(stage.views().len() <= 5, "there is a storm of views");
+}
+
+/// A view of two can evict neither, so only a third member ends the wait.
+#[test]
+fn a_learner_turns_from_a_hung_donor_that_cannot_be_evicted() {
+    for load in [None, Some(STEADY)] {
+        let (mut stage, [a, b, c]) = Stage::of();
+        stage.set_load(load);
+        stage.crash(c);
+        stage.until_view_of(&[a, b]);
+        stage.wait(SECOND);
+        let ranks = stage.servers_of(&stage.view());
+        stage.set_pace(ranks[1], 0, NEVER);
+        stage.start(c, Disk::Kept);
+        stage.until_it(ranks[1], "began to feed a learner");
+        stage.until(|stage| stage.views()[2..].iter().any(|view| view.contains(&c)));
+        stage.send(c);
+        stage.until_view_of(&[ranks[0], c]);
+    }
 }
 
 #[test]

@@ -120,3 +120,22 @@ fn two_members_on_a_slow_path_have_a_majority_or_name_each_other() {
         stage.send_until_stable(a);
     }
 }
+
+/// Two pongs in a row are slow, as they would be on a long path.
+#[test]
+fn two_cuts_in_a_row_do_not_make_old_answers_a_majority() {
+    for second_cut in [750 * MS, 900 * MS, 1_200 * MS] {
+        let (mut stage, [a, b]) = Stage::of();
+        stage.mute(b, &[a]);
+        stage.send(a);
+        stage.wait(1_200 * MS);
+        stage.heal();
+        stage.wait(MS / 2);
+        stage.mute(b, &[a]);
+        stage.wait(150 * MS);
+        stage.pause(b, false);
+        stage.wait(second_cut - 150 * MS);
+        stage.heal();
+        assert_stays_in_minority(&mut stage, a);
+    }
+}

@@ -17,6 +17,8 @@ use crate::wire::{Opinion, Pace};
 pub(super) struct Contact {
     /// When anything of this view last came from it.
     pub heard_at: Option<Time>,
+    /// Since when such frames have kept coming.
+    heard_since: Time,
     /// When chunks or acknowledgements last came from it.
     pub data_at: Time,
     /// Its latest opinion, and when that came.
@@ -41,6 +43,24 @@ pub(super) struct Contact {
 impl Contact {
     pub fn owed_since(&self) -> Option<Time> {
         self.owed_since
+    }
+
+    /// Returns whether this is the first frame of the view to come from it.
+    pub fn hear(&mut self, now: Time, timing: Timing) -> bool {
+        if !self.is_still_heard(now, timing) {
+            self.heard_since = now;
+        }
+        self.heard_at.replace(now).is_none()
+    }
+
+    fn is_still_heard(&self, now: Time, timing: Timing) -> bool {
+        self.heard_at.is_some_and(|at| now - at < timing.break_in_hearing())
+    }
+
+    /// Whether its frames have kept coming ever since the question that it last answered. They do on a
+    /// long path, where an answer takes just as long as one that a cut has held up.
+    pub fn is_heard_throughout(&self, now: Time, timing: Timing) -> bool {
+        self.is_still_heard(now, timing) && self.answered >= Some(self.heard_since)
     }
 
     /// When it may be asked again, if questions are to be `gap` apart.

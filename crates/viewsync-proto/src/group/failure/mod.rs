@@ -7,5 +7,6 @@ mod pace;
 mod streaks;
 mod verdict;
 
+pub(crate) use blockage::Unreached;
 pub(crate) use detector::{Detector, Introspection};
 pub(crate) use verdict::Verdict;

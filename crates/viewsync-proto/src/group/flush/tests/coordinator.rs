@@ -52,7 +52,7 @@ impl Scene {
         let cx = &mut self.rig.cx();
         for (from, opinion) in self.opinions.iter().enumerate() {
             if let Some(opinion) = opinion.filter(|_| from != self.me) {
-                self.detector.hear(cx.now, from);
+                self.detector.hear(cx, from);
                 self.detector.handle_opinion(
                     cx,
                     from,
