@@ -57,3 +57,16 @@ and `a_sender_keeps_its_place_though_all_the_others_often_stall_for_long` fails 
 
 **What is left.** In a view of over nine, beside a majority that lags or hardly runs, the eviction takes over ten seconds. Two would be too few, since each hop of a chunk and of its acknowledgement can take such servers a stall.
 `known_issue_a_member_that_passes_no_data_is_evicted_in_time_though_the_others_hardly_run` shows it, and the ordeals leave that pair of faults out.
+
+## Attempts to break the fix for thin networks
+
+An independent reviewer gave one member of twelve thin paths in the simulator, and **the fix hid that member for good**. At 160 KB a second or less, one largest message was not stable after a minute, where without the fix the member went in 3.1 s.
+A ping waits behind the frame, so the path is gone around, and the direct path is then tried again. Each new connection begins the frame afresh, so it trickles for ever and never ends. A member that dropped large packets was hidden along with it.
+
+**The fix.** A member that has acknowledged nothing for 10 s is blamed, trickle or not, if a majority has. It goes after 12 s. `a_member_that_no_frame_ever_finishes_reaching_holds_up_its_group_only_for_a_while` plays that.
+
+**What is left.** If every path is that thin, nobody is evicted, but the message never arrives either: `known_issue_a_frame_that_takes_over_a_second_gets_across`.
+With one member at 20 KB a second or less the eviction took 12 to 40 s, sometimes took a second member too, and sometimes had not come after a minute. Without the excuse for thin paths, those runs evicted members again and again, and mostly got no further.
+
+**Two attempts at that.** Both had a receiver tell the sender that a slow frame is arriving. Keeping a *relayed* connection while its frames move mended most runs with one thin member, and none with all.
+Keeping *any* connection while its frames move mended all, down to 80 KB a second, though one run in twelve lost members. It was taken back, since one thin or lossy path would then not be gone around for as long as it is busy.

@@ -35,9 +35,24 @@ or 600 ms ago from one that has since been paused, and the asker sees the same i
 **What is left.** The view takes about six round trips, and two seconds more if the relay lost power. With round trips of 600 ms that was 3.6 s after a crash and 5.2 s after a loss of power, and with 1.2 s it was 6.9 and 8.5 s.
 `known_issue_a_majority_that_is_a_second_apart_has_a_view_in_time` shows it. No answer counts beyond the greatest patience, 1.5 s with the default.
 In a view of five on two sites 460 ms apart or more, that first ballot can drop a distant member on opinions that were still on their way. The nearer majority then drops the other, and both keep rejoining.
-A longer wait for the rest mended that, but made the view later by up to two seconds, and was taken back.
+A longer wait for the rest mended that, but made the view later by up to two seconds, and was taken back. `known_issue_two_sites_that_become_far_apart_set_off_no_storm_of_views` shows such churn.
 
 ## Tests that changed
 
 The simulator demanded that a majority had run within half a second of the end of any minority. By the argument above no protocol can meet both that and promise 5 on such paths.
-If a path has been slow in the last 4.5 s, the bound is now four times its delay (the legs of a round trip through a relay) and one `evict_after_ms`, where that is more, and at most 1.5 s with the default. Without a slow path, or with delays of up to 75 ms, it is as it was.
+The bound is now one `evict_after_ms` more than the longest round trip that slow paths have given this member to another in the last 4.5 s, direct or through a relay, where that is more, and at most 1.5 s with the default.
+For round trips of up to 300 ms it is as it was.
+
+## Attempts to break the second fix
+
+An independent reviewer read the promises as they stood before it, and played the following in the simulator.
+
+**The verdict on the changed check.** The old bound was wrong on long paths. If every frame takes 600 ms to come, a member cannot know that its peer ran within 500 ms, so it must either exceed the bound or refuse sends for ever, which breaks promise 5.
+No numbered promise gives that figure, but the protocol's document did, so it is a cost: on such paths a member can take sends, which end in doubt, on an answer that is up to 1.5 s old.
+The replacement was looser than the fix needs, though. It allowed four times the delay of *any* path, so one path of 150 ms raised the bound to 800 ms for everyone, although the protocol still kept to 500. It was tightened as above.
+
+**Two cuts in a row broke it.** A cut of 1.2 s, a heal of a millisecond and a second cut made two pongs in a row slow. A member then left its minority on an answer from a peer that had been frozen for up to a second, with no slow path at all.
+Frames keep coming on a long path, and do not in a cut. So an answer now gets the longer time only if no 250 ms have passed since its question without a frame from its author. Cuts alone then cannot exceed half a second.
+`two_cuts_in_a_row_do_not_make_old_answers_a_majority` plays the case. It costs a distant majority another round trip if its path falters just as it comes back.
+
+**Two sites.** In a view of three near members and two distant ones, round trips of up to 460 ms cost at most one eviction and one return. From 500 to 800 ms there were up to seven new views in 40 s. No fix was tried beyond the one above.

@@ -38,3 +38,11 @@ In views of 3 and 12, beside stalls of 140 to 600 ms with runs of 20 to 650 ms, 
 
 **The cost.** An older build closes the connection on which it reads the new pace. An application that acknowledges nothing for 2.5 s is evicted even from an overloaded group, if those of a majority do move.
 Servers that run only for 5 ms at a time, or stall for over a second at a time, take 5 to 10 s over the eviction, since every step of it takes them a stall.
+
+## Attempts to break the second fix
+
+An independent reviewer played 168 simulated runs in views of 3 and 7, in which every application took 0.1 to 5 s over each message, or up to twice that at random. None changed the view.
+
+Seven real caches then shared one core with six busy loops and seven writers, at a low priority, while two of them were killed. In one run at nice 8 to 12 only the dead were dropped, each within three seconds.
+At nice 14 to 18 no view came until the load ended, over 30 s after the first kill, in all six runs. The build before this fix did the same in one run of two. Up to two members were then dropped as lagging, and were back within a second.
+No run lost a key or its group. The handling of the new pace and messages was only read for lies: every set of ranks is masked by the view, and a lying member could already have another evicted.

@@ -24,3 +24,9 @@ It is then like any member that is suspended while it has a majority: it takes s
 - The expected failure is now an ordinary story in `minority.rs`, with the same steps.
 - The simulator's check excused any member that had just woken from a pause. It now excuses one only if its clock stood still in that pause. Its bound, two and a half times `evict_after_ms` and at most half a second with the default, cannot go back to one `evict_after_ms`:
   majorities must form over longer round trips than that, and an answer cannot be known to be any younger than its question. H12 says what the bound is on slow paths.
+
+## Attempts to break it
+
+An independent reviewer played 3,645 random runs in the simulator, with the mended rule for distant majorities (H12). Views of 2, 3, 4, 5, 12 and 40 were cut in half two to seven times, one way or both, for 50 ms to 1.45 s, with heals of up to 200 ms between.
+Half of the runs froze one side in the last cut, and half had connections that back off. No minority ended on old answers, and in every run all members of the newest view had a majority again within 3 s of the last heal.
+Relays were played only by the existing stories and the seeds. The changed check excuses fewer members than it did, and so is stricter.
