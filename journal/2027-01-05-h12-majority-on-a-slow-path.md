@@ -56,3 +56,5 @@ Frames keep coming on a long path, and do not in a cut. So an answer now gets th
 `two_cuts_in_a_row_do_not_make_old_answers_a_majority` plays the case. It costs a distant majority another round trip if its path falters just as it comes back.
 
 **Two sites.** In a view of three near members and two distant ones, round trips of up to 460 ms cost at most one eviction and one return. From 500 to 800 ms there were up to seven new views in 40 s. No fix was tried beyond the one above.
+
+**Slow paths that also flap.** 1,900 random runs with round trips of 120 to 900 ms and repeated cuts all met the tightened check. Two, at 900 ms, took just over 5 s to have a majority again, which is the known issue above.
