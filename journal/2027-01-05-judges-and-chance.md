@@ -85,7 +85,24 @@ One blemish is the product's: after the correction, `status` no longer said whos
 `may_need_force` still believes `status` after a cut, a pause or slower kills. A survivor may then have accepted a successor, in which case the group must wait, and nothing outside the servers shows whether it has.
 The last view is the one that `status --json` reports.
 
-None of these changes has had its independent review yet.
+## The independent review
+
+A reviewer who wrote none of these changes read each against what it replaced.
+
+| what | verdict |
+| --- | --- |
+| `slow-links` | **Looser, and justified.** The measure is the same. It excuses only a case in which the kernel showed starvation and both ends had relayed, where the old verdict said nothing about the link. The short form has no limit on how many it leaves out, so only a full run is as strict |
+| `refused-for-cause` | The old judge was wrong. The allowance is the one that `refusals` already had, and needs a kill that the driver made |
+| `known-errors` | **It was looser than the product needs, and is now tighter.** A server that is stalled in a healthy fleet no longer refuses, but the judge let it, since its own clients always wait. If the driver was stalling it, the other servers' clients must now mostly have waited 8 ms too. In 19 stalls their medians were 1.3 to 4 ms, and nothing was refused. The rest is the real cost of H5, which [its entry](2027-01-05-h5-fleet-never-recovers.md) and [the manual](../docs/cache.md#overload) both record |
+| `connections-last` | As strict. A cache's clients are never restarted, so no connection's name is used twice, and none that was open before a kill can outlive it |
+| `file_names_the_dead` | As strict. It names the dead server only if a note on disk does, which the driver reads for itself |
+| The three that were tightened | Each is stricter: it adds a condition to an excuse, or demands the exact roster |
+
+`test_a_stalled_server_may_refuse_only_if_the_other_servers_are_slow_too` holds the new condition, and `check/run short` held with it (seed 2522704309). The build from before that fix refused 89 requests in one of 13 stalls, but the cores were saturated then, so the new judge accepts those too.
+
+`known-errors` may still be too strict in one way, which no run has shown. An overloaded server now goes on refusing until round trips are under 10 ms, and the judge asks for waits of 40 ms.
+
+The reviewer also played `slow_link` 63 times in four fleets at once. It broke once, in `patient`, which is never dealt that bout: with `evict_after_ms` at 10 s a ping is overdue only after 500 ms, so a path of 400 ms is rightly left alone.
 
 ## Runs of the short form
 

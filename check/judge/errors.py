@@ -12,6 +12,7 @@ from .views import DEADLINE
 DOCUMENTED = (None, "CLUSTERDOWN", "LOADING", "INDOUBT", "HALTED", "LOST")
 DEADLY = ("kill", "vanish", "stop")
 OVERLOADED_AFTER, STARVED_ROUND_TRIP = 2 * SECOND, SECOND // 25  # from the manual
+CONGESTED = SECOND // 125  # how late a server's own peers are when it says that they are slow
 
 
 def _may_be_outside(requests: Requests, request: Request) -> bool:
@@ -27,11 +28,22 @@ def _may_be_outside(requests: Requests, request: Request) -> bool:
     )
 
 
+def _mostly_waited(requests: list[Request], at_least: int) -> bool:
+    return 2 * sum(it.end - it.began >= at_least for it in requests) > len(requests)
+
+
 def _has_been_slow(requests: Requests, request: Request) -> bool:
-    """Whether its server's clients, for the two seconds before, mostly waited as long as overload takes."""
-    lately = requests.begun(request.began - OVERLOADED_AFTER, request.began)
-    waits = [it.end - it.began for it in lately if it.server == request.server]
-    return 2 * sum(wait >= STARVED_ROUND_TRIP for wait in waits) > len(waits)
+    """Whether its server's clients, for the two seconds before, mostly waited as long as overload takes.
+
+    At a server that the driver was stalling they always have, so the others' must have waited too.
+    """
+    since = request.began - OVERLOADED_AFTER
+    lately = requests.begun(since, request.began)
+    faults = requests.timeline.hits(request.server, since, request.began, ("slow",))
+    is_stalled = any(fault.get("kind") == "stall" for fault in faults)
+    return _mostly_waited([it for it in lately if it.server == request.server], STARVED_ROUND_TRIP) and (
+        not is_stalled or _mostly_waited([it for it in lately if it.server != request.server], CONGESTED)
+    )
 
 
 def _is_overloaded(requests: Requests, request: Request) -> bool:

@@ -379,6 +379,18 @@ class Doctored(Trial):
         self.assertTrue(is_broken(server="b", dropped=4))
         self.assertTrue(is_broken(server="b", dropped=8.5))
 
+    def test_a_stalled_server_may_refuse_only_if_the_other_servers_are_slow_too(self):
+        def is_broken(others_wait: float) -> bool:
+            change("requests", 8.2, server="d", connection="d.0")(record := cache_record())
+            for server, wait in [("d", 0.2)] + [("b", others_wait)] * 20:
+                asked = {"server": server, "command": ["GET", "g:other:1"], "reply": None}
+                record["requests"].append(line(7 + wait, "request", began=7 * SECOND, **asked))
+            record["faults"].append(fault(6, 9, "slow", "d") | {"kind": "stall"})
+            return bool(judge_cache(record)["known-errors"].broken)
+
+        self.assertTrue(is_broken(0.002))
+        self.assertFalse(is_broken(0.02))
+
     def test_a_connection_may_be_found_broken_late_only_if_it_was_to_the_process_that_ended(self):
         def is_broken(connection: str) -> bool:
             change("requests", 18, t=19_600_000, began=19_500_000, connection=connection)(
