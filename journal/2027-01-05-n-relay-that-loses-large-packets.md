@@ -19,3 +19,22 @@ A member that is reached through a relay, or was in the last second, is accused 
 
 **The cost.** A silent member is evicted after a second, and not 200 ms, if the verdict needs the word of a member that reached it through a relay. A member that is cut off may likewise take a second to refuse sends. That is within the 1.5 s that promise 5 already allows for patience.
 A relay that pauses has its pair on the slow path until another is found, or it wakes. A bad relay is taken again once it is prompt, so each large message may cost a reconnection. No format changed.
+
+## Attempts to break it
+
+**It is only partly fixed.** An independent reviewer played `large_sends_go_on_beside_a_relay_that_loses_them` with other seeds. It passes with its own, and failed with six of the next seven. These runs failed, with the sender evicted or refused, or a message 5 s late:
+
+| round trip | 3 members | 5 members | 12 members |
+| --- | --- | --- | --- |
+| 100 ms | 0 of 20 | 0 of 20 | 0 of 8 |
+| 160 ms | 0 of 20 | 1 of 20 | 1 of 8 |
+| 300 ms | 9 of 20 | 0 of 20 | 1 of 8 |
+
+The bad relay is taken again as soon as it is prompt, so every large send begins a race to be heard on the slow path. In one trace the bad relay itself led a flush, and dropped the sender as silent. The simulator's oracles found nothing wrong in any run.
+`known_issue_large_sends_go_on_whenever_a_relay_begins_to_lose_them` shows it. The story that passes is deterministic, but any change to the timing of links can make it fail.
+
+Three attempts failed. A wait of 1.5 s in place of 1 s was no better. Nor was withholding the hello from a slow dial that is no longer needed. Keeping the longer wait while a relayed connection is closed and its successor is not yet open cut the 9 to 3, but made the larger views fail 13 times, where they had failed 4.
+What is left to try is to remember which relay has clogged, and not to take it again.
+
+**Flapping.** In 32 stories a relay ran for 10 to 40 ms at a time, between pauses of 130 to 165 ms. The two ends logged 27 returns to the slow path, and none without this fix. No view changed. With real servers on two busy cores, none of 63 slow links was returned to before it was mended.
+The second that a relayed member is given does not add up with other patience, by reading, and the slowest recovery in 6,000 fresh seeds took 4.6 s.

@@ -16,3 +16,8 @@ Two cures were worked out on paper, and neither was built, since each changes th
 - **Skipping the stalled member's term** needs every log to keep the entries that an opening has dropped, and a deputy's confirmation before an opening is settled.
 - **The old owner opens the next term itself**, once all its decisions are settled, since only one index is then possible. That would cover a hand-back, which is the script's case, but not a takeover with decisions in flight.
   It has two traps. A witness that is already in the next term answers a late fence with a length of 0, which would let the successor drop settled decisions. And the successor's entries can arrive before the opening.
+
+## Attempts to break it
+
+An independent reviewer tried to make a busy hub pass for a far one. Sixteen real sidecars shared two busy cores with their clients for 50 s, with sends of 100 and 8,000 bytes, up to 128 in flight at each, and for 20 s six busy loops as well.
+No member called for the rows on account of its hub, while there were 84 calls for stalls. Of 6,000 fresh seeds, five made such a call, once each. By reading, a call that stands is tested again every second, so it ends with its cause and cannot flap faster than that.

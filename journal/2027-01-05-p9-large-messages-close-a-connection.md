@@ -38,3 +38,6 @@ An independent reviewer reran the reproduction with a slow uplink, which passes,
 
 `requests_that_are_put_off_while_connections_break_are_seen_at_most_once` is new. It asks for 1,000 replies of the largest size, a hundred at once, and resets the connection among them.
 No request was seen twice, nor seen after `NotDelivered`, in 13 runs, of which 12 were on two busy cores.
+
+**Keeping every reply** was only read, by another independent reviewer. A peer that asks and never reads is still bounded at the servers that are shipped: the roll call answers one request at a time, and the cache uses `reply_if_room`.
+The only user of one-way messages is `owners`, whose notes may be lost and are made up for, and no document promises that one arrives. The two tests that replace the old one are as strict about hanging up, and also forbid it too early.

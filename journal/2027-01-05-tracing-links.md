@@ -36,3 +36,8 @@ is then current, which would give those broken pipes. The broken attempts were n
 Those runs also showed that the sale has become worse under this load. 78766f6 answered every buyer, with a median of 0.9 s. f602d64 left 11,160 and 5,764 of 400,000 unanswered, bba742e 773, and b1f0d47 165, with medians of 16 to 26 s. The cause has not been traced.
 
 **85 committed sends were missing from the final states of one random run of the Rust API.** That was not looked into again. The review's 96 further runs of the seed were clean.
+
+## Attempts to break it
+
+An independent reviewer ran the examples. Three `seats.rs` sold 93 seats, none twice, through two kills and a pause. When two were then killed together and restarted, the third stopped with "sales may be lost", and nothing more was sold.
+Of three Java members, one was taken off the roster and put back by reloads. It joined again, and had the count that it had missed. `tests/sidecar-examples.sh` passes. The copy of the fleet was only read, and no lock is taken in both orders.

@@ -378,18 +378,24 @@ mod tests {
         to.0.handle_bytes(now, to.1, &bytes, |_, _, _, _, _| Ok(()));
     }
 
-    /// A peer reads the hellos of these dials, where 0 is the first and 1 is beside it. Returns the one
-    /// that both ends keep.
-    fn kept_after(hellos: &[usize]) -> usize {
+    /// The dialler, the peer, the time, and both ends of a late dial and of one beside it.
+    fn two_dials() -> (Links, Links, Time, Vec<(ConnectionId, ConnectionId)>) {
         let (mut a, mut b, mut now) = (links("a", "b"), links("b", "a"), Time::default());
         let mut dials = Vec::new();
-        for _ in 0..2 {
+        for began in [now, now + CONNECT_TIMEOUT] {
+            now = began;
             a.poll(now);
             let Some(Action::Dial { connection, .. }) = a.actions.pop_back() else { panic!() };
             a.handle_connected(now, connection);
             dials.push((connection, b.handle_accepted(now, None)));
-            now = now + CONNECT_TIMEOUT;
         }
+        (a, b, now, dials)
+    }
+
+    /// A peer reads the hellos of these dials, where 0 is the first and 1 is beside it. Returns the one
+    /// that both ends keep.
+    fn kept_after(hellos: &[usize]) -> usize {
+        let (mut a, mut b, now, dials) = two_dials();
         hellos.iter().for_each(|&it| carry(now, (&mut a, dials[it].0), (&mut b, dials[it].1)));
         hellos.iter().for_each(|&it| carry(now, (&mut b, dials[it].1), (&mut a, dials[it].0)));
         assert_eq!(a.connections.len(), 1);
@@ -399,5 +405,21 @@ mod tests {
     #[test]
     fn a_dial_beside_a_late_one_is_kept_only_if_that_was_swallowed() {
         assert_eq!([kept_after(&[1]), kept_after(&[0]), kept_after(&[0, 1])], [1, 0, 0]);
+    }
+
+    /// A peer that wakes from a pause finishes both handshakes together, and in either order.
+    #[test]
+    #[should_panic(expected = "each end closed the connection that the other kept")]
+    fn known_issue_a_dial_that_just_overtakes_a_late_one_does_not_cost_both() {
+        let (mut a, mut b, now, dials) = two_dials();
+        let mut on_its_way = VecDeque::new();
+        while a.poll_transmit(dials[0].0, &mut on_its_way) {}
+        carry(now, (&mut a, dials[1].0), (&mut b, dials[1].1));
+        carry(now, (&mut b, dials[1].1), (&mut a, dials[1].0));
+        let hello = Vec::from_iter(on_its_way.into_iter().flatten());
+        b.handle_bytes(now, dials[0].1, &hello, |_, _, _, _, _| Ok(()));
+        carry(now, (&mut b, dials[0].1), (&mut a, dials[0].0));
+        let is_kept = dials.iter().any(|&(out, back)| a.is_open(out) && b.is_open(back));
+        assert!(is_kept, "each end closed the connection that the other kept");
     }
 }

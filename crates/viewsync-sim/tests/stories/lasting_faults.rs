@@ -610,6 +610,26 @@ fn large_sends_go_on_beside_a_relay_that_loses_them() {
     }
 }
 
+/// The story above, begun at other moments. Each large send clogs the relay, and the sender must then
+/// win a race to be heard on the slow path.
+#[test]
+#[should_panic(expected = "a healthy sender was held up or evicted")]
+fn known_issue_large_sends_go_on_whenever_a_relay_begins_to_lose_them() {
+    for later in 0..40 {
+        let (mut stage, ranks @ [a, b, narrow]) = Stage::of();
+        stage.set_paths(&[a], &[b], Path::Slow(150 * MS));
+        stage.chatter(&[a], SECOND + later * 7 * MS);
+        stage.set_paths(&[narrow], &ranks, Path::Narrow);
+        for _ in 0..8 {
+            let message = stage.send_bytes(a, 20_000, false);
+            stage.wait(5 * SECOND);
+            let has_arrived = message.is_ok_and(|it| stage.has(b, it));
+            let has_stayed = stage.views().iter().all(|it| it.contains(&a));
+            assert!(has_arrived && has_stayed, "a healthy sender was held up or evicted");
+        }
+    }
+}
+
 /// Congestion leaves every server so patient that no answer on these paths is ever overdue.
 #[test]
 fn slow_paths_are_gone_around_just_after_the_whole_network_was_slow() {
