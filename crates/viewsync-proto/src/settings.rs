@@ -146,7 +146,8 @@ pub trait Spill: Send {
     /// Appends a record. False if the queue is full or broken.
     fn push(&mut self, record: &[u8]) -> bool;
     /// Removes the oldest record. `None` if the queue is empty or broken.
-    /// If it is still being read, the node asks again shortly.
+    /// If it is still being read, the node asks again shortly. A spill should read ahead, since a
+    /// learner that waits for each record may never catch up with a busy group.
     fn pop(&mut self) -> Poll<Option<Bytes>>;
     /// Forgets every record.
     fn clear(&mut self);

@@ -50,6 +50,8 @@ pub struct Layout {
     pub snapshot_ballast: usize,
     /// How many records a learner may spill to disk, if it has one.
     pub spill_records: Option<usize>,
+    /// How much of a spill is read at a time. With 0, a learner waits for every record.
+    pub read_ahead_bytes: usize,
     /// A story sets this for as long as no disk is to give back what was spilled to it.
     pub disks_hang: Arc<AtomicBool>,
 }
@@ -68,6 +70,7 @@ impl Layout {
             naps: false,
             snapshot_ballast: 0,
             spill_records: None,
+            read_ahead_bytes: 0,
             disks_hang: Arc::default(),
         }
     }
@@ -125,6 +128,7 @@ impl Layout {
             naps: size >= LARGE_VIEW && dice.one_in(2),
             snapshot_ballast: dice.weighted(&[(12, 0), (7, 3_000), (1, 70_000)]),
             spill_records: dice.pick(&[None, Some(4), Some(10_000)]),
+            read_ahead_bytes: 0,
             disks_hang: Arc::default(),
         }
     }

@@ -269,3 +269,25 @@ fn a_learner_is_admitted_although_more_is_always_on_its_way_than_the_members_kee
         stage.wait(MS);
     });
 }
+
+/// Each message is larger than a sixteenth of the window, so the feed says what is stable after every one.
+#[test]
+fn a_member_with_a_small_budget_returns_through_its_disk_under_a_flood() {
+    for snapshot_ballast in [0, 1 << 20] {
+        let mut layout = Layout::plain(7, Delivery::OnReceipt);
+        layout.servers.iter_mut().for_each(|server| server.group_budget_bytes = 1 << 20);
+        // As much as a real server reads ahead.
+        (layout.spill_records, layout.read_ahead_bytes) = (Some(10_000), (1 << 20) / 16);
+        let (mut stage, _) = Stage::from::<7>(Layout { snapshot_ballast, ..layout });
+        stage.pause(0, false);
+        stage.until_view_of(&[1, 2, 3, 4, 5, 6]);
+        stage.resume(0);
+        let (deadline, mut sellers) = (stage.now() + 5 * SECOND, (1..5).cycle());
+        while stage.view().members.len() < 7 {
+            assert!(stage.now() < deadline, "a server rejoins");
+            _ = stage.send_bytes(sellers.next().unwrap(), 40_000, false);
+            stage.wait(MS);
+        }
+        assert!(stage.count("a learner's backlog spilled out of memory") > 0);
+    }
+}

@@ -16,6 +16,7 @@ mod forming_anew;
 mod grid;
 mod joining;
 mod lasting_faults;
+mod learner_storms;
 mod leftovers;
 mod long_cuts;
 mod memory;

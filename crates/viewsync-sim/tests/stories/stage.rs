@@ -73,7 +73,7 @@ impl Stage {
         })
     }
 
-    fn boot(layout: Layout) -> Stage {
+    pub fn boot(layout: Layout) -> Stage {
         let traced = std::env::var_os("STORY_TRACE").is_some();
         let verbosity = if traced { Verbosity::Story } else { Verbosity::Quiet };
         let mut stage = Stage(World::new(layout, 1, verbosity));

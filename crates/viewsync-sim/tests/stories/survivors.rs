@@ -667,6 +667,29 @@ fn a_joiner_that_founds_an_epoch_two_views_later_is_not_replayed_a_sale_twice() 
     assert!(stage.has(slow, sale));
 }
 
+/// The holder has let go of that view's chunks, so only it can found the epoch without a loss.
+#[test]
+fn a_survivor_that_was_queued_a_whole_view_founds_although_it_has_begun_to_learn() {
+    let (mut stage, _) = Stage::of::<5>();
+    let (behind, holder, everyone) = (0, 1, [0, 1, 2, 3, 4]);
+    stage.isolate(behind);
+    let sale = sell(&mut stage, 2, holder);
+    stage.set_pace(holder, 0, NEVER);
+    stage.until_it(holder, "installed a view");
+    stage.chatter(&[2], 100 * MS);
+    stage.until_it(holder, "a learner holds a whole snapshot");
+    stage.crash(4);
+    stage.until_it(holder, "a learner followed its donor into another view");
+    lose(&mut stage, &[2, 3, 4]);
+    everyone.into_iter().for_each(|server| stage.sever(behind, server));
+    stage.heal();
+    stage.until_anyone("installed a view");
+
+    stage.set_pace(holder, 0, 0);
+    stage.until_view_of(&everyone);
+    assert!(stage.has(behind, sale), "{KEEPS_ITS_STATE}");
+}
+
 /// It is further ahead than its own budget lets it keep, so the oldest chunks go.
 #[test]
 #[should_panic(expected = "a survivor keeps its state until it has another")]

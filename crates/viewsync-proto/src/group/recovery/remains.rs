@@ -35,12 +35,24 @@ pub(crate) struct Salvage {
     views: Vec<Remains>,
     /// For an application that had reached no view as a member.
     unread: Unread,
+    /// The last view that was queued for the application.
+    installed: Option<ViewId>,
 }
 
 impl Salvage {
     pub fn keep(&mut self, remains: Remains) {
         self.views.retain(|kept| kept.view.id != remains.view.id);
         self.views.push(remains);
+    }
+
+    pub fn handle_install(&mut self, view: ViewId) {
+        self.installed = Some(view);
+    }
+
+    /// Whether all of the application's view has been queued for it. The chunks may then be gone, so
+    /// that no other founder could fetch them.
+    pub(super) fn is_beyond(&self, view: ViewId) -> bool {
+        self.installed.is_some_and(|it| it != view)
     }
 
     /// Call before the inbox drops what the application has not taken.
