@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
-use viewsync_proto::{Configuration, GroupId, MAX_MESSAGE_BYTES, Name, SavedNote};
+use viewsync_proto::{Configuration, Epoch, GroupId, MAX_MESSAGE_BYTES, Name, Note, SavedNote};
 
 use super::NotesAtStart;
 use crate::channel::{Channel, Inbox};
@@ -73,14 +73,34 @@ struct Answer {
 
 /// A number that is drawn afresh at every start and every reload. From a server's answer on, its wish
 /// keeps rivals from starting. That ends with its process or its file, and so must the worth of the roll.
+/// So too when a group that has run comes to a stop: since any earlier roll it may have moved to others.
 #[derive(Default)]
-pub(super) struct Stamp(Mutex<Option<(Arc<Fleet>, u64)>>);
+pub(super) struct Stamp(Mutex<Option<Drawn>>);
+
+struct Drawn {
+    number: u64,
+    fleet: Arc<Fleet>,
+    /// The groups that had come to a stop, with the epochs in their notes.
+    stopped: BTreeMap<Name, Epoch>,
+}
 
 impl Stamp {
-    fn of(&self, fleet: &Arc<Fleet>) -> u64 {
+    fn of(&self, fleet: &Arc<Fleet>, ready: &[Candidate]) -> u64 {
+        let draw = || RandomState::new().hash_one(());
         let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        last.take_if(|(stamped, _)| !Arc::ptr_eq(stamped, fleet));
-        last.get_or_insert_with(|| (fleet.clone(), RandomState::new().hash_one(()))).1
+        last.take_if(|drawn| !Arc::ptr_eq(&drawn.fleet, fleet));
+        let drawn = last.get_or_insert_with(|| Drawn {
+            number: draw(),
+            fleet: fleet.clone(),
+            stopped: BTreeMap::new(),
+        });
+        for Candidate { group, noted, .. } in ready {
+            let Some(epoch) = noted.as_ref().map(|note| note.as_of.epoch) else { continue };
+            if drawn.stopped.insert(group.clone(), epoch) != Some(epoch) {
+                drawn.number = draw();
+            }
+        }
+        drawn.number
     }
 }
 
@@ -90,7 +110,7 @@ struct Candidate {
     group: Name,
     neighbours: Vec<Name>,
     /// What this server has in its note, if that is legible.
-    noted: Option<Arc<Configuration>>,
+    noted: Option<Note>,
 }
 
 /// What the servers answered.
@@ -157,14 +177,16 @@ impl Roll {
         // A server is sent only a roll that began after its stamp was drawn. So of two rivals, the one
         // that got its file later goes by a roll that has them both.
         if self.present.get(me) != Some(&stamp) {
-            return Some("the last roll is older than this server's file".into());
+            return Some(
+                "the last roll is older than this server's file, or than the group's stop".into(),
+            );
         }
         self.traces.iter().find_map(|((other, configuration), holders)| {
             if other == group {
                 // Whoever has noted the roster in this server's note or file tells of no other place.
                 let both = configuration.as_ref().zip(noted.as_ref());
                 let confirms = both.is_some_and(|(theirs, own)| {
-                    [&own.roster, &wanted.roster].contains(&&theirs.roster)
+                    [&own.configuration.roster, &wanted.roster].contains(&&theirs.roster)
                 });
                 let holder = holders.iter().find(|it| !confirms && !wanted.lists(it))?;
                 return Some(format!("{holder} has a part in it, and is not on this roster"));
@@ -215,18 +237,22 @@ impl RollCall {
             match postcard::from_bytes(&request.payload) {
                 _ if !fleet.auto_init() => {}
                 Ok(Message::CallTheRoll) => is_wanted.notify_one(),
-                Ok(Message::YourGroups) => request.reply(encode(&Answer {
-                    stamp: self.stamp.of(&fleet),
-                    traces: self.traces(&fleet),
-                    wants_the_roll: self.wants_a_group_without_a_note(&fleet)
-                        || !self.groups_that_are_ready().is_empty(),
-                })),
+                Ok(Message::YourGroups) => request.reply(encode(&self.own_answer(&fleet))),
                 Ok(Message::Roll(roll)) if request.from == fleet.servers()[0].name => {
                     latest.send_replace(Some((Instant::now(), roll)));
                     request.reply(Bytes::new());
                 }
                 _ => {}
             }
+        }
+    }
+
+    fn own_answer(&self, fleet: &Arc<Fleet>) -> Answer {
+        let ready = self.groups_that_are_ready();
+        Answer {
+            stamp: self.stamp.of(fleet, &ready),
+            traces: self.traces(fleet),
+            wants_the_roll: self.wants_a_group_without_a_note(fleet) || !ready.is_empty(),
         }
     }
 
@@ -259,17 +285,12 @@ impl RollCall {
     async fn ask_for_own_groups(&self, channel: &Channel, mut latest: watch::Receiver<Latest>) {
         let (mut rest, mut wish_at, mut objections) =
             (SHORTEST_REST, Instant::now(), BTreeMap::new());
-        let mut idle_at = Instant::now();
         loop {
             let fleet = self.fleet();
             let ready = self.groups_that_are_ready();
             if !ready.is_empty() {
                 let kept = latest.borrow_and_update().clone();
-                // A group that has run since an earlier roll may also have left these servers since.
-                let has_run = ready.iter().any(|it| it.noted.is_some());
-                let is_fresh =
-                    |at: Instant| at.elapsed() < ROLL_LASTS && (!has_run || at > idle_at);
-                let roll = match kept.filter(|(at, _)| is_fresh(*at)) {
+                let roll = match kept.filter(|(at, _)| at.elapsed() < ROLL_LASTS) {
                     Some((_, roll)) => roll.call(channel, &fleet).await,
                     None => Roll::default(),
                 };
@@ -296,7 +317,7 @@ impl RollCall {
                     () = sleep(LOOK_FOR_LOSSES_EVERY), if fleet.auto_init() => {}
                     () = self.news.notified() => {}
                 }
-                (rest, wish_at, idle_at) = (SHORTEST_REST, Instant::now(), Instant::now());
+                (rest, wish_at) = (SHORTEST_REST, Instant::now());
             }
         }
     }
@@ -319,7 +340,7 @@ impl RollCall {
         let Some(mut state) = self.hold.lock() else { return Vec::new() };
         let groups = state.joined().into_iter().map(|(id, group)| Candidate {
             neighbours: state.node.neighbours_to_ask(self.hold.now(), id),
-            noted: notes.get(&group).and_then(|it| Some(it.legible()?.configuration.clone())),
+            noted: notes.get(&group).and_then(SavedNote::legible).cloned(),
             id,
             group,
         });
@@ -334,7 +355,7 @@ impl RollCall {
         ready: Vec<Candidate>,
         objections: &mut BTreeMap<Name, String>,
     ) -> bool {
-        let (me, mut all_may_start) = ((&self.me, self.stamp.of(fleet)), true);
+        let (me, mut all_may_start) = ((&self.me, self.stamp.of(fleet, &ready)), true);
         for candidate in ready {
             let Some(wanted) = fleet.configuration(&candidate.group) else { continue };
             let objection = roll.objection(me, &candidate, &wanted, &self.are_rivals);

@@ -1,6 +1,6 @@
 //! A group starts by itself only once every server of the file has said that it knows nothing of it.
 
-use viewsync::{Fleet, Need, Origin};
+use viewsync::{Fleet, FleetBuilder, Need, Origin};
 
 use crate::harness::*;
 
@@ -163,6 +163,52 @@ async fn a_rebooted_group_forms_anew_once_every_server_answers_and_a_retired_one
     assert_eq!(b.view_of(&["b", "c"]).await.origin, Origin::MayHaveLost);
 }
 
+/// `a` sleeps through a move, and wakes beside servers that have been rebuilt. Both its leave to start and
+/// the roll that gave it are still recent. If `is_busy`, it also waits all along for another group.
+async fn assert_a_sleeper_asks_afresh(is_busy: bool) {
+    let idle = move |fleet: FleetBuilder| match is_busy {
+        true => fleet.group("idle", ["a", "b"]),
+        false => fleet,
+    };
+    let mut cluster = Cluster::of(&["a", "b", "c", "x"]).with_proxies().with(idle);
+    cluster.change(|fleet| fleet.group(GROUP, ALL));
+    cluster.boot("x", cluster.fleet_of("x")).await.unwrap();
+    let [a, b, _c] = cluster.form().await;
+    let _idle = is_busy.then(|| Replica::join(cluster.server("a"), "idle"));
+    let epoch = a.view_of(&ALL).await.id.epoch;
+
+    cluster.cut_off("a");
+    b.view_of(&["b", "c"]).await;
+    cluster.change(|fleet| fleet.group(GROUP, ["x"]));
+    ["b", "c", "x"].into_iter().for_each(|name| cluster.reload(name).unwrap());
+    let x = Replica::join(cluster.server("x"), GROUP);
+    x.view_of(&["x"]).await;
+    for name in ["b", "c"] {
+        cluster.crash(name);
+        std::fs::remove_dir_all(cluster.path(name)).unwrap();
+        let unaware = cluster.fleet_of(name).without_groups(&[GROUP.parse().unwrap()]);
+        cluster.boot(name, unaware).await.unwrap();
+    }
+    cluster.reset_connections();
+    cluster.heal();
+    cluster.cut_path("a", "x");
+    let is_anew = || cluster.status("a").view.is_some_and(|view| view.id.epoch != epoch);
+    eventually(|| is_anew() || cluster.status("a").needs == Some(Need::Force)).await;
+    // For it to look at its groups a few times. Less could only hide the fault.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert!(!is_anew(), "a has started a second primary");
+}
+
+#[tokio::test]
+async fn a_server_that_slept_through_a_move_does_not_go_by_the_roll_that_first_started_its_group() {
+    assert_a_sleeper_asks_afresh(false).await;
+}
+
+#[tokio::test]
+async fn nor_does_one_that_has_been_waiting_for_another_group_all_along() {
+    assert_a_sleeper_asks_afresh(true).await;
+}
+
 /// Two files have different first servers, whose rolls overlap. Each has heard from one rival before that
 /// was given its file, and hears from the other afterwards.
 #[tokio::test]
@@ -171,7 +217,7 @@ async fn rivals_that_are_late_for_two_overlapping_rolls_do_not_both_start() {
     let mut cluster = Cluster::of(&NAMES).with_proxies();
     let file = |cluster: &Cluster, me: &'static str, servers: &[&str], group: &str| {
         let (whole, fleet) = (cluster.fleet_of(me), Fleet::builder("test").auto_init(true));
-        let add = |fleet: viewsync::FleetBuilder, name: &&str| {
+        let add = |fleet: FleetBuilder, name: &&str| {
             fleet.server(name, &whole.server(name).unwrap().address)
         };
         servers.iter().fold(fleet, add).group(group, [me]).build().unwrap()

@@ -24,6 +24,11 @@ impl AutoInit {
         self.permitted_at = Some(now);
     }
 
+    /// A group that has run since the neighbours were asked may also have moved to them since.
+    pub(super) fn use_up_permit(&mut self) {
+        self.permitted_at = None;
+    }
+
     /// The group may be on any server at all, whatever the notes say: they may be from before a move.
     pub(super) fn agrees(&self, now: Time) -> bool {
         let FirstStart::ByItself { neighbours } = &self.first_start else { return false };
