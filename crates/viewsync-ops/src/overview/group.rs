@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use viewsync::{
-    AppState, Cause, Configuration, Fleet, GroupStatus, Name, Need, Obstacle, Origin, Phase, View,
-    ViewChange, Wait, Why,
+    AppState, Cause, Configuration, Fleet, GroupStatus, Name, Need, Obstacle, Order, Origin, Phase,
+    View, ViewChange, Wait, Why,
 };
 
 use super::moves::Move;
@@ -179,6 +179,7 @@ impl GroupOverview {
                 .map(|_| Obstacle { cause: Cause::FewNotes, waiting_for: Vec::new() }),
         };
         let obstacle = obstacle.filter(|it| primary.is_empty() && it.cause != Cause::Running);
+        let obstacle = obstacle.map(|it| with_what_holds_up_force(it, group, fleet, survey));
         // Those who keep an earlier group's state beside a running primary are not a side of a split.
         let choosers = survey.statuses(group).filter(|(_, it)| it.needs == Some(Need::Choice));
         let (leftovers, stopped): (Vec<_>, Vec<_>) = choosers.partition(|(_, it)| {
@@ -272,6 +273,22 @@ impl GroupOverview {
         } else {
             Health::Ok
         }
+    }
+}
+
+/// A group that lacks only an order waits for whomever that order would, such as those that an old note names.
+fn with_what_holds_up_force(
+    obstacle: Obstacle,
+    group: &Name,
+    fleet: &Fleet,
+    survey: &Survey,
+) -> Obstacle {
+    if !obstacle.waiting_for.is_empty() {
+        return obstacle;
+    }
+    match survey.judge(group, fleet, Some(&Order::Force { gone: BTreeSet::new() })) {
+        Err(Obstacle { cause: Cause::Absent, waiting_for }) => Obstacle { waiting_for, ..obstacle },
+        _ => obstacle,
     }
 }
 

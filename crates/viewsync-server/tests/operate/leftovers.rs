@@ -139,3 +139,22 @@ fn a_server_whose_old_note_leaves_it_out_is_not_ready_while_the_agreed_roster_li
     cluster.start_all("bc");
     eventually("c is not ready", || cluster.get('c', "/readyz").filter(|it| it.0 == 503));
 }
+
+#[test]
+fn status_names_a_retired_servers_note_that_holds_up_only_force() {
+    let mut cluster = Cluster::formed("abcd", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abcd")]);
+    let note = cluster.path("data-c/g.note");
+    let as_a_member = std::fs::read(&note).unwrap();
+    cluster.write_fleet("abcd", &[TOLD_TO_START, NO_EVICTION, &channel("g", "ab")]);
+    cluster.run("reload").expect(0, &[]);
+    for server in ['a', 'b'] {
+        let note = || std::fs::read_to_string(cluster.path(&format!("data-{server}/g.note"))).ok();
+        eventually("the move is noted", || note().filter(|it| it.contains(r#"["a","b"]"#)));
+    }
+    cluster.kill_together("abcd");
+    std::fs::write(&note, as_a_member).unwrap();
+    cluster.start_all("abc");
+
+    cluster.advised("g", "force g --gone d");
+    cluster.run("status").expect(3, &["c (old_note)", "It waits for d.", "The note at c"]);
+}
