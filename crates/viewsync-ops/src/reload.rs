@@ -45,6 +45,9 @@ pub struct Preview {
     /// server's own file does not give it.
     #[serde(default)]
     pub not_in_its_file: BTreeSet<Name>,
+    /// If there are any such groups: the servers in its own file.
+    #[serde(default)]
+    pub its_servers: BTreeSet<Name>,
 }
 
 /// FNV-1a, because unlike the standard library's hash it is the same in every build.
@@ -155,11 +158,14 @@ impl Reloader {
         let listed = fleet.groups_of(self.server.name()).map(|spec| spec.name.clone());
         let configuration = |group: Name| Some((group.clone(), fleet.configuration(&group)?));
         let vetoes = self.application.start_vetoes(&file, &self.server.fleet(), &census);
+        let (not_in_its_file, running) = (self.not_in_own_file(&census), self.server.fleet());
+        let its_servers = running.servers().iter().filter(|_| !not_in_its_file.is_empty());
         Ok(Preview {
             refusal: self.check(&fleet).err().map(|error| error.to_string()),
             configurations: known.chain(listed).filter_map(configuration).collect(),
             start_vetoes: vetoes.map_err(Error::Vetoed)?,
-            not_in_its_file: self.not_in_own_file(&census),
+            its_servers: its_servers.map(|spec| spec.name.clone()).collect(),
+            not_in_its_file,
         })
     }
 

@@ -83,18 +83,27 @@ pub(crate) async fn vetoed_for_silence(
 }
 
 /// A later order for the same data hears of this group from the files of the servers that answer then.
+/// If it is given with an old file, it asks only the servers in that.
 fn too_few_files(
     previews: &BTreeMap<Name, Result<Preview, RequestError>>,
     census: &Census,
     group: &Name,
 ) -> Option<String> {
-    let lacks_it = |server: &&Name| {
-        previews[*server].as_ref().is_ok_and(|preview| preview.not_in_its_file.contains(group))
+    let (mut having, mut lacking) = (BTreeSet::new(), BTreeMap::new());
+    for server in &census.answered {
+        match &previews[server] {
+            Ok(it) if it.not_in_its_file.contains(group) => _ = lacking.insert(server, it),
+            _ => _ = having.insert(server),
+        }
+    }
+    let most_have_it = |fleet: &BTreeSet<Name>| {
+        2 * fleet.iter().filter(|it| having.contains(it)).count() > fleet.len()
     };
-    let lacking: Vec<_> = census.answered.iter().filter(lacks_it).collect();
-    let most_have_it = census.answered.len() - lacking.len() > lacking.len() + census.silent.len();
-    (!lacking.is_empty() && !most_have_it).then(|| {
-        let lacking = few(lacking, 8);
+    let whole = &census.answered | &census.silent;
+    let is_enough =
+        most_have_it(&whole) && lacking.values().all(|it| most_have_it(&it.its_servers));
+    (!lacking.is_empty() && !is_enough).then(|| {
+        let lacking = few(lacking.into_keys(), 8);
         format!("the files at {lacking} do not have it yet: copy this one there, and reload")
     })
 }

@@ -335,3 +335,25 @@ fn a_retired_server_that_was_off_through_a_force_forwards_to_the_new_group() {
     eventually("s2 to reach the new group", || fleet.sell(2, "cy") == ["bob"]);
     assert!(began.elapsed() < Duration::from_secs(8), "{:?}", began.elapsed());
 }
+
+/// A later `force` with an old file would ask only the servers in that, and be content if most answered.
+#[test]
+fn servers_that_the_old_files_lack_do_not_count_as_their_memory_of_a_new_group() {
+    let mut fleet = Fleet::stopped(7, 0, "");
+    let old = format!("{TOLD}{}", group("g", 1, "y:"));
+    let new = format!("{old}{}", group("h", 3, "x:"));
+    fleet.listed = 3;
+    fleet.configure(&old);
+    for server in 1..7 {
+        if server == 3 {
+            fleet.listed = 7;
+            start(&mut fleet, 3, &new, "h");
+        } else {
+            fleet.restart(server);
+            fleet.client(server);
+        }
+    }
+    assert_says(fleet.veto(&init(&["s0"]), &["h"]), "the files at s1, s2 do not have it yet");
+    fleet.reload([1, 2], &new);
+    assert_eq!(fleet.veto(&init(&["s0"]), &["h"]), None);
+}
