@@ -135,10 +135,10 @@ impl Client {
         let differing = differing.map(|status| &status.server);
         for (server, reply) in self.ask_each(differing, Method::GET, "/layout", Bytes::new()).await
         {
-            let Layout { servers, rosters } = reply.unwrap_or_else(|why| survey.lose(server, &why));
-            survey
-                .unlisted
-                .extend(servers.into_iter().filter(|it| self.fleet.server(it).is_none()));
+            let Layout { servers, rosters } =
+                reply.unwrap_or_else(|why| survey.lose(server.clone(), &why));
+            let unlisted = servers.into_iter().filter(|it| self.fleet.server(it).is_none());
+            survey.unlisted.extend(unlisted.map(|it| (it, server.clone())));
             for (group, roster) in rosters {
                 survey.other_rosters.entry(group).or_default().extend(roster);
             }

@@ -69,10 +69,20 @@ pub(crate) async fn vetoed_for_silence(
     mut starting: BTreeSet<Name>,
 ) -> BTreeSet<Name> {
     let census = Census::of(survey);
-    starting.retain(|group| !census.silent.is_empty() && !census.has_started(group));
-    let bare = Census { starting, order: Some(Order::Force { gone: [].into() }), ..census };
-    let vouched = Census { absent: bare.silent.clone(), ..bare.clone() };
-    for judge in bare.answered.iter().filter(|_| !bare.starting.is_empty()).take(MOST_JUDGES) {
+    let absent: BTreeSet<_> = survey.silent().cloned().collect();
+    starting.retain(|group| !absent.is_empty() && !census.has_started(group));
+    // A judge goes by the operator's file, so it must be told of any group that that lacks.
+    let wanted = |group: &Name| {
+        Some((group.clone(), survey.statuses(group).find_map(|(_, it)| it.wanted.clone())?))
+    };
+    let planned = starting.iter().filter(|it| client.fleet().group(it).is_none());
+    let planned = planned.filter_map(wanted).collect();
+    let order = Some(Order::Force { gone: [].into() });
+    let bare = Census { starting, planned, order, ..census };
+    let vouched = Census { absent, ..bare.clone() };
+    // Only those whose files have the unlisted servers will miss them.
+    let judges = survey.unlisted.values().take(1).chain(&bare.answered);
+    for judge in judges.filter(|_| !bare.starting.is_empty()).take(MOST_JUDGES) {
         let ask = async |census| client.preview([judge], census).await.remove(judge)?.ok();
         let Some(before) = ask(&bare).await else { continue };
         let Some(after) = ask(&vouched).await else { continue };

@@ -21,7 +21,8 @@ pub struct Survey {
     /// The groups that their application lets `force` start only if it names every silent server.
     pub vetoed_for_silence: BTreeSet<Name>,
     /// If some group is not running: the servers that could not be asked, since only other files list them.
-    pub unlisted: BTreeSet<Name>,
+    /// Each is given with a server that has such a file.
+    pub unlisted: BTreeMap<Name, Name>,
     /// Likewise, for each group, the servers that other files put on its roster.
     pub other_rosters: BTreeMap<Name, BTreeSet<Name>>,
 }
@@ -129,9 +130,13 @@ impl Survey {
     /// The servers that `force` would have to be told are absent: those that might be running the group
     /// unseen, although no participant names them.
     pub fn unheard(&self, group: &Name, plan: &Plan) -> BTreeSet<&Name> {
-        let silent = self.unreachable.keys().chain(&self.unlisted).collect();
         let on_rosters = self.other_rosters.get(group).into_iter().flatten().collect();
-        plan.unheard(self.answers.len(), silent, &on_rosters)
+        plan.unheard(self.answers.len(), self.silent().collect(), &on_rosters)
+    }
+
+    /// The servers of any file that have given no answer.
+    pub(crate) fn silent(&self) -> impl Iterator<Item = &Name> {
+        self.unreachable.keys().chain(self.unlisted.keys())
     }
 }
 

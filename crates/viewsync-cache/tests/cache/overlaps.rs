@@ -357,3 +357,23 @@ fn servers_that_the_old_files_lack_do_not_count_as_their_memory_of_a_new_group()
     fleet.reload([1, 2], &new);
     assert_eq!(fleet.veto(&init(&["s0"]), &["h"]), None);
 }
+
+#[test]
+fn status_names_the_absent_although_the_operators_file_lacks_them_or_the_group() {
+    let mut fleet = Fleet::stopped(4, 0, "");
+    let (without_h, with_h) = (TOLD.to_owned() + &group("g", 0, "y:"), group("h", 1, "x:"));
+    let with_h = format!("{without_h}{with_h}");
+    start(&mut fleet, 1, &with_h, "h");
+    fleet.restart(2);
+    fleet.client(2);
+    fleet.listed = 3;
+    start(&mut fleet, 0, &with_h, "g");
+    for (listed, file) in [(3, &with_h), (4, &without_h)] {
+        fleet.listed = listed;
+        fleet.configure(file);
+        let h = fleet.status().groups.into_iter().find(|it| &*it.group == "h").unwrap();
+        assert_says(fleet.veto(&force(), &["h"]), "s3 did not answer");
+        assert_eq!(h.remedy.unwrap().command.as_deref(), Some("viewsync force h --absent s3"));
+        assert_eq!(fleet.veto_without(&["s3"], &force(), &["h"]), None);
+    }
+}

@@ -44,7 +44,7 @@ impl Remedy {
 
         let mut absent = survey.unheard(group, &plan);
         if survey.vetoed_for_silence.contains(group) {
-            absent.extend(survey.unreachable.keys().filter(|server| !gone.contains(*server)));
+            absent.extend(survey.silent().filter(|server| !gone.contains(*server)));
         }
         let absent = as_argument(absent.into_iter());
         let mut risk = explain_loss(&plan, &survey.participants(group));
