@@ -10,3 +10,7 @@ Files that still said `on_loss = "carry_on"` then let a cache that had lost its 
 **Test.** `files_that_replace_the_noted_configuration_put_other_settings_for_the_application_in_doubt` failed before the fix.
 
 **Cost.** A cache under `carry_on` halts after such a loss if its files' `app` table differs from the note's in any way.
+
+## Attempts to break it
+
+An independent reviewer read the fix and the oracle, and found no fault. The fix can only turn belief into doubt. The oracle still demands doubt exactly when it is due, so it is as strict.

@@ -10,3 +10,8 @@
 **Test.** `an_order_has_succeeded_although_its_founder_was_evicted_before_it_took_the_first_view` gets `NotFormed` without the fix.
 
 **Cost.** None. `Node::lasting_epoch` is new, and only reads. No format or rule of the protocol changes.
+
+## Attempts to break it
+
+An independent reviewer only read this. Success needs an epoch that this server was a member of, that had a second view, and that it had neither noted nor known to have lasted when the order came. So the group has really started.
+The epoch could be that of an order given a moment earlier, if its founder had not yet taken the first view. And it may have stopped again since, as after any success. Neither loses anything.

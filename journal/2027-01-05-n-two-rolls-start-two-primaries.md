@@ -12,3 +12,8 @@ Two cache groups with the same keys would get past the roll call in the same way
 
 **Cost.** A start under `auto_init` takes one more roll, if a server has restarted or reloaded since the last. 300 cache servers on six cores started their 75 groups in 1.2, 1.2 and 1.7 s, where they had taken 1.0, 1.1 and 1.6 s. It was not measured on 600.
 If the first server's file has a server that is down, each roll takes 30 s, so a group whose own files lack that server waits for 60 s where it waited for 30. No format changes.
+
+## Attempts to break it
+
+An independent reviewer read the fix and ran its test. A stamp that the last roll held was drawn before this roll began, so the argument holds. It covered only a change of file or process, though, and not [a group that had run since the roll](2027-01-05-n-roll-call-outlives-a-run.md).
+That now draws a stamp too, once for each epoch, so that no server can be put off for ever.

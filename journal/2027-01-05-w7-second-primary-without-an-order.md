@@ -86,3 +86,14 @@ An expected failure then did, until it was narrowed as above. The servers that a
 **The Spin searches** were read and not run. `AUTO_INIT=1` waives only the new rule, so each of the nine still shows that its own rule is needed, in a fleet that can really be configured. The searches that must hold without it are all still there.
 
 **Planted mistake 29** makes the same mistake as before. Its story has a file as the only thing that names the new roster, which is what the mistake ignores. It was checked to apply, and not run.
+
+### A second review
+
+Another independent reviewer attacked the roll call for groups that have run.
+
+- **Broken twice, and fixed.** A sleeper [went by the roll that had first started its group](2027-01-05-n-roll-call-outlives-a-run.md), and formed a second primary.
+- **The exemption for a note of the same roster** was only read. Whoever it exempts is either on that roster, and so takes part under the rules, or has noted that it is off the roster, and so runs nothing. No hole was found.
+- **Repeated questions** were only read, and not measured. While a rebooted group meets an objection, each of its servers wishes for a roll every 40 ms for each server of the file, which is 24 s at 600.
+  Many such servers keep the first one calling with hardly a rest, as unstarted groups always could. Only that one asks, with at most sixteen questions open, and only under `auto_init`.
+- `viewsync dev` formed its group again after a restart, with 1, 3 and 6 servers, for the sidecar and the cache. The examples have no server off their rosters, so they call no roll.
+- **The changed tests.** The cache's tests that now give a `force` first demand that `status` prints it, and keep their assertions. The diffs of two were read, and are as strict. The two stories that were expected failures lost only that mark.

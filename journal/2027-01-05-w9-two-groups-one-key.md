@@ -102,3 +102,20 @@ Copies of all four with `--absent` added to the one command were run against rea
 | `retired_holds` | `a_retired_server_that_was_off_through_a_force_forwards_to_the_new_group` | Added. It allows the finding's 8 s from the restart, and demands the right answer too. |
 
 The new tests demand the command that `status` prints, that the bare order is refused, and that all forty seats then sell. They call the functions that `force` calls, and not the command itself.
+
+### A third review
+
+Another independent reviewer attacked the rules on the fleet's files.
+
+**Broken and fixed: new servers counted as the memory of the old ones.** In a fleet that had grown from three servers to seven, the four new files were a majority, and `init` went ahead although no old file had the group.
+A later `force` with the old file would ask only the three, and find that most had answered. Now more than half of the servers of each file that lacks the group must have it too.
+`servers_that_the_old_files_lack_do_not_count_as_their_memory_of_a_new_group` failed before that. A dry run has one more field, and a fleet that grows may have to reload a few more old servers first.
+
+**Broken and fixed: `status` printed a `force` that was refused.** Real fleets of 1, 2, 3 and 6 servers were given mixed files, crashes and empty disks at random, with caches or with sidecars that had no data directory. Of 60 commands that `status` printed, 58 worked.
+The other two lacked an `--absent`, which the refusal named. In one the operator's file lacked a server, and in the other the group. `status` now allows for both, and `status_names_the_absent_although_the_operators_file_lacks_them_or_the_group` plays them, and failed before.
+Where `status` printed no command, either no server of the roster answered, or it named a file to correct.
+
+**The promise check** drops `--absent` from what `status` prints. Five minutes of nothing but edits, mixed files and forces against sidecars gave it 19 remedies, and all worked.
+By reading, it would fail if a scrapped server were named only by an outsider's stale file. That is just what a roster that has been moved to looks like, so the rule was not narrowed.
+
+**The changed tests** in the cache, the commands and the outside check were read, as was the simulator's operator. Each adds `--absent` and keeps its assertions, so they are as strict. The simulator's `force` now counts every crashed server as named, so only paused ones try the rule there.
