@@ -183,6 +183,7 @@ mod tests {
     #[test]
     fn a_starved_server_is_in_no_hurry_to_replace_its_connections_to_members() {
         assert_eq!(member_is_redialled_at(125, true), 2500);
+        assert_eq!(member_is_redialled_at(45, true), 1500, "32 round trips are less than that");
         assert_eq!(member_is_redialled_at(125, false), 500, "its guests are only far away");
         assert_eq!(member_is_redialled_at(1, true), 500, "it has only been stalled");
     }
