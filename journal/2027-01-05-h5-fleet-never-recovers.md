@@ -98,7 +98,7 @@ These are 150 servers at 900 a second for 24 s, which is about twice what they c
 Longer spells alone were enough for 120 servers, where the longest wait fell from 35 s to 20. One question under way in place of two, refusing members' own requests, and longer pauses made no clear difference, and were left out.
 
 The review's reproduction could not be played with these changes, in two runs with no link-time optimisation on a busy machine. The ordinary rate was already slow and got some `BUSY`, the longest wait was 13.9 s, and one run had not recovered by its end.
-A fully optimised 78766f6 passed between the two. Whether the build or the changes made that difference is not known, so it needs a run with a release build.
+A fully optimised 78766f6 passed between the two. It was the build, as [later runs](#attempts-to-break-the-later-changes) showed.
 
 **Tests.** `a_server_that_is_starved_only_now_and_then_refuses_until_round_trips_are_short`, `an_overloaded_server_forwards_nothing_for_a_connection_that_is_held_up` and `a_server_that_hardly_runs_refuses_nothing_if_the_fleet_is_well`. Each fails without its fix.
 
@@ -128,3 +128,40 @@ so until then a stopped group and a slow one look the same. `errors-come-late-af
 
 - `a_starved_server_is_in_no_hurry_to_replace_its_connections_to_members` expects the new dial at 2.5 s, where it was 4 s. It still demands that exact time, and both controls.
 - `errors-come-late-after-a-slow-spell.py` keeps its case of 280 ms and its limit, and has gained one of 450 ms. `a-burst-outlasts-the-deadline.py` is unchanged, and is no longer an expected failure.
+
+## Attempts to break the later changes
+
+Another independent reviewer made these, on a machine with a load average over 100. Nothing broke.
+
+**The review's reproduction passes with a release build.** It ran twice with each build, in turns. Without link-time optimisation neither version can carry the ordinary rate on four cores.
+
+| build | verdict | last error after the burst's end | longest wait | errors other than `BUSY` |
+| --- | --- | --- | --- | --- |
+| 78766f6, release | passed twice | within 5 and 10 s | 8.2 and 10.4 s | 3 and 8 |
+| 1d6a2da, release | passed twice | within 10 s, both times | 9.3 and 9.6 s | 24 and 23 |
+| 78766f6, no link-time optimisation | none, but it recovered twice | within 30 and 20 s | 10.3 and 10.8 s | 20 and 28 |
+| 5cc89c3, no link-time optimisation | none, but it recovered twice | within 25 and 35 s | 10.0 and 10.1 s | 70 and 53 |
+
+So the changes cost some 30% more refusals in the release build, and more of the other errors, as the longer spells and earlier deadlines would suggest. Two runs each cannot show a small change in the cost of the ordinary rate.
+
+**The starved on-sale has not become worse.** That suspicion came from comparing a release build with builds that had no link-time optimisation, at different moments.
+Each row here is one pair of runs side by side, with a core for each fleet, and gives the buyers never answered and the median wait. No run sold a seat twice or lost a sale.
+
+| build, busy loops, and the harness's cores | 78766f6 | 1d6a2da for release, otherwise 5cc89c3 |
+| --- | --- | --- |
+| no link-time optimisation, 16, one | 168,714 and 49 s | 148,518 and 44 s |
+| no link-time optimisation, 10, one | 64,242 and 37 s | 72,142 and 36 s |
+| release, 16, one | 6,129 and 13 s | 13,828 and 13 s |
+| release, 16, two | 2,623 and 27 s | none, and 10 s |
+| the same, with the cores swapped | none, and 4 s | 102 and 13 s |
+| release, 16, one, at 5,000 claims a second | none, and 0.8 s | none, and 0.7 s |
+
+Sixteen loops are at the limit for both versions, and which side of it a run falls on depends on the rest of the machine. One more attempt, with three harnesses on one core, saturated that core and showed nothing.
+
+**No refused write was applied.** Sixteen clients pipelined `INCR` of fresh keys through two outsiders, to five members at `"stable"` and then to nine at `"committed"`, with slow spells, a stopped group, one-way cuts, resets and a killed member.
+All 275,488 answered writes were there once, none of 5,523 with `BUSY` or 1,085 with `CLUSTERDOWN` was there, and none of 472 in doubt was there twice.
+
+**`silence.rs` gave no false alarm** in three bursts on 200 servers with its verdict logged. `CLUSTERDOWN no majority` was said in them, but it never came from there. The false alarm that a view of over nine allows was not tried.
+The lull of ten seconds, the test for a server's own stalls, and the fresh route for `RESUME` were only read. A lull ends by itself, and an order to resume is tied to its view, so a stale answer cannot resume a later loss.
+
+**The changed test** is as exact as before, but 2.5 s is the cap, so it no longer showed that the time grows with the round trips. It now also demands 1.5 s for round trips of 45 ms.

@@ -39,3 +39,8 @@ A question before every write would double what an outsider sends, and would sti
 
 An independent reviewer reran the review's script, which passed, and the check from outside with outsiders that sleep through a loss. That showed two writes in doubt in one minute, which led to the second fix above.
 With that fix, before its two exceptions were added, the seed that had broken the second attempt ran for two minutes with none. `Trip::resolve` was only read, and no order of its two answers was found that repeats a write. The changed tests are as strict as they were.
+
+Another independent reviewer attacked the third fix, since a wrong `NotDelivered` would apply a write twice. Bytes leave the node in one place, which forgets the unsent requests under the same lock.
+No output moves from one connection to another, and a dial beside a late handshake has a connection of its own. That last was only read.
+`no_request_is_both_seen_and_called_not_delivered_through_resets_cuts_and_relays` sends small and large requests over TLS while connections are reset, cut, relayed and replaced. A longer form of it saw 35,848 requests arrive, and 265 fail by the new rule, and none was among both.
+It passed 20 of 20 runs on two busy cores. With a planted mistake, which forgets the unsent requests only once the node has nothing more to write, it failed in one run of three, so it is a search and no proof.

@@ -33,7 +33,7 @@ The second logged how every client's connection failed. No server closed one for
 So the evidence points to the harness. It calls a server unharmed unless it is the latest victim, and learns that a kill has broken a connection only when it gets round to it. On each such late error `FrontEnd::classify` also drops whichever connection
 is then current, which would give those broken pipes. The broken attempts were not matched with the kills one by one, so that is not proved.
 
-Those runs also showed that the sale has become worse under this load. 78766f6 answered every buyer, with a median of 0.9 s. f602d64 left 11,160 and 5,764 of 400,000 unanswered, bba742e 773, and b1f0d47 165, with medians of 16 to 26 s. The cause has not been traced.
+Those runs also suggested that the sale had become worse under this load. 78766f6 answered every buyer, with a median of 0.9 s. f602d64 left 11,160 and 5,764 of 400,000 unanswered, bba742e 773, and b1f0d47 165, with medians of 16 to 26 s. But only the first was a release build, and [side by side the two do alike](2027-01-05-h5-fleet-never-recovers.md#attempts-to-break-the-later-changes).
 
 **85 committed sends were missing from the final states of one random run of the Rust API.** That was not looked into again. The review's 96 further runs of the seed were clean.
 
