@@ -140,7 +140,7 @@ Another independent reviewer made these, on a machine with a load average over 1
 | 78766f6, release | passed twice | within 5 and 10 s | 8.2 and 10.4 s | 3 and 8 |
 | 1d6a2da, release | passed twice | within 10 s, both times | 9.3 and 9.6 s | 24 and 23 |
 | 78766f6, no link-time optimisation | none, but it recovered twice | within 30 and 20 s | 10.3 and 10.8 s | 20 and 28 |
-| 5cc89c3, no link-time optimisation | none, but it recovered twice | within 25 and 35 s | 10.0 and 10.1 s | 70 and 53 |
+| 5cc89c3, no link-time optimisation | none, but it recovered twice | within 25 and 35 s | 10.0 and 10.1 s | 71 and 53 |
 
 So the changes cost some 30% more refusals in the release build, and more of the other errors, as the longer spells and earlier deadlines would suggest. Two runs each cannot show a small change in the cost of the ordinary rate.
 
