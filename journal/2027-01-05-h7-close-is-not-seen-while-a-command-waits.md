@@ -35,4 +35,4 @@ The linger now begins only when the client's input or the replies have ended. `a
 A second reviewer ran six clients at once against a real cache, each with `QUIT` at the end of its pipeline, at members and at an outsider. Two wrote 200 MB and 50 MB before they read, two read 300 MB in bursts, and two closed their own side. Each got every reply, in order.
 
 **A close behind a full socket** was read by another independent reviewer. No promise says that a client is pushed back on for ever. But the 30 s also run out for a live client elsewhere when a paused member holds its sends up and `evict_after_ms` is longer than that,
-and they run from 32 KiB unread, whether or not the socket is full. The manual now says both. The shipped unit allows netlink. A kernel that lacks `inet_diag` makes every client count as elsewhere, and the three tests of a client on the same machine would fail there.
+and they run from 32 KiB unread, whether or not the socket is full. The manual now says both. The shipped unit allows netlink. A kernel that lacks `inet_diag` makes every client count as elsewhere, and the three tests of a client on the same machine would fail there. They pass on two busy cores as an unprivileged user.

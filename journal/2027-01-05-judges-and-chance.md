@@ -98,7 +98,7 @@ A reviewer who wrote none of these changes read each against what it replaced.
 | `file_names_the_dead` | As strict. It names the dead server only if a note on disk does, which the driver reads for itself |
 | The three that were tightened | Each is stricter: it adds a condition to an excuse, or demands the exact roster |
 
-`test_a_stalled_server_may_refuse_only_if_the_other_servers_are_slow_too` holds the new condition, and `check/run short` held with it (seed 2522704309). The build from before that fix refused 89 requests in one of 13 stalls, but the cores were saturated then, so the new judge accepts those too.
+`test_a_stalled_server_may_refuse_only_if_the_other_servers_are_slow_too` holds the new condition, and `check/run short` held with it twice (seeds 2522704309 and 2515896644). The build from before that fix refused 89 requests in one of 13 stalls, but the cores were saturated then, so the new judge accepts those too.
 
 `known-errors` may still be too strict in one way, which no run has shown. An overloaded server now goes on refusing until round trips are under 10 ms, and the judge asks for waits of 40 ms.
 
