@@ -9,3 +9,6 @@ Writing that showed that a second `remove`, after a failed sync, found no file a
 **`status` did not say whose note held up a `force`.** If a rebooted group lacked only an order, and a retired server's replaced note named a dead server, the command named that server but `WAITING FOR` was empty.
 The manual promises the server and the note. A group that waits for nobody else now shows whom a bare `force` would wait for. `status_names_a_retired_servers_note_that_holds_up_only_force` failed before that.
 An independent reviewer, who fixed this, also read the sync of `remove` and found no fault.
+
+**`CLUSTERDOWN` under rapid edits was not reproduced.** Five real caches took 245 random rosters in two runs of a minute, 30 ms to 1.2 s apart, with 14 steps to a roster of one. All 192,104 writes were confirmed.
+Edits that were all under 100 ms apart hardly moved the group, and gave no error either.

@@ -113,7 +113,10 @@ A later `force` with the old file would ask only the three, and find that most h
 
 **Broken and fixed: `status` printed a `force` that was refused.** Real fleets of 1, 2, 3 and 6 servers were given mixed files, crashes and empty disks at random, with caches or with sidecars that had no data directory. Of 60 commands that `status` printed, 58 worked.
 The other two lacked an `--absent`, which the refusal named. In one the operator's file lacked a server, and in the other the group. `status` now allows for both, and `status_names_the_absent_although_the_operators_file_lacks_them_or_the_group` plays them, and failed before.
-Where `status` printed no command, either no server of the roster answered, or it named a file to correct.
+Where `status` printed no command, either no server of the roster answered, or it named a file to correct or a server to stop.
+
+**Left open.** After those fixes, and with data directories, 62 of 64 commands worked. Two were refused because too few files had the group, which `status` does not foresee. The refusal says where to copy the file.
+No fix was tried, since it would have every `status` send its file to the whole fleet. `known_issue_status_offers_a_force_that_too_few_files_allow` is the expected failure.
 
 **The promise check** drops `--absent` from what `status` prints. Five minutes of nothing but edits, mixed files and forces against sidecars gave it 19 remedies, and all worked.
 By reading, it would fail if a scrapped server were named only by an outsider's stale file. That is just what a roster that has been moved to looks like, so the rule was not narrowed.

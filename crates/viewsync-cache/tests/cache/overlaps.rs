@@ -377,3 +377,16 @@ fn status_names_the_absent_although_the_operators_file_lacks_them_or_the_group()
         assert_eq!(fleet.veto_without(&["s3"], &force(), &["h"]), None);
     }
 }
+
+/// To foresee this refusal, every `status` would have to send its file to the whole fleet.
+#[test]
+#[should_panic(expected = "the command that status prints must work")]
+fn known_issue_status_offers_a_force_that_too_few_files_allow() {
+    let mut fleet = Fleet::start(3, &format!("{TOLD}{}", group("g", 1, "y:")));
+    (0..3).for_each(|server| drop(fleet.client(server)));
+    start(&mut fleet, 0, &format!("{TOLD}{}{}", group("g", 1, "y:"), group("h", 0, "x:")), "h");
+    let h = fleet.status().groups.into_iter().find(|it| &*it.group == "h").unwrap();
+    let is_offered = h.remedy.is_some_and(|remedy| remedy.command.is_some());
+    let works = fleet.veto(&force(), &["h"]).is_none();
+    assert!(works || !is_offered, "the command that status prints must work");
+}
