@@ -282,12 +282,47 @@ fn a_member_with_a_small_budget_returns_through_its_disk_under_a_flood() {
         stage.pause(0, false);
         stage.until_view_of(&[1, 2, 3, 4, 5, 6]);
         stage.resume(0);
+        // A learner that keeps up from the start has no backlog to spill.
+        stage.set_pace(0, 0, 10 * MS);
         let (deadline, mut sellers) = (stage.now() + 5 * SECOND, (1..5).cycle());
         while stage.view().members.len() < 7 {
+            if stage.count("a learner's backlog spilled out of memory") > 0 {
+                stage.set_pace(0, 0, 0);
+            }
             assert!(stage.now() < deadline, "a server rejoins");
             _ = stage.send_bytes(sellers.next().unwrap(), 40_000, false);
             stage.wait(MS);
         }
         assert!(stage.count("a learner's backlog spilled out of memory") > 0);
     }
+}
+
+/// The last server is restarted behind a path of this delay, while two others each send so much so often.
+fn rejoins_from_afar(budgets_mib: [usize; 3], delay: Micros, bytes: usize, every: Micros) {
+    let mut layout = Layout::plain(3, Delivery::OnReceipt);
+    for (server, mib) in layout.servers.iter_mut().zip(budgets_mib) {
+        server.group_budget_bytes = mib << 20;
+    }
+    let (mut stage, everyone) = Stage::from::<3>(layout);
+    stage.set_paths(&everyone, &[2], Path::Slow(delay));
+    rejoins_under(&mut stage, 2, |stage| {
+        [0, 1].into_iter().for_each(|sender| _ = stage.send_bytes(sender, bytes, false));
+        stage.wait(every);
+    });
+}
+
+#[test]
+fn a_donor_slows_down_far_enough_for_a_learner_with_a_smaller_budget() {
+    rejoins_from_afar([64, 64, 4], 5 * MS, 5_000, MS);
+}
+
+#[test]
+fn messages_that_are_larger_than_the_history_cause_no_storm_of_views() {
+    rejoins_from_afar([4, 4, 4], 5 * MS, 200_000, 10 * MS);
+}
+
+#[test]
+#[should_panic(expected = "it is kept out for as long as the load lasts")]
+fn known_issue_a_server_rejoins_under_the_largest_messages_with_the_smallest_budget() {
+    rejoins_from_afar([1, 1, 1], 0, MAX_MESSAGE_BYTES, 50 * MS);
 }

@@ -1,0 +1,29 @@
+# A small window kept a learner out, or made a storm of views
+
+**How it showed.** A sweep in the simulator restarted a server under a lasting load, over budgets, sizes of message and delays.
+
+1. With 4 MiB beside members with 64, 5 ms away and under 10 MB a second, it narrowed the window [as it should](2027-01-05-h14-joiner-with-a-small-budget.md), and was not admitted in 15 s.
+2. With 4 MiB everywhere and messages of 200 KB it was put forward and passed over again and again, in up to 90 views in 15 s.
+
+**The causes.** A learner counts as level by the view's window, but [a donor that slowed down for it](2027-01-05-p7-never-rejoins-under-load.md) did so only as far as its own budget called for. So in a narrower view the learner never became level.
+And a learner that sets the pace is only just level. If one more chunk became stable before the flush, and was larger than the history, the members no longer had it to give.
+
+**The fix.** The donor slows down as far as the view's window calls for. Once it has put forward a learner that sets the pace, it delivers nothing more until the flush, so nothing more becomes stable (`join/donor.rs`).
+That pause ends after half a second if no flush comes. The first change alone turned several cases of the first kind into the second.
+
+**The tests.** The stories `a_donor_slows_down_far_enough_for_a_learner_with_a_smaller_budget` and `messages_that_are_larger_than_the_history_cause_no_storm_of_views`. Both fail without the fix.
+
+**The cost.** Senders are slowed further while a learner with a smaller budget catches up. Stability waits from when a learner that sets the pace is put forward until its flush. No format changes.
+
+## What is left
+
+Of 208 cases, all with budgets of 4 MiB or more are now admitted within 1.5 s and four views. Those 208 leave out 40 and 60 MB a second over the longest path, which keep a learner out at the default budget too: a donor does not slow down for one that carries under a third of the traffic.
+With 1 MiB, 13 cases were not admitted in 15 s, all at 10 MB a second or more. In the one that was traced, two messages of the largest size overflow the donor's feed before any report can make it slow down, so it gives the learner up each time.
+A cure would have to exceed the budget, or hold the group up for a learner of unknown speed, and none was tried. The expected failure is `known_issue_a_server_rejoins_under_the_largest_messages_with_the_smallest_budget`.
+
+A learner that does not set the pace gets no pause, and can still be passed over: four times in a row, in the story below with its larger snapshot.
+
+## Tests that changed
+
+`a_member_with_a_small_budget_returns_through_its_disk_under_a_flood` asserts that its learner's backlog spills. With an empty snapshot that happened only while the learner was being passed over, and it is now admitted at its first try, without spilling.
+So its application is now slow until the backlog has spilled. The load, the deadline and the assertions are the same. Nobody else has checked this change yet.
