@@ -667,6 +667,35 @@ fn a_joiner_that_founds_an_epoch_two_views_later_is_not_replayed_a_sale_twice() 
     assert!(stage.has(slow, sale));
 }
 
+/// The joiner's server has gone two views further, while its application is still being given the cut.
+#[test]
+fn a_sale_that_a_joiner_was_given_as_it_was_admitted_is_not_overwritten() {
+    let (mut stage, _) = Stage::of::<7>();
+    let (behind, joiner, everyone) = (0, 1, [0, 1, 2, 3, 4, 5, 6]);
+    stage.crash(joiner);
+    stage.until_view_of(&[0, 2, 3, 4, 5, 6]);
+    stage.start(joiner, Disk::Kept);
+    stage.until_it(joiner, "a learner is ready to be admitted");
+    let coordinator = stage.until_anyone("wedged");
+    stage.isolate(behind);
+    let sales: Vec<_> = (2..7).filter(|&it| it != coordinator).map(|it| stage.send(it)).collect();
+    stage.set_pace(joiner, 0, NEVER);
+    stage.until_it(joiner, "installed a view");
+    stage.crash(6);
+    stage.until_it(joiner, "installed a view");
+    stage.set_pace(joiner, 0, MS);
+    stage.until(|stage| sales.iter().all(|&sale| stage.has(joiner, sale)));
+    stage.set_pace(joiner, 0, NEVER);
+    lose(&mut stage, &[2, 3, 4, 5, 6]);
+    everyone.into_iter().for_each(|server| stage.sever(behind, server));
+    stage.heal();
+    stage.until_anyone("installed a view");
+
+    stage.set_pace(joiner, 0, 0);
+    stage.until_view_of(&everyone);
+    assert!(sales.iter().all(|&sale| stage.has(behind, sale)), "{KEEPS_ITS_STATE}");
+}
+
 /// The holder has let go of that view's chunks, so only it can found the epoch without a loss.
 #[test]
 fn a_survivor_that_was_queued_a_whole_view_founds_although_it_has_begun_to_learn() {
