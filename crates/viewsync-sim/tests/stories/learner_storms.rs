@@ -13,7 +13,7 @@ use viewsync_sim::{Disk, Layout, MS, Mark, Micros, NEVER, Path, SECOND};
 use crate::stage::Stage;
 
 /// Storms that have shown a bug. A change to the generator or to the protocol's timing may blunt them.
-const FRUITFUL: [u64; 5] = [623, 809, 1680, 1721, 105_699];
+const FRUITFUL: [u64; 6] = [623, 809, 1680, 1721, 105_699, 302_661];
 
 const LARGE_BYTES: usize = 60_000;
 
