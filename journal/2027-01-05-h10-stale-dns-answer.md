@@ -15,3 +15,5 @@ A relay cannot see who answered its dial, so it treats every splice that ends wi
 
 An independent reviewer read the change and reran the review's reproduction, which no longer shows the bug. By the reading, a dial that only loses to the peer's own also moves on to the name's next address.
 If that one drops packets, the next dial takes two seconds more. That was not played.
+
+A second reviewer had each name stand for all three servers' addresses, with its own last. The group was whole within a second, and again after each of six restarts.

@@ -15,3 +15,5 @@ next view's window, so the view change after that admits it. The review suggeste
 ## Attempts to break it
 
 An independent reviewer restarted a server with 1, 4, 60, 127 and 128 MiB beside two with 256, under load in the simulator. Each was in within four seconds, with at most one view more. The story fails without the fix. The review's reproduction no longer shows the bug.
+
+A second reviewer kept the load up over longer paths, and found that [a small window still kept a learner out](2027-01-05-n-small-windows-keep-a-learner-out.md). That is fixed, but for a budget of 1 MiB.

@@ -15,3 +15,5 @@ And where the path dropped packets silently, earned patience put off the search 
 
 An independent reviewer cut or rejected each direction of each path among four survivors, as the ballot began and as it was proposed. None of the 48 simulated cases lost a healthy member, and a second crash at either moment was over in 100 ms.
 The story fails without the search for a relay. The review's reproduction no longer shows the bug.
+
+A second reviewer cut, rejected or slowed one or two of the coordinator's paths at three moments of a flush, under load, among 5 and 12 members. None of the 234 simulated cases lost a healthy member.

@@ -18,3 +18,5 @@ In the review's reproduction the server now rejoins in 0.2 s.
 ## Attempts to break it
 
 An independent reviewer read both changes, and saw the second story fail without the donor's. The review's reproduction no longer shows the bug.
+
+A second reviewer kept the load up over longer paths, and found that [a small window still kept a learner out](2027-01-05-n-small-windows-keep-a-learner-out.md). That is fixed, but for a budget of 1 MiB.

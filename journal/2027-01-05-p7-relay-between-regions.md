@@ -13,3 +13,5 @@
 ## Attempts to break it
 
 An independent reviewer read the change and reran the review's reproduction, which no longer shows the bug. It was run again after the change to offers that is recorded under P16.
+
+A second reviewer played the reproduction with round trips of 200, 300 and 400 ms. The member rejoined in 4, 6 and 8 s.
