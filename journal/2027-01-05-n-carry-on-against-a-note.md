@@ -14,3 +14,11 @@ Files that still said `on_loss = "carry_on"` then let a cache that had lost its 
 ## Attempts to break it
 
 An independent reviewer read the fix and the oracle, and found no fault. The fix can only turn belief into doubt. The oracle still demands doubt exactly when it is due, so it is as strict.
+
+## Tests that changed
+
+Seed 8100084924 failed `settings-in-doubt`, and the oracle was wrong. A group's settings went from one value to another and back. A learner had noted the first in view 4, and heard of view 6, which had the same and so cost no write.
+Another server came back from a backup of view 5. The protocol rightly took view 6 as the newest, and doubted files that had the settings of view 5. The oracle read only the disks, and took view 5.
+
+It now takes the newest of the notes on the disks, in the views, and in the answers. It still demands doubt exactly when the settings differ, and what is on a disk still counts whatever its server answers.
+`settings_are_not_in_doubt_for_a_backup_that_a_note_in_memory_supersedes` fails with the old oracle, and mistake 46 is still caught. The protocol did not change.

@@ -20,6 +20,8 @@ use crate::violation::{Checked, broken, require};
 pub(super) struct Participants {
     /// Their notes, and those that their views would make.
     notes: Vec<Note>,
+    /// The notes in their answers. One in memory can be of a later view than its copy on disk.
+    answered_notes: Vec<Note>,
     in_files: BTreeSet<Name>,
     /// The servers on the notes that they had lost.
     once_named: BTreeSet<Name>,
@@ -53,7 +55,7 @@ impl World {
     /// A ballot does not say which group it is for, so this records them all.
     pub(super) fn record_answer(&mut self, server: usize, ballot: String) {
         for group in self.groups() {
-            let status = self.status(server, group);
+            let (status, answer) = (self.status(server, group), self.standing(server, group));
             let has_state = status.as_ref().is_some_and(|it| it.state_as_of.is_some());
             let (view, name) = (status.and_then(|it| it.view), &self.servers[server].name);
             let records = &self.servers[server].seats[group].records;
@@ -61,6 +63,7 @@ impl World {
             all.notes.extend(
                 records.note().legible().cloned().into_iter().chain(view.as_ref().map(Note::of)),
             );
+            all.answered_notes.extend(answer.notes());
             all.in_files.extend(records.file.iter().flat_map(|it| it.roster.iter().cloned()));
             all.once_named.extend(records.named_by_lost_notes().cloned());
             all.with_note.extend(records.note().legible().map(|_| name.clone()));
@@ -85,7 +88,8 @@ impl World {
         // A founder that is alone has its new view by the time that its answer is recorded.
         let is_earlier =
             |note: &&Note| note.identity == first.identity && note.as_of.epoch != epoch;
-        let notes = participants.notes.iter().filter(is_earlier);
+        let notes =
+            participants.notes.iter().chain(&participants.answered_notes).filter(is_earlier);
         let noted = notes.max_by_key(|note| note.as_of).map(|note| &note.configuration.app);
         let mut settings = participants.app_settings.iter().chain(noted);
         let files_agree = settings.all(|it| *it == first.configuration.app);

@@ -8,13 +8,14 @@ use super::state::{Process, World, name};
 impl World {
     /// What every running server says of a group.
     pub fn survey(&mut self, group: usize) -> Vec<Standing> {
-        let (now, group) = (self.now(), name(&format!("g{group}")));
         let running: Vec<_> = self.servers().filter(|it| self.is_running(*it)).collect();
-        let standing = |server| {
-            let process = self.process(server);
-            process.node.standing(process.clock(now), &group)
-        };
-        running.into_iter().map(standing).collect()
+        running.into_iter().map(|server| self.standing(server, group)).collect()
+    }
+
+    pub(super) fn standing(&mut self, server: usize, group: usize) -> Standing {
+        let now = self.now();
+        let process = self.process(server);
+        process.node.standing(process.clock(now), &name(&format!("g{group}")))
     }
 
     /// What `status` would conclude, or a command with this order.

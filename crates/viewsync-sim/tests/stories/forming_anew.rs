@@ -1,6 +1,6 @@
 //! When a majority has died.
 
-use viewsync_proto::{Need, Origin, Why};
+use viewsync_proto::{Configuration, Need, Origin, Why};
 use viewsync_sim::{Disk, MS, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
@@ -301,4 +301,26 @@ fn the_half_rule_waits_for_a_dropped_member_that_may_yet_be_the_first_to_tell_of
     stage.heal();
     stage.start(crashed, Disk::Kept);
     stage.until_view_of(&everyone);
+}
+
+/// A note is not written again for a later view with the same settings, so the disk understates it.
+#[test]
+fn settings_are_not_in_doubt_for_a_backup_that_a_note_in_memory_supersedes() {
+    let (mut stage, everyone @ [a, b, survivor]) = Stage::of();
+    let first = stage.first_file(0);
+    let other = Configuration { app: "halt".into(), ..first.clone() };
+    stage.isolate(survivor);
+    stage.until_view_of(&[a, b]);
+    for file in [&other, &first] {
+        [a, b].into_iter().for_each(|server| stage.set_file(server, 0, Some(file.clone())));
+        stage.until(|stage| *stage.view().configuration == *file);
+        stage.wait(20 * MS);
+    }
+    stage.heal();
+    stage.until_it(survivor, "began to learn");
+    [a, b].into_iter().for_each(|server| stage.restart(server, Disk::Old));
+    assert_eq!(*stage.note(a, 0).legible().unwrap().configuration, other);
+
+    stage.until_view_of(&everyone);
+    assert!(stage.history(0).all(|view| !view.app_settings_in_doubt));
 }
