@@ -50,6 +50,16 @@ Feeding only stable chunks was considered, and not built. A hung member of a vie
 
 The cost is two new items in a feed, which an earlier build takes as malformed, one more number in the standing of a server that has a state, and up to a window of memory at a learner, within the budget. A learner starts again if its view ends before it has been fed the snapshot's unstable chunks.
 
+## Seed 8100129792
+
+It lost a committed send that a survivor had applied. That survivor's application stayed in one view while its server installed the next, and was then evicted. So it had the rest of that view only as queued events, and no chunks to serve.
+It should have founded the epoch, as the server that had gone further. But that was judged by its newest view, and only if it knew that at first hand, and as a learner it had heard of a later one. A straggler of the same view founded, and had nobody to fetch from.
+
+A server that has installed a view after its application's now says so in its standing, as the greatest count of chunks. See `a_straggler_does_not_overwrite_an_evicted_member_that_has_begun_to_learn`.
+
+The first form of that fix forgot the view when the application took a `Reset`. An epoch's first members can take theirs after the second view has been installed, and the same loss followed. The views that are queued behind a `Reset` now count.
+`a_straggler_does_not_overwrite_a_member_that_took_its_first_reset_a_view_late` fails without that. Neither part costs anything, or changes a format.
+
 ## What is left
 
 A learner keeps those chunks in half of its budget, less what it still holds of the view that dropped it. A view's unstable chunks fit in that, unless the learner's budget is smaller than the members', or holds only a few messages.

@@ -86,6 +86,68 @@ fn a_founder_whose_application_is_views_behind_is_replayed_the_rest_of_the_view_
 }
 
 #[test]
+fn a_straggler_does_not_overwrite_an_evicted_member_that_has_begun_to_learn() {
+    for delivery in [Delivery::OnReceipt, Delivery::Safe] {
+        let (mut stage, _) = Stage::with::<5>(delivery);
+        let (straggler, slow, lost) = (0, 1, [2, 3, 4]);
+        stage.isolate(straggler);
+        let sale = sell(&mut stage, 2, slow);
+        // Its application stays in the straggler's view, whose chunks go two views later.
+        stage.set_pace(slow, 0, NEVER);
+        (0..2).for_each(|_| _ = sell(&mut stage, 2, 3));
+        stage.until_it(slow, "was dropped from the view");
+        stage.until_it(slow, "began to learn");
+        // It now knows of the newest view only by hearsay.
+        stage.crash(4);
+        stage.until_view_of(&[2, 3]);
+        stage.wait(20 * MS);
+        lose(&mut stage, &lost);
+        stage.until_it(slow, "a learner abandoned its attempt");
+
+        stage.set_pace(slow, 0, 0);
+        (1..5).for_each(|server| stage.sever(straggler, server));
+        stage.heal();
+        stage.until_view_of(&[0, 1, 2, 3, 4]);
+        assert!(stage.has(straggler, sale), "{KEEPS_ITS_STATE}");
+    }
+}
+
+#[test]
+fn a_straggler_does_not_overwrite_a_member_that_took_its_first_reset_a_view_late() {
+    let (mut stage, everyone) = (Stage::unstarted(7), [0, 1, 2, 3, 4, 5, 6]);
+    let (straggler, slow) = (0, 1);
+    stage.set_pace(slow, 0, NEVER);
+    stage.init(0, &[]);
+    stage.until(|stage| [straggler, 2, 3].iter().all(|&it| stage.number_at(it).is_some()));
+    let seller =
+        stage.servers_of(&stage.view()).into_iter().rfind(|it| (2..5).contains(it)).unwrap();
+    stage.mute(seller, &[straggler]);
+    let sale = sell(&mut stage, seller, 5);
+    (0..2).for_each(|_| _ = sell(&mut stage, seller, 5));
+    stage.crash(6);
+    // It promises, and never hears how the view ends.
+    stage.until_it(straggler, "wedged");
+    everyone.into_iter().for_each(|server| stage.mute(server, &[straggler]));
+    assert!(!stage.has(straggler, sale));
+    stage.until_it(slow, "installed a view");
+    stage.set_pace(slow, 0, 5 * MS);
+    stage.until(|stage| stage.has(slow, sale));
+    stage.set_pace(slow, 0, NEVER);
+    let donor = stage.until_anyone("began to feed a learner");
+    stage.until_it(slow, "a learner holds a whole snapshot");
+    stage.crash(if donor == 2 { 3 } else { 2 });
+    stage.until_it(slow, "a learner followed its donor into another view");
+    lose(&mut stage, &everyone[2..]);
+    stage.until_it(slow, "a learner abandoned its attempt");
+
+    stage.set_pace(slow, 0, 0);
+    everyone.into_iter().for_each(|server| stage.sever(straggler, server));
+    stage.heal();
+    stage.until_view_of(&everyone);
+    assert!(stage.has(straggler, sale), "{KEEPS_ITS_STATE}");
+}
+
+#[test]
 fn a_founder_replays_nothing_that_a_successor_may_have_left_out_of_a_safe_view() {
     let (mut stage, everyone @ [a, b, survivor]) = Stage::with(Delivery::Safe);
     stage.isolate(survivor);
