@@ -23,3 +23,7 @@ An independent reviewer showed the claim with real sockets, but did not stage su
 
 The reviewer only read the rest, and found no correct snapshot that is refused for good. A donor always sends its logs, even if they are empty; a log keeps no early entry of its own term; and the limit of 256 partitions is above any view's.
 A joiner with a much smaller budget than the members' can refuse logs that are large at that moment, and then asks again. No other resignation drops a state. The changed test is as strict as it was.
+
+A second independent reviewer found two narrow races in that, by reading. If the donor was lost between the taking of the snapshot's end and the refusal, the state was still claimed.
+And a resignation just after the end had been acknowledged dropped a good state. The inbox now compares counts of events.
+`a_snapshot_that_is_refused_just_after_its_donor_is_lost_is_no_state` and `a_snapshot_is_a_state_as_soon_as_its_end_is_acknowledged` both failed before.

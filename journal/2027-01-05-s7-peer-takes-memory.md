@@ -52,3 +52,5 @@ The cost is that one partition in that state holds up the others' decisions unti
 
 A second reviewer attacked those two changes. **The limit on a snapshot's logs broke**, since [decoding swelled them 32 times](2027-01-05-n-snapshot-without-logs.md). [Answers to lookups](2027-01-05-n-made-up-names.md) were another way to take memory.
 A member that lies can keep the logs between the limit of `decide` and the audit's, so that every owner gets `Full`. That was only read, and is no more than a member can do anyway.
+
+Another independent reviewer compared the lines that the ceiling added with those that its undoing removed, and searched the code and documents for it. Nothing was left half undone. That was only read.

@@ -116,4 +116,24 @@ What held: both of the review's reproductions, 6,000 fresh seeds, and the random
 About 1,500 more stories stopped applications and crashed servers while others learnt. No gap, reordering or replay of a refused send was seen.
 
 An evicted member of seven rejoined under a flood of sends while two others left and joined, up to 20 views a second. It was back within 1.9 s, and as soon as before this change wherever the two were compared, except with a budget of 1 MiB at 40 MB/s.
-There the simulator's disk, which gives back one record at a time, is too slow for the feed. With no churn neither build rejoined in 6 s, and with churn only the earlier one did. That was not traced further.
+There the simulator's disk, which gives back one record at a time, is too slow for the feed. With no churn neither build rejoined in 6 s, and with churn only the earlier one did. That is traced [below](#storms).
+
+### Storms
+
+A third independent reviewer wrote `learner_storms.rs`, which draws stories that lose a majority at the steps of a transfer, and again during the recovery. With the fix of the sale that was applied twice undone, 8 of 4,800 storms apply one twice.
+They do not find the hang beyond the budget, which only its story shows. Of about 30,000 storms, three showed a new bug each. Those seeds are played in CI, and each failed before its fix.
+
+- **A survivor that had been queued a whole view was overwritten** (storm 1721). Its application was stuck in that view, so it was evicted and began to learn. What it then said of later views was hearsay, and no longer made it the founder.
+  The member that founded by name could fetch nothing, since the chunks were gone. A server that has installed a later view than its application's now says that it has all of that one, whatever it has done since.
+  See `a_survivor_that_was_queued_a_whole_view_founds_although_it_has_begun_to_learn`. The encoding is the same. The Spin models were not changed for this, nor run again.
+- **A sale that a joiner was given as it was admitted was lost** (storm 105699). The joiner had the rest of the cut only in the closed view, which the next view change replaces, so a founder could not fetch it.
+  It now keeps those chunks with its others, within the same limit. See `a_sale_that_a_joiner_was_given_as_it_was_admitted_is_not_overwritten`.
+- [A learner took a snapshot of another epoch](2027-01-05-n-snapshot-of-another-epoch.md) (storm 302661).
+
+Both losses were in an epoch that said that data may have been lost. No storm showed a duplicate, a gap, a replay of a refused send, a false *nothing lost* or a panic.
+After the last fix, 16,400 fresh storms and 5,000 fresh seeds passed. No storm hangs a disk, so the fix for that was only read, and no fault was found. No real processes were run.
+
+**The learner that did not rejoin** with 1 MiB at 40 MB/s needs both this change and the simulator's disk. That disk gives back one record in a millisecond, which is the rate of the messages.
+Each message was over a sixteenth of the window, so the feed said what was stable after every one, and the records doubled. Before this change the learner was back in 0.2 to 3.1 s, and after it not within 6 s in three of four runs.
+With only those small records given back at once, it was back in 0.2 to 2.7 s. A real server reads ahead a sixteenth of its budget, and `a_member_with_a_small_budget_returns_through_its_disk_under_a_flood` passes with a disk that does so.
+So the protocol was left as it is, and `Spill` now says that it should read ahead. With no disk at all and a snapshot of 1 MiB, neither build rejoined under that load without churn.
