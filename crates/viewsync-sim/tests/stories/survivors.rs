@@ -803,3 +803,40 @@ fn known_issue_a_learner_with_a_small_budget_cannot_keep_all_that_it_is_ahead_by
     let broken = stage.wait_despite_the_operator(3 * SECOND);
     assert!(stage.has(learner, sale) && broken.is_empty(), "{KEEPS_ITS_STATE}");
 }
+
+/// The newcomer's state is from a view that the survivor's application never takes, so it founds the
+/// epoch. The other files have been changed back by then.
+#[test]
+fn a_founder_fetches_from_a_survivor_whose_rosters_do_not_name_it() {
+    let (mut stage, old @ [slow, seller, crashed], [newcomer]) = Stage::with_spares();
+    stage.set_pace(slow, 0, NEVER);
+    stage.crash(crashed);
+    stage.until_it(slow, "installed a view");
+    stage.edit(&[slow, seller, crashed, newcomer]);
+    stage.until_it(newcomer, "a learner is ready to be admitted");
+    stage.isolate(newcomer);
+    let sale = sell(&mut stage, seller, seller);
+    old.into_iter().for_each(|server| stage.set_roster(server, 0, &old));
+    lose(&mut stage, &[seller]);
+    stage.start(crashed, Disk::Kept);
+    stage.sever(newcomer, slow);
+    stage.heal();
+    stage.wait(SECOND);
+    assert!(stage.force(0, &[]));
+    stage.until(|stage| stage.has(newcomer, sale));
+}
+
+/// Here it is the founder that must take chunks from the newcomer.
+#[test]
+fn a_founder_fetches_from_a_learner_that_its_rosters_do_not_name() {
+    let (mut stage, old, [newcomer]) = Stage::with_spares::<3, 1>();
+    stage.edit(&[0, 1, 2, newcomer]);
+    let seller = stage.until_anyone("began to feed a learner");
+    let (behind, other) = ((seller + 1) % 3, (seller + 2) % 3);
+    stage.isolate(behind);
+    let sale = sell(&mut stage, seller, newcomer);
+    old.into_iter().for_each(|server| stage.set_roster(server, 0, &old));
+    lose(&mut stage, &[seller, other]);
+    stage.heal();
+    stage.until(|stage| stage.epochs() == 2 && stage.has(behind, sale));
+}

@@ -104,7 +104,7 @@ impl Salvage {
     }
 
     /// The survivor that a founder was last fetching from.
-    pub(super) fn source(&self) -> Option<&Name> {
+    pub fn source(&self) -> Option<&Name> {
         let reached = self.reached()?;
         self.views.iter().find(|it| it.view.id == reached)?.source.as_ref()
     }
