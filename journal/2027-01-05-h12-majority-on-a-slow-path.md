@@ -58,3 +58,19 @@ Frames keep coming on a long path, and do not in a cut. So an answer now gets th
 **Two sites.** In a view of three near members and two distant ones, round trips of up to 460 ms cost at most one eviction and one return. From 500 to 800 ms there were up to seven new views in 40 s. No fix was tried beyond the one above.
 
 **Slow paths that also flap.** 1,900 random runs with round trips of 120 to 900 ms and repeated cuts all met the tightened check. Two, at 900 ms, took just over 5 s to have a majority again, which is the known issue above.
+
+## A second look at the changed check
+
+Another independent reviewer, who wrote neither change, read the loosening and the tightening, and accepts the check as it now stands.
+
+- **The old bound had to give way on long paths,** by the argument above. The new one is the old one wherever no path has been slow for 4.5 s, and never exceeds the greatest patience. The first replacement was not as strict as it could be.
+- **It still catches the mistake that it is there for.** With the rule about two cuts taken out, this check fails both that rule's story and a search of random cuts.
+- **It is still looser than the protocol.** It takes the slowest member, and the worst relay whether or not that is used or even runs. So "up to 300 ms" above includes trips through a relay: one server that is 300 ms from all others raises the bound to 800 ms for a near majority.
+  In 30,000 fresh seeds the longer bound applied to 1,032 of 20,485 ends of a minority, and every one of those met the old bound too. So it hides nothing there, and only stories reach the case that it is for.
+
+The same reviewer attacked the three fixes that came with the tightening, in the simulator, and broke none.
+
+- 1,500 runs of two members with up to nine one-way cuts and pauses, half of them on round trips of 40 to 800 ms, took no old answer, and all had a majority again.
+- Donors whose applications took 0.3 to 3 s over each event, alone or both, or hung for up to 2 s and recovered, kept no learner out.
+- With one, two or five thin members of twelve under a largest message each second, no healthy member went. At 400 KB a second nobody did. At 320 the thin ones stopped all progress and went after 13 s, again after each return; without the bound the group hung.
+  So under such a load the known issue about frames that never arrive begins at 320 KB a second, and not at 160.
