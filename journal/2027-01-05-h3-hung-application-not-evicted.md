@@ -46,3 +46,21 @@ An independent reviewer played 168 simulated runs in views of 3 and 7, in which 
 Seven real caches then shared one core with six busy loops and seven writers, at a low priority, while two of them were killed. In one run at nice 8 to 12 only the dead were dropped, each within three seconds.
 At nice 14 to 18 no view came until the load ended, over 30 s after the first kill, in all six runs. The build before this fix did the same in one run of two. Up to two members were then dropped as lagging, and were back within a second.
 No run lost a key or its group. The handling of the new pace and messages was only read for lies: every set of ranks is masked by the view, and a lying member could already have another evicted.
+
+## A fault that 200,000 seeds then found
+
+Seed 8100059037 missed the five seconds beside servers that hardly ran. One of those was dropped and came back, and each of the two new views began the hung member's count again. Views that kept changing every two seconds would have kept it in for ever.
+
+**The fix.** A hang's streak passes into the next view. It counts there only once the member says again that it is hung, which must be within 800 ms, stalls apart. It ends if the member says first that it is not behind.
+To pass on the member's own pace as well was rejected. A member that is still fetching the cut answers that it keeps up, so after a hang that all had shared, the first to install the view could have gone at once.
+
+**Tests.** `a_hung_application_is_evicted_though_the_view_keeps_changing` fails without the fix, and the seed now recovers in 3.0 s. `a_hang_that_has_ended_is_not_held_against_a_member_in_the_next_view` guards against haste.
+
+**The cost.** Two hangs on either side of a view change count as one, if the application is behind all the time between them.
+
+**What is left.** A member takes 400 ms in each view to find itself hung, so views that follow each other faster than that still put the eviction off. The streaks of lagging and of blame begin afresh in each view, as before. Neither has been played.
+
+## Tests that changed
+
+An ordeal looked for a stable send only after a whole stall and run, and before it looked at the clock. So it could excuse up to 1.4 s beyond the five, and it reported 5,295 ms for seed 8100102124, which took 4,439.
+It now looks every 40 ms, and demands that the send was stable within the five seconds. Its draws and its sends are as they were.

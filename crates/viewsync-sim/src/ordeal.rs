@@ -7,9 +7,10 @@ use viewsync_proto::Outcome;
 
 use crate::agenda::{MS, Micros, NEVER, SECOND};
 use crate::dice::Dice;
-use crate::expectations::overdue;
+use crate::expectations::{GLANCE, overdue};
 use crate::marks::tell;
 use crate::network::Path;
+use crate::state::MessageId;
 use crate::violation::Checked;
 use crate::world::World;
 
@@ -45,6 +46,9 @@ pub(crate) struct Ordeal<'a> {
     victim: usize,
     rest: Vec<usize>,
     throttled: Vec<usize>,
+    /// What has been sent since the blow, and when the first of that was seen to be stable.
+    probes: Vec<MessageId>,
+    stable_at: Option<Micros>,
 }
 
 impl<'a> Ordeal<'a> {
@@ -70,7 +74,15 @@ impl<'a> Ordeal<'a> {
         let (some, handicap) = (1 + dice.below(rest.len()), dice.pick(&handicaps));
         let is_shared = matches!(handicap, Handicap::AllThrottled(..));
         let throttled = if is_shared { rest.clone() } else { rest[..some].to_vec() };
-        Some(Ordeal { world, handicap, victim, rest, throttled })
+        Some(Ordeal {
+            world,
+            handicap,
+            victim,
+            rest,
+            throttled,
+            probes: Vec::new(),
+            stable_at: None,
+        })
     }
 
     /// Returns how long it took until a send was stable. The faults are left in place.
@@ -116,28 +128,38 @@ impl<'a> Ordeal<'a> {
     }
 
     fn demand_progress(&mut self, dice: &mut Dice, bytes: usize) -> Checked<Micros> {
-        let (since, mut probes) = (self.world.now(), Vec::new());
-        while !probes.iter().any(|it| self.world.outcome(0, *it) == Some(Outcome::Stable)) {
-            if self.world.now() >= since + DEADLINE {
-                let what = format!("no new send is stable beside {:?}", self.handicap);
-                return Err(overdue("recovery", DEADLINE, &what));
-            }
-            probes.extend(
-                self.world.send(dice.pick(&self.rest), 0, bytes, false)?.and_then(Result::ok),
-            );
+        let since = self.world.now();
+        while self.stable_at.is_none() && self.world.now() < since + DEADLINE {
+            let sent = self.world.send(dice.pick(&self.rest), 0, bytes, false)?;
+            self.probes.extend(sent.and_then(Result::ok));
             self.pass_time()?;
         }
-        Ok(self.world.now() - since)
+        self.stable_at.map(|at| at - since).filter(|&took| took <= DEADLINE).ok_or_else(|| {
+            let what = format!("no new send is stable beside {:?}", self.handicap);
+            overdue("recovery", DEADLINE, &what)
+        })
     }
 
     fn pass_time(&mut self) -> Checked {
         let (Handicap::Throttled(stall, run) | Handicap::AllThrottled(stall, run)) = self.handicap
         else {
-            return self.world.run_for(PROBE_GAP);
+            return self.watch_for(PROBE_GAP);
         };
         self.throttled.iter().for_each(|&server| self.world.pause(server, false));
-        self.world.run_for(stall)?;
+        self.watch_for(stall)?;
         self.throttled.iter().for_each(|&server| self.world.resume(server));
-        self.world.run_for(run)
+        self.watch_for(run)
+    }
+
+    /// A stall and a run can take over a second, so a look after both would excuse that much.
+    fn watch_for(&mut self, span: Micros) -> Checked {
+        let end = self.world.now() + span;
+        while self.world.now() < end {
+            self.world.run_for(GLANCE.min(end - self.world.now()))?;
+            if self.probes.iter().any(|it| self.world.outcome(0, *it) == Some(Outcome::Stable)) {
+                self.stable_at.get_or_insert(self.world.now());
+            }
+        }
+        Ok(())
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::app::App;
 use super::context::Context;
+use super::failure::Streaks;
 use super::flush::{ClosedView, Repair};
 use super::join::Donor;
 use crate::name::Name;
@@ -22,6 +23,8 @@ pub(super) struct Installer {
     flush_began: Time,
     began: Time,
     hope: Hope,
+    /// What the old view had found of hung applications, for the new one.
+    hangs: Streaks,
 }
 
 /// When a fetch last had a fresh chance of succeeding. Forming anew waits for it meanwhile, so only
@@ -44,7 +47,7 @@ impl Hope {
 
 impl Installer {
     pub fn for_survivor(now: Time, me: Rank, repair: Repair, flush_began: Time) -> Installer {
-        Installer { me, as_joiner: false, repair, flush_began, began: now, hope: Hope::new(now) }
+        Installer { as_joiner: false, flush_began, ..Installer::for_joiner(now, me, repair) }
     }
 
     pub fn for_joiner(now: Time, me: Rank, repair: Repair) -> Installer {
@@ -55,7 +58,16 @@ impl Installer {
             flush_began: now,
             began: now,
             hope: Hope::new(now),
+            hangs: Streaks::default(),
         }
+    }
+
+    pub fn with_hangs(self, hangs: Streaks) -> Installer {
+        Installer { hangs, ..self }
+    }
+
+    pub fn take_hangs(&mut self) -> Streaks {
+        std::mem::take(&mut self.hangs)
     }
 
     pub fn rank(&self) -> Rank {
@@ -76,6 +88,7 @@ impl Installer {
 
     pub fn restart_clocks(&mut self, stall: Stall, timing: Timing) {
         self.hope.since = self.hope.excused.restart(self.hope.since, stall, timing);
+        self.hangs.handle_stall(stall);
     }
 
     /// Answers a question about the view that it is fetching the cut for. A large cut may take

@@ -204,6 +204,39 @@ fn a_hung_application_is_evicted_though_the_other_servers_hardly_run() {
     assert!(throttle_until(&mut stage, &[a, b], throttle, has_view), "the hung application stays");
 }
 
+/// Each crash comes just before the hung application has had its two seconds.
+#[test]
+fn a_hung_application_is_evicted_though_the_view_keeps_changing() {
+    let (mut stage, everyone @ [a, _, _, hung, ..]) = Stage::of::<7>();
+    everyone.into_iter().for_each(|server| stage.set_pace(server, 0, 60 * MS));
+    send_every(&mut stage, a, 100 * MS, SECOND);
+    stage.set_pace(hung, 0, NEVER);
+    for crashed in &everyone[5..] {
+        send_every(&mut stage, a, 100 * MS, 2 * SECOND);
+        stage.crash(*crashed);
+    }
+    send_every(&mut stage, a, 100 * MS, SECOND);
+    assert!(!stage.views().last().unwrap().contains(&hung), "the hung application stays");
+}
+
+#[test]
+fn a_hang_that_has_ended_is_not_held_against_a_member_in_the_next_view() {
+    let (mut stage, everyone @ [a, b, .., crashed]) = Stage::of::<5>();
+    everyone.into_iter().for_each(|server| stage.set_pace(server, 0, 60 * MS));
+    send_every(&mut stage, a, 200 * MS, SECOND);
+    for is_first in [true, false] {
+        stage.set_pace(b, 0, NEVER);
+        send_every(&mut stage, a, 100 * MS, 2 * SECOND);
+        if is_first {
+            stage.crash(crashed);
+            stage.until_it(b, "installed a view");
+        }
+        stage.set_pace(b, 0, 0);
+        send_every(&mut stage, a, 100 * MS, 200 * MS);
+    }
+    assert!(stage.views().iter().all(|view| view.contains(&b)));
+}
+
 #[test]
 fn a_member_that_can_bear_its_load_keeps_its_place_though_the_others_are_quicker() {
     for burst in [1, 30] {

@@ -9,4 +9,5 @@ mod verdict;
 
 pub(crate) use blockage::Unreached;
 pub(crate) use detector::{Detector, Introspection};
+pub(crate) use streaks::Streaks;
 pub(crate) use verdict::Verdict;

@@ -7,6 +7,8 @@ use crate::group::context::Context;
 use crate::ranks::{Rank, Ranks};
 use crate::stall::Stall;
 use crate::time::Time;
+use crate::timing::Timing;
+use crate::view::View;
 
 #[derive(Default)]
 struct Streak {
@@ -16,10 +18,12 @@ struct Streak {
     /// For how long it has been made, and how much of that was without overload.
     length: Duration,
     counted: Duration,
+    /// Whether it is from the view before, and the finding has yet to be made in this one.
+    is_inherited: bool,
 }
 
 #[derive(Default)]
-pub(super) struct Streaks(BTreeMap<Rank, Streak>);
+pub(crate) struct Streaks(BTreeMap<Rank, Streak>);
 
 impl Streaks {
     /// While the group `is_overloaded`, a streak goes on but does not grow.
@@ -33,7 +37,7 @@ impl Streaks {
         for rank in found.iter() {
             let streak = self.0.entry(rank).or_insert(Streak { last: cx.now, ..Streak::default() });
             let gap = (cx.now - streak.last).min(short_gap);
-            (streak.last, streak.stalled) = (cx.now, Duration::ZERO);
+            (streak.last, streak.stalled, streak.is_inherited) = (cx.now, Duration::ZERO, false);
             streak.length += gap;
             streak.counted += if is_overloaded { Duration::ZERO } else { gap };
         }
@@ -42,6 +46,24 @@ impl Streaks {
     /// These members have said that the finding no longer holds.
     pub fn end(&mut self, cleared: Ranks) {
         self.0.retain(|&rank, _| !cleared.contains(rank));
+    }
+
+    /// The streaks of those who are in the `next` view, under their ranks there. Each member's pace
+    /// starts afresh in that, so they wait for a while for the finding to be made again.
+    pub fn bequeath(self, view: &View, next: &View, timing: Timing) -> Streaks {
+        let inherit = |(rank, streak): (Rank, Streak)| {
+            let stalled = streak.stalled + timing.long_wait();
+            Some((
+                next.rank_of(&view.members[rank])?,
+                Streak { stalled, is_inherited: true, ..streak },
+            ))
+        };
+        Streaks(self.0.into_iter().filter_map(inherit).collect())
+    }
+
+    /// Those whose streaks wait like that.
+    pub fn inherited(&self) -> Ranks {
+        self.0.iter().filter(|(_, streak)| streak.is_inherited).map(|(&rank, _)| rank).collect()
     }
 
     pub fn handle_stall(&mut self, stall: Stall) {
@@ -60,6 +82,7 @@ impl Streaks {
 
     fn current(&self, cx: &Context, holds: impl Fn(&Streak) -> bool) -> Ranks {
         let counts = |it: &Streak| cx.now - it.last < cx.timing().opinion_lasts() && holds(it);
-        self.0.iter().filter(|(_, streak)| counts(streak)).map(|(&rank, _)| rank).collect()
+        let current = self.0.iter().filter(|(_, streak)| !streak.is_inherited && counts(streak));
+        current.map(|(&rank, _)| rank).collect()
     }
 }
