@@ -54,9 +54,12 @@ A promise that a row does not name held in that run, with the limits that are li
 | 8 | Record that the scenarios hold with all the fixes (78766f6) | 789806432 | 3,409,234 | 313 | 141 | 111 | O13 | L18 and S10: `replays`, 4 times, all at *may have lost* |
 | 9 | Play slow steps together, and two suspicions about links | 479181488 | 3,308,675 | 289 | 121 | 112 | none | L18 and S10: the same clause, twice |
 | 10 | Record the review's suspicions about the cache, and show that a slow owner keeps its keys | 487161488 | 3,357,994 | 267 | 114 | 112 | none | L18 and S10: the same clause, twice |
+| 11 | Record two more runs that the review of the links made | 4372070 | 3,584,644 | 298 | 138 | 111 | none | L18 and S10: the same clause, 3 times. C20: `busy-only-in-overload`, 44 times |
 
-**C20 no longer holds as it was listed**, though this check has not met the case. Since the fix for H5, a server in an overloaded fleet can answer `BUSY` on a connection with little unanswered, for a group that it is not in.
-[The project's own check showed that](2027-01-05-judges-and-chance.md#busy-on-a-modest-connection).
+**C20 no longer holds as it was listed.** Since the fix for H5, a server in an overloaded fleet can answer `BUSY` on a connection with little unanswered, for a group that it is not in.
+[The project's own check showed that](2027-01-05-judges-and-chance.md#busy-on-a-modest-connection), and run 11 was the first of these to meet it.
+Its scene `overload` put all 14 cache servers on one processor with 12 busy loops for 4.5 s. After 3 s one server logged that the fleet was overloaded, and no other did. The six cases that the check printed were all at that server, for a group that it was not in.
+That is what [the manual](../docs/cache.md#overload) now describes, and a cost of [that fix](2027-01-05-h5-fleet-never-recovers.md). No answer was wrong, and every group was serving as soon as the load had ended.
 
 ## W1's reproduction, at length
 
