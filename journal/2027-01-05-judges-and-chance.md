@@ -101,6 +101,8 @@ A reviewer who wrote none of these changes read each against what it replaced.
 `test_a_stalled_server_may_refuse_only_if_the_other_servers_are_slow_too` holds the new condition, and `check/run short` held with it twice (seeds 2522704309 and 2515896644). The build from before that fix refused 89 requests in one of 13 stalls, but the cores were saturated then, so the new judge accepts those too.
 
 `known-errors` may still be too strict in one way, which no run has shown. An overloaded server now goes on refusing until round trips are under 10 ms, and the judge asks for waits of 40 ms.
+A second reviewer agrees, by reading, that a correct cache can fail it so, but found no likely way on a machine with cores to spare. The server must first be overloaded, which takes two seconds in which five of its last eight round trips to servers outside its groups are too long.
+The short form deals `slow_link` and `overload` only to a cache fleet that has no such servers, `stall` hits one server, which then refuses nothing, and a pause gives one slow round trip for each connection. The judge was left as it is.
 
 The reviewer also played `slow_link` 63 times in four fleets at once. It broke once, in `patient`, which is never dealt that bout: with `evict_after_ms` at 10 s a ping is overdue only after 500 ms, so a path of 400 ms is rightly left alone.
 
@@ -131,3 +133,13 @@ Each is `check/run short` on a fresh seed and two cores of its own, with the aud
 
 So 13 of 18 held, and the last nine in a row, on three builds. Of 81 cases of `slow-links`, none failed, and five were left out that the old judge would have failed.
 The full form was not run. It needs about 18 cores for 30 minutes.
+
+An independent reviewer then made three more runs, side by side on two cores each, with a release build and the judges as that review left them. The machine's load was 60 to 95.
+
+| run | at the commit | seed | verdict |
+| --- | --- | --- | --- |
+| 19 | Record two more runs that the review of the links made | 2889235824 | held |
+| 20 | the same | 448315343 | held, with one case of `flushes-only-delay` left out for another eviction |
+| 21 | the same | 1499549189 | held |
+
+With the two runs of the review, the last 14 that are recorded here have held, though not all on one build. The servers' logs of these three were searched every 8 s as they ran, and none said that its fleet was overloaded.
