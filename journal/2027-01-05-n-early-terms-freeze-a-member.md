@@ -18,3 +18,6 @@ An independent reviewer broke it with three terms. If a long term comes before b
 whose format is the same (`a_joiner_opens_a_term_whose_opening_was_waiting_in_its_snapshot`). Each new term still walks the early entries once.
 
 Stopping at a term's first opening is sound, by a reading of `partition.rs`: only the successor sends one, and it sends another only if that was refused.
+
+A second reviewer compared the log with a plain sort after every entry of 20,000 random interleavings of five terms, with terms that cut the last one short or are never reached, and with snapshots in between. They never differed.
+That is now the test `any_interleaving_of_terms_gives_the_log_that_sorting_them_does_also_through_a_snapshot`.

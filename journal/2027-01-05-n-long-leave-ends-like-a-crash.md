@@ -10,3 +10,7 @@ All three dropped out at once, without a view change, and the other two were lef
 **The test.** The story `leavers_that_stop_waiting_for_their_sends_after_seconds_still_go_by_a_view_change` fails without the fix.
 
 **The cost.** None. Such a leave still ends within three seconds of the application's going. No format changes.
+
+## Attempts to break it
+
+An independent reviewer read the change, and ran its story. The time stops once the application has gone, so nothing can prolong such a leave.

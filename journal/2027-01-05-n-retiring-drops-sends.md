@@ -9,3 +9,18 @@
 **The tests.** The story `a_server_that_is_taken_off_the_roster_stays_while_its_sends_are_getting_through` fails without the fix. `a_server_that_is_taken_off_the_roster_goes_soon_once_its_sends_are_stuck` passes either way, and holds the bound.
 
 **The cost.** A move waits for as long as the group needs to apply what a retiring member had sent. No format changes.
+
+## Attempts to break it
+
+An independent reviewer had a retiring member's client send without pause in the simulator, with applications that took 5 to 200 ms over a message, while another server kept restarting. The move was never held up for more than 7.4 s, which was its backlog.
+A retiring member does take new sends during each view change, until it has heard the others' wishes again.
+
+It broke with an edit that retires two servers. The idle one goes first, and the other's sends then become stable only when every application has reached the new view. If that took over a second, 67 of 70 ended in doubt.
+Now, in a view that a step of the move began, its own application's progress towards that view counts too (`count_catching_up`). The story is `a_retiring_server_finishes_its_sends_although_another_goes_first`, which fails without that. The cost is that such a move waits for that backlog too.
+
+A first attempt counted that progress in every view. A server that kept leaving and joining then held the move up for all of 120 s. `a_retiring_server_that_keeps_sending_goes_although_another_keeps_coming_and_going` fails with that attempt.
+
+## What is left
+
+After any other view change, a member that leaves or retires still waits only a second for the applications to reach the new view. Its sends are then in doubt, which is true, but was avoidable.
+The expected failure is `known_issue_a_leaver_finishes_its_sends_although_another_leaves_first`. Sends that share a chunk become stable together, so a chunk that takes over a second to apply also counts as stuck.

@@ -26,4 +26,15 @@ A learner that does not set the pace gets no pause, and can still be passed over
 ## Tests that changed
 
 `a_member_with_a_small_budget_returns_through_its_disk_under_a_flood` asserts that its learner's backlog spills. With an empty snapshot that happened only while the learner was being passed over, and it is now admitted at its first try, without spilling.
-So its application is now slow until the backlog has spilled. The load, the deadline and the assertions are the same. Nobody else has checked this change yet.
+So its application is now slow until the backlog has spilled. The load, the deadline and the assertions are the same.
+
+An independent reviewer found that less strict, since a fast application was no longer tested, and the case with a snapshot had needed no change. The story now runs both original cases as they were, and both with a slow application.
+Only the case with no snapshot and a fast application need not spill.
+
+## Attempts to break it
+
+The same reviewer ran 75 simulated cases, over three mixes of budget, delay and load. Up to 150 ms after a learner that set the pace was ready, it was paused, killed, stuck, slowed, cut from one member, denied large packets or paused again and again, or a member died.
+Stability never stopped for more than 1.3 s, and no case had more than four views in 6 s. It stopped more than once only for the server that was paused again and again. Both of the fix's stories fail without it.
+
+A learner whose application is stuck or slow, but which goes on receiving, keeps setting the pace. At 40 ms, with 4 MiB everywhere, senders got 35 to 47% of 4 MB a second through for 40 s, with or without this fix.
+With 4 MiB beside 64 they now got 70% through in the first 6 s and 95% in 40 s, where before they got all.

@@ -1,7 +1,7 @@
 //! What becomes of a send.
 
 use viewsync_proto::{Delivery, MAX_MESSAGE_BYTES, Outcome, Refusal, SendError};
-use viewsync_sim::{MS, MessageId, NEVER, SECOND};
+use viewsync_sim::{Disk, MS, MessageId, NEVER, SECOND};
 
 use crate::stage::Stage;
 
@@ -130,6 +130,55 @@ fn a_server_that_is_taken_off_the_roster_stays_while_its_sends_are_getting_throu
     stage.until_view_of(&[b, c, d]);
     let others = sent.iter().filter(|&&message| !stage.is_stable(message)).count();
     assert_eq!(others, 0, "so many of {} sends did not become stable", sent.len());
+}
+
+/// The idle one goes first. The other's sends are then stable only once every application has reached that view.
+#[test]
+fn a_retiring_server_finishes_its_sends_although_another_goes_first() {
+    let (mut stage, [a, _, c, d, e]) = Stage::with_budget(1 << 20);
+    let sent = send_a_backlog(&mut stage, a);
+    stage.edit(&[c, d, e]);
+    stage.wait(sent.len() as u64 * 50 * MS);
+    stage.until_view_of(&[c, d, e]);
+    let others = sent.iter().filter(|&&message| !stage.is_stable(message)).count();
+    assert_eq!(others, 0, "so many of {} sends did not become stable", sent.len());
+}
+
+#[test]
+#[should_panic(expected = "sends did not become stable")]
+fn known_issue_a_leaver_finishes_its_sends_although_another_leaves_first() {
+    let (mut stage, [a, b, c, d, e]) = Stage::with_budget(1 << 20);
+    let sent = send_a_backlog(&mut stage, a);
+    [a, b].into_iter().for_each(|server| stage.leave(server, 0));
+    stage.wait(sent.len() as u64 * 50 * MS);
+    stage.until_view_of(&[c, d, e]);
+    let others = sent.iter().filter(|&&message| !stage.is_stable(message)).count();
+    assert_eq!(others, 0, "so many of {} sends did not become stable", sent.len());
+}
+
+/// Each new view lets more of its sends in, so it cannot wait for its application to reach every one.
+#[test]
+fn a_retiring_server_that_keeps_sending_goes_although_another_keeps_coming_and_going() {
+    let (mut stage, [a, b, c, d, e]) = Stage::with_budget(1 << 20);
+    send_a_backlog(&mut stage, a);
+    stage.edit(&[b, c, d, e]);
+    let deadline = stage.now() + 10 * SECOND;
+    let send_for = |stage: &mut Stage, span| {
+        for _ in 0..2 * span / MS {
+            while stage.send_bytes(a, 400, false).is_ok() {}
+            stage.wait(MS / 2);
+        }
+    };
+    while stage.status(b, 0).unwrap().view.is_none_or(|it| stage.servers_of(&it).contains(&a)) {
+        assert!(stage.now() < deadline, "the move is held up");
+        send_for(&mut stage, MS);
+        if stage.number_at(e).is_some() {
+            stage.leave(e, 0);
+            send_for(&mut stage, 50 * MS);
+            stage.restart(e, Disk::Kept);
+            stage.set_pace(e, 0, 0);
+        }
+    }
 }
 
 #[test]

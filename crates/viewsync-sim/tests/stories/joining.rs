@@ -273,7 +273,7 @@ fn a_learner_is_admitted_although_more_is_always_on_its_way_than_the_members_kee
 /// Each message is larger than a sixteenth of the window, so the feed says what is stable after every one.
 #[test]
 fn a_member_with_a_small_budget_returns_through_its_disk_under_a_flood() {
-    for snapshot_ballast in [0, 1 << 20] {
+    for (snapshot_ballast, pace) in [(0, 0), (1 << 20, 0), (0, 10 * MS), (1 << 20, 10 * MS)] {
         let mut layout = Layout::plain(7, Delivery::OnReceipt);
         layout.servers.iter_mut().for_each(|server| server.group_budget_bytes = 1 << 20);
         // As much as a real server reads ahead.
@@ -282,8 +282,7 @@ fn a_member_with_a_small_budget_returns_through_its_disk_under_a_flood() {
         stage.pause(0, false);
         stage.until_view_of(&[1, 2, 3, 4, 5, 6]);
         stage.resume(0);
-        // A learner that keeps up from the start has no backlog to spill.
-        stage.set_pace(0, 0, 10 * MS);
+        stage.set_pace(0, 0, pace);
         let (deadline, mut sellers) = (stage.now() + 5 * SECOND, (1..5).cycle());
         while stage.view().members.len() < 7 {
             if stage.count("a learner's backlog spilled out of memory") > 0 {
@@ -293,7 +292,9 @@ fn a_member_with_a_small_budget_returns_through_its_disk_under_a_flood() {
             _ = stage.send_bytes(sellers.next().unwrap(), 40_000, false);
             stage.wait(MS);
         }
-        assert!(stage.count("a learner's backlog spilled out of memory") > 0);
+        // A learner that keeps up from the start, with no snapshot to wait for, has no backlog to spill.
+        let may_keep_up = (snapshot_ballast, pace) == (0, 0);
+        assert!(may_keep_up || stage.count("a learner's backlog spilled out of memory") > 0);
     }
 }
 

@@ -174,4 +174,58 @@ mod tests {
         log.insert(0, place(1, false), Bytes::new());
         assert_eq!((log.term, log.opened_at, log.len()), (1, 2, 2));
     }
+
+    /// Each term's entries. A term may open before the end of the last, or at a place that is never reached.
+    fn random_terms(below: &mut impl FnMut(u64) -> u64) -> Vec<Vec<Place>> {
+        let mut first = 1;
+        let term = |term| {
+            let count = 1 + below(5);
+            let place = |index| Place { index, settled: 0, opens: term > 0 && index == first };
+            let places = (first..first + count).map(place).collect();
+            first += 1 + below(count + 1);
+            places
+        };
+        (0..5).map(term).collect()
+    }
+
+    fn label(term: usize, place: Place) -> Bytes {
+        vec![term as u8, place.index as u8].into()
+    }
+
+    fn sorted(terms: &[Vec<Place>]) -> Vec<Bytes> {
+        let mut entries = Vec::new();
+        for (term, places) in terms.iter().enumerate() {
+            let Some(opening) = places.first().filter(|it| it.index <= entries.len() as u64 + 1)
+            else {
+                break;
+            };
+            entries.truncate(opening.index as usize - 1);
+            entries.extend(places.iter().map(|&place| label(term, place)));
+        }
+        entries
+    }
+
+    #[test]
+    fn any_interleaving_of_terms_gives_the_log_that_sorting_them_does_also_through_a_snapshot() {
+        let mut state = 1_u64;
+        let mut below = |limit| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (state >> 33) % limit
+        };
+        for _ in 0..20_000 {
+            let terms = random_terms(&mut below);
+            let (mut log, mut delivered) = (Log::default(), vec![Vec::new(); terms.len()]);
+            for _ in 0..40 {
+                let term = below(terms.len() as u64) as usize;
+                let Some(&place) = terms[term].get(delivered[term].len()) else { continue };
+                delivered[term].push(place);
+                log.insert(term as u32, place, label(term, place));
+                assert_eq!(log.entries, sorted(&delivered), "{delivered:?}");
+                if below(8) == 0 {
+                    let encoded = postcard::to_allocvec(&log).unwrap();
+                    log = Log::decode(&mut &encoded[..], &mut 10_000).unwrap();
+                }
+            }
+        }
+    }
 }
