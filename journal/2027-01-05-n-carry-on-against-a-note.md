@@ -22,3 +22,9 @@ Another server came back from a backup of view 5. The protocol rightly took view
 
 It now takes the newest of the notes on the disks, in the views, and in the answers. It still demands doubt exactly when the settings differ, and what is on a disk still counts whatever its server answers.
 `settings_are_not_in_doubt_for_a_backup_that_a_note_in_memory_supersedes` fails with the old oracle, and mistake 46 is still caught. The protocol did not change.
+
+A second independent reviewer replayed the seed with the old oracle, and read its trace. **The old oracle was wrong**: the newest note that took part was the learner's of view 6, the protocol is documented to use it, and doubt was due.
+
+**The new oracle was not as strict**, and now is. Of two notes of one view it took the answer's, so a server that misreported its note was believed against its own disk.
+With a planted mistake, by which a server answers with its file's settings in its note, 56 of the first 1,000 seeds failed under the old oracle, and only 4 under the new.
+Each note in an answer must now equal the note of the view that was decided, if any server has installed that view. Then 85 fail, and all of the 56 are among them. Without the mistake, seed 8100084924 and 4,000 fresh seeds pass.

@@ -78,6 +78,7 @@ impl World {
         let Some(participants) = self.participants.get(&(epoch.to_string(), group)) else {
             broken!("epoch-justified", "{} begins, and nobody was asked", first.id);
         };
+        self.check_answered_notes(group, &participants.answered_notes)?;
         let mut unnamed = last.iter().filter(|server| !participants.name(server));
         if unnamed.any(|it| participants.were_restored_from_before(it, &first.configuration.roster))
         {
@@ -98,6 +99,14 @@ impl World {
             "settings-in-doubt",
             "{epoch} is wrong about whether a participant's file, or the newest note, has other settings"
         );
+        Ok(())
+    }
+
+    /// A server's word for its note counts only because it is held against the view that was decided.
+    fn check_answered_notes(&self, group: usize, notes: &[Note]) -> Checked {
+        let decided = |note: &Note| self.oracles[group].decided.get(&note.as_of).map(Note::of);
+        let untrue = notes.iter().find(|note| decided(note).is_some_and(|it| it != **note));
+        require!(untrue.is_none(), "noted", "a server answers with {untrue:?}, unlike that view");
         Ok(())
     }
 
