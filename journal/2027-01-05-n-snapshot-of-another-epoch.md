@@ -15,8 +15,13 @@ A learner abandons its attempt if the feed starts in another epoch, and then ask
 
 ## Test
 
-That storm is played in CI, and fails without the fix. There is no scripted story, so a change of timing could blunt it.
+`a_request_to_learn_that_outlasts_its_epoch_does_not_make_two_histories` and that storm are played in CI, and both fail without the fix.
 
 ## Cost
 
 One more attempt to learn, in that case alone.
+
+## Attempts to break it
+
+An independent reviewer wrote the story, and saw it and the storm fail with the fix undone. The rest was only read, and no fault was found. The learner is stranded before any `Reset` is queued, so it keeps its state.
+A feed cannot change its epoch later, since a donor's feeds end with its stay, and a learner follows only a decision that ends its own view.

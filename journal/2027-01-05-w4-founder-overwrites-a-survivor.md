@@ -66,6 +66,10 @@ A learner keeps those chunks in half of its budget, less what it still holds of 
 Then promise 6 comes first, and the oldest go. `known_issue_a_learner_with_a_small_budget_cannot_keep_all_that_it_is_ahead_by` shows it. None of that was stable, and the epoch says that data may have been lost.
 To abandon the attempt instead would keep such a learner out for as long as a member is slow, and it is by becoming ready that it narrows the view's window.
 
+If only learners survive, the count of chunks can choose the wrong one. Two donors may deliver two senders' chunks in opposite orders. One learner can then have been fed more chunks, and yet lack one that became stable later, which the other has applied and let go of.
+The first founds the epoch, and cannot fetch it. `known_issue_the_learner_that_was_fed_the_most_may_lack_a_sale_that_another_has` shows it. The epoch says that data may have been lost.
+No fix has been tried. The founder should be a learner that holds, for every sender, all that the others have let go of. The one whose donor spoke last of stability does, but a standing would have to carry both lists in place of one number.
+
 ## The sentence that this fix takes back
 
 The documents used to say: "With any other origin nothing is replayed." The review's list of promises has that in L18, and its judge `replays` still fails on it, under L18 and S10. The sentence and this fix cannot both hold.
@@ -137,3 +141,19 @@ After the last fix, 16,400 fresh storms and 5,000 fresh seeds passed. No storm h
 Each message was over a sixteenth of the window, so the feed said what was stable after every one, and the records doubled. Before this change the learner was back in 0.2 to 3.1 s, and after it not within 6 s in three of four runs.
 With only those small records given back at once, it was back in 0.2 to 2.7 s. A real server reads ahead a sixteenth of its budget, and `a_member_with_a_small_budget_returns_through_its_disk_under_a_flood` passes with a disk that does so.
 So the protocol was left as it is, and `Spill` now says that it should read ahead. With no disk at all and a snapshot of 1 MiB, neither build rejoined under that load without churn.
+
+### The founder's rank
+
+A fourth independent reviewer read the mendings above, and broke the rank among learners, as [What is left](#what-is-left) says. That is no reason to undo it, since the choice by name lost more.
+
+The oracle's *epoch-keeps-applied* judges nothing if only learners survive, so neither seeds nor storms can find such a loss. With that case judged too, as a trial, the new story breaks it and 4,000 fresh storms pass. The oracle should keep that once the bug is fixed.
+Another 80,000 fresh storms passed with the oracle as it is.
+
+These were only read, and no fault was found:
+
+- The installed view is forgotten in three places. At a `Reset` the queued views are counted again, on entering an epoch its first view is installed at once, and a snapshot that is disowned leaves no state to rank.
+- The greatest count cannot put an incomplete witness before a complete one, since any witness of a later view has that count too. The origin is still judged from the founder's own testimony.
+- A joiner's closed view is not let go of before its own application has taken the next. What it takes over counts as given, so it is not replayed twice.
+- A learner whose disk hangs gives up its snapshot only while a primary answers.
+
+`spec/salvage.pml` never described the rank, and `spec/README.md` now says so. No real processes were run.

@@ -840,3 +840,76 @@ fn a_founder_fetches_from_a_learner_that_its_rosters_do_not_name() {
     stage.heal();
     stage.until(|stage| stage.epochs() == 2 && stage.has(behind, sale));
 }
+
+fn donor_of(stage: &mut Stage, learner: usize) -> usize {
+    let waits = stage.status(learner, 0).unwrap().waiting_for;
+    stage.named(&waits)[0].0
+}
+
+/// Every member crashes. The learner that was fed the most chunks lacks some that the other has let go of.
+#[test]
+#[should_panic(expected = "a survivor keeps its state until it has another")]
+fn known_issue_the_learner_that_was_fed_the_most_may_lack_a_sale_that_another_has() {
+    let (mut stage, _) = Stage::with_budget::<5>(4 << 20);
+    let (holder, other, members) = (0, 1, [2, 3, 4]);
+    [holder, other].into_iter().for_each(|server| stage.crash(server));
+    stage.until_view_of(&members);
+    let old = stage.send_until_stable(2);
+    stage.start(holder, Disk::Kept);
+    stage.until_it(holder, "began to learn");
+    stage.start(other, Disk::Kept);
+    stage.until_it(other, "began to learn");
+    while donor_of(&mut stage, other) == donor_of(&mut stage, holder) {
+        stage.restart(other, Disk::Kept);
+        stage.until_it(other, "began to learn");
+    }
+    let (seller, donor) = (donor_of(&mut stage, holder), donor_of(&mut stage, other));
+    let third = members.into_iter().find(|it| ![seller, donor].contains(it)).unwrap();
+    stage.until(|stage| stage.has(holder, old) && stage.has(other, old));
+
+    // The two donors deliver two senders' messages in opposite orders.
+    stage.mute(seller, &[donor]);
+    let sale = stage.send_bytes(seller, 100_000, false).unwrap();
+    stage.wait(3 * MS);
+    [third, donor].into_iter().for_each(|server| stage.mute(server, &[seller]));
+    stage.chatter(&[third], 9 * MS);
+    stage.isolate(other);
+    stage.set_paths(&[seller], &[donor], Path::Open);
+    stage.until(|stage| stage.is_stable(sale));
+    // With this, the holder is told to let go of the sale.
+    sell(&mut stage, seller, holder);
+    assert!(stage.has(holder, sale) && !stage.has(other, sale));
+    lose(&mut stage, &members);
+    stage.heal();
+    stage.wait(2 * SECOND);
+    stage.until_view_of(&[0, 1, 2, 3, 4]);
+    assert!(stage.has(holder, sale), "{KEEPS_ITS_STATE}");
+}
+
+/// The learner asks in one epoch and is fed in the next, of which it has seen no primary.
+#[test]
+fn a_request_to_learn_that_outlasts_its_epoch_does_not_make_two_histories() {
+    let (mut stage, _) = Stage::of::<5>();
+    let (learner, everyone) = (0, [0, 1, 2, 3, 4]);
+    stage.crash(learner);
+    stage.until_view_of(&everyone[1..]);
+    let sale = stage.send_until_stable(1);
+    stage.start(learner, Disk::Kept);
+    stage.until_it(learner, "began to learn");
+    let donor = donor_of(&mut stage, learner);
+    let others: Vec<_> = (1..5).filter(|&it| it != donor).collect();
+    let (survivor, lost) = (others[0], &others[1..]);
+    stage.isolate(learner);
+    lose(&mut stage, lost);
+    assert_eq!(stage.until_anyone("installed a view"), donor);
+    // The survivor keeps its state of the first epoch, and only the learner is fed from the second.
+    others.iter().for_each(|&server| stage.isolate(server));
+    stage.set_paths(&[learner], &[donor], Path::Open);
+    stage.until_it(donor, "began to feed a learner");
+    stage.wait(20 * MS);
+    assert!(stage.has(survivor, sale));
+    lose(&mut stage, &[donor]);
+    stage.heal();
+    stage.until_view_of(&everyone);
+    assert!(stage.has(learner, sale));
+}
