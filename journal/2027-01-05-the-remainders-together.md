@@ -10,7 +10,7 @@ Each bug has [a file of its own](README.md#bugs), and [the check of the promises
 - **Orders.** `force` [needs `--absent`](2027-01-05-w9-two-groups-one-key.md) if half of the fleet is silent, and a new cache group must be in most files. Under `auto_init`, a rebooted group waits for `force` while any server is silent.
 - **Minorities.** One ends a round trip later, and [on long paths](2027-01-05-h12-majority-on-a-slow-path.md) it may end on an answer that is up to 1.5 s old.
 - **`BUSY`.** The cache's manual used to promise that a connection with little unanswered is never refused. [H5's fix](2027-01-05-h5-fleet-never-recovers.md) gives that up while the fleet is overloaded, since such connections are the whole load there.
-  One run in four of the check of the promises met that, in its scene of overload. It counts it as a broken promise, as it does [the replays of W4's fix](2027-01-05-w4-founder-overwrites-a-survivor.md).
+  One run in five of the check of the promises met that, in its scene of overload. It counts it as a broken promise, as it does [the replays of W4's fix](2027-01-05-w4-founder-overwrites-a-survivor.md).
 
 Throughput and latency were not timed in turn with an earlier build.
 
@@ -35,11 +35,12 @@ An idle cache of 600 servers under `auto_init` had every group selling after 1 s
 
 ## The review's reproductions
 
-Tables W, H and P were played at 54ca263, and table S later. SSTATUS
-None of table W showed. The scripts of W6, W9 and W16 that [could not be played before](2027-01-05-the-fixes-together.md#the-reviews-reproductions) still cannot, for the same reasons, and H15's patch still fails because its fleet never starts.
+Tables W, H and P were played at 54ca263, and table S at 4e1581d.
+None of tables W and S showed. The scripts of W6, W9 and W16 that [could not be played before](2027-01-05-the-fixes-together.md#the-reviews-reproductions) still cannot, for the same reasons, and H15's patch still fails because its fleet never starts.
 Of the rest, only P8's stall in a takeover and P15 show. Both are known issues.
 
-JUDGES
+At b16228f the scenarios of the tier `works` held every limit, in one run. Those of `stragglers` evicted no healthy member, but missed three limits on the time to committed, which they had held at 78766f6:
+17.4 ms against 15.3 in `hot-silent`, 7.9 against 7.7 in `hiccups`, and 11.8 against 10 in `patient`. One run cannot tell a cost from the machine's noise.
 
 ## Seeds and planted mistakes
 
@@ -47,8 +48,9 @@ JUDGES
 | --- | --- | --- | --- | --- |
 | 8,100,000,000 | df3afa3 | 200,000 | 9 | Four: [a sale that an evicted member had applied was lost](2027-01-05-w4-founder-overwrites-a-survivor.md), [a recovery hung](2027-01-05-n-founder-that-a-survivor-does-not-name.md), [an eviction came late](2027-01-05-h3-hung-application-not-evicted.md), and [an oracle was wrong](2027-01-05-n-carry-on-against-a-note.md). All were mended |
 | 8,200,000,000 | b16228f | 200,000 | 8 | None |
-SEEDS3
+| 8,300,000,000 | 4e1581d | 200,000 | 8 | One, which is [still open](2027-01-05-n-throttled-large-group-recovers-late.md) |
 
 80,000 fresh storms of `learner_storms.rs` at f112361 broke nothing.
 
-All 113 planted mistakes were run with `--first` before the last fixes, and 111 were caught. Mistakes 26 and 57 were planted only in the half rule, and P6's fix had given the origin a proof of its own. They are now planted in both, and caught. MIST2
+All 113 planted mistakes were run with `--first` before the last fixes, and 111 were caught. Mistakes 26 and 57 were planted only in the half rule, and P6's fix had given the origin a proof of its own. They are now planted in both, and caught.
+At 4e1581d all 113 were caught.

@@ -71,7 +71,8 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [long leave ends like a crash](2027-01-05-n-long-leave-ends-like-a-crash.md), [made up names](2027-01-05-n-made-up-names.md), [outsider hides a split](2027-01-05-n-outsider-hides-a-split.md),
   [predictable relay passes](2027-01-05-n-predictable-relay-passes.md), [relay that loses large packets](2027-01-05-n-relay-that-loses-large-packets.md), [retiring drops sends](2027-01-05-n-retiring-drops-sends.md),
   [roll call outlives a run](2027-01-05-n-roll-call-outlives-a-run.md), [share in a snapshot](2027-01-05-n-share-in-a-snapshot.md), [small windows keep a learner out](2027-01-05-n-small-windows-keep-a-learner-out.md),
-  [snapshot of another epoch](2027-01-05-n-snapshot-of-another-epoch.md), [snapshot without logs](2027-01-05-n-snapshot-without-logs.md), [two rolls start two primaries](2027-01-05-n-two-rolls-start-two-primaries.md)
+  [snapshot of another epoch](2027-01-05-n-snapshot-of-another-epoch.md), [snapshot without logs](2027-01-05-n-snapshot-without-logs.md), [throttled large group recovers late](2027-01-05-n-throttled-large-group-recovers-late.md),
+  [two rolls start two primaries](2027-01-05-n-two-rolls-start-two-primaries.md)
 - **Looking again, and suspicions traced:** [second look at the cache](2027-01-05-second-look-at-the-cache.md), [second look at the core](2027-01-05-second-look-at-the-core.md), [tracing detection](2027-01-05-tracing-detection.md),
   [tracing links](2027-01-05-tracing-links.md), [tracing security](2027-01-05-tracing-security.md), [tracing the cache](2027-01-05-tracing-the-cache.md),
   [judges and chance](2027-01-05-judges-and-chance.md), [the remainders together](2027-01-05-the-remainders-together.md)

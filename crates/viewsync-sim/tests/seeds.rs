@@ -41,3 +41,11 @@ fn a_seed_replays_exactly() {
         assert_eq!(run(seed, Options::default()), elsewhere.join().unwrap());
     }
 }
+
+/// A change to the protocol's timing can make this seed pass without curing the bug.
+#[test]
+#[should_panic(expected = "after 5 s, no new send is stable")]
+fn known_issue_a_large_group_whose_servers_all_hardly_run_recovers_in_time() {
+    let campaign = Campaign::run(8_300_085_109..8_300_085_110, 1, 3, Options::default());
+    assert!(campaign.failures.is_empty(), "{campaign}");
+}
