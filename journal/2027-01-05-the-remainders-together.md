@@ -12,7 +12,19 @@ Each bug has [a file of its own](README.md#bugs), and [the check of the promises
 - **`BUSY`.** The cache's manual used to promise that a connection with little unanswered is never refused. [H5's fix](2027-01-05-h5-fleet-never-recovers.md) gives that up while the fleet is overloaded, since such connections are the whole load there.
   One run in five of the check of the promises met that, in its scene of overload. It counts it as a broken promise, as it does [the replays of W4's fix](2027-01-05-w4-founder-overwrites-a-survivor.md).
 
-Throughput and latency were not timed in turn with an earlier build.
+Three scenarios were timed in turn with 20d61ca, three times each, on an otherwise idle machine of 32 cores. Figures are the median and the range. Neither build evicted a healthy member in `hot-silent` or `patient`, and `hiccups` held every limit.
+
+| | 20d61ca | with the fixes |
+| --- | --- | --- |
+| `hiccups`, p99 to committed in ms | 5.95 (5.95 to 6.02) | 6.34 (6.14 to 6.46) |
+| `hot-silent`, p50 to committed | 2.43 (2.43 to 2.43) | 2.59 (2.53 to 2.62) |
+| `hot-silent`, p99.9 to committed | 8.0 (5.9 to 12.3) | 8.8 (7.0 to 16.9) |
+| `hot-silent`, p99.9 to stable | 205 (205 to 207) | 209 (207 to 221) |
+| `hot-silent`, the slowest rejoin | 143 (138 to 144) | 158 (157 to 166) |
+| `hot-silent`, cores | 10.1 (9.6 to 11.5) | 10.3 (9.7 to 10.7) |
+| `patient`, p99.9 to committed | 3.3 (1.7 to 4.1) | 3.1 (2.8 to 3.1) |
+
+So in a busy group of 40 the fixes cost about 7% of the time to committed, and 15 ms of a rejoin. The tails differ by less than they vary from run to run.
 
 One fix was undone. A ceiling on the cache's store, against members that lie, [lost confirmed writes in honest use](2027-01-05-s7-peer-takes-memory.md).
 
