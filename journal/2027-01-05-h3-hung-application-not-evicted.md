@@ -58,7 +58,24 @@ To pass on the member's own pace as well was rejected. A member that is still fe
 
 **The cost.** Two hangs on either side of a view change count as one, if the application is behind all the time between them.
 
-**What is left.** A member takes 400 ms in each view to find itself hung, so views that follow each other faster than that still put the eviction off. The streaks of lagging and of blame begin afresh in each view, as before. Neither has been played.
+## Quick views still kept a hung application in
+
+**How it showed.** Four members of nine left and joined in turn, one every 50 to 300 ms. A hung application was still in after 20 s and up to 409 views, and nothing became stable.
+Beside busy members, an application that was only too slow stayed even with a leave every two seconds.
+
+**The cause.** Each view began a member's judgement of its own pace afresh, and it takes 400 ms to find itself hung. The streak of lagging began afresh too.
+
+**The fix.** A member's own pace and both streaks pass from each view to the next (`failure/paces.rs`). That had been rejected because a member which was still fetching the cut answered that it kept up.
+It now answers with its real pace, and at best as strained. The special rule for ending an inherited streak is gone. The hung member now goes after 0.55 s beside idle members and 2.8 s beside busy ones, as it does in a view that lasts.
+The same change cures [a storm of evictions](2027-01-05-n-throttled-large-group-recovers-late.md).
+
+**Tests.** In the stories' `quick_views.rs`, `a_hung_application_is_evicted_however_quickly_views_follow_each_other` and `an_application_that_is_outpaced_is_evicted_though_the_view_keeps_changing` fail without the fix.
+`applications_that_hang_together_keep_their_places_however_quickly_views_follow_each_other` and the installer's `it_answers_with_its_applications_pace_and_never_that_it_keeps_up` guard against haste.
+
+**The cost.** A view change no longer pardons a laggard. In 60 runs of 20 s with equally slow applications, at 60 to 200% of capacity and with others coming and going, two lost one such member, where none did before.
+One was traced: the views had taken the load to about 100%, and the member had been behind for 2.6 s without a break while the others caught up, which is the rule.
+
+**What is left.** A wait at a view's gate is no lag, so it can restart the count for an application that is slow but moves. With ten views a second, one run in seven took 7.7 s over such an eviction. Sends become stable at that application's pace meanwhile.
 
 ## Tests that changed
 

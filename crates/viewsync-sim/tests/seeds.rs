@@ -42,10 +42,9 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// A change to the protocol's timing can make this seed pass without curing the bug.
+/// A change of timing can make a seed pass by chance, so `stories/quick_views.rs` plays its cause too.
 #[test]
-#[should_panic(expected = "after 5 s, no new send is stable")]
-fn known_issue_a_large_group_whose_servers_all_hardly_run_recovers_in_time() {
+fn a_large_group_whose_servers_all_hardly_run_recovers_in_time() {
     let campaign = Campaign::run(8_300_085_109..8_300_085_110, 1, 3, Options::default());
     assert!(campaign.failures.is_empty(), "{campaign}");
 }

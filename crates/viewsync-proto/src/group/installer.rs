@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::app::App;
 use super::context::Context;
-use super::failure::Streaks;
+use super::failure::Paces;
 use super::flush::{ClosedView, Repair};
 use super::join::Donor;
 use crate::name::Name;
@@ -13,7 +13,7 @@ use crate::stall::{Excused, Stall};
 use crate::time::Time;
 use crate::timing::Timing;
 use crate::view::ViewId;
-use crate::wire::{InView, Malformed, Opinion, Pieces, Tone};
+use crate::wire::{InView, Malformed, Opinion, Pace, Pieces, Tone};
 
 pub(super) struct Installer {
     /// In the new view.
@@ -23,8 +23,11 @@ pub(super) struct Installer {
     flush_began: Time,
     began: Time,
     hope: Hope,
-    /// What the old view had found of hung applications, for the new one.
-    hangs: Streaks,
+    /// From the old view, for the new one.
+    paces: Paces,
+    /// What it tells those who ask. An application that waits for the cut may be idle only for that,
+    /// so it never counts as keeping up.
+    pace: Pace,
 }
 
 /// When a fetch last had a fresh chance of succeeding. Forming anew waits for it meanwhile, so only
@@ -58,16 +61,17 @@ impl Installer {
             flush_began: now,
             began: now,
             hope: Hope::new(now),
-            hangs: Streaks::default(),
+            paces: Paces::default(),
+            pace: Pace::Strained,
         }
     }
 
-    pub fn with_hangs(self, hangs: Streaks) -> Installer {
-        Installer { hangs, ..self }
+    pub fn with_paces(self, paces: Paces) -> Installer {
+        Installer { paces, ..self }
     }
 
-    pub fn take_hangs(&mut self) -> Streaks {
-        std::mem::take(&mut self.hangs)
+    pub fn take_paces(&mut self) -> Paces {
+        std::mem::take(&mut self.paces)
     }
 
     pub fn rank(&self) -> Rank {
@@ -88,7 +92,7 @@ impl Installer {
 
     pub fn restart_clocks(&mut self, stall: Stall, timing: Timing) {
         self.hope.since = self.hope.excused.restart(self.hope.since, stall, timing);
-        self.hangs.handle_stall(stall);
+        self.paces.handle_stall(stall);
     }
 
     /// Answers a question about the view that it is fetching the cut for. A large cut may take
@@ -96,7 +100,8 @@ impl Installer {
     pub fn answer(&self, cx: &mut Context, view: ViewId, from: &Name, asked_at: u64) {
         let progressed_at = self.repair.progressed_at().map_or(self.began, |at| at.max(self.began));
         if cx.now - progressed_at < cx.timing().long_wait() {
-            cx.send_in(view, from, InView::Opinion(Opinion::default(), Tone::Answering(asked_at)));
+            let opinion = Opinion { pace: self.pace, ..Opinion::default() };
+            cx.send_in(view, from, InView::Opinion(opinion, Tone::Answering(asked_at)));
         }
     }
 
@@ -126,6 +131,8 @@ impl Installer {
         let (view, decision, streams) =
             closed.parts_mut().expect("a cut is kept until its successor has been installed");
         if !self.repair.poll(cx, view, streams) {
+            let pace = self.paces.own.review(cx, app.inbox.lag(cx.now), app.inbox.acknowledged());
+            self.pace = pace.max(Pace::Strained);
             let progressed_at = self.repair.progressed_at().unwrap_or(cx.now);
             if progressed_at > self.hope.progressed_at {
                 self.hope = Hope::new(progressed_at);
@@ -206,6 +213,25 @@ mod tests {
         scene.receive(3);
         assert!(scene.poll_after(0));
         assert_eq!(std::iter::from_fn(|| scene.app.inbox.take()).count(), 2);
+    }
+
+    #[test]
+    fn it_answers_with_its_applications_pace_and_never_that_it_keeps_up() {
+        let mut scene = Scene::new();
+        let told_after = |scene: &mut Scene, millis| {
+            scene.poll_after(millis);
+            let next = scene.rig.view.id.next();
+            scene.installer.answer(&mut scene.rig.cx(), next, &name(A), 0);
+            scene.rig.take_sent().into_iter().find_map(|sent| match sent.body {
+                InView::Opinion(opinion, _) => Some(opinion.pace),
+                _ => None,
+            })
+        };
+        assert_eq!(told_after(&mut scene, 0), Some(Pace::Strained));
+        scene.app.inbox.push_event(scene.rig.now, crate::Event::Reset);
+        assert_eq!(told_after(&mut scene, 200), Some(Pace::Behind));
+        scene.receive(2);
+        assert_eq!(told_after(&mut scene, 400), Some(Pace::Hung));
     }
 
     #[test]

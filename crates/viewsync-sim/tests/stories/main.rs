@@ -23,6 +23,7 @@ mod memory;
 mod minority;
 mod orders;
 mod paths;
+mod quick_views;
 mod rosters;
 mod shares;
 mod slow_steps;

@@ -4,10 +4,11 @@ mod blockage;
 mod contact;
 mod detector;
 mod pace;
+mod paces;
 mod streaks;
 mod verdict;
 
 pub(crate) use blockage::Unreached;
 pub(crate) use detector::{Detector, Introspection};
-pub(crate) use streaks::Streaks;
+pub(crate) use paces::Paces;
 pub(crate) use verdict::Verdict;

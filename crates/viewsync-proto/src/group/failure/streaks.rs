@@ -23,7 +23,7 @@ struct Streak {
 }
 
 #[derive(Default)]
-pub(crate) struct Streaks(BTreeMap<Rank, Streak>);
+pub(super) struct Streaks(BTreeMap<Rank, Streak>);
 
 impl Streaks {
     /// While the group `is_overloaded`, a streak goes on but does not grow.
@@ -48,8 +48,8 @@ impl Streaks {
         self.0.retain(|&rank, _| !cleared.contains(rank));
     }
 
-    /// The streaks of those who are in the `next` view, under their ranks there. Each member's pace
-    /// starts afresh in that, so they wait for a while for the finding to be made again.
+    /// The streaks of those who are in the `next` view, under their ranks there. They count again
+    /// once the finding is made in that, which has to wait for a majority to install it.
     pub fn bequeath(self, view: &View, next: &View, timing: Timing) -> Streaks {
         let inherit = |(rank, streak): (Rank, Streak)| {
             let stalled = streak.stalled + timing.long_wait();
@@ -59,11 +59,6 @@ impl Streaks {
             ))
         };
         Streaks(self.0.into_iter().filter_map(inherit).collect())
-    }
-
-    /// Those whose streaks wait like that.
-    pub fn inherited(&self) -> Ranks {
-        self.0.iter().filter(|(_, streak)| streak.is_inherited).map(|(&rank, _)| rank).collect()
     }
 
     pub fn handle_stall(&mut self, stall: Stall) {

@@ -1,0 +1,30 @@
+//! What a member knows of how applications keep up: its own, and who has been left behind for how long.
+//!
+//! Applications outlive views, so this does too. If each view began afresh, quick views would keep a hung
+//! member in for ever, and a majority that has just been stalled would pass for one that keeps up.
+
+use super::pace::Pacer;
+use super::streaks::Streaks;
+use crate::stall::Stall;
+use crate::timing::Timing;
+use crate::view::View;
+
+#[derive(Default)]
+pub(crate) struct Paces {
+    pub own: Pacer,
+    pub(super) outpaced: Streaks,
+    pub(super) hung: Streaks,
+}
+
+impl Paces {
+    pub fn handle_stall(&mut self, stall: Stall) {
+        self.own.handle_stall();
+        self.outpaced.handle_stall(stall);
+        self.hung.handle_stall(stall);
+    }
+
+    pub(super) fn bequeath(self, view: &View, next: &View, timing: Timing) -> Paces {
+        let [outpaced, hung] = [self.outpaced, self.hung].map(|it| it.bequeath(view, next, timing));
+        Paces { own: self.own, outpaced, hung }
+    }
+}
