@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Command;
 
 use crate::cluster::{Cluster, NO_EVICTION, PATIENCE, SECURED, channel, http};
 
@@ -58,6 +59,28 @@ fn with_no_token_a_hostile_web_page_still_gets_nothing() {
     assert_eq!(status("GET /status", "Host: localhost:1\r\n"), 200);
     assert_eq!(status("GET /status", "Host: rebound.example:1\r\n"), 403);
     assert_eq!(status("POST /reload", "Content-Type: text/plain\r\n"), 415);
+}
+
+#[test]
+fn a_dry_run_opens_none_of_the_paths_in_the_file_that_it_is_sent() {
+    let cluster = Cluster::formed("a", &[&channel("g", "a")]);
+    // Whoever opens one of these waits for a writer, which never comes.
+    let pipes = ["token", "ca.pem", "a.pem", "a.key"].map(|name| cluster.path(name));
+    assert!(Command::new("mkfifo").args(&pipes).status().unwrap().success());
+    let running = fs::read_to_string(cluster.path("fleet.toml")).unwrap();
+    for (key, path) in [
+        ("auth.client_token_file", pipes[0].as_path()),
+        ("auth.operator_token_file", pipes[0].as_path()),
+        ("tls.dir", pipes[0].parent().unwrap()),
+    ] {
+        let body = serde_json::json!({ "fleet": format!("{key} = {path:?}\n{running}") });
+        // `http` ends the request with a line break, which becomes the end of this body.
+        let length = body.to_string().len() + 2;
+        let rest =
+            format!("Content-Type: application/json\r\nContent-Length: {length}\r\n\r\n{body}");
+        let answer = http(cluster.http_port('a'), "POST /check", &rest);
+        assert!(matches!(answer, Some((200, _))), "{key}: {answer:?}");
+    }
 }
 
 #[test]
