@@ -56,9 +56,15 @@ A promise that a row does not name held in that run, with the limits that are li
 | 10 | Record the review's suspicions about the cache, and show that a slow owner keeps its keys | 487161488 | 3,357,994 | 267 | 114 | 112 | none | L18 and S10: the same clause, twice |
 | 11 | Record two more runs that the review of the links made | 4372070 | 3,584,644 | 298 | 138 | 111 | none | L18 and S10: the same clause, 3 times. C20: `busy-only-in-overload`, 44 times |
 | 12 | Show that the learner with the most chunks may be the wrong founder, and script a request that outlasts its epoch (4e1581d) | 1065579327 | 3,464,526 | 270 | 127 | 112 | none | L18 and S10: `replays`, twice, both at *may have lost* |
+| 13 | Record the checks of the merged changes, and a seed that recovers late (273bfce) | 1027369766 | 3,524,207 | 303 | 133 | 111 | O13 | L18 and S10: `replays`, 3 times, all at *may have lost* |
+| 14 | the same | 412555228 | 3,821,953 | 296 | 116 | 112 | none | L18 and S10: `replays`, 5 times, all at *may have lost* |
 
 **Run 12 was on a release build with all of these fixes.** It failed by the known clause of `replays` alone: two founders were given 131 and 120 replays at *may have lost*, as the fix for W4 intends.
 It caught all 125 of its doctored histories. C20 held in it, but that does not undo what run 11 showed.
+
+**Runs 13 and 14 were on a release build of 273bfce, and both failed,** by that clause alone. The check printed all eight cases. Each was a founder that was given 23 to 124 replays in an epoch that says *may have lost*.
+No replay was out of order or of a refused send, and `events` and `committed-not-lost`, the other judges of S10 and L18, held. They caught all 126 and 125 of their doctored histories. C20 held in both.
+The promises that the check holds in part or not at all are in [the audit of the list](2027-01-05-the-promises-then-and-now.md).
 
 **C20 no longer holds as it was listed.** Since the fix for H5, a server in an overloaded fleet can answer `BUSY` on a connection with little unanswered, for a group that it is not in.
 [The project's own check showed that](2027-01-05-judges-and-chance.md#busy-on-a-modest-connection), and run 11 was the first of these to meet it.
