@@ -60,15 +60,25 @@ A server that has installed a view after its application's now says so in its st
 The first form of that fix forgot the view when the application took a `Reset`. An epoch's first members can take theirs after the second view has been installed, and the same loss followed. The views that are queued behind a `Reset` now count.
 `a_straggler_does_not_overwrite_a_member_that_took_its_first_reset_a_view_late` fails without that. Neither part costs anything, or changes a format.
 
+## The founder among learners
+
+The count of chunks could choose the wrong learner. Two donors may deliver two senders' chunks in opposite orders. One learner has then been fed more, and yet lacks a chunk that became stable later, which the other has applied and let go of.
+No one number can order learners, since what two donors know to be stable need not be comparable. So a learner's standing gives, for each sender, the last chunk that it has and the last that it has let go of.
+The founder is one that has all that the others have let go of, and it fetches the rest. The learner whose feed ends latest is such a one: a stable chunk has been delivered by every donor, and so fed.
+A learner that lets go of more between the two rounds does not confirm. By the next attempt its donor has given up, so that happens once.
+
+The oracle's *epoch-keeps-applied* now judges the case in which only learners survive, and a second kind of storm brings that about. About one in 700 of those storms showed another loss, which the count had too.
+**A joiner that had been admitted, and had not yet fetched its cut, fetched nothing as a founder**, since it was taken to have been given the whole view. That is so only once it has installed the next, which is recorded already, so the flag for admission is gone.
+
+- `the_learner_that_was_fed_the_most_may_lack_a_sale_that_another_has` was the expected failure, and fails with mistake 133. `a_joiner_that_founds_an_epoch_before_it_has_its_cut_fetches_what_another_holds` fails with mistake 134.
+- `spec/learners.pml` holds with two and three learners, and fails without either rule.
+- The cost is in the format: the last field of a held state is now an enumeration. A member's is encoded as before, unless it has installed a later view. A recovery can take a second longer if a learner is working through its backlog.
+
 ## What is left
 
 A learner keeps those chunks in half of its budget, less what it still holds of the view that dropped it. A view's unstable chunks fit in that, unless the learner's budget is smaller than the members', or holds only a few messages.
 Then promise 6 comes first, and the oldest go. `known_issue_a_learner_with_a_small_budget_cannot_keep_all_that_it_is_ahead_by` shows it. None of that was stable, and the epoch says that data may have been lost.
 To abandon the attempt instead would keep such a learner out for as long as a member is slow, and it is by becoming ready that it narrows the view's window.
-
-If only learners survive, the count of chunks can choose the wrong one. Two donors may deliver two senders' chunks in opposite orders. One learner can then have been fed more chunks, and yet lack one that became stable later, which the other has applied and let go of.
-The first founds the epoch, and cannot fetch it. `known_issue_the_learner_that_was_fed_the_most_may_lack_a_sale_that_another_has` shows it. The epoch says that data may have been lost.
-No fix has been tried. The founder should be a learner that holds, for every sender, all that the others have let go of. The one whose donor spoke last of stability does, but a standing would have to carry both lists in place of one number.
 
 ## The sentence that this fix takes back
 
@@ -144,10 +154,10 @@ So the protocol was left as it is, and `Spill` now says that it should read ahea
 
 ### The founder's rank
 
-A fourth independent reviewer read the mendings above, and broke the rank among learners, as [What is left](#what-is-left) says. That is no reason to undo it, since the choice by name lost more.
+A fourth independent reviewer read the mendings above, and broke the rank among learners, which has [since been mended](#the-founder-among-learners). That is no reason to undo it, since the choice by name lost more.
 
-The oracle's *epoch-keeps-applied* judges nothing if only learners survive, so neither seeds nor storms can find such a loss. With that case judged too, as a trial, the new story breaks it and 4,000 fresh storms pass. The oracle should keep that once the bug is fixed.
-Another 80,000 fresh storms passed with the oracle as it is.
+The oracle's *epoch-keeps-applied* then judged nothing if only learners survived, so neither seeds nor storms could find such a loss. With that case judged too, as a trial, the new story breaks it and 4,000 fresh storms pass.
+Another 80,000 fresh storms passed with the oracle as it was.
 
 These were only read, and no fault was found:
 

@@ -99,7 +99,7 @@ impl Group {
                 testimony: self.testimony(),
             },
             held: state
-                .map(|mark| self.recovery.held_state(mark, self.tails.learnt_chunks(mark.view))),
+                .map(|mark| self.recovery.held_state(mark, self.tails.learnt_spans(mark.view))),
             // One that is leaving will neither found an epoch nor be a member of it.
             // One that is loading a whole snapshot can do neither yet, and is waited for.
             has_joined: self.has_primary()

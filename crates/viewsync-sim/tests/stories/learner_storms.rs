@@ -14,6 +14,7 @@ use crate::stage::Stage;
 
 /// Storms that have shown a bug. A change to the generator or to the protocol's timing may blunt them.
 const FRUITFUL: [u64; 6] = [623, 809, 1680, 1721, 105_699, 302_661];
+const FRUITFUL_WITH_ONLY_LEARNERS: [u64; 3] = [1190, 1801, 2082];
 
 const LARGE_BYTES: usize = 60_000;
 
@@ -270,12 +271,55 @@ impl Storm {
         }
         self.recover();
     }
+
+    /// Has the members hear each other's sends in different orders, and the learners fall behind.
+    fn skew(&mut self) {
+        let (from, to) = (pick(&mut self.rng, &self.doomed), pick(&mut self.rng, &self.doomed));
+        let learner = pick(&mut self.rng, &self.survivors);
+        match self.rng.u8(..16) {
+            0..5 if from != to => self.stage.mute(from, &[to]),
+            0..8 => self.stage.set_paths(&self.doomed, &self.doomed, Path::Open),
+            8 => self.stage.mute(from, &[learner]),
+            9 => self.stage.set_pace(learner, 0, pick(&mut self.rng, &[0, MS, NEVER])),
+            _ => self.sell(),
+        }
+    }
+
+    /// Every member crashes, at some step of the way in of two or three learners.
+    fn play_until_only_learners_are_left(mut self) {
+        self.doomed = self.everyone.clone();
+        self.rng.shuffle(&mut self.doomed);
+        self.survivors = self.doomed.drain(..(self.everyone.len() - 1) / 2).collect();
+        self.survivors.iter().for_each(|&learner| self.stage.crash(learner));
+        self.stage.until_view_of(&self.doomed);
+        self.survivors.iter().for_each(|&learner| self.stage.start(learner, Disk::Kept));
+        let early = pick(&mut self.rng, &[0, 2, 4, 6]) * MS;
+        match pick(&mut self.rng, &["", "", "a learner is ready to be admitted", "wedged"]) {
+            "" => self.stage.wait(early),
+            step => _ = self.until(SECOND, |_, mark| mark == step),
+        }
+        for _ in 0..pick(&mut self.rng, &[4, 6, 8, 12, 20, 40]) {
+            (0..4).for_each(|_| self.skew());
+            self.until(MS, |_, _| false);
+        }
+        self.lose_the_doomed();
+        self.stage.wait(pick(&mut self.rng, &[0, 2 * SECOND]));
+        self.recover();
+    }
 }
 
-fn play(seeds: impl Iterator<Item = u64>) {
+fn play(usual: impl Iterator<Item = u64>, story: fn(Storm)) {
+    let seeds: Vec<u64> = match std::env::var("STORMS") {
+        Ok(range) => {
+            let (from, to) = range.split_once("..").expect("STORMS is FROM..TO");
+            (from.parse().unwrap()..to.parse().unwrap()).collect()
+        }
+        Err(_) => usual.collect(),
+    };
     let failed: Vec<_> = seeds
+        .into_iter()
         .filter(|&seed| {
-            catch_unwind(|| Storm::new(seed).play())
+            catch_unwind(|| story(Storm::new(seed)))
                 .inspect_err(|_| eprintln!("that was storm {seed}"))
                 .is_err()
         })
@@ -285,12 +329,10 @@ fn play(seeds: impl Iterator<Item = u64>) {
 
 #[test]
 fn majorities_that_are_lost_while_servers_learn_break_no_promise() {
-    let asked = std::env::var("STORMS").ok().map(|range| {
-        let (from, to) = range.split_once("..").expect("STORMS is FROM..TO");
-        from.parse::<u64>().unwrap()..to.parse().unwrap()
-    });
-    match asked {
-        Some(seeds) => play(seeds),
-        None => play((0..200).chain(FRUITFUL)),
-    }
+    play((0..200).chain(FRUITFUL), Storm::play);
+}
+
+#[test]
+fn views_that_only_learners_survive_break_no_promise() {
+    play((0..200).chain(FRUITFUL_WITH_ONLY_LEARNERS), Storm::play_until_only_learners_are_left);
 }

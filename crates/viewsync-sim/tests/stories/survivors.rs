@@ -848,8 +848,7 @@ fn donor_of(stage: &mut Stage, learner: usize) -> usize {
 
 /// Every member crashes. The learner that was fed the most chunks lacks some that the other has let go of.
 #[test]
-#[should_panic(expected = "a survivor keeps its state until it has another")]
-fn known_issue_the_learner_that_was_fed_the_most_may_lack_a_sale_that_another_has() {
+fn the_learner_that_was_fed_the_most_may_lack_a_sale_that_another_has() {
     let (mut stage, _) = Stage::with_budget::<5>(4 << 20);
     let (holder, other, members) = (0, 1, [2, 3, 4]);
     [holder, other].into_iter().for_each(|server| stage.crash(server));
@@ -884,6 +883,38 @@ fn known_issue_the_learner_that_was_fed_the_most_may_lack_a_sale_that_another_ha
     stage.wait(2 * SECOND);
     stage.until_view_of(&[0, 1, 2, 3, 4]);
     assert!(stage.has(holder, sale), "{KEEPS_ITS_STATE}");
+}
+
+/// Restarts the first two of five servers, and returns their donors, which are different.
+fn start_two_learners(stage: &mut Stage) -> [usize; 2] {
+    [0, 1].into_iter().for_each(|server| stage.crash(server));
+    stage.until_view_of(&[2, 3, 4]);
+    stage.start(0, Disk::Kept);
+    stage.until_it(0, "began to learn");
+    loop {
+        stage.restart(1, Disk::Kept);
+        stage.until_it(1, "began to learn");
+        let donors = [0, 1].map(|learner| donor_of(stage, learner));
+        if donors[0] != donors[1] {
+            return donors;
+        }
+    }
+}
+
+/// Each has been fed the last sale of its own donor, and every member crashes as they are admitted.
+#[test]
+fn a_joiner_that_founds_an_epoch_before_it_has_its_cut_fetches_what_another_holds() {
+    let (mut stage, _) = Stage::of::<5>();
+    let donors = start_two_learners(&mut stage);
+    stage.until_anyone("wedged");
+    let sales = donors.map(|donor| stage.send(donor));
+    let joiner = stage.until_anyone("a learner was admitted");
+    lose(&mut stage, &[2, 3, 4]);
+    assert!(stage.has(0, sales[0]) && stage.has(1, sales[1]));
+    assert!(!stage.has(joiner, sales[1 - joiner]));
+    stage.wait(2 * SECOND);
+    stage.until_view_of(&[0, 1, 2, 3, 4]);
+    assert!(sales.iter().all(|&sale| stage.has(joiner, sale)), "{KEEPS_ITS_STATE}");
 }
 
 /// The learner asks in one epoch and is fed in the next, of which it has seen no primary.

@@ -22,7 +22,7 @@ use crate::ranks::Rank;
 use crate::settings::Delivery;
 use crate::time::Time;
 use crate::view::{Origin, View, ViewId};
-use crate::wire::{Holdings, InView, Malformed, Pieces, Want};
+use crate::wire::{Holdings, InView, Malformed, Pieces, Span, Want};
 
 /// What each participant has said that it holds.
 pub(super) type Reports = BTreeMap<Name, Vec<Holdings>>;
@@ -43,6 +43,13 @@ impl Salvage {
     pub fn keep(&mut self, remains: Remains) {
         self.views.retain(|kept| kept.view.id != remains.view.id);
         self.views.push(remains);
+    }
+
+    /// `closed` may be the learner's view, if it was admitted.
+    pub fn keep_learnt(&mut self, mut learnt: Learnt, closed: Option<&ClosedView>) {
+        // A joiner is given the rest of the cut as it installs the next view, and none of it before.
+        learnt.fed.take_if(|_| self.is_beyond(learnt.view.id));
+        self.keep(Remains::of_learner(learnt, closed));
     }
 
     pub fn handle_install(&mut self, view: ViewId) {
@@ -77,9 +84,10 @@ impl Salvage {
     }
 
     /// How far a learner had come in its view.
-    pub(super) fn learnt_chunks(&self) -> Option<u64> {
-        let remains = self.views.iter().find(|it| it.me.is_none())?;
-        Some(remains.given.iter().fold(0, |sum, last| last.saturating_add(sum)))
+    pub(super) fn learnt_spans(&self) -> Option<Vec<Span>> {
+        let streams = &self.views.iter().find(|it| it.me.is_none())?.streams;
+        let ends = streams.all_discarded().into_iter().zip(streams.all_held());
+        Some(ends.map(|(discarded, held)| Span { discarded, held }).collect())
     }
 
     pub fn unread_bytes(&self) -> usize {
@@ -173,9 +181,9 @@ impl Remains {
         })
     }
 
-    /// What a learner has kept for a founder to fetch. `closed` may be this view, if it was admitted.
-    pub fn of_learner(learnt: Learnt, closed: Option<&ClosedView>) -> Remains {
-        let Learnt { view, streams, is_level } = learnt;
+    /// What a learner has kept for a founder to fetch. It fetches too, unless it was given the whole view.
+    fn of_learner(learnt: Learnt, closed: Option<&ClosedView>) -> Remains {
+        let Learnt { view, streams, fed } = learnt;
         let closed = closed.filter(|it| it.view().id == view.id);
         Remains {
             me: None,
@@ -183,9 +191,9 @@ impl Remains {
                 .and_then(ClosedView::streams)
                 .map_or(0, |it| streams.bytes_also_in(it)),
             cut: closed.map(|it| it.decision().cut.clone()),
-            is_reached: is_level,
+            is_reached: fed.is_some(),
             view,
-            given: streams.all_held(),
+            given: fed.unwrap_or_else(|| streams.all_held()),
             goal: streams.all_held(),
             streams,
             asked: Vec::new(),

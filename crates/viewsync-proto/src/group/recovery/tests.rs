@@ -7,7 +7,7 @@ use crate::configuration::{Identity, Note, SavedNote};
 use crate::name::Name;
 use crate::view::tests::{configuration, view_of};
 use crate::view::{Epoch, MAX_MEMBERS, Member, Origin, View, ViewId};
-use crate::wire::{HeldState, Place, Split, Standing, StateMark, Testimony, Witness};
+use crate::wire::{Extent, HeldState, Place, Span, Split, Standing, StateMark, Testimony, Witness};
 
 fn name(server: &str) -> Name {
     server.parse().unwrap()
@@ -75,7 +75,10 @@ impl Standing {
     fn holding(self, view: ViewId) -> Standing {
         let earlier_epochs = (1..view.epoch.round).map(|round| id(round, 1).epoch).collect();
         let mark = StateMark { view, as_member: true };
-        Standing { held: Some(HeldState { mark, earlier_epochs, learnt_chunks: 0 }), ..self }
+        Standing {
+            held: Some(HeldState { mark, earlier_epochs, extent: Extent::Unstated }),
+            ..self
+        }
     }
 
     fn unjoined(self) -> Standing {
@@ -497,4 +500,27 @@ fn an_accepted_successor_loses_nothing_only_if_half_of_it_will_never_install_it(
         assert_eq!(plan(&[a.clone(), b.clone(), c], None).origin, origin);
     }
     assert_eq!(obstacle(&[accepting(&["a", "b"]), b], None), absent("c Silent"));
+}
+
+/// A learner of view 1#5. For each sender, the last chunk that it has let go of, and the last that it has.
+fn learner(server: &str, spans: [(u64, u64); 2]) -> Standing {
+    rebooted(server, "abc").holding(id(1, 5)).with(|it| {
+        let held = it.held.as_mut().unwrap();
+        held.mark.as_member = false;
+        held.extent =
+            Extent::Learnt(spans.map(|(discarded, held)| Span { discarded, held }).into());
+    })
+}
+
+#[test]
+fn the_founder_among_learners_has_all_that_the_others_have_let_go_of() {
+    let (a, b) = (learner("a", [(1, 1), (1, 9)]), learner("b", [(2, 3), (1, 1)]));
+    assert_eq!(plan(&[a, b, learner("c", [(1, 2), (1, 1)])], None).founder, name("b"));
+}
+
+#[test]
+fn a_learner_has_moved_if_it_has_let_go_of_more_and_not_if_it_only_has_more() {
+    let then = learner("a", [(1, 3), (1, 1)]);
+    assert!(learner("a", [(2, 3), (1, 1)]).has_moved_since(&then));
+    assert!(!learner("a", [(1, 4), (1, 2)]).has_moved_since(&then));
 }
