@@ -885,6 +885,27 @@ fn the_learner_that_was_fed_the_most_may_lack_a_sale_that_another_has() {
     assert!(stage.has(holder, sale), "{KEEPS_ITS_STATE}");
 }
 
+/// Half of the last view survives, but its application is still in the view before.
+#[test]
+fn a_founder_that_is_a_view_behind_has_what_a_learner_out_of_reach_has_applied() {
+    let (mut stage, everyone @ [slow, seller, learner]) = Stage::of();
+    stage.set_pace(slow, 0, NEVER);
+    sell(&mut stage, seller, seller);
+    stage.restart(learner, Disk::Kept);
+    stage.until(|stage| stage.number_at(seller) == Some(2));
+    stage.until_it(learner, "a learner is ready to be admitted");
+    let sale = sell(&mut stage, seller, learner);
+    stage.isolate(learner);
+    lose(&mut stage, &[seller]);
+    stage.wait(2 * SECOND);
+
+    stage.set_pace(slow, 0, 0);
+    stage.wait(SECOND);
+    stage.heal();
+    stage.until_view_of(&everyone);
+    assert!(stage.has(learner, sale), "{KEEPS_ITS_STATE}");
+}
+
 /// Restarts the first two of five servers, and returns their donors, which are different.
 fn start_two_learners(stage: &mut Stage) -> [usize; 2] {
     [0, 1].into_iter().for_each(|server| stage.crash(server));

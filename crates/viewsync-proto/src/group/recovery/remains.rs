@@ -33,7 +33,7 @@ pub(crate) struct Salvage {
     /// The view that it was a member of, and the one before if it still had those chunks. Or the
     /// view that its application was in as a learner.
     views: Vec<Remains>,
-    /// For an application that had reached no view as a member.
+    /// The rest of the application's view, unless that is replayed from its chunks.
     unread: Unread,
     /// The last view that was queued for the application.
     installed: Option<ViewId>,
@@ -64,9 +64,14 @@ impl Salvage {
 
     /// Call before the inbox drops what the application has not taken.
     pub fn keep_unread(&mut self, inbox: &mut Inbox) {
-        if !self.views.iter().any(|it| it.is_reached && it.me.is_some()) {
+        if self.needs_unread() {
             inbox.set_aside(&mut self.unread);
         }
+    }
+
+    fn needs_unread(&self) -> bool {
+        let newest = self.views.iter().filter(|it| it.is_reached).max_by_key(|it| it.view.id);
+        newest.is_none_or(|it| it.follows_unread)
     }
 
     pub fn of(&mut self, view: ViewId) -> Option<&mut Remains> {
@@ -119,12 +124,10 @@ impl Salvage {
 
     /// Only for a founder whose fetch is complete.
     pub fn replay(mut self, now: Time, inbox: &mut Inbox) {
-        let unread = std::mem::take(&mut self.unread);
-        let remains = self.reached().and_then(|view| self.of(view));
-        // A learner counts as given all that was queued, and so needs both.
-        if remains.as_ref().is_none_or(|it| it.me.is_none()) {
-            inbox.push_unread(now, unread);
+        if self.needs_unread() {
+            inbox.push_unread(now, std::mem::take(&mut self.unread));
         }
+        let remains = self.reached().and_then(|view| self.of(view));
         remains.into_iter().for_each(|it| it.replay(now, inbox));
     }
 }
@@ -139,8 +142,10 @@ pub(crate) struct Remains {
     shared_bytes: usize,
     /// How the view ended, if this server has heard.
     cut: Option<Vec<u64>>,
-    /// Whether the application had taken every message from before this view.
+    /// Whether these chunks follow on from the application's state without a gap.
     is_reached: bool,
+    /// Whether they do so only after what was queued for the application and not taken.
+    follows_unread: bool,
     /// For each sender, the last chunk that the application has been given, and the last that it is to be.
     given: Vec<u64>,
     goal: Vec<u64>,
@@ -156,8 +161,11 @@ impl Remains {
     pub fn new(view: Arc<View>, me: Rank, streams: Streams, inbox: &Inbox) -> Remains {
         let mut given = streams.all_queued();
         inbox.untaken_chunks(view.id).for_each(|sender| given[sender] -= 1);
+        // Half of a view may go on without a learner that has applied some of it.
+        let follows_unread = inbox.is_one_view_short_of(view.id);
         Remains {
-            is_reached: inbox.has_reached(view.id),
+            is_reached: follows_unread || inbox.has_reached(view.id),
+            follows_unread,
             view,
             me: Some(me),
             streams,
@@ -192,6 +200,8 @@ impl Remains {
                 .map_or(0, |it| streams.bytes_also_in(it)),
             cut: closed.map(|it| it.decision().cut.clone()),
             is_reached: fed.is_some(),
+            // A learner counts as given all that was queued.
+            follows_unread: true,
             view,
             given: fed.unwrap_or_else(|| streams.all_held()),
             goal: streams.all_held(),
