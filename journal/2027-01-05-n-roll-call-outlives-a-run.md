@@ -14,3 +14,17 @@ When the sleeper was reconnected it formed the group anew, beside the primary th
 `nor_does_one_that_has_been_waiting_for_another_group_all_along` failed with the first and without the second.
 
 **Cost.** A recovery under `auto_init` that needs the roll takes two of them, as one after a restart already did. No format changes. 5,000 fresh seeds from 731900000 held.
+
+## Attempts to break it
+
+**Broken and fixed: a server that never heard of the run kept its leave and its roll.** Both fixes above need the server to see the group run. An independent reviewer suspected that the stamp, which was drawn once for each epoch in the server's note, missed a run that left the note as it was.
+It did. A rebooted group's servers had their leave, and one confirmed the new epoch and was cut off before it heard of the first view. The others moved the group and were rebuilt. Within half a minute the sleeper returned, and founded a second primary. No operator gave any order.
+
+A leave now holds only while every participant is a process that it was given for (`StartQuestion`), and a change among them draws a new stamp, and so takes a new roll. That does not rest on what the server has seen:
+a run that began after the roll had one of these processes in it, or else an order or a roll call that saw this server's trace, and that process still has the note in memory and names the new roster.
+It also covers a roll that is judged late, after a wait for servers that the first one's file lacks.
+
+A group with no note draws no stamp when it first becomes ready, so that the first start of a fleet takes no more rolls than before. It starts only if its whole roster has joined, and then a rebuilt server calls a roll of its own.
+
+The story `a_server_that_slept_through_a_whole_epoch_does_not_start_by_the_leave_that_it_had_before` and, over sockets, `nor_does_one_that_was_already_waiting_when_the_group_went_on_without_it` both failed without the fix.
+The second also fails with the new leave and the old stamp. **Cost:** under `auto_init`, a participant that restarts while its group waits costs two more rolls. `Node::neighbours_to_ask` became `Node::start_question`. No format changes.

@@ -134,7 +134,7 @@ pub enum FirstStart {
     /// and tests, since a group that has lost every disk starts in the same way, and says that it is new.
     ByItself {
         /// Servers outside the roster, on which the group may be running. If there are any, the driver
-        /// must ask them all first: see [`Node::neighbours_to_ask`](crate::Node::neighbours_to_ask).
+        /// must ask them all first: see [`Node::start_question`](crate::Node::start_question).
         neighbours: Vec<Name>,
     },
 }

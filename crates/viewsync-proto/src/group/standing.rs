@@ -3,7 +3,7 @@
 use super::flush::ClosedView;
 use super::membership::Membership;
 use super::seeker::Seeker;
-use super::{Context, Group, Role};
+use super::{Context, Group, Role, StartQuestion};
 use crate::name::Name;
 use crate::status::{GroupStatus, Phase};
 use crate::time::Time;
@@ -111,12 +111,12 @@ impl Group {
         self.recovery.complete(cx.now, standing, matches!(self.role, Role::Seeker(_)))
     }
 
-    pub fn neighbours_to_ask(&self, cx: &Context) -> Vec<Name> {
+    pub fn start_question(&self, cx: &Context) -> Option<StartQuestion> {
         match self.role {
             Role::Seeker(_) | Role::Member(_) if !self.has_primary() => {
-                self.recovery.neighbours_to_ask(cx.now, &self.standing(cx)).to_vec()
+                self.recovery.start_question(cx.now, &self.standing(cx))
             }
-            _ => Vec::new(),
+            _ => None,
         }
     }
 

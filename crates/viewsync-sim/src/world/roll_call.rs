@@ -21,10 +21,10 @@ impl World {
         let Some(id) = app.map(|app| app.group) else { return };
         let now = self.now();
         let clock = self.process(server).clock(now);
-        let asked = self.process(server).node.neighbours_to_ask(clock, id);
+        let Some(question) = self.process(server).node.start_question(clock, id) else { return };
         let agrees = |other| self.lets_it_start(self.server_named(other), server, group);
-        if !asked.is_empty() && asked.iter().all(agrees) {
-            self.process(server).node.permit_start(clock, id);
+        if question.neighbours.iter().all(agrees) {
+            self.process(server).node.permit_start(clock, id, question);
             self.touched(server);
         }
     }

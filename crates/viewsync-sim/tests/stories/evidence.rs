@@ -131,6 +131,27 @@ fn a_restored_roster_founds_nothing_under_auto_init() {
     they_wait(&mut stage, old, new);
 }
 
+/// The sleeper agrees to a new epoch and never hears that it began, so it has not used up its leave to start.
+#[test]
+fn a_server_that_slept_through_a_whole_epoch_does_not_start_by_the_leave_that_it_had_before() {
+    let (mut stage, old @ [sleeper, a, b], new) = Stage::with_spares_under_auto_init();
+    old.into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+    stage.until_it(sleeper, "gave up the old chain for a new epoch");
+    [a, b].into_iter().chain(new).for_each(|server| stage.mute(server, &[sleeper]));
+    stage.until(|stage| stage.epochs() == 2);
+    stage.isolate(sleeper);
+    [a, b].into_iter().chain(new).for_each(|server| stage.set_roster(server, 0, &new));
+    stage.until_view_of(&new);
+    for server in [a, b] {
+        stage.crash(server);
+        stage.set_file(server, 0, None);
+        stage.start(server, Disk::Empty);
+    }
+    [a, b].into_iter().chain(new).for_each(|server| stage.sever(sleeper, server));
+    stage.heal();
+    they_wait(&mut stage, old, new);
+}
+
 /// The order is true: it calls nobody gone, since no answer names the servers that hold the group.
 #[test]
 fn a_force_founds_nothing_while_a_roster_that_every_answer_has_forgotten_is_paused() {

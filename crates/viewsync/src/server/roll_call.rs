@@ -18,7 +18,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
-use viewsync_proto::{Configuration, Epoch, GroupId, MAX_MESSAGE_BYTES, Name, Note, SavedNote};
+use viewsync_proto::{
+    Configuration, Epoch, GroupId, MAX_MESSAGE_BYTES, Name, Note, SavedNote, StartQuestion,
+};
 
 use super::NotesAtStart;
 use crate::channel::{Channel, Inbox};
@@ -74,15 +76,18 @@ struct Answer {
 /// A number that is drawn afresh at every start and every reload. From a server's answer on, its wish
 /// keeps rivals from starting. That ends with its process or its file, and so must the worth of the roll.
 /// So too when a group that has run comes to a stop: since any earlier roll it may have moved to others.
+/// And it may have run unseen, if a server that would start it has restarted, and so may have forgotten that.
 #[derive(Default)]
 pub(super) struct Stamp(Mutex<Option<Drawn>>);
 
 struct Drawn {
     number: u64,
     fleet: Arc<Fleet>,
-    /// The groups that had come to a stop, with the epochs in their notes.
-    stopped: BTreeMap<Name, Epoch>,
+    waiting: BTreeMap<Name, Occasion>,
 }
+
+/// What a group was last seen waiting with: the epoch in its note, and its participants' processes.
+type Occasion = (Option<Epoch>, BTreeMap<Name, u64>);
 
 impl Stamp {
     fn of(&self, fleet: &Arc<Fleet>, ready: &[Candidate]) -> u64 {
@@ -92,11 +97,14 @@ impl Stamp {
         let drawn = last.get_or_insert_with(|| Drawn {
             number: draw(),
             fleet: fleet.clone(),
-            stopped: BTreeMap::new(),
+            waiting: BTreeMap::new(),
         });
-        for Candidate { group, noted, .. } in ready {
-            let Some(epoch) = noted.as_ref().map(|note| note.as_of.epoch) else { continue };
-            if drawn.stopped.insert(group.clone(), epoch) != Some(epoch) {
+        for Candidate { group, noted, question, .. } in ready {
+            let epoch = noted.as_ref().map(|note| note.as_of.epoch);
+            let occasion = (epoch, question.participants.clone());
+            let before = drawn.waiting.insert(group.clone(), occasion.clone());
+            // The first start of a fleet is spared a roll. With no note, each of the roster needs its own.
+            if before.map_or(epoch.is_some(), |before| before != occasion) {
                 drawn.number = draw();
             }
         }
@@ -108,7 +116,7 @@ impl Stamp {
 struct Candidate {
     id: GroupId,
     group: Name,
-    neighbours: Vec<Name>,
+    question: StartQuestion,
     /// What this server has in its note, if that is legible.
     noted: Option<Note>,
 }
@@ -165,13 +173,14 @@ impl Roll {
     fn objection(
         &self,
         (me, stamp): (&Name, u64),
-        Candidate { group, neighbours, noted, .. }: &Candidate,
+        Candidate { group, question, noted, .. }: &Candidate,
         wanted: &Configuration,
         are_rivals: &AreRivals,
     ) -> Option<String> {
+        let mut neighbours = question.neighbours.iter();
         if self.asked.is_empty() {
             return Some("the file's first server has given no roll yet".into());
-        } else if let Some(server) = neighbours.iter().find(|it| !self.present.contains_key(*it)) {
+        } else if let Some(server) = neighbours.find(|it| !self.present.contains_key(*it)) {
             return Some(format!("{server} does not answer, or does not set auto_init"));
         }
         // A server is sent only a roll that began after its stamp was drawn. So of two rivals, the one
@@ -338,13 +347,12 @@ impl RollCall {
     fn groups_that_are_ready(&self) -> Vec<Candidate> {
         let notes = self.notes();
         let Some(mut state) = self.hold.lock() else { return Vec::new() };
-        let groups = state.joined().into_iter().map(|(id, group)| Candidate {
-            neighbours: state.node.neighbours_to_ask(self.hold.now(), id),
-            noted: notes.get(&group).and_then(SavedNote::legible).cloned(),
-            id,
-            group,
+        let groups = state.joined().into_iter().filter_map(|(id, group)| {
+            let question = state.node.start_question(self.hold.now(), id)?;
+            let noted = notes.get(&group).and_then(SavedNote::legible).cloned();
+            Some(Candidate { id, group, question, noted })
         });
-        groups.filter(|it| !it.neighbours.is_empty()).collect()
+        groups.collect()
     }
 
     /// Returns whether all may start. `objections` are the last that were logged.
@@ -359,7 +367,7 @@ impl RollCall {
         for candidate in ready {
             let Some(wanted) = fleet.configuration(&candidate.group) else { continue };
             let objection = roll.objection(me, &candidate, &wanted, &self.are_rivals);
-            let Candidate { id, group, .. } = candidate;
+            let Candidate { id, group, question, .. } = candidate;
             all_may_start &= objection.is_none();
             match objection {
                 Some(why) if objections.get(&group) == Some(&why) => {}
@@ -367,16 +375,16 @@ impl RollCall {
                     tracing::info!(%group, "the group cannot start by itself: {why}");
                     objections.insert(group, why);
                 }
-                None => self.permit(fleet, id),
+                None => self.permit(fleet, id, question),
             }
         }
         all_may_start
     }
 
-    fn permit(&self, judged: &Arc<Fleet>, group: GroupId) {
+    fn permit(&self, judged: &Arc<Fleet>, group: GroupId, answered: StartQuestion) {
         // Compared under the lock, so that a reload cannot come in between.
         if let Some(mut state) = self.hold.lock().filter(|_| Arc::ptr_eq(judged, &self.fleet())) {
-            state.node.permit_start(self.hold.now(), group);
+            state.node.permit_start(self.hold.now(), group, answered);
         }
     }
 }

@@ -1,8 +1,9 @@
 //! A group starts by itself only once every server of the file has said that it knows nothing of it.
 
-use viewsync::{Fleet, FleetBuilder, Need, Origin};
+use viewsync::{Epoch, Fleet, FleetBuilder, Need, Origin};
 
 use crate::harness::*;
+use crate::operations::{carry_out, force};
 
 const ALL: [&str; 3] = ["a", "b", "c"];
 
@@ -179,6 +180,11 @@ async fn assert_a_sleeper_asks_afresh(is_busy: bool) {
 
     cluster.cut_off("a");
     b.view_of(&["b", "c"]).await;
+    assert_a_founds_nothing_after_a_move(cluster, epoch).await;
+}
+
+/// The group moves while `a` is cut off, and the other old servers are rebuilt. `epoch` is the last that `a` knows.
+async fn assert_a_founds_nothing_after_a_move(mut cluster: Cluster, epoch: Epoch) {
     cluster.change(|fleet| fleet.group(GROUP, ["x"]));
     ["b", "c", "x"].into_iter().for_each(|name| cluster.reload(name).unwrap());
     let x = Replica::join(cluster.server("x"), GROUP);
@@ -207,6 +213,32 @@ async fn a_server_that_slept_through_a_move_does_not_go_by_the_roll_that_first_s
 #[tokio::test]
 async fn nor_does_one_that_has_been_waiting_for_another_group_all_along() {
     assert_a_sleeper_asks_afresh(true).await;
+}
+
+/// `a` has its leave to start, and waits only for `c`. Its note does not change from then on.
+#[tokio::test]
+async fn nor_does_one_that_was_already_waiting_when_the_group_went_on_without_it() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "x"]).with_proxies();
+    cluster.change(|fleet| fleet.group(GROUP, ALL));
+    cluster.boot("x", cluster.fleet_of("x")).await.unwrap();
+    let [a, _b, _c] = cluster.form().await;
+    let epoch = a.view_of(&ALL).await.id.epoch;
+    eventually(|| ALL.iter().all(|name| cluster.path(name).join("g.note").exists())).await;
+    ALL.into_iter().for_each(|name| cluster.crash(name));
+    let (_a, b) = (cluster.start("a").await, cluster.start("b").await);
+    // It answers the roll, but waits in vain for a server that only its own file has.
+    let careful = cluster.builder_of("c").server("y", "127.0.0.1:1").build().unwrap();
+    let _c = Replica::join(&cluster.boot("c", careful).await.unwrap(), GROUP);
+    eventually(|| ALL.iter().all(|name| cluster.status(name).needs == Some(Need::Force))).await;
+    // For `a` to be sent a roll. Less could only hide the fault.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+
+    cluster.cut_off("a");
+    let misses_a = |name| cluster.status(name).waiting_for.iter().any(|it| &*it.server == "a");
+    eventually(|| misses_a("b") && misses_a("c")).await;
+    carry_out(&cluster, &["b", "c"], force(&["a"])).await;
+    b.view_of(&["b", "c"]).await;
+    assert_a_founds_nothing_after_a_move(cluster, epoch).await;
 }
 
 /// Two files have different first servers, whose rolls overlap. Each has heard from one rival before that

@@ -15,7 +15,7 @@ fn init(absent: &[&str]) -> Order {
     Order::Init { absent: absent.iter().map(|name| name.parse().unwrap()).collect() }
 }
 
-fn force(gone: &[&str]) -> Order {
+pub fn force(gone: &[&str]) -> Order {
     Order::Force { gone: gone.iter().map(|name| name.parse().unwrap()).collect() }
 }
 
@@ -30,7 +30,7 @@ async fn give(cluster: &Cluster, plan: Plan) -> Result<(), Error> {
     soon(cluster.server(&plan.founder.clone()).found(&GROUP.parse().unwrap(), plan)).await
 }
 
-async fn carry_out(cluster: &Cluster, servers: &[&str], order: Order) {
+pub async fn carry_out(cluster: &Cluster, servers: &[&str], order: Order) {
     give(cluster, plan(cluster, servers, order).unwrap()).await.unwrap();
 }
 
