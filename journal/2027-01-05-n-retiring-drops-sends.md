@@ -20,7 +20,13 @@ Now, in a view that a step of the move began, its own application's progress tow
 
 A first attempt counted that progress in every view. A server that kept leaving and joining then held the move up for all of 120 s. `a_retiring_server_that_keeps_sending_goes_although_another_keeps_coming_and_going` fails with that attempt.
 
-## What is left
+## Any other view change
 
-After any other view change, a member that leaves or retires still waits only a second for the applications to reach the new view. Its sends are then in doubt, which is true, but was avoidable.
-The expected failure is `known_issue_a_leaver_finishes_its_sends_although_another_leaves_first`. Sends that share a chunk become stable together, so a chunk that takes over a second to apply also counts as stuck.
+After any other view change, a member that left or retired still waited only a second for the applications to reach the new view, and its sends were then in doubt.
+Now its own application's progress counts in every view, while it has sends to finish. What bounds that is a count: it waits through eight view changes, besides the steps of a move, and after that for a second as before.
+The cost is that a leave or a move can wait for the applications' backlog eight times over. No format changes.
+
+`a_leaver_finishes_its_sends_although_another_leaves_first` was the expected failure, and has the same steps. `a_retiring_server_finishes_its_sends_although_another_leaves` failed before too.
+A first attempt began the count again whenever a send became stable. A retiring member takes new sends during each view change, so `a_retiring_server_that_keeps_sending_goes_although_another_keeps_coming_and_going` failed.
+
+A leave has to end some time, so sends are still left in doubt after a second with no sign of progress: if another member's application is that far behind the leaver's own, or if one chunk takes that long to apply.

@@ -145,8 +145,7 @@ fn a_retiring_server_finishes_its_sends_although_another_goes_first() {
 }
 
 #[test]
-#[should_panic(expected = "sends did not become stable")]
-fn known_issue_a_leaver_finishes_its_sends_although_another_leaves_first() {
+fn a_leaver_finishes_its_sends_although_another_leaves_first() {
     let (mut stage, [a, b, c, d, e]) = Stage::with_budget(1 << 20);
     let sent = send_a_backlog(&mut stage, a);
     [a, b].into_iter().for_each(|server| stage.leave(server, 0));
@@ -154,6 +153,38 @@ fn known_issue_a_leaver_finishes_its_sends_although_another_leaves_first() {
     stage.until_view_of(&[c, d, e]);
     let others = sent.iter().filter(|&&message| !stage.is_stable(message)).count();
     assert_eq!(others, 0, "so many of {} sends did not become stable", sent.len());
+}
+
+#[test]
+fn a_retiring_server_finishes_its_sends_although_another_leaves() {
+    let (mut stage, [a, b, c, d, e]) = Stage::with_budget(1 << 20);
+    let sent = send_a_backlog(&mut stage, a);
+    stage.edit(&[b, c, d, e]);
+    stage.wait(SECOND / 2);
+    stage.leave(c, 0);
+    stage.wait(sent.len() as u64 * 50 * MS);
+    stage.until_view_of(&[b, d, e]);
+    assert!(sent.iter().all(|&message| stage.is_stable(message)));
+}
+
+/// Each new view lets more of the others' sends in, and keeps every application behind.
+#[test]
+fn a_leaver_goes_although_another_keeps_coming_and_going() {
+    let (mut stage, [a, b, _, _, e]) = Stage::with_budget(1 << 20);
+    send_a_backlog(&mut stage, a);
+    stage.leave(a, 0);
+    let deadline = stage.now() + 10 * SECOND;
+    while stage.status(b, 0).unwrap().view.is_none_or(|it| stage.servers_of(&it).contains(&a)) {
+        assert!(stage.now() < deadline, "the leave is held up");
+        while stage.send_bytes(b, 400, false).is_ok() {}
+        stage.wait(MS);
+        if stage.number_at(e).is_some() {
+            stage.leave(e, 0);
+            stage.wait(50 * MS);
+            stage.restart(e, Disk::Kept);
+            stage.set_pace(e, 0, 0);
+        }
+    }
 }
 
 /// Each new view lets more of its sends in, so it cannot wait for its application to reach every one.
