@@ -19,7 +19,7 @@ A promise that is not in these two tables is in the documents at least as strong
 | C16 | At `committed`, an `OOM`, and a delete from a nearly full group, wait for every member. | [W14](2027-01-05-w14-oom-after-a-delete.md). |
 | C20 | A connection with little unanswered can get `BUSY` while the whole fleet is overloaded. | Such connections are the whole load there: [H5](2027-01-05-h5-fleet-never-recovers.md). |
 | C13 | `RESUME` can answer `INDOUBT` too. | It used to answer `TRYAGAIN` after taking effect, which broke C6: [W13](2027-01-05-w13-resume-in-doubt.md). |
-| O2, O5, O9 | A cache's `init`, and some `force`s, need every silent server to be named. | [W9](2027-01-05-w9-two-groups-one-key.md). |
+| O2, O5, O9 | A cache's `init`, and some `force`s, need every silent server to be named. No cache group is given keys while most of the fleet is absent. | [W9](2027-01-05-w9-two-groups-one-key.md). |
 | C27 | Under `auto_init` the first server of the file calls every other while a group waits to start. | [W6](2027-01-05-w6-auto-init-starts-a-second-group.md). |
 | L27 | A member that is reached through a relay is accused only after a second. | Its silence may be [the relay's](2027-01-05-n-relay-that-loses-large-packets.md). |
 | L31 | On a long path, the answer that ends a minority may be up to 1.5 s old. | No fresher one can arrive: [H12](2027-01-05-h12-majority-on-a-slow-path.md). |

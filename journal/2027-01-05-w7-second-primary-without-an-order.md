@@ -38,7 +38,7 @@ The simulator now excuses only a survivor beside a roster of legible notes, one 
 - *A `force` that is given to servers which missed a move.* It must now account for every server that any answering file puts in the group, and for all the silent unless most of the fleet answers: see [W9](2027-01-05-w9-two-groups-one-key.md#the-force-of-a-remembered-group).
   The story is `a_force_founds_nothing_while_a_roster_that_every_answer_has_forgotten_is_paused`, which was the expected failure. `a_force_founds_nothing_while_any_answering_file_puts_the_group_on_a_paused_server` has the outsider's file.
   It is still possible if most servers answer, and all of them have files from before the move: `known_issue_a_force_founds_nothing_though_most_files_are_from_before_a_move`.
-  In a second run the group never moved, its servers were rebooted from those same disks, and the paused servers are idle. Every answer is the same in both, and the promise check demands that a bare `force` works in the second.
+  In a second run the group never moved, its servers were rebooted from those same disks, and the paused servers are idle. Every answer is the same in both, and the promise check demands that a bare `force` works in the second. [W9](2027-01-05-w9-two-groups-one-key.md#why-the-rest-cannot-be-closed) has the proof.
 
 **What is left.** A survivor that missed a move, beside peers that were all restored from before it. `known_issue_a_sleeper_beside_servers_restored_from_before_a_move_founds_nothing` is the expected failure.
 No rule closes it that also lets a restarted majority recover by itself while unrelated servers are silent. Take a view of s, b and c, and servers x, y and z that none of their files puts on the roster. At time t, s is cut off.

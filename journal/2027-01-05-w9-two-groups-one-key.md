@@ -30,13 +30,13 @@
 
 `status` prints the whole command.
 
-**Tests.** `force_of_a_remembered_group_is_refused_while_a_successor_in_no_answering_file_is_silent`, which was the expected failure, with the same steps, and `a_group_is_given_keys_only_once_most_files_have_it_or_all_that_answer`.
+**Tests.** `force_of_a_remembered_group_is_refused_while_a_successor_in_no_answering_file_is_silent`, which was the expected failure, with the same steps, and `a_group_is_given_keys_only_once_most_files_have_it`.
 `force_waits_for_a_silent_server_that_only_an_outsiders_file_puts_in_the_group` runs the commands.
 
 **Cost.** While half of the fleet or more is silent, `force` must name all of it. A new cache group waits until most files have been reloaded, which the manual already asked for.
 `/status` has `layout_digest`, `GET /layout` is new, and a dry run has one more field. A survey asks for a layout only where the digest differs, and only while a group is not running.
 
-**What is left.** The successor is in no answering file although most servers answer. That takes most of the fleet's files to be put back, or the successor to have been started with half of the fleet named absent or deleted, which then returns with the old file.
+**What that left**, which has [since been narrowed](#files-that-are-put-back-and-most-of-the-fleet-absent). The successor is in no answering file although most servers answer. That takes most of the fleet's files to be put back, or the successor to have been started with half of the fleet named absent or deleted, which then returns with the old file.
 `known_issue_force_overlooks_a_silent_successor_that_most_files_lack` is the expected failure. The answers are exactly those of an ordinary reboot while one unrelated server is silent.
 
 **The attempt that was not kept.** So the only rule that closes the rest has every `force` name every silent server of the fleet, unless nothing is lost. That was built, and passed both of the expected failures of the time.
@@ -51,6 +51,58 @@ To take a refused connection for a stopped server would not help with a paused o
 - The simulator's `force` names crashed servers as absent, and applies the rule to paused ones. Four stories in `leftovers.rs`, and `the_simulator_excuses_a_sleeper_beside_restored_servers_and_not_beside_wiped_ones`, force past a paused server on purpose, and now name it.
   The seeded runs' operator names the paused servers that it already had to find idle, so it gives the same orders as before.
 - The outside check passes on the `--absent` that `status` prints, and its mistaken `force` names the rest of the fleet, from which it is cut off.
+
+## Files that are put back, and most of the fleet absent
+
+Those were the two ways for a successor to be in no answering file. Both are now closed.
+
+- **A file that is put back.** Each server keeps, in `known-groups.json`, the last description of every group that was in any of its files, if the group is its own rival (`past_files.rs`). Its status gives those that its present file lacks.
+  A `force` is refused if one of them had some of its keys, until that group's roster has answered or is named by `--absent`, even if no file lists those servers any more. `status` prints the names.
+- **Most of the fleet absent.** No order gives a cache group keys while more servers are absent than answer, not counting those that `--gone` names. A later bare `force` hears more than half of the same fleet, and so at least one server that had the file.
+- `force` now lists every silent server before it asks, and says that the order is the operator's word that they run neither the group nor another with its data.
+
+**Tests.** `force_waits_for_a_silent_successor_although_every_file_has_been_put_back`, `no_group_is_given_keys_while_most_of_the_fleet_is_absent` and `force_says_that_it_vouches_for_a_silent_server_that_it_does_not_wait_for`.
+`force_does_not_wait_for_a_silent_group_of_an_earlier_file_that_had_other_keys` holds the limit of the first rule.
+
+**Cost.** A cache server writes one more file, whenever a group in its file is new or has changed. It does not wait for that, so a crash within the write can lose the last change. Files have no order, so the rule cuts both ways: the `force` of a
+successor must also name its predecessor's silent servers, for as long as any server has that list. While most of a fleet is down, a new cache group, or one that nobody remembers, waits until some are back or have been deleted from the file.
+`/status` has `former_groups` and `apps_digest`, and the census and the dry run have a field more.
+
+**Tests that changed.** Two ended by allowing an `init` with two servers of three absent, which is the second way above. `a_group_is_given_keys_only_once_most_files_have_it` now demands that refusal.
+`init_needs_every_server_of_any_file_to_answer_or_be_named` starts one of the two, and still demands that the order is refused until the other is named, and allowed once it is.
+
+### Why the rest cannot be closed
+
+Two expected failures remain: this bug's, and [W7's](2027-01-05-w7-second-primary-without-an-order.md) `force` of a roster that missed a move. Let A be g's roster, which is most of the fleet, and x the rest of it.
+
+| | run 1 | run 2 |
+| --- | --- | --- |
+| at t | all of A lose power | the disks and files of A are copied |
+| then | nothing | g moves to x, or is removed and h is started on x with its keys |
+| at T | x is paused, and A start | x is paused, and A start from the copies |
+| then | `force g`, with the file of time t | the same |
+
+From T on, the servers of A have the same disks, files and clocks in both runs, and x says nothing in either. The command has the same file and arguments. So it does the same in both, whatever the servers had written down before t, since that is in the copies too.
+Run 2 must be refused, so run 1 would be. But run 1 is an ordinary recovery beside a paused outsider. The promise check plays that as `outsider-sleeps`, where twelve servers of fourteen can be rebooted while the other two are paused. It takes only the verb and `--gone` from what `status` prints, and counts a refusal as a broken O2.
+O2 itself says only that the printed command works, so a rule that named every silent server would keep its words and fail its check. In run 2 the operator has used a file that is not the newest, and the newest is refused.
+
+This bug's expected failure has no restore. It gives h's plan straight to its founder while two servers of three are down, which the commands now refuse, and so arrives at the state of run 2.
+
+**Why no list of earlier rosters.** The same list could hold every roster that a file has given g, which would close W7's case where an onlooker's file alone was put back. It was not built.
+An edit that names x and is taken back before it takes effect leaves the same list, and so does a move there and back. Every later `force` would then have to name any silent server that had ever been proposed, and the promise check, which edits rosters at random before that scene, would fail.
+Files alone cannot cause that case: the old roster must also have lost its notes of the move, or have come back after being called gone.
+
+## `status` foresees a refusal
+
+`status` printed a `force` that the application would refuse: for too few files, but also for keys that a running group holds, or that another file gives to a rival. It now makes the dry run that `force` would, and prints the reason in place of the command.
+Servers with the same layout and `app` tables give the same verdict, so it asks one of each kind, and not the whole fleet. Groups that are remembered are judged in one request, and the rest in another.
+
+**Tests.** `status_offers_no_force_that_too_few_files_allow` was the expected failure, and has the same steps. `status_gives_the_reason_in_place_of_a_force_that_any_file_would_refuse` has files that differ only in a prefix, and `status_offers_no_force_onto_the_keys_of_a_running_group` has the other kind of refusal.
+
+Real fleets of 3, 4 and 6 caches were then given mixed files, crashes and empty disks at random. `status` withheld 44 commands, and each was refused when it was given all the same. It printed 201, of which 199 worked.
+One was refused for a caller that had been turned away. In the other the founder's file lacked a participant, so the order timed out. `status` now says that too, and `status_offers_no_force_whose_founder_has_no_address_for_a_participant` plays it.
+
+**Cost.** While a group could be forced, a survey makes one or two more requests for each different file. The groups of one request vouch for each other, so a refusal that rests on the silent servers of another stopped group is still not foreseen. It names its cure.
 
 ## Tests that changed
 
@@ -115,8 +167,8 @@ A later `force` with the old file would ask only the three, and find that most h
 The other two lacked an `--absent`, which the refusal named. In one the operator's file lacked a server, and in the other the group. `status` now allows for both, and `status_names_the_absent_although_the_operators_file_lacks_them_or_the_group` plays them, and failed before.
 Where `status` printed no command, either no server of the roster answered, or it named a file to correct or a server to stop.
 
-**Left open.** After those fixes, and with data directories, 62 of 64 commands worked. Two were refused because too few files had the group, which `status` does not foresee. The refusal says where to copy the file.
-No fix was tried, since it would have every `status` send its file to the whole fleet. `known_issue_status_offers_a_force_that_too_few_files_allow` is the expected failure.
+**Left open at that time.** After those fixes, and with data directories, 62 of 64 commands worked. Two were refused because too few files had the group, which `status` does not foresee. The refusal says where to copy the file.
+That has [since been fixed](#status-foresees-a-refusal).
 
 **The promise check** drops `--absent` from what `status` prints. Five minutes of nothing but edits, mixed files and forces against sidecars gave it 19 remedies, and all worked.
 By reading, it would fail if a scrapped server were named only by an outsider's stale file. That is just what a roster that has been moved to looks like, so the rule was not narrowed.

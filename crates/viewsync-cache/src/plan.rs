@@ -138,9 +138,9 @@ impl<'a> Plan<'a> {
         }
     }
 
-    fn start_vetoes(&self, running: &Fleet) -> anyhow::Result<BTreeMap<Name, String>> {
+    fn start_vetoes(&self, running: &'a Fleet) -> anyhow::Result<BTreeMap<Name, String>> {
         let (silent, rivals) = (self.silent_groups(running)?, self.rivals(running)?);
-        let unheard = self.unheard_servers(running);
+        let (unheard, former) = (self.unheard_servers(running), self.former_groups());
         let mut shares: BTreeMap<&Name, &Share> = self.shares.iter().collect();
         shares.extend(self.planned.iter().map(|(group, share)| (*group, share)));
         let veto = |group: &Name, share: &Share| {
@@ -149,7 +149,8 @@ impl<'a> Plan<'a> {
                 return Some(format!("group {group} would take keys that {holder} holds"));
             } else if self.held.iter().any(|(it, held)| *it == group && held == share) {
                 // It takes no key that it did not have, but it may have been given up since.
-                return doubt(&self.successors(&silent, &rivals, share), group, share);
+                return doubt(&self.successors(&silent, &rivals, share), group, share)
+                    .or_else(|| self.rollback(&former, group, share));
             }
             doubt(&silent, group, share)
                 .or_else(|| rivalry(&rivals, group, share))
@@ -194,16 +195,47 @@ impl<'a> Plan<'a> {
     }
 
     /// A server that does not answer may be running a group that no file describes any more.
-    fn unheard_servers(&self, running: &Fleet) -> Option<String> {
-        let Census { answered, absent, order, .. } = self.census;
-        let heard = [answered, absent, order.as_ref()?.excused()];
+    fn unheard_servers(&self, running: &'a Fleet) -> Option<String> {
         let servers = self.file.servers().iter().chain(running.servers()).map(|spec| &spec.name);
-        let unheard = servers.filter(|it| heard.iter().all(|heard| !heard.contains(*it)));
-        let unheard = Some(few(unheard.collect::<BTreeSet<_>>(), 8)).filter(|it| !it.is_empty())?;
+        let unheard = self.unheard_among(servers)?;
         Some(format!(
             "{unheard} did not answer, and may be running a group with the same keys: bring them back, \
              or name them with --absent if they are not. If your file has deleted them, reload first"
         ))
+    }
+
+    /// Those of these servers that have neither answered nor been named to the order, if there are any.
+    fn unheard_among(&self, servers: impl Iterator<Item = &'a Name>) -> Option<String> {
+        let Census { answered, absent, order, .. } = self.census;
+        let heard = [answered, absent, order.as_ref()?.excused()];
+        let unheard = servers.filter(|it| heard.iter().all(|heard| !heard.contains(*it)));
+        Some(few(unheard.collect::<BTreeSet<_>>(), 8)).filter(|it| !it.is_empty())
+    }
+
+    /// The groups of earlier files, with their shares and rosters there.
+    fn former_groups(&self) -> Vec<(&'a Name, Share, &'a [Name])> {
+        let read = |(group, it): &'a (Name, Configuration)| {
+            Some((group, GroupSettings::agreed(it).ok()?.share, &it.roster[..]))
+        };
+        self.census.former.iter().filter_map(read).collect()
+    }
+
+    /// Files have no order, so one that gave these keys to another group may have been the later.
+    fn rollback(
+        &self,
+        former: &[(&Name, Share, &'a [Name])],
+        group: &Name,
+        share: &Share,
+    ) -> Option<String> {
+        let mut rivals =
+            former.iter().filter(|(it, theirs, _)| *it != group && theirs.overlaps(share));
+        rivals.find_map(|(other, _, roster)| {
+            let unheard = self.unheard_among(roster.iter())?;
+            Some(format!(
+                "an earlier file gave some keys of {group} to {other}, and {unheard} did not answer: \
+                 bring them back, or name them with --absent if they are not running {other}"
+            ))
+        })
     }
 
     fn unstarted(&self) -> impl Iterator<Item = &Name> {

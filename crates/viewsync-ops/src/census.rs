@@ -17,6 +17,10 @@ pub struct Census {
     /// Groups with the configurations that they have agreed on, oldest first. A group is here once for
     /// each different `app` table that some server remembers.
     pub started: Vec<(Name, Arc<Configuration>)>,
+    /// The groups that some server's earlier file had and its present one lacks, once for each way in which
+    /// they were described. The file may have been put back, so they may still be running.
+    #[serde(default)]
+    pub former: Vec<(Name, Configuration)>,
     /// The servers that did not answer, and so may be running any group.
     pub silent: BTreeSet<Name>,
     /// The servers that did answer. Any that is in neither set is not in the operator's file.
@@ -40,7 +44,13 @@ impl Census {
     pub fn of(survey: &Survey) -> Census {
         let silent = survey.unreachable.keys().cloned().collect();
         let answered = survey.answers.keys().cloned().collect();
-        Census { silent, answered, ..Census::of_answers(survey.answers.values()) }
+        let mut former = Vec::new();
+        for (group, it) in survey.answers.values().flat_map(|status| &status.former_groups) {
+            if !former.iter().any(|(known, same)| known == group && same == it) {
+                former.push((group.clone(), it.clone()));
+            }
+        }
+        Census { silent, answered, former, ..Census::of_answers(survey.answers.values()) }
     }
 
     /// Only the groups that a survey found to have a primary.

@@ -24,7 +24,7 @@ use crate::census::Census;
 use crate::error::Error;
 use crate::reload::{Preview, Reloaded};
 use crate::requests::{DryRun, Founding, Inquiry, Layout, Removal};
-use crate::start_vetoes::vetoed_for_silence;
+use crate::start_vetoes::{foreseen_vetoes, vetoed_for_silence};
 use crate::survey::Survey;
 
 /// Few enough to fit a limit of 1,024 open files, and enough that 600 dead servers take five
@@ -123,8 +123,11 @@ impl Client {
                 }
             }
         }
-        let stopped = first.groups.into_iter().collect();
-        survey.vetoed_for_silence = vetoed_for_silence(self, &survey, stopped).await;
+        let stopped = first.groups.iter().cloned().collect();
+        (survey.vetoed, survey.vetoed_for_silence) = tokio::join!(
+            foreseen_vetoes(self, &survey, &first.groups),
+            vetoed_for_silence(self, &survey, stopped)
+        );
         survey
     }
 
@@ -137,6 +140,9 @@ impl Client {
         {
             let Layout { servers, rosters } =
                 reply.unwrap_or_else(|why| survey.lose(server.clone(), &why));
+            let listed: BTreeSet<_> = servers.iter().collect();
+            let lacking = survey.answers.keys().filter(|it| !listed.contains(it)).cloned();
+            survey.lacking.insert(server.clone(), lacking.collect());
             let unlisted = servers.into_iter().filter(|it| self.fleet.server(it).is_none());
             survey.unlisted.extend(unlisted.map(|it| (it, server.clone())));
             for (group, roster) in rosters {

@@ -41,8 +41,10 @@ pub struct Preview {
     pub configurations: BTreeMap<Name, Configuration>,
     /// The groups that its application would not let an operator start, and why.
     pub start_vetoes: BTreeMap<Name, String>,
-    /// The groups that an order would give data to which no other group may have, and to which this
-    /// server's own file does not give it.
+    /// The groups that an order would give data to which no other group may have.
+    #[serde(default)]
+    pub given_data: BTreeSet<Name>,
+    /// Of those, the groups to which this server's own file does not give it.
     #[serde(default)]
     pub not_in_its_file: BTreeSet<Name>,
     /// If there are any such groups: the servers in its own file.
@@ -158,26 +160,29 @@ impl Reloader {
         let listed = fleet.groups_of(self.server.name()).map(|spec| spec.name.clone());
         let configuration = |group: Name| Some((group.clone(), fleet.configuration(&group)?));
         let vetoes = self.application.start_vetoes(&file, &self.server.fleet(), &census);
-        let (not_in_its_file, running) = (self.not_in_own_file(&census), self.server.fleet());
+        let (given, running) = (self.given_data(&census), self.server.fleet());
+        let is_missing = |(group, planned): &(&Name, &Configuration)| {
+            let own = running.configuration(group);
+            !own.is_some_and(|own| self.application.are_rivals(planned, &own))
+        };
+        let not_in_its_file: BTreeSet<_> =
+            given.iter().copied().filter(is_missing).map(|(group, _)| group.clone()).collect();
         let its_servers = running.servers().iter().filter(|_| !not_in_its_file.is_empty());
         Ok(Preview {
             refusal: self.check(&fleet).err().map(|error| error.to_string()),
             configurations: known.chain(listed).filter_map(configuration).collect(),
             start_vetoes: vetoes.map_err(Error::Vetoed)?,
             its_servers: its_servers.map(|spec| spec.name.clone()).collect(),
+            given_data: given.into_iter().map(|(group, _)| group.clone()).collect(),
             not_in_its_file,
         })
     }
 
-    fn not_in_own_file(&self, census: &Census) -> BTreeSet<Name> {
-        let running = self.server.fleet();
-        let is_missing = |(group, planned): &(&Name, &Arc<Configuration>)| {
-            let excludes = |other: &Configuration| self.application.are_rivals(planned, other);
-            // A group that could run beside a copy of itself has nothing that others must keep off.
-            excludes(planned) && !running.configuration(group).is_some_and(|own| excludes(&own))
-        };
+    /// A group that could run beside a copy of itself has nothing that others must keep off.
+    fn given_data<'a>(&self, census: &'a Census) -> Vec<(&'a Name, &'a Configuration)> {
         let new = census.planned.iter().filter(|(group, _)| !census.has_started(group));
-        new.filter(is_missing).map(|(group, _)| group.clone()).collect()
+        let new = new.map(|(group, planned)| (group, &**planned));
+        new.filter(|(_, planned)| self.application.are_rivals(planned, planned)).collect()
     }
 
     pub(crate) fn conflicts(&self, census: &Census) -> BTreeMap<Name, String> {

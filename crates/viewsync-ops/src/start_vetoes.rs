@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use viewsync::{Name, Order, Plan};
+use viewsync::{Name, Order, Plan, ServerStatus};
 
 use crate::census::Census;
 use crate::client::{Client, MOST_JUDGES, RequestError};
@@ -41,7 +41,8 @@ pub async fn start_vetoes(
             .iter()
             .filter_map(|(server, preview)| veto_at(server, preview.as_ref(), group, survey));
         let silence = || veto_for_silence(survey, group, &plan(group)?, absent);
-        let unknown = || too_few_files(&previews, &census, group);
+        let answers = census.answered.iter().map(|it| (it, previews[it].as_ref().ok()));
+        let unknown = || too_few_files(answers.collect(), survey, order, group);
         Some((group.clone(), other_files.chain(vetoes).next().or_else(silence).or_else(unknown)?))
     };
     groups.iter().filter_map(veto).collect()
@@ -69,8 +70,9 @@ pub(crate) async fn vetoed_for_silence(
     mut starting: BTreeSet<Name>,
 ) -> BTreeSet<Name> {
     let census = Census::of(survey);
-    let absent: BTreeSet<_> = survey.silent().cloned().collect();
-    starting.retain(|group| !absent.is_empty() && !census.has_started(group));
+    let absent: BTreeSet<_> = survey.unaccounted_for().into_iter().cloned().collect();
+    let may_be_vetoed = |group: &Name| !census.has_started(group) || !census.former.is_empty();
+    starting.retain(|group| !absent.is_empty() && may_be_vetoed(group));
     // A judge goes by the operator's file, so it must be told of any group that that lacks.
     let wanted = |group: &Name| {
         Some((group.clone(), survey.statuses(group).find_map(|(_, it)| it.wanted.clone())?))
@@ -86,35 +88,112 @@ pub(crate) async fn vetoed_for_silence(
         let ask = async |census| client.preview([judge], census).await.remove(judge)?.ok();
         let Some(before) = ask(&bare).await else { continue };
         let Some(after) = ask(&vouched).await else { continue };
-        let vetoed = before.start_vetoes.into_keys();
+        let vetoed = before.start_vetoes.into_keys().filter(|it| bare.starting.contains(it));
         return vetoed.filter(|group| !after.start_vetoes.contains_key(group)).collect();
     }
     BTreeSet::new()
 }
 
+/// Of these stopped groups, those whose `force` would be refused although it named every silent server.
+pub(crate) async fn foreseen_vetoes(
+    client: &Client,
+    survey: &Survey,
+    groups: &[Name],
+) -> BTreeMap<Name, String> {
+    let plan = |group: &Name| {
+        let order = survey.fullest_force(group, client.fleet());
+        Some((group.clone(), survey.judge(group, client.fleet(), Some(&order)).ok()?))
+    };
+    let census = Census::of(survey);
+    // Judged together, a group that is remembered would be refused for a rival that cannot start at all.
+    let (old, new) = groups.iter().filter_map(plan).partition(|(it, _)| census.has_started(it));
+    let (old, new) =
+        tokio::join!(foresee(client, survey, &census, old), foresee(client, survey, &census, new));
+    old.into_iter().chain(new).collect()
+}
+
+/// Servers with the same file give the same verdict, so one is asked for all of them.
+async fn foresee(
+    client: &Client,
+    survey: &Survey,
+    census: &Census,
+    plans: Vec<(Name, Plan)>,
+) -> Vec<(Name, String)> {
+    if plans.is_empty() {
+        return Vec::new();
+    }
+    let census = Census {
+        starting: plans.iter().map(|(group, _)| group.clone()).collect(),
+        planned: plans.iter().map(|(it, plan)| (it.clone(), plan.configuration.clone())).collect(),
+        order: Some(Order::Force { gone: [].into() }),
+        absent: survey.unaccounted_for().into_iter().cloned().collect(),
+        ..census.clone()
+    };
+    let file_of = |status: &ServerStatus| (status.layout_digest, status.apps_digest);
+    let judges: BTreeMap<_, _> =
+        survey.answers.iter().rev().map(|(server, status)| (file_of(status), server)).collect();
+    let mut previews = client.preview(judges.values().copied(), &census).await;
+    // A refusal of the whole census may be for any one of its groups.
+    let is_telling = |it: &RequestError| matches!(it, RequestError::Refused(_)) && plans.len() == 1;
+    previews.retain(|_, reply| reply.as_ref().err().is_none_or(is_telling));
+    let preview_at = |status| previews.get(judges[&file_of(status)])?.as_ref().ok();
+    let answers: Previews = survey.answers.iter().map(|(it, at)| (it, preview_at(at))).collect();
+    let veto = |(group, plan): (Name, Plan)| {
+        let mut vetoes = previews.iter();
+        let why = vetoes.find_map(|(at, preview)| veto_at(at, preview.as_ref(), &group, survey));
+        let unknown = || too_few_files(answers.clone(), survey, plan.order.as_ref()?, &group);
+        let why = why.or_else(unknown).or_else(|| survey.out_of_reach(&group, &plan))?;
+        Some((group, why))
+    };
+    plans.into_iter().filter_map(veto).collect()
+}
+
+/// The servers that answer, each with what it makes of the order if that is known.
+type Previews<'a> = Vec<(&'a Name, Option<&'a Preview>)>;
+
 /// A later order for the same data hears of this group from the files of the servers that answer then.
 /// If it is given with an old file, it asks only the servers in that.
 fn too_few_files(
-    previews: &BTreeMap<Name, Result<Preview, RequestError>>,
-    census: &Census,
+    answers: Previews,
+    survey: &Survey,
+    order: &Order,
     group: &Name,
 ) -> Option<String> {
+    answers.iter().find(|(_, it)| it.is_some_and(|it| it.given_data.contains(group)))?;
     let (mut having, mut lacking) = (BTreeSet::new(), BTreeMap::new());
-    for server in &census.answered {
-        match &previews[server] {
-            Ok(it) if it.not_in_its_file.contains(group) => _ = lacking.insert(server, it),
-            _ => _ = having.insert(server),
+    for (server, preview) in answers {
+        match preview.filter(|it| it.not_in_its_file.contains(group)) {
+            Some(it) => _ = lacking.insert(server, it),
+            None => _ = having.insert(server),
         }
+    }
+    if lacking.is_empty() {
+        return too_many_are_absent(&having, survey, order);
     }
     let most_have_it = |fleet: &BTreeSet<Name>| {
         2 * fleet.iter().filter(|it| having.contains(it)).count() > fleet.len()
     };
-    let whole = &census.answered | &census.silent;
+    let whole = survey.answers.keys().chain(survey.unreachable.keys()).cloned().collect();
     let is_enough =
         most_have_it(&whole) && lacking.values().all(|it| most_have_it(&it.its_servers));
-    (!lacking.is_empty() && !is_enough).then(|| {
+    (!is_enough).then(|| {
         let lacking = few(lacking.into_keys(), 8);
         format!("the files at {lacking} do not have it yet: copy this one there, and reload")
+    })
+}
+
+/// The absent may come back with old files. If they were most of the fleet, a `force` of an older group
+/// could then be content with their answers alone.
+fn too_many_are_absent(having: &BTreeSet<&Name>, survey: &Survey, order: &Order) -> Option<String> {
+    let is_gone = |it| matches!(order, Order::Force { gone } if gone.contains(it));
+    let fleet = survey.answers.keys().chain(survey.silent());
+    let absent: Vec<_> = fleet.filter(|it| !having.contains(it) && !is_gone(*it)).collect();
+    (absent.len() > having.len()).then(|| {
+        format!(
+            "at least half of the fleet must hear that it has its data, and {} did not answer: bring \
+             some back, or delete from [servers] those that are gone for good, and reload",
+            few(absent, 8)
+        )
     })
 }
 

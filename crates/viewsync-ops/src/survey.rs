@@ -20,9 +20,13 @@ pub struct Survey {
     pub conflicts: BTreeMap<Name, String>,
     /// The groups that their application lets `force` start only if it names every silent server.
     pub vetoed_for_silence: BTreeSet<Name>,
+    /// The groups whose `force` would be refused although it named every silent server, and why.
+    pub vetoed: BTreeMap<Name, String>,
     /// If some group is not running: the servers that could not be asked, since only other files list them.
     /// Each is given with a server that has such a file.
     pub unlisted: BTreeMap<Name, Name>,
+    /// Likewise, for each server with another file, the servers that answer and that its file lacks.
+    pub lacking: BTreeMap<Name, BTreeSet<Name>>,
     /// Likewise, for each group, the servers that other files put on its roster.
     pub other_rosters: BTreeMap<Name, BTreeSet<Name>>,
 }
@@ -132,6 +136,37 @@ impl Survey {
     pub fn unheard(&self, group: &Name, plan: &Plan) -> BTreeSet<&Name> {
         let on_rosters = self.other_rosters.get(group).into_iter().flatten().collect();
         plan.unheard(self.answers.len(), self.silent().collect(), &on_rosters)
+    }
+
+    /// All that `--absent` could have to name: the silent, and those who may run a group of an earlier file.
+    pub fn unaccounted_for(&self) -> BTreeSet<&Name> {
+        let former = self.answers.values().flat_map(|status| status.former_groups.values());
+        let rosters = former.flat_map(|it| &it.roster).filter(|it| !self.answers.contains_key(*it));
+        self.silent().chain(rosters).collect()
+    }
+
+    /// Why the founder could not ask every participant, if it has no address for one and no sign of it.
+    pub(crate) fn out_of_reach(&self, group: &Name, plan: &Plan) -> Option<String> {
+        let founder = &plan.founder;
+        let (status, standing) =
+            (self.answers.get(founder)?, self.participants(group).of(founder)?);
+        let is_in_touch = |server: &Name| {
+            standing.names(server)
+                || status.turned_away.contains(server)
+                || status.peers.iter().any(|peer| peer.server == *server && peer.connected)
+        };
+        let mut lacking = self.lacking.get(founder)?.iter();
+        let server = lacking.find(|it| plan.participants.contains_key(*it) && !is_in_touch(it))?;
+        Some(format!(
+            "the file at {founder} lacks {server}, which must take part: give every server the same \
+             file, and reload"
+        ))
+    }
+
+    /// The `force` that names as gone all the silent servers that the group waits for.
+    pub(crate) fn fullest_force(&self, group: &Name, fleet: &Fleet) -> Order {
+        let silent = self.missing(group, fleet).into_iter().filter(|wait| wait.why == Why::Silent);
+        Order::Force { gone: silent.map(|wait| wait.server).collect() }
     }
 
     /// The servers of any file that have given no answer.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use viewsync::Order;
-use viewsync_ops::Health;
+use viewsync_ops::{Health, Remedy};
 
 use crate::fleet::{Fleet, eventually};
 
@@ -88,7 +88,10 @@ fn init_needs_every_server_of_any_file_to_answer_or_be_named() {
     fleet.listed = 2;
     fleet.configure(&file);
     assert_says(fleet.veto(&init(&["s1"]), &["h"]), "s2 did not answer");
-    assert_eq!(fleet.veto(&init(&["s1", "s2"]), &["h"]), None);
+    fleet.restart(1);
+    fleet.client(1);
+    assert_says(fleet.veto(&init(&[]), &["h"]), "s2 did not answer");
+    assert_eq!(fleet.veto(&init(&["s2"]), &["h"]), None);
 }
 
 #[test]
@@ -211,7 +214,7 @@ fn known_issue_force_overlooks_a_silent_successor_that_most_files_lack() {
 }
 
 #[test]
-fn a_group_is_given_keys_only_once_most_files_have_it_or_all_that_answer() {
+fn a_group_is_given_keys_only_once_most_files_have_it() {
     let mut fleet = Fleet::start(3, &format!("{TOLD}{}", group("g", 1, "y:")));
     (0..3).for_each(|server| drop(fleet.client(server)));
     let file = format!("{TOLD}{}{}", group("g", 1, "y:"), group("h", 0, "x:"));
@@ -224,7 +227,7 @@ fn a_group_is_given_keys_only_once_most_files_have_it_or_all_that_answer() {
     fleet.kill(1);
     assert_says(fleet.veto(&init(&["s1"]), &["h"]), "the files at s2 do not have it yet");
     fleet.kill(2);
-    assert_eq!(fleet.veto(&init(&["s1", "s2"]), &["h"]), None);
+    assert_says(fleet.veto(&init(&["s1", "s2"]), &["h"]), "at least half of the fleet");
 }
 
 #[test]
@@ -378,10 +381,8 @@ fn status_names_the_absent_although_the_operators_file_lacks_them_or_the_group()
     }
 }
 
-/// To foresee this refusal, every `status` would have to send its file to the whole fleet.
 #[test]
-#[should_panic(expected = "the command that status prints must work")]
-fn known_issue_status_offers_a_force_that_too_few_files_allow() {
+fn status_offers_no_force_that_too_few_files_allow() {
     let mut fleet = Fleet::start(3, &format!("{TOLD}{}", group("g", 1, "y:")));
     (0..3).for_each(|server| drop(fleet.client(server)));
     start(&mut fleet, 0, &format!("{TOLD}{}{}", group("g", 1, "y:"), group("h", 0, "x:")), "h");
@@ -389,4 +390,74 @@ fn known_issue_status_offers_a_force_that_too_few_files_allow() {
     let is_offered = h.remedy.is_some_and(|remedy| remedy.command.is_some());
     let works = fleet.veto(&force(), &["h"]).is_none();
     assert!(works || !is_offered, "the command that status prints must work");
+}
+
+fn remedy(fleet: &Fleet, group: &str) -> Remedy {
+    fleet.status().groups.into_iter().find(|it| &*it.group == group).unwrap().remedy.unwrap()
+}
+
+/// The files differ in nothing but a prefix.
+#[test]
+fn status_gives_the_reason_in_place_of_a_force_that_any_file_would_refuse() {
+    let mut fleet = Fleet::start(3, &format!("{TOLD}{}", group("h", 0, "y:")));
+    (0..3).for_each(|server| drop(fleet.client(server)));
+    let file = format!("{TOLD}{}", group("h", 0, "x:"));
+    fleet.kill(0);
+    start(&mut fleet, 0, &file, "h");
+    assert_says(fleet.veto(&force(), &["h"]), "the files at s1, s2 do not have it yet");
+    let Remedy { advice, command, .. } = remedy(&fleet, "h");
+    assert_says(Some(advice), "the files at s1, s2 do not have it yet");
+    assert_eq!(command, None);
+
+    fleet.reload([1], &file);
+    assert_eq!(remedy(&fleet, "h").command.as_deref(), Some("viewsync force h"));
+}
+
+#[test]
+fn status_offers_no_force_onto_the_keys_of_a_running_group() {
+    let (fleet, _) = with_a_silent_successor();
+    fleet.signal(1, "CONT");
+    let Remedy { advice, command, .. } = remedy(&fleet, "g");
+    assert_says(Some(advice), "group g would take keys that h holds");
+    assert_eq!(command, None);
+}
+
+#[test]
+fn force_waits_for_a_silent_successor_although_every_file_has_been_put_back() {
+    let (mut fleet, new) = with_a_silent_successor();
+    fleet.configure(&new);
+    fleet.restart(2);
+    eventually("the list", || fleet.dir.path().join("data/s2/known-groups.json").exists());
+    fleet.kill(2);
+    fleet.configure(&format!("{TOLD}{}", group("g", 0, "x:")));
+    fleet.restart(2);
+    fleet.client(2);
+    assert_says(fleet.veto(&force(), &["g"]), "gave some keys of g to h, and s1 did not answer");
+    assert_eq!(remedy(&fleet, "g").command.as_deref(), Some("viewsync force g --absent s1"));
+    assert_eq!(fleet.veto_without(&["s1"], &force(), &["g"]), None);
+}
+
+#[test]
+fn force_does_not_wait_for_a_silent_group_of_an_earlier_file_that_had_other_keys() {
+    let (mut fleet, new) = with_a_silent_successor();
+    fleet.configure(&new.replace("x:", "y:"));
+    fleet.restart(2);
+    fleet.client(2);
+    fleet.reload([2], &format!("{TOLD}{}", group("g", 0, "x:")));
+    assert_eq!(fleet.veto(&force(), &["g"]), None);
+    assert_eq!(remedy(&fleet, "g").command.as_deref(), Some("viewsync force g"));
+}
+
+/// They could come back with their old files, and be all that a `force` of an older group hears.
+#[test]
+fn no_group_is_given_keys_while_most_of_the_fleet_is_absent() {
+    let (mut fleet, file) = (Fleet::stopped(3, 0, ""), format!("{TOLD}{}", group("h", 0, "x:")));
+    start(&mut fleet, 0, &file, "h");
+    assert_says(fleet.veto(&init(&["s1", "s2"]), &["h"]), "at least half of the fleet");
+    assert_says(fleet.veto_without(&["s1", "s2"], &force(), &["h"]), "at least half of the fleet");
+    assert_eq!(remedy(&fleet, "h").command, None);
+
+    fleet.listed = 2;
+    fleet.reload([0], &file);
+    assert_eq!(fleet.veto(&init(&["s1"]), &["h"]), None);
 }

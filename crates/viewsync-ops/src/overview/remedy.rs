@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Cause, Fleet, Name, Obstacle, Order, View, Wait, Why};
+use viewsync::{Cause, Fleet, Name, Obstacle, View, Wait};
 
 use super::sides::Side;
 use crate::explain::{explain_loss, explain_obstacle};
@@ -22,7 +22,7 @@ pub struct Remedy {
 }
 
 impl Remedy {
-    /// Offers `force` only if the rules would let it through, and takes the risk from its plan. A caller
+    /// Offers `force` only if the rules and the application would let it through, and takes the risk from its plan. A caller
     /// that is being turned away is evidently not gone, so no command names one.
     pub(super) fn overcome(
         obstacle: &Obstacle,
@@ -30,21 +30,25 @@ impl Remedy {
         fleet: &Fleet,
         survey: &Survey,
     ) -> Remedy {
-        let (mut obstacle, mut gone) = (obstacle.clone(), BTreeSet::new());
+        let mut obstacle = obstacle.clone();
         for wait in survey.missing(group, fleet) {
-            gone.extend((wait.why == Why::Silent).then(|| wait.server.clone()));
             if !obstacle.waiting_for.contains(&wait) {
                 obstacle.waiting_for.push(wait);
             }
         }
+        let order = survey.fullest_force(group, fleet);
+        let (gone, forced) = (order.excused(), survey.judge(group, fleet, Some(&order)));
         let names = as_argument(gone.iter());
-        let forced = survey.judge(group, fleet, Some(&Order::Force { gone: gone.clone() }));
         let advice = explain_obstacle(&obstacle);
         let Ok(plan) = forced else { return Remedy { advice, command: None, risk: None } };
+        if let Some(why) = survey.vetoed.get(group) {
+            let advice = format!("{advice} No order can start it yet: {why}.");
+            return Remedy { advice, command: None, risk: None };
+        }
 
         let mut absent = survey.unheard(group, &plan);
         if survey.vetoed_for_silence.contains(group) {
-            absent.extend(survey.silent().filter(|server| !gone.contains(*server)));
+            absent.extend(survey.unaccounted_for().into_iter().filter(|it| !gone.contains(*it)));
         }
         let absent = as_argument(absent.into_iter());
         let mut risk = explain_loss(&plan, &survey.participants(group));

@@ -51,6 +51,7 @@ pub async fn run(
         "If {name} can still run on {place}servers that it has moved to since, there will be two \
          primaries, each taking sends. Make sure that they are switched off."
     ));
+    say_the_silent(&name, &plan, &survey, &gone);
     if !yes {
         confirm(&name)?;
     }
@@ -84,6 +85,19 @@ pub async fn run(
         ));
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// No answer can show what a silent server runs, so the operator should see whom the order vouches for.
+fn say_the_silent(group: &Name, plan: &Plan, survey: &Survey, gone: &[Name]) {
+    let silent = survey.unaccounted_for().into_iter().filter(|it| !gone.contains(it));
+    let silent = few(silent, usize::MAX);
+    if !silent.is_empty() && plan.origin != Origin::NothingLost {
+        say(format_args!(
+            "{silent} did not answer. This order is your word that they run neither {group} nor \
+             another group with the same data. Nothing here can check that, so be sure that this \
+             fleet file is the newest, or switch them off."
+        ));
+    }
 }
 
 /// The plan, unless what can be seen from here contradicts the operator.

@@ -57,6 +57,35 @@ fn force_must_account_for_the_agreed_roster_and_for_the_operators_file() {
 }
 
 #[test]
+fn force_says_that_it_vouches_for_a_silent_server_that_it_does_not_wait_for() {
+    let mut cluster = Cluster::formed("abcde", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    cluster.kill_together("abce");
+    "abc".chars().for_each(|server| cluster.start(server));
+    let phrases =
+        ["e did not answer. This order is your word that they run neither g", "not confirmed"];
+    cluster.run_typing(cluster.advised("g", "force g"), "n\n").expect(1, &phrases);
+}
+
+#[test]
+fn status_offers_no_force_whose_founder_has_no_address_for_a_participant() {
+    let mut cluster = Cluster::formed("a", &[TOLD_TO_START, &channel("g", "a")]);
+    eventually("the note", || cluster.path("data-a/g.note").exists().then_some(()));
+    cluster.kill_together("a");
+    cluster.copy_fleet_to('a');
+    cluster.write_fleet("ab", &[TOLD_TO_START, &channel("g", "b")]);
+    cluster.start_all("ab");
+    let g = cluster.wait_for("g", |g| {
+        g.remedy.as_ref().is_some_and(|it| it.advice.contains("the file at a lacks b"))
+    });
+    assert_eq!(g.remedy.unwrap().command, None);
+
+    cluster.kill_together("a");
+    cluster.copy_fleet_to('a');
+    cluster.start('a');
+    cluster.force_as_advised("g");
+}
+
+#[test]
 fn two_primaries_stop_and_say_so_until_one_side_is_discarded() {
     let mut cluster = Cluster::formed("abc", &[TOLD_TO_START, &channel("g", "abc")]);
     "ab".chars().for_each(|server| cluster.signal(server, Signal::STOP));

@@ -1,6 +1,7 @@
 //! The data directory. No promise rests on it, so whatever goes wrong here is only reported.
 //!
-//! It holds `GROUP.note` for each group, and the nameless files that joiners spill to.
+//! It holds `GROUP.note` for each group, the nameless files that joiners spill to, and a list of the groups
+//! in earlier fleet files.
 
 mod notes;
 mod spill;
@@ -25,6 +26,10 @@ impl DataDir {
     pub fn new(path: PathBuf) -> DataDir {
         let path: Arc<Path> = path.into();
         DataDir { notes: Arc::new(Notes::new(path.clone())), path }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     pub fn spill(&self, budget_bytes: usize) -> Box<dyn Spill> {

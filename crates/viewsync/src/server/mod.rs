@@ -1,6 +1,7 @@
 //! One process's part in a fleet.
 
 mod orders;
+mod past_files;
 mod reload;
 mod roll_call;
 mod start;
@@ -27,6 +28,7 @@ use crate::group::Group;
 use crate::net::Network;
 use crate::state::{Hold, State};
 use crate::tls::Credentials;
+use past_files::PastFiles;
 pub use start::ServerBuilder;
 
 /// A running server, which takes part in any number of groups over one connection to each peer.
@@ -45,6 +47,7 @@ struct Inner {
     network: Arc<Network>,
     data_dir: Option<DataDir>,
     notes_at_start: NotesAtStart,
+    past_files: Arc<PastFiles>,
     /// Tells the roll call that a group has been joined, or that the fleet has changed.
     news: Arc<Notify>,
     stopped: Answer<()>,
@@ -91,6 +94,13 @@ pub struct ServerStatus {
     /// The [`Fleet::layout_digest`] of its fleet.
     #[serde(default)]
     pub layout_digest: u32,
+    /// The groups that an earlier fleet of this server had and its present one lacks, if they are their own
+    /// [rivals](ServerBuilder::rivals). They are kept in the data directory.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub former_groups: BTreeMap<Name, Configuration>,
+    /// It differs between servers that have other `app` tables for groups which are their own rivals.
+    #[serde(default)]
+    pub apps_digest: u32,
 }
 
 impl Server {
@@ -257,6 +267,8 @@ impl Server {
             notes,
             turned_away: self.turned_away(),
             layout_digest: fleet.layout_digest(),
+            former_groups: self.0.past_files.dropped_by(&fleet),
+            apps_digest: self.0.past_files.digest(),
         }
     }
 

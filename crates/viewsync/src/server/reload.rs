@@ -25,6 +25,7 @@ impl Server {
             credentials.reload(dir)?;
         }
         self.0.network.learn_addresses(&new);
+        self.0.past_files.add(&new);
         let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
         for (id, group) in state.joined() {
             // Cannot fail: the fleet has checked its groups.

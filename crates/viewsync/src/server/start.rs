@@ -9,6 +9,7 @@ use std::time::UNIX_EPOCH;
 use tokio::sync::watch;
 use viewsync_proto::{Config, Configuration};
 
+use super::past_files::PastFiles;
 use super::roll_call::{AreRivals, RollCall};
 use super::{Inner, Server};
 use crate::answer::Answer;
@@ -113,6 +114,8 @@ impl ServerBuilder {
         };
         let notes = data_dir.iter().flat_map(|it| it.notes.all()).collect();
         let (notes_at_start, news) = (Arc::new(Mutex::new(notes)), Arc::default());
+        let past_files = PastFiles::open(data_dir.as_ref().map(DataDir::path), are_rivals.clone());
+        past_files.add(&fleet.borrow());
         let roll_call = RollCall {
             me: name.clone(),
             hold: Hold::weak(shared.clone()),
@@ -132,6 +135,7 @@ impl ServerBuilder {
             network,
             data_dir,
             notes_at_start,
+            past_files,
             news,
             stopped,
         }));
