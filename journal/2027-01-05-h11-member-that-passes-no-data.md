@@ -65,8 +65,29 @@ A ping waits behind the frame, so the path is gone around, and the direct path i
 
 **The fix.** A member that has acknowledged nothing for 10 s is blamed, trickle or not, if a majority has. It goes after 12 s. `a_member_that_no_frame_ever_finishes_reaching_holds_up_its_group_only_for_a_while` plays that.
 
-**What is left.** If every path is that thin, nobody is evicted, but the message never arrives either: `known_issue_a_frame_that_takes_over_a_second_gets_across`.
+**What was left.** If every path was that thin, nobody was evicted, but the message never arrived either. That is mended below.
 With one member at 20 KB a second or less the eviction took 12 to 40 s, sometimes took a second member too, and sometimes had not come after a minute. Without the excuse for thin paths, those runs evicted members again and again, and mostly got no further.
 
 **Two attempts at that.** Both had a receiver tell the sender that a slow frame is arriving. Keeping a *relayed* connection while its frames move mended most runs with one thin member, and none with all.
 Keeping *any* connection while its frames move mended all, down to 80 KB a second, though one run in twelve lost members. It was taken back, since one thin or lossy path would then not be gone around for as long as it is busy.
+
+## A frame that takes over a second
+
+**The cause.** Nothing backed off. A ping waited behind the frame, so the connection was replaced, by a relayed one and then by a direct one again. Each began the frame afresh, and was given no longer than the first.
+
+**The fix.** A server counts the connections to a peer that have ended with a ping overdue or a frame trickling (`link/setbacks.rs`). After two, the next is left alone for 250 ms from a ping, which doubles up to a second, and for as long as a frame moves on it.
+The receiver of a trickling frame says so with `Receiving`, which only guests were sent before. A connection's second pong clears the count, or brings it down to one if frames still trickle.
+So a single thin path is still gone around, which the second attempt above had lost: the way round works, and the count never reaches two.
+
+**Tests.** `a_frame_that_takes_over_a_second_gets_across` was the expected failure, and passes with the same steps, in 7 s. `a_slow_frame_gets_across_paths_that_are_thinner_or_nearer` adds 80 KB a second, and paths of 5 ms.
+`one_thin_path_is_gone_around_however_busy_it_is` guards against the trap. With every path at 20 KB a second the message took 30 s, and nobody went. All of this was in the simulator, which has no TLS.
+
+**The cost.** After two such failures in a row, a relay is sought, or a cut is met with a new dial, up to a second later. No format changed.
+
+**What is left.** In a small view the sender's frames go to a majority, so its answers to a majority wait behind them. It is found silent, or finds itself in a minority, and its send ends in doubt. That is an answer and not a hang.
+`known_issue_a_sender_in_a_small_view_outlasts_its_slow_frame` shows it. Sparing a member while its frame is being let finish changed nothing, since the accusation comes before the second failure, and was taken out.
+To spare it from the first would keep any one member with a thin path in for seconds, and every write would wait for it. That is the likelier fault, so it was not done.
+
+### Tests that changed
+
+`a_member_that_no_frame_ever_finishes_reaching_holds_up_its_group_only_for_a_while` keeps its cases and its limit. Those frames now arrive, so it has gained a member at 20 KB a second, which still needs the bound of 10 s.

@@ -21,7 +21,7 @@ A promise that is not in these two tables is in the documents at least as strong
 | C13 | `RESUME` can answer `INDOUBT` too. | It used to answer `TRYAGAIN` after taking effect, which broke C6: [W13](2027-01-05-w13-resume-in-doubt.md). |
 | O2, O5, O9 | A cache's `init`, and some `force`s, need every silent server to be named. No cache group is given keys while most of the fleet is absent. | [W9](2027-01-05-w9-two-groups-one-key.md). |
 | C27 | Under `auto_init` the first server of the file calls every other while a group waits to start. | [W6](2027-01-05-w6-auto-init-starts-a-second-group.md). |
-| L27 | A member that is reached through a relay is accused only after a second. | Its silence may be [the relay's](2027-01-05-n-relay-that-loses-large-packets.md). |
+| L27 | A member that is reached through a relay is accused only after a second, or 1.5 s if that relay has just failed. | Its silence may be [the relay's](2027-01-05-n-relay-that-loses-large-packets.md). |
 | L31 | On a long path, the answer that ends a minority may be up to 1.5 s old. | No fresher one can arrive: [H12](2027-01-05-h12-majority-on-a-slow-path.md). |
 | L38 | A server's own stalls put off an accusation by a second at most. | A throttled server never accused anybody: [H2](2027-01-05-h2-stalled-server-never-accuses.md). |
 | S4, S17 | A large `SEND` can answer `FULL`, and so can a `READ` with 4 MiB of replies behind it. | Both used to deadlock: [H6](2027-01-05-h6-client-port-deadlocks.md). |

@@ -12,6 +12,8 @@
 
 use std::time::Duration;
 
+use crate::view::MAX_MEMBERS;
+
 /// The default for [`Configuration::evict_after`](crate::Configuration::evict_after).
 pub(crate) const EVICT_AFTER: Duration = Duration::from_millis(200);
 /// The least and the most that it may be set to.
@@ -33,6 +35,8 @@ pub const LONGEST_HANDSHAKE: Duration = Duration::from_secs(16);
 /// are made meanwhile, in case the handshake was swallowed.
 pub(crate) const HELLO_TIMEOUTS: [Duration; 3] =
     [Duration::from_secs(4), Duration::from_secs(8), LONGEST_HANDSHAKE];
+/// How long a late dial goes on once one beside it has opened. A peer that has just woken reads both hellos.
+pub(crate) const OVERTAKEN_DIAL_LASTS: Duration = Duration::from_millis(500);
 /// How long a connection that has been turned down stays open, so that its last bytes can leave.
 pub(crate) const LINGER: Duration = Duration::from_millis(200);
 /// How long a caller that was turned away is remembered: several times the longest wait between
@@ -46,6 +50,15 @@ pub(crate) const QUICKEST_RETURN: Duration = Duration::from_millis(100);
 /// A connection is dialled afresh once a ping has gone unanswered for this long. After a cut, TCP
 /// waits ever longer to retransmit, and a new connection notices the healing sooner.
 pub(crate) const REDIAL_UNANSWERED: Duration = Duration::from_secs(1);
+/// Once two connections in a row have failed, the next is kept until no frame has moved on it for this long.
+/// It doubles with each further failure, from the first of these to the second.
+pub(crate) const FIRST_RESPITE: Duration = Duration::from_millis(250);
+pub(crate) const LONGEST_RESPITE: Duration = REDIAL_UNANSWERED;
+/// On a connection that is younger than this, that wait also runs from a ping, in case a frame is ahead of it.
+pub(crate) const YOUNG_CONNECTION: Duration = Duration::from_secs(2);
+/// How long a slow path is preferred to a relay that has failed. It doubles from the first of these to the second.
+pub(crate) const FIRST_SHUNNING: Duration = Duration::from_secs(2);
+pub(crate) const LONGEST_SHUNNING: Duration = Duration::from_secs(64);
 /// A peer that there is data for is pinged once nothing has come from it for this long. It does not
 /// grow with patience, since it leads to a relay and not to an eviction.
 pub(crate) const UNHEARD_IN_USE: Duration = Duration::from_millis(500);
@@ -68,7 +81,7 @@ pub(crate) const LONGEST_CALL_UNANSWERED: Duration = Duration::from_secs(4);
 /// For how long a guest's answer counts towards that, and the usual round trip from which it is checked.
 pub(crate) const GUEST_ANSWER_COUNTS_FOR: Duration = Duration::from_secs(10);
 pub(crate) const GUESTS_SEEM_SLOW: Duration = Duration::from_millis(2);
-/// How often a guest is told that a long frame of its own is still arriving.
+/// How often a peer is told that a long frame of its own is still arriving.
 pub(crate) const REASSURE_EVERY: Duration = Duration::from_millis(100);
 /// A server counts as starved for so long after a stall, if the usual round trip to its guests is this long.
 pub(crate) const STARVED_FOR: Duration = Duration::from_secs(2);
@@ -366,6 +379,16 @@ impl Timing {
         self.phase_timeout(distance) + self.beat
     }
 
+    /// How much longer a ballot waits for the promise of a member that is reached through a relay (400 ms).
+    pub fn relayed_grace(self) -> Duration {
+        4 * self.beat
+    }
+
+    /// How long a member waits that lets all the others coordinate first (1.4 s).
+    pub fn turn_after_all_others(self, distance: Duration) -> Duration {
+        self.turn_to_coordinate(MAX_MEMBERS) + self.coordinator_timeout(distance)
+    }
+
     /// How long a coordinator rests after it has been outbid or unanswered `setbacks` times before
     /// (100 ms, doubling to 800 ms).
     pub fn ballot_back_off(self, setbacks: u32) -> Duration {
@@ -532,7 +555,6 @@ impl Timing {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::view::MAX_MEMBERS;
 
     /// Promise 5: once crashes stop and a majority can talk, a view is installed within this long.
     const PROMISED: Duration = Duration::from_secs(5);
@@ -560,7 +582,7 @@ mod tests {
         // cut off from most, but not all, gets a long wait more.
         let total = (detection(timing) + timing.long_wait()).max(longest_rest) + flush(timing);
         assert_eq!([detection(timing), flush(timing)].map(|it| it.as_millis()), [2275, 1800]);
-        assert!(total <= PROMISED, "{total:?}");
+        assert!(total + timing.relayed_grace() <= PROMISED, "{total:?}");
     }
 
     /// The first to ask may be stalled again and again, and so may those whom its alarm reaches.

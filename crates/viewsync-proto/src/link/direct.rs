@@ -121,12 +121,22 @@ impl Links {
     }
 
     /// Part of a frame has come. A guest hears nothing else from this server, and on a slow path its
-    /// ping waits behind its own request. It would take that for silence.
+    /// ping waits behind its own request. It would take that for silence. Others are told only of a frame
+    /// that trickles, so that they can let it finish.
     pub(super) fn reassure(&mut self, now: Time, server: &Name) {
-        let is_due = |peer: &&mut Peer| peer.is_guest && now - peer.reassured_at >= REASSURE_EVERY;
+        let is_due = |peer: &&mut Peer| {
+            (peer.is_guest || peer.trickled_at == Some(now))
+                && now - peer.reassured_at >= REASSURE_EVERY
+        };
         if let Some(peer) = self.peers.get_mut(server).filter(is_due) {
             peer.reassured_at = now;
             self.send(server, Frame::new(&Head::Receiving));
+        }
+    }
+
+    pub(super) fn handle_receiving(&mut self, now: Time, server: &Name) {
+        if let Some(peer) = self.peers.get_mut(server) {
+            peer.setbacks.note_slow_frame(now);
         }
     }
 

@@ -14,7 +14,10 @@ use super::{Links, Notice, Source};
 use crate::action::{Action, Closed, ConnectionId, Relay};
 use crate::name::Name;
 use crate::time::Time;
-use crate::timing::{CONNECT_TIMEOUT, HELLO_TIMEOUTS, LINGER, LONGEST_HANDSHAKE, TURNED_AWAY_FOR};
+use crate::timing::{
+    CONNECT_TIMEOUT, HELLO_TIMEOUTS, LINGER, LONGEST_HANDSHAKE, OVERTAKEN_DIAL_LASTS,
+    TURNED_AWAY_FOR,
+};
 use crate::wire::{Hello, MOST_TURNED_AWAY, UNVERIFIED_CALLER};
 
 impl Links {
@@ -237,6 +240,8 @@ impl Links {
             debug!("kept the better of two connections");
             return self.close(now, id);
         }
+        self.note_end_of_connection(now, &hello.server);
+        let Some(peer) = self.peers.get_mut(&hello.server) else { return };
         match (&via, &peer.via) {
             (Some(via), _) => {
                 warn!(server = %hello.server, %via, "went around a dead or slow path")
@@ -251,10 +256,17 @@ impl Links {
             precedence(dial) < offered || dial.stage == Stage::Dialling && via.is_some()
         };
         let dials = [
-            peer.dial.take_if(|it| is_side_dial || is_outdated(it)),
+            peer.dial.take_if(|it| is_outdated(it)),
             peer.detour.take_if(|it| is_outdated(it)),
             peer.side_dial.take_if(|it| is_outdated(it)),
         ];
+        // The peer would still prefer the late dial, so to close that now might leave neither.
+        if is_side_dial && let Some(late) = peer.dial.and_then(|it| self.connections.get_mut(&it)) {
+            late.deadline = late.deadline.min(now + OVERTAKEN_DIAL_LASTS);
+            self.deadline = self.deadline.min(late.deadline);
+            // Its end says nothing of the peer, and no new dial need wait for it.
+            peer.side_dial = peer.dial.take();
+        }
         let replaced = peer.current.replace(id);
         peer.meet(now, hello.process);
         (peer.round_trip, peer.fastest, peer.congestion, peer.told) = Default::default();
@@ -311,6 +323,9 @@ impl Links {
         else {
             return;
         };
+        if self.current(&server) == Some(id) {
+            self.note_end_of_connection(now, &server);
+        }
         let Some(peer) = self.peers.get_mut(&server) else { return };
         if peer.current == Some(id) && peer.is_guest && peer.called_at.is_none() {
             self.peers.remove(&server);
@@ -398,7 +413,8 @@ mod tests {
         let (mut a, mut b, now, dials) = two_dials();
         hellos.iter().for_each(|&it| carry(now, (&mut a, dials[it].0), (&mut b, dials[it].1)));
         hellos.iter().for_each(|&it| carry(now, (&mut b, dials[it].1), (&mut a, dials[it].0)));
-        assert_eq!(a.connections.len(), 1);
+        a.poll(now + OVERTAKEN_DIAL_LASTS);
+        assert_eq!(a.connections.values().filter(|it| it.stage != Stage::Dialling).count(), 1);
         dials.iter().position(|&(out, back)| a.is_open(out) && b.is_open(back)).unwrap()
     }
 
@@ -409,8 +425,7 @@ mod tests {
 
     /// A peer that wakes from a pause finishes both handshakes together, and in either order.
     #[test]
-    #[should_panic(expected = "each end closed the connection that the other kept")]
-    fn known_issue_a_dial_that_just_overtakes_a_late_one_does_not_cost_both() {
+    fn a_dial_that_just_overtakes_a_late_one_does_not_cost_both() {
         let (mut a, mut b, now, dials) = two_dials();
         let mut on_its_way = VecDeque::new();
         while a.poll_transmit(dials[0].0, &mut on_its_way) {}

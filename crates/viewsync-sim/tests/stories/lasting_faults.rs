@@ -451,9 +451,19 @@ fn a_network_that_is_thin_all_over_costs_nobody_a_place() {
 /// How long a largest message takes to become stable in a view of twelve, if the paths of these ranks
 /// carry 160 KB a second. It gives up after twenty seconds.
 fn time_to_stable_over_thin_paths(thin: std::ops::Range<usize>) -> Micros {
-    let (mut stage, _) = Stage::with_wiring::<12>(|wiring| wiring.buffer_bytes = 8 << 10);
-    let ranks = stage.servers_of(&stage.view());
-    stage.set_paths(&ranks[thin], &ranks, Path::Slow(50 * MS));
+    time_to_stable_over::<12>(thin, 8 << 10, 50 * MS)
+}
+
+/// The same in any view, if those paths carry so many `bytes` in each `delay`.
+fn time_to_stable_over<const N: usize>(
+    thin: std::ops::Range<usize>,
+    bytes: usize,
+    delay: Micros,
+) -> Micros {
+    let mut layout = Layout::plain(N, Delivery::OnReceipt);
+    layout.wiring.buffer_bytes = bytes;
+    let (mut stage, ranks) = Stage::from::<N>(layout);
+    stage.set_paths(&ranks[thin], &ranks, Path::Slow(delay));
     stage.wait(3 * SECOND);
     let since = stage.now();
     let message = stage.send_bytes(ranks[0], MAX_MESSAGE_BYTES, false).unwrap();
@@ -463,19 +473,34 @@ fn time_to_stable_over_thin_paths(thin: std::ops::Range<usize>) -> Micros {
     stage.now() - since
 }
 
-/// Its frames trickle in for ever, since each new connection begins them again.
+/// At 20 KB a second its frames trickle in for longer than a thin path is an excuse.
 #[test]
 fn a_member_that_no_frame_ever_finishes_reaching_holds_up_its_group_only_for_a_while() {
     for thin in [1, 11] {
         assert!(time_to_stable_over_thin_paths(thin..thin + 1) < 15 * SECOND);
     }
+    assert!(time_to_stable_over::<12>(11..12, 1 << 10, 50 * MS) < 13 * SECOND);
 }
 
 /// Two hops would take it 3.3 s.
 #[test]
-#[should_panic(expected = "the send is never stable")]
-fn known_issue_a_frame_that_takes_over_a_second_gets_across() {
+fn a_frame_that_takes_over_a_second_gets_across() {
     assert!(time_to_stable_over_thin_paths(0..12) < 20 * SECOND, "the send is never stable");
+}
+
+/// On near paths a connection is replaced before any frame has been seen to trickle.
+#[test]
+fn a_slow_frame_gets_across_paths_that_are_thinner_or_nearer() {
+    assert!(time_to_stable_over::<12>(0..12, 4 << 10, 50 * MS) < 20 * SECOND);
+    assert!(time_to_stable_over::<12>(0..12, 1 << 10, 5 * MS) < 20 * SECOND);
+}
+
+/// The sender's answers to a majority wait behind the frame, for longer than any patience.
+#[test]
+#[should_panic(expected = "the send is never stable")]
+fn known_issue_a_sender_in_a_small_view_outlasts_its_slow_frame() {
+    let took = time_to_stable_over::<5>(0..5, 4 << 10, 50 * MS);
+    assert!(took < 20 * SECOND, "the send is never stable");
 }
 
 #[test]
@@ -618,36 +643,96 @@ fn a_relay_that_loses_large_packets_is_given_up_for_a_slow_path() {
     assert!(stage.has(b, message), "the slow path is not used");
 }
 
+/// Only the last member has a quick path to the second, and `later` it begins to lose large packets.
+/// Returns whether eight large sends each arrive within five seconds, and their sender keeps its place.
+fn do_large_sends_go_on<const N: usize>(one_way: Micros, later: Micros) -> bool {
+    let (mut stage, ranks) = Stage::of::<N>();
+    let (a, b, narrow) = (ranks[0], ranks[1], ranks[N - 1]);
+    stage.set_paths(&[b], &ranks[..N - 1], Path::Slow(one_way));
+    stage.chatter(&[a], SECOND + later);
+    assert_eq!(stage.relay_between(a, b), Some(narrow));
+    stage.set_paths(&[narrow], &ranks, Path::Narrow);
+    (0..8).all(|_| {
+        let message = stage.send_bytes(a, 20_000, false);
+        stage.wait(5 * SECOND);
+        message.is_ok_and(|it| stage.has(b, it)) && stage.views().iter().all(|it| it.contains(&a))
+    })
+}
+
 /// Whichever member relays, and whether or not it is a neighbour of the two, large sends go on.
 #[test]
 fn large_sends_go_on_beside_a_relay_that_loses_them() {
-    fn play<const N: usize>(one_way: Micros) {
-        let (mut stage, ranks) = Stage::of::<N>();
-        let (a, b, narrow) = (ranks[0], ranks[1], ranks[N - 1]);
-        // Only one member has a quick path to the second.
-        stage.set_paths(&[b], &ranks[..N - 1], Path::Slow(one_way));
-        stage.chatter(&[a], SECOND);
-        assert_eq!(stage.relay_between(a, b), Some(narrow));
-        stage.set_paths(&[narrow], &ranks, Path::Narrow);
-        for _ in 0..8 {
-            let message = stage.send_bytes(a, 20_000, false);
-            stage.wait(5 * SECOND);
-            assert!(stage.has(b, message.unwrap()), "{N} members, {one_way} µs apart");
-        }
-        assert!(stage.views().iter().all(|it| it.contains(&a)), "{N} members, {one_way} µs apart");
-    }
-    for one_way in [50, 80, 150].map(|it| it * MS) {
-        play::<3>(one_way);
-        play::<5>(one_way);
-        play::<12>(one_way);
+    for (one_way, later) in [50, 80].into_iter().flat_map(|it| [(it, 0), (it, 70), (it, 210)]) {
+        let plays =
+            [do_large_sends_go_on::<3>, do_large_sends_go_on::<5>, do_large_sends_go_on::<12>];
+        let go_on = plays.map(|play| play(one_way * MS, later * MS));
+        assert_eq!(
+            go_on, [true; 3],
+            "in views of 3, 5 and 12, {one_way} ms apart, {later} ms later"
+        );
     }
 }
 
-/// The story above, begun at other moments. Each large send clogs the relay, and the sender must then
-/// win a race to be heard on the slow path.
+/// The distant member hears of no ballot, so it leads its own, and drops those whom it hears too late.
 #[test]
 #[should_panic(expected = "a healthy sender was held up or evicted")]
-fn known_issue_large_sends_go_on_whenever_a_relay_begins_to_lose_them() {
+fn known_issue_a_larger_view_bears_a_relay_that_loses_large_packets_between_regions() {
+    for later in (0..100).map(|it| it * 7 * MS) {
+        let plays = [do_large_sends_go_on::<12>, do_large_sends_go_on::<5>];
+        let go_on = plays.iter().all(|play| play(150 * MS, later));
+        assert!(go_on, "a healthy sender was held up or evicted");
+    }
+}
+
+/// The flush that drops the relay begins before the slow path has connected.
+#[test]
+fn a_flush_waits_for_a_member_whose_relay_has_just_failed() {
+    for later in (0..5).map(|it| it * 61 * MS) {
+        let (mut stage, ranks @ [.., far, relay]) = Stage::of::<5>();
+        stage.set_load(Some(STEADY));
+        stage.set_paths(&[far], &ranks[..3], Path::Slow(150 * MS));
+        stage.wait(2 * SECOND + later);
+        stage.vanish(relay);
+        stage.until(|stage| stage.views().len() > 1);
+        assert_eq!(stage.views()[1], ranks[..4], "{later} µs later");
+    }
+}
+
+#[test]
+fn a_relay_that_has_failed_once_is_soon_taken_again() {
+    let mut layout = Layout::plain(3, Delivery::OnReceipt);
+    layout.timeouts = vec![SECOND];
+    let (mut stage, [a, b, c]) = Stage::from(layout);
+    stage.set_load(Some(STEADY));
+    stage.set_paths(&[a], &[b], Path::Slow(150 * MS));
+    stage.until(|stage| stage.relay_between(a, b) == Some(c));
+    stage.wait(SECOND);
+    stage.pause(c, false);
+    stage.until_anyone("returned to the direct path");
+    stage.resume(c);
+    stage.wait(3 * SECOND / 2);
+    assert_eq!(stage.relay_between(a, b), None);
+    stage.wait(2 * SECOND);
+    assert_eq!(stage.relay_between(a, b), Some(c));
+}
+
+/// Only a frame that the way round has failed too is let finish on such a path.
+#[test]
+fn one_thin_path_is_gone_around_however_busy_it_is() {
+    let (mut stage, [a, b, _]) = Stage::with_wiring(|wiring| wiring.buffer_bytes = 16 << 10);
+    stage.set_paths(&[a], &[b], Path::Slow(100 * MS));
+    for _ in 0..100 {
+        let (since, message) =
+            (stage.now(), stage.send_bytes(a, MAX_MESSAGE_BYTES, false).unwrap());
+        stage.until(|stage| stage.is_stable(message));
+        assert!(stage.now() - since < SECOND / 2, "it took {} µs", stage.now() - since);
+    }
+    assert_eq!(stage.views().len(), 1);
+}
+
+/// A large send clogs the relay each time that it is taken, and the sender must then be heard on the slow path.
+#[test]
+fn large_sends_go_on_whenever_a_relay_begins_to_lose_them() {
     for later in 0..40 {
         let (mut stage, ranks @ [a, b, narrow]) = Stage::of();
         stage.set_paths(&[a], &[b], Path::Slow(150 * MS));
