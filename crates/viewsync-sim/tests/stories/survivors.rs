@@ -781,10 +781,9 @@ fn a_survivor_that_was_queued_a_whole_view_founds_although_it_has_begun_to_learn
     assert!(stage.has(behind, sale), "{KEEPS_ITS_STATE}");
 }
 
-/// It is further ahead than its own budget lets it keep, so the oldest chunks go.
+/// In the members' window it would be further ahead than its own budget lets it keep.
 #[test]
-#[should_panic(expected = "a survivor keeps its state until it has another")]
-fn known_issue_a_learner_with_a_small_budget_cannot_keep_all_that_it_is_ahead_by() {
+fn a_learner_with_a_small_budget_keeps_all_that_it_is_ahead_by() {
     let (members, learner) = ([0, 1, 2], 3);
     let mut layout = Layout::plain(4, Delivery::OnReceipt);
     layout.servers[learner].group_budget_bytes = 2 << 20;

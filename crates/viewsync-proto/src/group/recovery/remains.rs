@@ -245,7 +245,7 @@ impl Remains {
             wants.retain(|want| {
                 want.first > theirs.discarded[want.sender] && Some(want.sender) != self.me
             });
-            if !wants.is_empty() && self.room_bytes() > 0 {
+            if !wants.is_empty() {
                 (self.asked, self.source) = (vec![0; self.streams.len()], Some(server.clone()));
                 wants.iter().for_each(|want| self.asked[want.sender] = want.last);
                 if cx.every(cx.beat(), &mut self.fetch_at) {
@@ -257,16 +257,6 @@ impl Remains {
         }
         self.goal = lesser(&own.held, &bound);
         true
-    }
-
-    /// How much more it may fetch. A member has room for its view, but a learner's budget may be smaller
-    /// than the members'. It founds an epoch that may have lost data, and does so with what fits.
-    fn room_bytes(&self) -> usize {
-        let window_bytes = self.streams.window_bytes();
-        match self.me.is_none() && self.view.window_bytes > window_bytes as u64 {
-            true => (2 * window_bytes).saturating_sub(self.streams.bytes()),
-            false => usize::MAX,
-        }
     }
 
     /// For each sender, the last chunk that may be replayed. The view may have had a successor, unless
@@ -288,12 +278,7 @@ impl Remains {
 
     pub fn handle_repair(&mut self, pieces: Pieces) -> Result<(), Malformed> {
         self.fetch_at = Time::default();
-        for piece in pieces {
-            if self.room_bytes() > 0 {
-                take_fetched(&mut self.streams, &self.asked, [piece])?;
-            }
-        }
-        Ok(())
+        take_fetched(&mut self.streams, &self.asked, pieces)
     }
 
     fn replay(&self, now: Time, inbox: &mut Inbox) {
