@@ -12,6 +12,10 @@ use bytes::Bytes;
 use super::write_behind::Store;
 
 pub(super) const MAX_BYTES: u64 = 1 << 30;
+/// A file looks at the disk's free space each time that it has grown by this much.
+const STEP_BYTES: u64 = 1 << 20;
+/// What all the files together leave for notes. Several may take a step at once.
+const RESERVE_BYTES: u64 = 16 * STEP_BYTES;
 const LENGTH_BYTES: u64 = size_of::<u64>() as u64;
 
 /// Records, each behind its length, that wrap round at `capacity`.
@@ -20,6 +24,8 @@ pub(super) struct SpillFile {
     capacity: u64,
     read: u64,
     written: u64,
+    /// How long the file may become before it looks again.
+    allowed: u64,
 }
 
 impl Store for SpillFile {
@@ -28,6 +34,7 @@ impl Store for SpillFile {
         if self.used() + LENGTH_BYTES + length > self.capacity {
             return Err(ErrorKind::FileTooLarge.into());
         }
+        self.make_room(self.written + LENGTH_BYTES + length, free_bytes)?;
         self.write_at(self.written, &length.to_le_bytes())?;
         self.write_at(self.written + LENGTH_BYTES, record)?;
         self.written += LENGTH_BYTES + length;
@@ -52,13 +59,26 @@ impl SpillFile {
     pub fn create(dir: &Path, capacity: u64) -> io::Result<SpillFile> {
         let file = std::fs::create_dir_all(dir).and_then(|()| tempfile::tempfile_in(dir));
         let name_dir = |error| io::Error::other(format!("{}: {error}", dir.display()));
-        Ok(SpillFile { file: file.map_err(name_dir)?, capacity, read: 0, written: 0 })
+        Ok(SpillFile { file: file.map_err(name_dir)?, capacity, read: 0, written: 0, allowed: 0 })
     }
 
     /// A snapshot that does not fit costs its learner the state that it has, so this may be larger.
     pub fn for_a_snapshot(dir: &Path) -> io::Result<SpillFile> {
         let spill = SpillFile::create(dir, MAX_BYTES)?;
-        Ok(SpillFile { capacity: snapshot_capacity(free_bytes(&spill.file)), ..spill })
+        Ok(SpillFile { capacity: snapshot_capacity(free_bytes(&spill.file).unwrap_or(0)), ..spill })
+    }
+
+    /// Other groups' files grow at the same time, so what was free when this one was made says little.
+    fn make_room(&mut self, end: u64, free: impl Fn(&File) -> Option<u64>) -> io::Result<()> {
+        let length = end.min(self.capacity);
+        if length > self.allowed {
+            let to_leave = if length > MAX_BYTES { length } else { RESERVE_BYTES };
+            if free(&self.file).is_some_and(|free| free < to_leave) {
+                return Err(ErrorKind::StorageFull.into());
+            }
+            self.allowed = length + STEP_BYTES;
+        }
+        Ok(())
     }
 
     fn used(&self) -> u64 {
@@ -96,13 +116,15 @@ fn snapshot_capacity(free_bytes: u64) -> u64 {
 }
 
 #[cfg(target_os = "linux")]
-fn free_bytes(beside: &File) -> u64 {
-    rustix::fs::fstatvfs(beside).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+fn free_bytes(beside: &File) -> Option<u64> {
+    // Some file systems have no size to report.
+    let disk = rustix::fs::fstatvfs(beside).ok().filter(|disk| disk.f_blocks > 0)?;
+    Some(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 #[cfg(not(target_os = "linux"))]
-fn free_bytes(_beside: &File) -> u64 {
-    0
+fn free_bytes(_beside: &File) -> Option<u64> {
+    None
 }
 
 #[cfg(test)]
@@ -136,7 +158,30 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let spill = SpillFile::for_a_snapshot(dir.path()).unwrap();
         // Others may be using the disk meanwhile.
-        assert!(spill.capacity >= MAX_BYTES.max(free_bytes(&spill.file) / 4));
+        assert!(spill.capacity >= MAX_BYTES.max(free_bytes(&spill.file).unwrap_or(0) / 4));
+    }
+
+    /// What is left of a disk once so many snapshots have grown on it, side by side, as far as they may.
+    fn left_by(snapshots: usize, mut free: u64) -> u64 {
+        let dir = tempfile::tempdir().unwrap();
+        let open = |_| SpillFile::create(dir.path(), snapshot_capacity(free)).unwrap();
+        let mut spills: VecDeque<_> = (0..snapshots).map(open).collect();
+        while let Some(mut spill) = spills.pop_front() {
+            spill.written += STEP_BYTES / 4;
+            let fits = spill.written <= spill.capacity && free > 0;
+            if fits && spill.make_room(spill.written, |_| Some(free)).is_ok() {
+                free -= STEP_BYTES / 4;
+                spills.push_back(spill);
+            }
+        }
+        free
+    }
+
+    #[test]
+    fn snapshots_that_grow_side_by_side_do_not_fill_the_disk() {
+        assert!(left_by(2, 30 * MAX_BYTES) > 9 * MAX_BYTES);
+        assert!((STEP_BYTES..=RESERVE_BYTES).contains(&left_by(1, MAX_BYTES / 2)));
+        assert!((STEP_BYTES..=RESERVE_BYTES).contains(&left_by(10, MAX_BYTES)));
     }
 
     #[test]
