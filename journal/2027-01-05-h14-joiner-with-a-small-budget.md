@@ -12,6 +12,8 @@ next view's window, so the view change after that admits it. The review suggeste
 
 **The cost.** Such a server takes one more view change, and one more probation, to join. If it dies between the two, the window stays narrow until the next view. No format changed.
 
+**Since then**, a donor has the window narrowed [before it feeds such a learner](2027-01-05-w4-founder-overwrites-a-survivor.md#a-learner-with-a-smaller-budget), and the coordinator's test is gone. The story is the same.
+
 ## Attempts to break it
 
 An independent reviewer restarted a server with 1, 4, 60, 127 and 128 MiB beside two with 256, under load in the simulator. Each was in within four seconds, with at most one view more. The story fails without the fix. The review's reproduction no longer shows the bug.

@@ -38,3 +38,6 @@ Stability never stopped for more than 1.3 s, and no case had more than four view
 
 A learner whose application is stuck or slow, but which goes on receiving, keeps setting the pace. At 40 ms, with 4 MiB everywhere, senders got 35 to 47% of 4 MB a second through for 40 s, with or without this fix.
 With 4 MiB beside 64 they now got 70% through in the first 6 s and 95% in 40 s, where before they got all.
+
+`known_issue_a_learner_whose_application_is_stuck_slows_the_senders` now shows that. With an application that takes nothing at all, senders get a tenth through. No fix was tried. A donor knows only that the learner is strained, as a healthy one is while it loads a large snapshot,
+and not to slow down for that one would keep it out for good. A limit in time would not help either, since the learner starts again at once. A cure needs a report of the application's progress, and a rule for when to try again, and this is only a delay.

@@ -78,6 +78,23 @@ and the donors may crash just then. It can only stay out, and two ways of doing 
 Neither was kept, since the new fault is worse than the old. The founder goes on alone, so one crash loses every sale of the new epoch, at any time until an operator acts, where the old window lasts for one transfer.
 And an operator who cannot mend the disk can only restart the server, which opens that same window.
 
+### Why no fix is possible
+
+Take a server with a state, no disk, and a snapshot to learn that is larger than its budget. Its group runs, and nothing else fails.
+
+1. [An evicted server rejoins by itself](../docs/promises.md#what-is-not-promised), so in this run it ends with the new state. `a_survivor_with_no_room_for_the_whole_snapshot_rejoins_all_the_same` demands that.
+2. An application holds one state, and takes a snapshot only after a `Reset`. By promise 6, less than the whole snapshot is at the server when it takes that `Reset`. So there is a moment at which the server has neither state, nor the bytes to make one.
+3. Let every donor crash at that moment. Until then the two runs are the same, so the server does the same in both, and in the second the data is gone.
+
+The argument holds however many donors there are, so a rule that waits for enough holders only asks for more crashes. The expected failure and the story in step 1 begin with the very same run, and no server can pass both for every moment of the crash.
+One of the three must be given up: the rejoining, the bound, or the old state. A disk is what lifts the bound.
+
+## Learners that filled a disk
+
+Each snapshot's file could take half of what was free when it was made, and at least 1 GiB. So two groups that learnt at once, or one on a small disk, could fill it, and notes could not be written meanwhile.
+A file now looks at the free space after each MiB. It stops if under 16 MiB is left or, beyond 1 GiB, less than its own length. That is as before for one large file, and two leave a third of the disk.
+`snapshots_that_grow_side_by_side_do_not_fill_the_disk` plays that on an imaginary disk, and fails without the test of free space. The cost is that a disk with under 16 MiB free holds no snapshot or backlog. Only Linux is asked for its free space.
+
 ## Attempts to break it
 
 An independent reviewer ran five real caches with 24 MB of state, on links of 300 Mbit/s, under buyers. In each round one member might be cut off or paused, and three were killed and restarted. Most rounds then killed the founder,

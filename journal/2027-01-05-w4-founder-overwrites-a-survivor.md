@@ -74,11 +74,27 @@ The oracle's *epoch-keeps-applied* now judges the case in which only learners su
 - `spec/learners.pml` holds with two and three learners, and fails without either rule.
 - The cost is in the format: the last field of a held state is now an enumeration. A member's is encoded as before, unless it has installed a later view. A recovery can take a second longer if a learner is working through its backlog.
 
+## A learner with a smaller budget
+
+A learner keeps its chunks in half of its budget. If that was smaller than the members', a view's unstable chunks did not fit, and the oldest went. As a founder it likewise fetched only what fitted.
+
+To stop applying what it cannot keep would not do: the news that frees a chunk is behind it in the feed, and a snapshot has been applied whole or not at all. To abandon the attempt would keep it out while a member is slow.
+So the window is narrowed first, where it used to be narrowed once the learner was ready. A donor declines a learner whose window is smaller than the view's, asks for a view change, and promises that window for two seconds and while it feeds the learner.
+That takes the place of two rules: the coordinator's test of a joiner's window ([H14](2027-01-05-h14-joiner-with-a-small-budget.md)), and the limit on what a founder that was a learner fetches.
+A learner may now also overshoot by one chunk for each sender, as a member may and promise 6 allows. Storm 6722 of the second kind lost a sale for lack of that.
+
+`a_learner_with_a_small_budget_keeps_all_that_it_is_ahead_by` was the expected failure, with the same steps, and fails with mistake 136.
+
+The cost is that senders have the narrower window during the transfer too, and for as long as such a server keeps trying. A server whose budget is between a half and the whole of the members' takes one more view change to join. No format changed.
+
 ## What is left
 
-A learner keeps those chunks in half of its budget, less what it still holds of the view that dropped it. A view's unstable chunks fit in that, unless the learner's budget is smaller than the members', or holds only a few messages.
-Then promise 6 comes first, and the oldest go. `known_issue_a_learner_with_a_small_budget_cannot_keep_all_that_it_is_ahead_by` shows it. None of that was stable, and the epoch says that data may have been lost.
-To abandon the attempt instead would keep such a learner out for as long as a member is slow, and it is by becoming ready that it narrows the view's window.
+Until its application takes the `Reset`, a learner also holds the chunks of the view that dropped it. If both views have overshot their windows with large messages, there is no room for all, promise 6 comes first, and the oldest of the new view go.
+`known_issue_a_learner_with_a_tiny_budget_cannot_keep_two_views_of_the_largest_messages` shows it, with 1 MiB. None of that was stable, and the epoch says that data may have been lost.
+Either set may be the only copy of a sale, so the learner could only stay out for as long as such a load lasts.
+
+A donor stops feeding the chunks inside a snapshot once they are stable. If two learners have only their snapshots, each can then lack chunks that the other has no copy of, and no founder will do.
+`known_issue_two_learners_that_have_only_their_snapshots_each_lack_sales_of_the_other` shows it.
 
 ## The sentence that this fix takes back
 
@@ -124,7 +140,7 @@ A second independent reviewer broke the fetch of a founder that was a learner in
 - **A sale was applied twice.** A joiner is given the rest of its view's cut as it is admitted. It knew that only from the closed view, which the next view change replaces. If its application was still in the old view then, and it founded an epoch,
   it fetched those chunks from a survivor and was replayed them again. It now remembers that it was admitted. See `a_joiner_that_founds_an_epoch_two_views_later_is_not_replayed_a_sale_twice`.
 - **Recovery hung for good, beyond the budget.** A learner with a smaller budget than the members' asked for their whole window, refused what passed a flush's limit, and asked again. No view came in 20 s.
-  It now founds the epoch with what fits in half of its budget. The rest is lost, as [above](#what-is-left), and the epoch says that data may have been. See `a_learner_that_has_no_room_for_all_that_a_member_holds_still_founds_an_epoch`.
+  It then founded the epoch with what fitted in half of its budget. The rest was lost, until [the window was narrowed first](#a-learner-with-a-smaller-budget). See `a_learner_that_has_no_room_for_all_that_a_member_holds_still_founds_an_epoch`.
 
 What held: both of the review's reproductions, 6,000 fresh seeds, and the random stories and real caches that are described under [P6](2027-01-05-p6-one-crash-halts-a-group-of-three.md#attempts-to-break-it).
 About 1,500 more stories stopped applications and crashed servers while others learnt. No gap, reordering or replay of a refused send was seen.

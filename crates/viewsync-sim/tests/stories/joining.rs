@@ -1,7 +1,7 @@
 //! Coming into a group, or back into it.
 
 use viewsync_proto::{Configuration, Delivery, MAX_MESSAGE_BYTES};
-use viewsync_sim::{Disk, Layout, MS, Micros, Path, SECOND};
+use viewsync_sim::{Disk, Layout, MS, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -315,6 +315,25 @@ fn rejoins_from_afar(budgets_mib: [usize; 3], delay: Micros, bytes: usize, every
 #[test]
 fn a_donor_slows_down_far_enough_for_a_learner_with_a_smaller_budget() {
     rejoins_from_afar([64, 64, 4], 5 * MS, 5_000, MS);
+}
+
+/// Its path carries half of the traffic, so its donor slows down for it, although it will never be ready.
+#[test]
+#[should_panic(expected = "senders do not wait for a learner that is stuck")]
+fn known_issue_a_learner_whose_application_is_stuck_slows_the_senders() {
+    let mut layout = Layout::plain(3, Delivery::OnReceipt);
+    layout.servers.iter_mut().for_each(|server| server.group_budget_bytes = 4 << 20);
+    let (mut stage, everyone) = Stage::from::<3>(Layout { spill_records: Some(100_000), ..layout });
+    stage.set_paths(&everyone, &[2], Path::Slow(40 * MS));
+    stage.restart(2, Disk::Kept);
+    stage.set_pace(2, 0, NEVER);
+    let mut accepted = [0; 8];
+    for millisecond in 0..8_000 {
+        let sends = [0, 1].map(|sender| stage.send_bytes(sender, 2_000, false));
+        accepted[millisecond / 1_000] += sends.iter().flatten().count();
+        stage.wait(MS);
+    }
+    assert!(accepted[7] >= 1_900, "senders do not wait for a learner that is stuck: {accepted:?}");
 }
 
 #[test]

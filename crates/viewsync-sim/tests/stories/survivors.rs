@@ -803,6 +803,33 @@ fn a_learner_with_a_small_budget_keeps_all_that_it_is_ahead_by() {
     assert!(stage.has(learner, sale) && broken.is_empty(), "{KEEPS_ITS_STATE}");
 }
 
+/// Promise 6 has room for one of the largest messages from each member, and it holds those of its old view.
+#[test]
+#[should_panic(expected = "a survivor keeps its state until it has another")]
+fn known_issue_a_learner_with_a_tiny_budget_cannot_keep_two_views_of_the_largest_messages() {
+    let (mut stage, [behind, a, b, c, learner]) = Stage::with_budget(1 << 20);
+    let sell_large = |stage: &mut Stage, seller| stage.send_bytes(seller, 250_000, false).unwrap();
+    stage.set_pace(learner, 0, NEVER);
+    [behind, a, b, c].into_iter().for_each(|seller| _ = sell_large(&mut stage, seller));
+    stage.until_it(learner, "began to learn");
+    stage.mute(learner, &[a, b, c]);
+    stage.until_view_of(&[behind, a, b, c]);
+    stage.wait(15 * MS);
+    stage.isolate(behind);
+    let sales = [a, b, c].map(|seller| sell_large(&mut stage, seller));
+    stage.until(|stage| sales.iter().all(|&sale| [a, b, c].iter().all(|&it| stage.has(it, sale))));
+    stage.unmute(learner, &[a, b, c]);
+    stage.until_it(learner, "a learner holds a whole snapshot");
+    stage.set_pace(learner, 0, 0);
+    stage.until(|stage| sales.iter().all(|&sale| stage.has(learner, sale)));
+    lose(&mut stage, &[a, b, c]);
+    stage.sever(behind, learner);
+    stage.heal();
+    stage.wait_despite_the_operator(3 * SECOND);
+    assert_eq!(stage.epochs(), 2);
+    assert!(sales.iter().all(|&sale| stage.has(learner, sale)), "{KEEPS_ITS_STATE}");
+}
+
 /// The newcomer's state is from a view that the survivor's application never takes, so it founds the
 /// epoch. The other files have been changed back by then.
 #[test]
@@ -935,6 +962,57 @@ fn a_joiner_that_founds_an_epoch_before_it_has_its_cut_fetches_what_another_hold
     stage.wait(2 * SECOND);
     stage.until_view_of(&[0, 1, 2, 3, 4]);
     assert!(sales.iter().all(|&sale| stage.has(joiner, sale)), "{KEEPS_ITS_STATE}");
+}
+
+/// Returns the donor, which has yet to hear the request.
+fn hold_up_a_request_to_learn(stage: &mut Stage, learner: usize, members: &[usize]) -> usize {
+    stage.crash(learner);
+    stage.unmute(learner, members);
+    stage.start(learner, Disk::Kept);
+    stage.until_it(learner, "began to learn");
+    stage.mute(learner, members);
+    donor_of(stage, learner)
+}
+
+/// Each snapshot has sales that the other lacks. They become stable before they are fed as chunks, and
+/// every member crashes while each learner still has the other's in its backlog.
+#[test]
+#[should_panic(expected = "a survivor keeps its state until it has another")]
+fn known_issue_two_learners_that_have_only_their_snapshots_each_lack_sales_of_the_other() {
+    let (mut stage, _) = Stage::with_budget::<5>(4 << 20);
+    let (learners, members) = ([0, 1], [2, 3, 4]);
+    learners.into_iter().for_each(|server| stage.crash(server));
+    stage.until_view_of(&members);
+    let one = hold_up_a_request_to_learn(&mut stage, 0, &members);
+    let mut other = one;
+    while other == one {
+        other = hold_up_a_request_to_learn(&mut stage, 1, &members);
+    }
+    [one, other].into_iter().for_each(|donor| stage.mute(donor, &members));
+    let third = members.into_iter().find(|it| ![one, other].contains(it)).unwrap();
+    // Each feed begins with this, and then waits for its learner.
+    stage.send_bytes(third, 140_000, false).unwrap();
+    let sales = [one, other].map(|seller| stage.send_bytes(seller, 100_000, false).unwrap());
+    stage.wait(15 * MS);
+    learners.into_iter().for_each(|learner| stage.set_pace(learner, 0, 10 * MS));
+    learners.into_iter().for_each(|learner| stage.unmute(learner, &members));
+    (0..2).for_each(|_| _ = stage.until_anyone("began to feed a learner"));
+    stage.set_paths(&learners, &members, Path::Cut);
+    // This is all that a learner will queue for its application, beyond the snapshot.
+    stage.send_bytes(third, 100_000, false).unwrap();
+    stage.wait(15 * MS);
+    stage.set_paths(&members, &members, Path::Open);
+    stage.until(|stage| sales.iter().all(|&sale| stage.is_stable(sale)));
+    stage.wait(10 * MS);
+    stage.heal();
+    stage.until(|stage| stage.has(0, sales[0]) && stage.has(1, sales[1]));
+    learners.into_iter().for_each(|learner| stage.set_pace(learner, 0, NEVER));
+    lose(&mut stage, &members);
+    stage.wait(SECOND);
+    learners.into_iter().for_each(|learner| stage.set_pace(learner, 0, 0));
+    stage.wait_despite_the_operator(3 * SECOND);
+    assert_eq!(stage.epochs(), 2);
+    assert!(sales.iter().all(|&sale| stage.has(0, sale)), "{KEEPS_ITS_STATE}");
 }
 
 /// The learner asks in one epoch and is fed in the next, of which it has seen no primary.

@@ -48,7 +48,7 @@ impl Streams {
                 (self.streams[sender].implied_stable, self.streams[sender].implied_bytes) = (0, 0);
             }
         }
-        // A joiner's window may be half of the view's, and it may lack a history too.
+        // A joiner may lack a whole window, and a history too.
         self.bytes + chunk_bytes <= 3 * self.window_bytes + self.len() * largest_bytes
     }
 }
