@@ -29,6 +29,7 @@ mod shares;
 mod slow_steps;
 mod sources;
 mod stage;
+mod starvation;
 mod stragglers;
 mod survivors;
 mod waves;

@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use crate::ranks::Ranks;
 use crate::stall::{Excused, Stall};
 use crate::time::Time;
 use crate::timing::Timing;
@@ -23,6 +24,8 @@ pub(super) struct Contact {
     pub data_at: Time,
     /// Its latest opinion, and when that came.
     pub opinion: Option<(Time, Opinion)>,
+    /// Those whom that finds crashed, as this member has ever since. No stall makes it forget this.
+    pub finds_crashed: Ranks,
     /// How long its latest answer took, in time or not.
     pub round_trip: Duration,
     /// Its latest question that has not been answered.

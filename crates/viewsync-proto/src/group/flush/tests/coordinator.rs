@@ -1,9 +1,13 @@
+use std::time::Duration;
+
 use super::{ballot, promise};
 use crate::group::failure::{Detector, Introspection};
 use crate::group::flush::{Coordinator, Step};
 use crate::group::rig::{A, B, C, D, E, Rig};
 use crate::ranks::{Rank, Ranks};
+use crate::stall::Stall;
 use crate::time::Time;
+use crate::timing::Timing;
 use crate::wire::{Ballot, InView, Opinion, Pace, Proposal, Tone};
 
 /// One of five members, whose detector hears the same opinions every millisecond.
@@ -66,6 +70,16 @@ impl Scene {
         self.coordinator.poll(&mut self.rig.cx(), &view, self.me, &mut self.detector, self.promised)
     }
 
+    /// It is stalled for half a second, and then hears only this member say that `E` has crashed.
+    fn wake_to_word_of_a_crash(&mut self, from: Rank) {
+        self.rig.wait(500);
+        let stall = Stall { woke_at: self.rig.now, length: Duration::from_millis(500) };
+        self.detector.restart_clocks(stall, Timing::default());
+        self.opinions = [None; 5];
+        self.says(from).crashed.insert(E);
+        self.poll();
+    }
+
     /// Runs for up to three seconds, until a step that `pick` takes. Returns the milliseconds too.
     fn until<T>(&mut self, pick: impl Fn(Step) -> Option<T>) -> Option<(u64, T)> {
         (0..3000).find_map(|millis| {
@@ -121,6 +135,26 @@ fn a_ballot_needs_a_reason_and_a_wedged_member_is_one() {
     assert_eq!(scene.until_ballot(), None);
     scene.says(C).wedged = true;
     assert_eq!(scene.until_ballot(), Some(0));
+}
+
+#[test]
+fn a_starved_member_adds_up_word_of_a_crash_across_its_stalls() {
+    let mut scene = Scene::calm(A);
+    scene.detector.handle_gone(E);
+    for (from, crashed) in [(B, Ranks::NONE), (C, Ranks::only(E))] {
+        scene.wake_to_word_of_a_crash(from);
+        assert_eq!(scene.detector.verdict().crashed, crashed);
+    }
+}
+
+/// A firewall may have refused their dials then, and may be refusing only this member's now.
+#[test]
+fn old_word_of_a_crash_does_not_count_if_it_came_before_the_members_own_finding() {
+    let mut scene = Scene::calm(A);
+    [B, C].into_iter().for_each(|from| scene.wake_to_word_of_a_crash(from));
+    scene.detector.handle_gone(E);
+    scene.poll();
+    assert!(scene.detector.verdict().out().is_empty());
 }
 
 #[test]

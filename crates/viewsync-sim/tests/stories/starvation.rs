@@ -1,0 +1,50 @@
+//! Servers that share a processor with something far greedier, and so run for a moment each, in turn.
+
+use viewsync_sim::{Load, MS, Micros, SECOND};
+
+use crate::stage::Stage;
+
+const TURN: Micros = 3 * MS;
+
+/// Gives each server one turn in each `round`, until `holds` or for `span`. Returns whether it held.
+fn starve_until(
+    stage: &mut Stage,
+    round: Micros,
+    span: Micros,
+    holds: impl Fn(&Stage) -> bool,
+) -> bool {
+    let (deadline, servers) = (stage.now() + span, stage.servers());
+    servers.clone().for_each(|server| stage.pause(server, false));
+    for server in servers.clone().cycle() {
+        stage.wait(round / servers.len() as Micros - TURN);
+        stage.resume(server);
+        stage.wait(TURN);
+        stage.pause(server, false);
+        if stage.now() > deadline || holds(stage) {
+            break;
+        }
+    }
+    stage.now() <= deadline
+}
+
+fn is_a_crash_got_over_in_time(round: Micros) -> bool {
+    let (mut stage, [.., crashed]) = Stage::of::<7>();
+    stage.set_load(Some(Load { gap: 100 * MS, burst: 1, bytes: 16 }));
+    starve_until(&mut stage, round, 6 * SECOND, |_| false);
+    assert!(stage.views().last().unwrap().contains(&crashed));
+    stage.crash(crashed);
+    let has_gone = |stage: &Stage| !stage.views().last().unwrap().contains(&crashed);
+    starve_until(&mut stage, round, 5 * SECOND, has_gone)
+}
+
+#[test]
+fn a_crashed_member_is_dropped_in_time_though_every_server_is_starved() {
+    assert!(is_a_crash_got_over_in_time(500 * MS));
+}
+
+/// A question and its answer then take longer than any patience.
+#[test]
+#[should_panic(expected = "there is no view in time")]
+fn known_issue_servers_that_run_only_every_two_seconds_drop_a_crashed_member_in_time() {
+    assert!(is_a_crash_got_over_in_time(2 * SECOND), "there is no view in time");
+}
