@@ -35,7 +35,7 @@ or 600 ms ago from one that has since been paused, and the asker sees the same i
 **What is left.** The view takes about six round trips, and two seconds more if the relay lost power. With round trips of 600 ms that was 3.6 s after a crash and 5.2 s after a loss of power, and with 1.2 s it was 6.9 and 8.5 s.
 `known_issue_a_majority_that_is_a_second_apart_has_a_view_in_time` shows it. No answer counts beyond the greatest patience, 1.5 s with the default.
 In a view of five on two sites 460 ms apart or more, that first ballot can drop a distant member on opinions that were still on their way. The nearer majority then drops the other, and both keep rejoining.
-A longer wait for the rest mended that, but made the view later by up to two seconds, and was taken back. `known_issue_two_sites_that_become_far_apart_set_off_no_storm_of_views` shows such churn.
+A longer wait for the rest mended that, but made the view later by up to two seconds, and was taken back. [The churn that followed](#two-sites) has since been mended.
 
 ## Tests that changed
 
@@ -74,3 +74,23 @@ The same reviewer attacked the three fixes that came with the tightening, in the
 - Donors whose applications took 0.3 to 3 s over each event, alone or both, or hung for up to 2 s and recovered, kept no learner out.
 - With one, two or five thin members of twelve under a largest message each second, no healthy member went. At 400 KB a second nobody did. At 320 the thin ones stopped all progress and went after 13 s, again after each return; without the bound the group hung.
   So under such a load the known issue about frames that never arrive begins at 320 KB a second, and not at 160.
+
+## Two sites
+
+**The cause.** The near majority had become patient enough with a distant member, but a flush still gave it only half a second to promise. So the flush that admitted one of the two dropped the other, and they took turns.
+
+**The fix.** A ballot is timed by the farthest member that still answers in time, and no longer by the nearest majority (`Detector::farthest`). A member that falls silent stops counting as soon as it is suspected, so the dead are waited for no longer than before.
+
+**Tests.** `two_sites_that_become_far_apart_set_off_no_storm_of_views` was the expected failure, and passes with the same steps. Of 24 runs at round trips of 520 to 700 ms, 19 had over five views in 40 s, and up to eleven. None has over four now.
+
+**The cost.** A flush that keeps such a member takes its round trip, where it took half a second and dropped it.
+
+**What is left.** At 800 ms one run in eight still has seven views, and at 1.2 s all have 10 to 32. The distant members are then admitted although they have not earned that much patience, and are dropped again, with a probation that doubles.
+That is how any member is treated which is too far from everyone. To keep them would make every send wait for them, and to refuse them would break the promise that they rejoin, so neither was built.
+`known_issue_two_sites_that_become_over_a_second_apart_set_off_no_storm_of_views` shows it.
+
+## Why a second apart is not in time
+
+The expected failure was traced. Of its 6.4 s until both had installed the view, 1.7 went on giving up the relay and connecting, 2.2 on the two answers that end a minority, 2 on the ballot and 0.5 on its decision. The view's gate then takes another round trip.
+With no wait for answers at all, the connection, the two phases and the gate would take 4.7 s here, and a real connection takes longer than the simulator's: a round trip each for TCP, TLS and the hello.
+That makes six round trips, none of which can be left out, so no change of timeouts can keep five seconds at that distance. The protocol was left as it is.

@@ -580,15 +580,25 @@ fn known_issue_a_majority_that_is_a_second_apart_has_a_view_in_time() {
 }
 
 /// The near three are a majority, so they are no more patient with the others for their distance.
-#[test]
-#[should_panic(expected = "there is a storm of views")]
-fn known_issue_two_sites_that_become_far_apart_set_off_no_storm_of_views() {
+fn assert_no_storm_of_views_between_two_sites(one_way: Micros) {
     let (mut stage, [a, b, c, d, e]) = Stage::of();
     stage.set_load(Some(STEADY));
-    stage.set_paths(&[a, b, c], &[d, e], Path::Slow(300 * MS));
+    stage.set_paths(&[a, b, c], &[d, e], Path::Slow(one_way));
     stage.wait(40 * SECOND);
     // Each of the two may go once, and come back.
     assert!(stage.views().len() <= 5, "there is a storm of views");
+}
+
+#[test]
+fn two_sites_that_become_far_apart_set_off_no_storm_of_views() {
+    assert_no_storm_of_views_between_two_sites(300 * MS);
+}
+
+/// The distant two are admitted although they cannot answer in time.
+#[test]
+#[should_panic(expected = "there is a storm of views")]
+fn known_issue_two_sites_that_become_over_a_second_apart_set_off_no_storm_of_views() {
+    assert_no_storm_of_views_between_two_sites(600 * MS);
 }
 
 /// A view of two can evict neither, so only a third member ends the wait.
