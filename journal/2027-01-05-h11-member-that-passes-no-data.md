@@ -55,8 +55,14 @@ So a sender now withdraws its complaint as soon as its chunks get through, and t
 **Tests.** `a_member_that_passes_no_data_is_evicted_though_the_others_often_stall_for_long` was the expected failure, and passes with the same steps. `a_member_that_passes_no_data_is_evicted_in_the_end_though_the_others_hardly_run` failed before,
 and `a_sender_keeps_its_place_though_all_the_others_often_stall_for_long` fails with the first attempt. The ordeals now draw shared stalls of up to 400 ms.
 
-**What is left.** In a view of over nine, beside a majority that lags or hardly runs, the eviction takes over ten seconds. Two would be too few, since each hop of a chunk and of its acknowledgement can take such servers a stall.
-`known_issue_a_member_that_passes_no_data_is_evicted_in_time_though_the_others_hardly_run` shows it, and the ordeals leave that pair of faults out.
+**Ten seconds were more than most overloads need.** Two can be too few, since each hop of a chunk and of its acknowledgement can take such servers a stall. But an answer takes that stall too.
+So while a majority lags, a member now has ten times as long as the slowest answer has taken since anyone was blamed, between two and ten seconds.
+`a_member_that_passes_no_data_is_evicted_in_time_though_the_others_hardly_run` was the expected failure, and passes with the same steps. In a view of twelve, beside shared stalls of 200 and 300 ms, the eviction takes 3.2 to 4.6 s, where it took over 11.
+
+The cost is a smaller margin. In 40 runs of a healthy view of 24, with stalls of 150 to 700 ms, shared or not, and runs of 1 to 30 ms, nobody was blamed for the whole of that time. One run came to half of it.
+
+**What is left.** With stalls of half a second the eviction takes 6.5 to 11 s or more. If they are not shared it takes 9 to 11 s at 300 ms, and had not come after 16 s at half a second.
+A chunk that does get through can take such servers most of the five seconds, so they cannot tell sooner. `known_issue_a_member_that_passes_no_data_is_evicted_in_time_beside_stalls_of_half_a_second` shows it, and the ordeals leave that pair of faults out.
 
 ## Attempts to break the fix for thin networks
 

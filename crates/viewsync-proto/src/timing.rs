@@ -328,9 +328,10 @@ impl Timing {
         20 * self.beat
     }
 
-    /// How long it may be blamed while a majority lags (10 s).
-    pub fn blockage_borne_in_overload(self) -> Duration {
-        5 * self.streak_borne()
+    /// How long it may be blamed while a majority lags (ten times the `slowest_answer`, and 2 to 10 s).
+    /// Each hop of a chunk, and of its acknowledgement, may take as long as an answer does.
+    pub fn blockage_borne_in_overload(self, slowest_answer: Duration) -> Duration {
+        slowest_answer.saturating_mul(10).clamp(self.streak_borne(), 5 * self.streak_borne())
     }
 
     /// How long a member may acknowledge none of a sender's chunks before it is blamed (1 s).

@@ -411,9 +411,9 @@ fn a_sender_keeps_its_place_though_all_the_others_often_stall_for_long() {
 }
 
 /// They say that they lag for as long as they hardly run, so this overload does not pass.
-fn is_a_member_that_passes_no_data_evicted_by_servers_that_hardly_run(within: Micros) -> bool {
+fn is_a_member_that_passes_no_data_evicted(stall: Micros, within: Micros) -> bool {
     let (mut stage, ranks @ [_, sender, .., victim]) = Stage::of::<12>();
-    let (others, throttle) = (&ranks[..11], (200 * MS, 30 * MS));
+    let (others, throttle) = (&ranks[..11], (stall, 30 * MS));
     assert!(!throttle_until(&mut stage, others, throttle, |stage| stage.views().len() > 1));
     stage.set_paths(&[victim], &ranks, Path::Narrow);
     stage.send_bytes(sender, 20_000, false).unwrap();
@@ -423,13 +423,20 @@ fn is_a_member_that_passes_no_data_evicted_by_servers_that_hardly_run(within: Mi
 
 #[test]
 fn a_member_that_passes_no_data_is_evicted_in_the_end_though_the_others_hardly_run() {
-    assert!(is_a_member_that_passes_no_data_evicted_by_servers_that_hardly_run(15 * SECOND));
+    assert!(is_a_member_that_passes_no_data_evicted(200 * MS, 15 * SECOND));
 }
 
 #[test]
+fn a_member_that_passes_no_data_is_evicted_in_time_though_the_others_hardly_run() {
+    let is_in_time = is_a_member_that_passes_no_data_evicted(200 * MS, 5 * SECOND);
+    assert!(is_in_time, "there is no view in time");
+}
+
+/// A chunk that does get through can then take most of the five seconds.
+#[test]
 #[should_panic(expected = "there is no view in time")]
-fn known_issue_a_member_that_passes_no_data_is_evicted_in_time_though_the_others_hardly_run() {
-    let is_in_time = is_a_member_that_passes_no_data_evicted_by_servers_that_hardly_run(5 * SECOND);
+fn known_issue_a_member_that_passes_no_data_is_evicted_in_time_beside_stalls_of_half_a_second() {
+    let is_in_time = is_a_member_that_passes_no_data_evicted(500 * MS, 5 * SECOND);
     assert!(is_in_time, "there is no view in time");
 }
 
