@@ -5,7 +5,7 @@
 **It was no regression.** At that priority a server runs for a few milliseconds every half second to a second or so. The simulator played that with both builds: seven servers, each running for 3 or 20 ms between stalls of random length, and one crash.
 The table gives the runs of 20 that had a view within 5 s, and within 30 s. The real processes were not run again.
 
-| mean stall | 78766f6 | 273bfce | with this fix |
+| mean stall | 78766f6 | before this fix | with it |
 | --- | --- | --- | --- |
 | 300 ms | 20 and 20 | 20 and 20 | 20 and 20 |
 | 400 ms | 15 and 20 | 15 and 20 | 20 and 20 |
@@ -26,7 +26,7 @@ The story `a_crashed_member_is_dropped_in_time_though_every_server_is_starved` h
 
 **The cost.** Among patient servers, a member whose dials firewalls refuse can be dropped on a word that is over 300 ms old, whose retraction is still on its way.
 
-**What is left.** A view takes at least three round trips, and each takes such servers up to two stalls. So five seconds cannot be kept with stalls of a second. From 1.5 s, answers come later than the greatest patience, and the servers take themselves for a minority.
+**What is left.** A view takes at least three round trips, and each takes such servers up to two stalls. So five seconds cannot be kept with stalls of a second. From 1.5 s, a round trip takes longer than a phase of a ballot may ever last. At two seconds no ballot began in a minute, and sends were neither refused nor answered.
 `known_issue_servers_that_run_only_every_two_seconds_drop_a_crashed_member_in_time` shows it.
 
 **An attempt that was taken back.** A coordinator also wants fresh opinions of a majority before it begins. To let it go by whom it has heard in 1.5 s cut the worst cases at a second by about a half, but made some at half a second later.

@@ -11,6 +11,6 @@ Until the next stall a majority therefore seemed to keep up. The laggards were d
 
 **Tests.** `a_large_group_whose_servers_all_hardly_run_recovers_in_time` replays the seed. It was the expected failure, and passes with the same steps.
 `a_throttled_majority_does_not_pass_for_one_that_keeps_up_in_a_new_view` plays the cause with five members, and fails without the fix.
-In views of 20 with a hung application, beside 22 kinds of shared stall with and without load, 12 runs of 44 lost healthy members before, up to five at a time. One loses one now.
+In views of 20 with a hung application, beside 24 kinds of shared stall with and without load, 11 runs of 48 lost healthy members before, up to five at a time. One loses one now.
 
 **What is left.** A server that hardly runs for two seconds, while a majority is only just better off, is still dropped and rejoins. That is the rule, and it set off no storm.
