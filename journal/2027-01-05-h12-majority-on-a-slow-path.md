@@ -79,13 +79,16 @@ The same reviewer attacked the three fixes that came with the tightening, in the
 
 **The cause.** The near majority had become patient enough with a distant member, but a flush still gave it only half a second to promise. So the flush that admitted one of the two dropped the other, and they took turns.
 
-**The fix.** A ballot is timed by the farthest member that still answers in time, and no longer by the nearest majority (`Detector::farthest`). A member that falls silent stops counting as soon as it is suspected, so the dead are waited for no longer than before.
+**The fix.** A ballot that evicts nobody is timed by the farthest member that still answers in time, up to a round trip of 750 ms, and no longer by the nearest majority (`Detector::farthest`). A member that falls silent stops counting as soon as it is suspected, so the dead are waited for no longer than before.
 
 **Tests.** `two_sites_that_become_far_apart_set_off_no_storm_of_views` was the expected failure, and passes with the same steps. Of 24 runs at round trips of 520 to 700 ms, 19 had over five views in 40 s, and up to eleven. None has over four now.
 
-**The cost.** A flush that keeps such a member takes its round trip, where it took half a second and dropped it.
+**The cost.** A flush that keeps such a member takes its round trip, where it took half a second and dropped it. The view's first stable send takes some four more.
 
-**What is left.** At 800 ms one run in eight still has seven views, and at 1.2 s all have 10 to 32. The distant members are then admitted although they have not earned that much patience, and are dropped again, with a probation that doubles.
+**A first version** waited in every ballot, and for up to 1.5 s. No seed of 52,000 failed, but 9300009618 kept a member that was 855 ms away, and recovered only after 4.8 s. Hence the two limits.
+`a_flush_waits_no_longer_for_a_distant_member_after_a_crash_or_if_it_is_very_far` fails with that version.
+
+**What is left.** At 800 ms four runs in eight still have 6 to 11 views, and at 1.2 s all have 17 to 32. The distant members are then dropped by the next flush, or as soon as they are admitted, with a probation that doubles.
 That is how any member is treated which is too far from everyone. To keep them would make every send wait for them, and to refuse them would break the promise that they rejoin, so neither was built.
 `known_issue_two_sites_that_become_over_a_second_apart_set_off_no_storm_of_views` shows it.
 

@@ -9,7 +9,7 @@ The table gives the runs of 20 that had a view within 5 s, and within 30 s. The 
 | --- | --- | --- | --- |
 | 300 ms | 20 and 20 | 20 and 20 | 20 and 20 |
 | 400 ms | 15 and 20 | 15 and 20 | 20 and 20 |
-| 500 ms | 3 and 19 | 8 and 20 | 17 and 20 |
+| 500 ms | 3 and 19 | 8 and 20 | 16 and 20 |
 | 700 ms | 0 and 2 | 6 and 20 | 11 and 20 |
 | 1 s | 0 and 0 | 0 and 17 | 0 and 20 |
 | 1.5 s | 0 and 1 | 1 and 3 | 1 and 9 |

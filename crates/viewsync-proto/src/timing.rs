@@ -369,6 +369,12 @@ impl Timing {
         self.long_wait_at(distance)
     }
 
+    /// The longest round trip that a flush waits out for a member whom no majority needs (750 ms).
+    /// Its first stable send takes some four more.
+    pub fn farthest_straggler(self) -> Duration {
+        3 * self.long_wait() / 2
+    }
+
     /// How long the accept phase may take if a holder of the cut has crashed (25 ms).
     pub fn phase_timeout_without_holder(self) -> Duration {
         self.beat / 4

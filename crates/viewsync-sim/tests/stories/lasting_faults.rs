@@ -601,6 +601,28 @@ fn two_sites_that_become_far_apart_set_off_no_storm_of_views() {
     assert_no_storm_of_views_between_two_sites(300 * MS);
 }
 
+/// Servers that have just started are patient with it. If the flush kept it, all would go at its pace.
+#[test]
+fn a_flush_waits_no_longer_for_a_distant_member_after_a_crash_or_if_it_is_very_far() {
+    for (one_way, crashes) in [(300 * MS, true), (450 * MS, false)] {
+        let mut stage = Stage::boot(Layout::plain(5, Delivery::OnReceipt));
+        stage.until_view_of(&[0, 1, 2, 3, 4]);
+        let ranks = stage.servers_of(&stage.view());
+        stage.set_load(Some(STEADY));
+        stage.set_paths(&ranks[4..], &ranks, Path::Slow(one_way));
+        stage.wait(3 * SECOND);
+        assert_eq!(stage.views().last(), Some(&ranks));
+        let before = stage.views().len();
+        if crashes {
+            stage.crash(ranks[3])
+        } else {
+            stage.leave_without_waiting(ranks[3], 0)
+        }
+        stage.until(|stage| stage.views().len() > before);
+        assert_eq!(stage.views()[before], ranks[..3], "{one_way} µs away");
+    }
+}
+
 /// The distant two are admitted although they cannot answer in time.
 #[test]
 #[should_panic(expected = "there is a storm of views")]
