@@ -14,3 +14,6 @@
 
 An independent reviewer only read this. A correct fleet reaches neither limit. The addresses are only those that a server's file lacks, and each reload forgets them. Groups that a process has had in earlier files do count towards the 512,
 but only until it restarts, and the limit never applies to a group that is in its file or that it is a member of. One answer from a peer that lies can fill the addresses until the next reload, which is the cost above. It displaces no address from a file.
+
+**A second reviewer broke it with real processes.** One answer that named 36,000 servers took only 10 MiB. But the lookup searched its whole queue again for each name, so the server stayed busy for the 8 s of the test, and answered `PING` up to 0.28 s late.
+A lookup now takes 256 names from an answer, which is the most that a correct server gives, so it costs nothing. `a_lookup_follows_no_more_referrals_than_a_correct_server_could_give` and `tests/security/made-up-servers.py` show it.

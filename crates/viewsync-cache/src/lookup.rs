@@ -14,8 +14,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
-use viewsync::Name;
 use viewsync::owners::Assignment;
+use viewsync::{MAX_MEMBERS, Name};
 
 use crate::peers::Peers;
 use crate::shard::POLL_EVERY;
@@ -25,6 +25,9 @@ use crate::wire::{Answer, Question};
 pub const REST: Duration = Duration::from_secs(1);
 /// How many other servers are asked, in case their files are newer: the next in the order of names.
 const NEIGHBOURS: usize = 8;
+/// A correct server refers to a roster from its file and an agreed one. To work through thousands of
+/// made-up names would keep the groups' thread busy for seconds.
+const MOST_REFERRALS: usize = 2 * MAX_MEMBERS;
 
 /// When a key was last looked up. Locked during the lookup.
 pub type LastMiss = tokio::sync::Mutex<Option<Instant>>;
@@ -63,12 +66,42 @@ pub async fn locate(
         }
         let Ok(answer) = timeout(peers.paced(POLL_EVERY), asking.next()).await else { continue };
         let Answer::Lead(Lead { group, assignment, servers }) = answer? else { continue };
-        for (server, address) in servers {
+        for (server, address) in servers.into_iter().take(MOST_REFERRALS) {
             to_ask.push_front(server.clone());
             peers.server.introduce(server, address);
         }
         if let Some(assignment) = assignment {
             return Some((group, assignment));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use viewsync::{Fleet, Server};
+
+    use super::*;
+    use crate::peers::serve;
+    use crate::replica::at_once;
+
+    #[tokio::test]
+    async fn a_lookup_follows_no_more_referrals_than_a_correct_server_could_give() {
+        let port = viewsync_ops::free_ports(2).unwrap();
+        let at = |offset: u16| format!("127.0.0.1:{}", port + offset);
+        let fleet = Fleet::builder("c").server("a", at(0)).server("x", at(1)).group("g", ["x"]);
+        let fleet = Arc::new(fleet.build().unwrap());
+        let (a, _inbox) = Peers::open(Server::start(fleet.clone(), "a").await.unwrap());
+        let (_x, inbox) = Peers::open(Server::start(fleet, "x").await.unwrap());
+        let made_up = |number: usize| format!("n{number}").parse::<Name>().unwrap();
+        tokio::spawn(serve(inbox, move |_, _| {
+            let servers = (0..1000).map(|it| (made_up(it), "127.0.0.1:1".into())).collect();
+            at_once(Answer::Lead(Lead { group: made_up(0), assignment: None, servers }))
+        }));
+
+        let (key, knows) = (Bytes::new(), |number| a.server.address_of(&made_up(number)).is_some());
+        while !knows(0) {
+            let _ = timeout(REST, locate(&a, None, &key, Vec::new())).await;
+        }
+        assert!(knows(MOST_REFERRALS - 1) && !knows(MOST_REFERRALS));
     }
 }
