@@ -18,8 +18,7 @@
 and `no_run_of_forged_views_outgrows_the_budget` in `viewsync-proto`.
 
 **What is left.** The inbox is checked after a cut has been queued, so within one poll it may be over by that cut. The logs of `Owners` are bounded beside the budget, and not within it.
-A member that lies can still fill the *store* with well-formed keys, or a joiner with a snapshot that never ends, since `max_memory_mib` is checked only by whoever decides a write.
-`known_issue_a_member_that_lies_fills_the_store_beyond_its_limit` shows that. A fix was tried, and [undone](#a-ceiling-for-the-store-which-was-undone).
+A member that lied could still fill the *store* with well-formed keys. A first fix was [undone](#a-ceiling-for-the-store-which-was-undone), and [a second](#a-ceiling-for-each-partition) bounds its writes, but not its views or snapshots.
 
 **Cost.** A member that lies can make the others give up their places. An honest owner with more than a budget of unsettled decisions would do the same.
 
@@ -38,6 +37,28 @@ the highest that the server's own file or note had had, since a view can be forg
 refuses some true state, and one that it takes from a donor or a view is raised by whoever lies. The first turns a permitted edit into lost sales. The old bug needs a member's key or a faulty build, and such a member can already delete every key. So the ceiling was undone, and its two tests are expected failures again, with the same steps and limits.
 
 `a_server_rejoins_a_group_whose_limit_was_lowered_far_below_what_it_holds` and `a_member_whose_file_has_an_old_low_limit_holds_all_that_the_agreed_one_allows` fail with the ceiling, and pass without it. Made-up origins can grow the ledger within a view just as keys grow the store.
+
+## A ceiling for each partition
+
+**Fix.** A member skips a write, and halts as for a message that it cannot read, if the write makes a partition larger and leaves it above the view's `max_memory_mib`. It starts to check only once the store is above that limit times the
+number of members, since to measure the partitions takes a walk over every key. It never gives up its place or its state, never goes by its own file, and checks no snapshot. Those were how the first ceiling lost writes.
+
+**Why no correct owner reaches it.**
+
+1. A partition's decisions are applied by every member in one order, and before the next view. So the limit and the partitions are those that the owner went by.
+2. The owner has applied all of earlier terms, and counts its own unapplied decisions. Whatever follows a refused one is dropped. So it knows exactly what its partition holds after each decision.
+3. It lets a key grow only if that, and what it counts for the other partitions, is within the limit. Each of those is the true size after some prefix of that partition's log, and so is not negative.
+
+Nothing lower than the limit for each member would be safe, since owners that decide at once do reach that.
+
+**Tests.** `a_member_that_lies_cannot_fill_the_store_without_limit` is the old expected failure, with the same steps and limit. `replica/ceiling_tests.rs` has correct use at its worst, with three servers: every owner takes all the room at once;
+the limit is lowered to a sixth of one partition, and a member gets another owner's writes before the deletes that made room for them; and random writes, deletes and takeovers, with the check on from the start. The two tests that the first ceiling failed still pass.
+
+**Cost.** One comparison for each update. A member that gets a growing write while it holds more than the limit for each member walks its keys once in that view. In correct use that takes a limit lowered far below the data.
+
+**What is left.** A member that forges a view can raise the limit (`known_issue_a_member_that_forges_a_view_raises_the_limit`), though `status` then shows that every file differs. A donor can send a snapshot, or a feed, of any size
+(`known_issue_a_donor_that_lies_sends_a_snapshot_beyond_the_limit`). A rebuilt server has only its file, and a correct donor may hold any amount above that, from before the limit was lowered. A history of limits in the snapshot would be the liar's own word.
+So any bound at a joiner refuses some true state, as above. Made-up origins can still grow the ledger within a view (`known_issue_a_member_that_makes_up_origins_grows_the_ledger`).
 
 ## Attempts to break it
 

@@ -43,6 +43,11 @@ pub fn cost(key: &[u8], entry: Option<&Entry>) -> usize {
     entry.map_or(0, |entry| key.len() + entry.value.len() + ENTRY_OVERHEAD_BYTES)
 }
 
+/// The [`cost`] of the entry in this record.
+pub fn cost_of(record: &Record) -> usize {
+    record.size() + ENTRY_OVERHEAD_BYTES
+}
+
 /// The key's branch, and its bucket there.
 fn place_of(key: &[u8]) -> (usize, usize) {
     let hash = hash(key, b"bucket");
@@ -113,6 +118,11 @@ impl Store {
     pub fn snapshot(&self) -> impl Iterator<Item = Record> + use<> {
         let buckets = self.root.clone().into_iter().flat_map(|branch| Vec::from(&*branch));
         buckets.flat_map(Arc::unwrap_or_clone).map(|(_, record)| record)
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
+        let buckets = self.root.iter().flat_map(|branch| branch.iter());
+        buckets.flat_map(|bucket| bucket.iter()).map(|(_, record)| record)
     }
 
     pub fn keys(&self) -> usize {

@@ -86,10 +86,8 @@ fn a_note_whose_settings_cannot_be_read_does_not_keep_a_server_from_starting() {
     }
 }
 
-/// Only the member that decides a write checks that there is room for it.
 #[tokio::test]
-#[should_panic(expected = "a peer exhausted this server's memory")]
-async fn known_issue_a_member_that_lies_fills_the_store_beyond_its_limit() {
+async fn a_member_that_lies_cannot_fill_the_store_without_limit() {
     let mut replica = serving().await;
     replica.settings.max_memory_mib = 1;
     let entry = Entry { value: vec![0; 100_000].into(), expires_ms: None };
@@ -99,6 +97,30 @@ async fn known_issue_a_member_that_lies_fills_the_store_beyond_its_limit() {
         replica.handle(Update::Apply(encode(&update).into()));
     }
     assert!(replica.state.store.bytes() < 80 << 20, "a peer exhausted this server's memory");
+}
+
+/// Members go by the limit in the view, since their own files may be out of date.
+#[tokio::test]
+#[should_panic(expected = "a peer exhausted this server's memory")]
+async fn known_issue_a_member_that_forges_a_view_raises_the_limit() {
+    let mut replica = serving().await;
+    let mut view = replica.view().unwrap().clone();
+    view.configuration = with_app("max_memory_mib = 1000000");
+    replica.handle(Update::View(Arc::new(view)));
+    assert!(replica.limit_bytes() <= 1024 << 20, "a peer exhausted this server's memory");
+}
+
+/// A record that was dropped within a view would have its batch called not applied.
+#[tokio::test]
+#[should_panic(expected = "a peer exhausted this server's memory")]
+async fn known_issue_a_member_that_makes_up_origins_grows_the_ledger() {
+    let mut replica = serving().await;
+    for origin in 0..200_000 {
+        let answers = Some((BatchId { origin, partition: 0, number: 1 }, Vec::new()));
+        let update = Message::Update { growth: 0, written: vec![], removed: vec![], answers };
+        replica.handle(Update::Apply(encode(&update).into()));
+    }
+    assert!(replica.state.ledger.pages().len() < 200_000, "a peer exhausted this server's memory");
 }
 
 /// A learner is told the group's limit only with its first view.

@@ -11,7 +11,7 @@ use viewsync::Fleet;
 use super::*;
 use crate::op::MAX_VALUE_BYTES;
 
-fn fleet_of_three(app: &str) -> Arc<Fleet> {
+pub(super) fn fleet_of_three(app: &str) -> Arc<Fleet> {
     let mut text = format!(
         "cluster = 'test'\nauto_init = true\n\
          settings.evict_after_ms = 20000\ngroups.g.roster = ['a', 'b', 'c']\n\
@@ -23,15 +23,15 @@ fn fleet_of_three(app: &str) -> Arc<Fleet> {
     Arc::new(Fleet::from_toml(&text).unwrap())
 }
 
-struct Member(Replica, Server);
+pub(super) struct Member(pub Replica, pub Server);
 
 impl Member {
-    async fn join(fleet: Arc<Fleet>, name: &str) -> Member {
+    pub async fn join(fleet: Arc<Fleet>, name: &str) -> Member {
         let server = Server::start(fleet, name).await.unwrap();
         Member(Replica::join(&server, &"g".parse().unwrap()).unwrap(), server)
     }
 
-    async fn run_until(&mut self, done: impl Fn(&Member) -> bool) {
+    pub async fn run_until(&mut self, done: impl Fn(&Member) -> bool) {
         while !done(self) {
             let update =
                 timeout(Duration::from_millis(10), poll_fn(|cx| self.0.poll_next(cx))).await;
@@ -43,19 +43,19 @@ impl Member {
         self.1.status().groups[0].counters.delivered
     }
 
-    async fn run(&mut self) {
+    pub async fn run(&mut self) {
         self.run_until(|_| false).await;
     }
 
     /// A key that it owns, and its term.
-    fn own_key(&self) -> (Term, Bytes) {
+    pub fn own_key(&self) -> (Term, Bytes) {
         let keys = (0..).map(|key| Bytes::from(format!("{key}")));
         let mut keys = keys.map(|key| (self.0.term_of(&key).unwrap(), key));
         keys.find(|(term, _)| self.0.owners.owns(*term)).unwrap()
     }
 }
 
-fn has_members(count: usize) -> impl Fn(&Member) -> bool {
+pub(super) fn has_members(count: usize) -> impl Fn(&Member) -> bool {
     move |member| member.0.view().is_some_and(|view| view.members.len() == count)
 }
 
@@ -100,7 +100,7 @@ fn at_stable_a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_i
     survivors.block_on(async { timeout(Duration::from_secs(60), test).await }).unwrap();
 }
 
-fn set(bytes: usize) -> Op {
+pub(super) fn set(bytes: usize) -> Op {
     Op::Set { value: vec![0; bytes].into(), only_if_exists: None, ttl_ms: None, return_old: false }
 }
 
