@@ -13,3 +13,6 @@
 ## Attempts to break it
 
 An independent reviewer only read the change, and found nothing. Every server of the library is given the source as it is made.
+
+A second reviewer drew 200 passes from a real cache server with a member's key. They all differed, and had 31.9 of 64 bits set on average. A pass led to the server that it was given for. It was refused a second time, after 7 s, and with one bit changed.
+A server on no roster was offered none, and nor was a member that sought a server which is no peer.

@@ -15,8 +15,7 @@ With an ordinary ballot and a first view that had the outsider on its roster, it
 
 The promise in docs/promises.md is again that a peer "can disrupt the groups that it is in".
 
-**Still open.** A server of the roster that can reach no primary listens to any caller, and can be captured. It sees just what it would if it had slept through a move, and the new roster were calling.
-`known_issue_a_server_that_finds_no_primary_follows_an_outsider_that_poses_as_one` shows it. To close it needs signed views.
+That left a server which can reach no primary open to any caller. [Most of that is now closed](#a-server-that-remembers-the-group-follows-no-caller).
 
 **Tests.** The other six in `viewsync-proto/src/outsider_tests.rs`. Each failed before the fix.
 
@@ -30,10 +29,36 @@ The wait alone, which grows with `evict_after_ms`, broke `replacing_every_server
 Later, a server whose own note lists it was made to follow no caller that it cannot trace. That turned the expected failure green, but it left honest groups stuck with every server up.
 Three stories failed, among them both in which `force` puts a retired holder back on the roster, where the others' files are right and name nobody who can vouch for it. So did 3 of the first 470 seeds, two of them for good. It was undone.
 Nor would it have been complete, since a rebuilt server and a newcomer have no such note, and must follow callers.
-No rule can do better without signatures. In one run b and c move the group to x while a is cut off, and then die. In the other they only die, and x lies. a has the same memory, hears nothing from b and c, and gets the same bytes from x.
+No rule can do better without signatures, or an operator. In one run b and c move the group to x while a is cut off, and then die. In the other they only die, and x lies. a has the same memory, hears nothing from b and c, and gets the same bytes from x.
 It must follow x in the first run, or never rejoin, and must not in the second.
 
+## A server that remembers the group follows no caller
+
+**Fix.** The third attempt takes the cost that the second shied from, and gives it a remedy. A server that has a state never follows, or enters the view of, a server that it does not name. Nor does one whose note has it on the roster,
+unless all that it names have answered and none has a state. That exception keeps the usual `force` with a retired holder working, and gives a liar no data. Such a server reports `needs: file`, and `status` prints the agreed roster to put in its file.
+Two more ways in were found on the way. A caller's made-up note put it on the roster of the epoch that a survivor then founded, so a founder now needs that roster from a server that it names, or an order.
+And two callers could name so many made-up servers that the real ones were no longer asked, so those are now always asked.
+As at 20cf238, a caller is thus believed only where the group is unknown or has nothing left.
+
+**Tests.** `a_server_that_finds_no_primary_follows_no_outsider_that_poses_as_one` is the old expected failure, with the same steps. `a_restarted_server_follows_no_caller_while_a_server_that_it_names_is_silent_or_has_a_state` fails without the fix too,
+and so do `a_survivor_founds_no_epoch_on_a_roster_that_only_a_caller_has_noted` and `callers_do_not_crowd_out_the_roster_with_made_up_names`.
+`a_server_that_needs_the_new_file_follows_as_soon_as_it_has_it`, `a_sleeper_that_force_lists_beside_a_founder_that_it_never_knew_asks_for_the_new_file` and `a_server_that_names_no_member_is_said_to_need_the_new_file` hold the remedy.
+
+**Cost.** A server that slept through a move, whose file is old and whose old peers are gone, stays out until it has the new file, and so does its group if it is to found the next epoch. So do the others after a `force` whose founder no file of theirs names, if one of them has an older state or is gone.
+If such a sleeper was falsely called gone, its state shows as a split only once it has that file. It serves nothing meanwhile, and is not overwritten. `needs` has a new value, `file`.
+
+**What is left.**
+
+- A server with no note follows a caller: `known_issue_a_server_with_no_note_follows_an_outsider_that_poses_as_a_primary`. A newcomer in a move that replaces every server has the same file, the same empty disk and the same bytes from the caller, and nobody that it names knows better.
+  A rule that refuses one refuses the other, and so forbids that move. The same holds for a group that is all up with no state, and a retired holder that `force` has made its founder.
+- A server with no primary in sight still votes for a founder that it does not name, and lets it fetch the last view's messages: `known_issue_a_server_that_finds_no_primary_votes_for_an_outsider`. That is what it sees when
+  [a newcomer has the best state](2027-01-05-n-founder-that-a-survivor-does-not-name.md). To refuse would make the `force` that `status` prints time out, unless `force` first demanded files that name its founder. That was not tried.
+
 ## Tests that changed
+
+`a_member_that_slept_through_a_move_is_found_by_servers_that_it_never_knew` demanded that the sleeper follow callers unaided, which is this bug. It now demands that it keep its state and ask for the file, gives it the file, and then demands the same view as before.
+`a_server_with_no_place_looks_for_a_primary_that_it_names_before_it_follows_a_caller` now uses a server with no note, since one with a state would pass it whatever it looked for.
+The simulator's operator gives the agreed roster to a server that has the planned file and asks for another, as `status` advises. No deadline changed.
 
 `a_split_on_disjoint_rosters_waits_for_an_operator` demanded that a healthy group stop at the word of a server that none of its rosters or files named, which is this bug. It now demands that the side
 which names the other stops within five seconds, then names that server in one file of the other side, and from there demands all that it did before.

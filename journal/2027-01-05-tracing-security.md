@@ -22,7 +22,11 @@ Three sentences were not true.
 - The steps for revoking a key left a thief's open connections at the client port working, the operator's among them, after both tokens had been changed. That clients stay in through a change of token is promised in
   docs/sidecar.md, and a sidecar's client would lose its place otherwise. So the steps now end with a restart of each server.
 
-The sentences on servers on no roster, and the limits of channels, were only read.
+The sentences on servers on no roster, and the limits of channels, were at first only read. A later reviewer tried them on four cache servers with TLS.
+
+- A server on no roster sent each member `Learn`, `Relearn`, `Fetch`, `Superseded`, `Gone`, `Behind`, a flush's `Prepare`, `Check`, `Wish`, a forged `Decided`, word of a later view, a rival's `Claim`, `Split` and `Seek`. The connection stayed open, so all were understood. It got no data, and the view did not change.
+- 300 MiB of one-way messages, to each of the cache's channel, that of `Owners` and one that nobody had opened, left the server at 14 MiB. A peer that asked and never read lost its connection after 224,000 questions, with the server at 37 MiB.
+- What a caller can do to a server with no primary was [worse than the document said](2027-01-05-s4-outsider-stops-a-group.md#a-server-that-remembers-the-group-follows-no-caller), and [an answer to a lookup](2027-01-05-n-made-up-names.md) could keep a cache busy. Both were mended.
 
 ## Attempts to break it
 

@@ -146,7 +146,8 @@ fn a_server_that_is_cut_off_takes_its_state_into_no_epoch_of_an_outsiders() {
 
 #[test]
 fn a_server_with_no_place_looks_for_a_primary_that_it_names_before_it_follows_a_caller() {
-    let (mut a, view) = seeking();
+    // One that remembers the group would not follow in any case.
+    let (mut a, (_, view)) = (restarted(SavedNote::Blank), running());
     pose_as_primary(&mut a, &view);
     assert_eq!(phase(&mut a), Phase::Seeking);
 
@@ -163,10 +164,109 @@ fn a_server_with_no_place_looks_for_a_primary_that_it_names_before_it_follows_a_
 
 /// This is just what a server sees that has slept through a move, and is called by the new roster.
 #[test]
-#[should_panic(expected = "a server on no roster disturbed the group")]
-fn known_issue_a_server_that_finds_no_primary_follows_an_outsider_that_poses_as_one() {
+fn a_server_that_finds_no_primary_follows_no_outsider_that_poses_as_one() {
     let (mut a, view) = seeking();
     a.wait(Duration::from_secs(2));
     pose_as_primary(&mut a, &view);
     assert_ne!(phase(&mut a), Phase::Learning, "a server on no roster disturbed the group");
+}
+
+/// Restarts `a`, whose file has `a` and `b`.
+fn restarted(note: SavedNote) -> Victim {
+    let mut a = Victim::new("abx");
+    let (wanted, first_start) = (Some(Configuration::new(names("ab"))), FirstStart::WhenTold);
+    let config = GroupConfig { name: name("g"), wanted, note, first_start, spill: None };
+    a.group = a.node.join(a.now, config).unwrap();
+    a.wait(Duration::from_millis(10));
+    a
+}
+
+#[test]
+fn a_restarted_server_follows_no_caller_while_a_server_that_it_names_is_silent_or_has_a_state() {
+    let (mut survivor, view) = seeking();
+    let held = survivor.node.standing(survivor.now, &name("g")).held;
+    for b_answers in [false, true] {
+        let mut a = restarted(SavedNote::Legible(Note::of(&view)));
+        a.wait(Duration::from_secs(2));
+        if b_answers {
+            let (b, standing) = (a.connect("b"), a.blank_standing("b"));
+            a.hear(b, Recovery::Standing(Box::new(Standing { held: held.clone(), ..standing })));
+        }
+        pose_as_primary(&mut a, &view);
+        let status = a.node.status(a.now).remove(0);
+        assert_eq!((status.phase, status.needs), (Phase::Seeking, Some(Need::File)));
+    }
+}
+
+#[test]
+fn a_server_that_needs_the_new_file_follows_as_soon_as_it_has_it() {
+    let (mut a, view) = seeking();
+    a.wait(Duration::from_secs(2));
+    a.node.want(a.now, a.group, Some(Configuration::new(names("abx")))).unwrap();
+    a.wait(Duration::from_millis(10));
+    pose_as_primary(&mut a, &view);
+    assert_eq!(phase(&mut a), Phase::Learning);
+}
+
+#[test]
+fn a_survivor_founds_no_epoch_on_a_roster_that_only_a_caller_has_noted() {
+    let founds_on_the_word_of = |server| {
+        let (mut a, view) = seeking();
+        let b = (a.connect("b"), a.blank_standing("b"));
+        let x = (a.connect("x"), a.blank_standing("x"));
+        let note = Note::of(&usurping(&view, view.members[0].clone()));
+        let mut is_asked = false;
+        for (on, blank) in [x, b].iter().cycle().take(200) {
+            let note = if blank.server == name(server) { note.clone() } else { Note::of(&view) };
+            let standing =
+                Standing { note: SavedNote::Legible(note), has_joined: true, ..blank.clone() };
+            let sent = [Recovery::Inquire, Recovery::Standing(Box::new(standing))]
+                .map(|it| a.hear(*on, it));
+            is_asked |= sent.iter().flatten().any(|it| matches!(it, Recovery::Prepare(_)));
+        }
+        (is_asked, a.node.status(a.now)[0].needs)
+    };
+    assert_eq!(founds_on_the_word_of("b"), (true, None));
+    assert_eq!(founds_on_the_word_of("x"), (false, Some(Need::File)));
+}
+
+#[test]
+fn callers_do_not_crowd_out_the_roster_with_made_up_names() {
+    let (mut a, view) = seeking();
+    a.node.set_fleet(a.now, ["a", "b", "a0", "a1"].map(name));
+    let b = a.connect("b");
+    // Their own names come first, and so are not crowded out.
+    for caller in ["a0", "a1"] {
+        let list = |list| {
+            let made_up = (0..MAX_MEMBERS).map(|it| name(&format!("a{caller}{list}{it:02}")));
+            Arc::new(Configuration::new(made_up))
+        };
+        let note = SavedNote::Legible(Note { configuration: list(0), ..Note::of(&view) });
+        let standing = Standing { note, wanted: Some(list(1)), ..a.blank_standing(caller) };
+        let on = a.connect(caller);
+        a.hear(on, Recovery::Inquire);
+        a.hear(on, Recovery::Standing(Box::new(standing)));
+    }
+    a.hear(b, Recovery::Inquire);
+    a.wait(Duration::from_millis(250));
+    assert!(a.hear(b, Recovery::Inquire).iter().any(|it| matches!(it, Recovery::Inquire)));
+}
+
+/// This is just what a newcomer sees when one edit replaces every server of a group.
+#[test]
+#[should_panic(expected = "a server on no roster disturbed the group")]
+fn known_issue_a_server_with_no_note_follows_an_outsider_that_poses_as_a_primary() {
+    let (mut a, (_, view)) = (restarted(SavedNote::Blank), running());
+    a.wait(Duration::from_secs(2));
+    pose_as_primary(&mut a, &view);
+    assert_ne!(phase(&mut a), Phase::Learning, "a server on no roster disturbed the group");
+}
+
+/// This is just what a survivor sees when `force` makes a founder of a server that it never knew.
+#[test]
+#[should_panic(expected = "a server on no roster took part in a recovery")]
+fn known_issue_a_server_that_finds_no_primary_votes_for_an_outsider() {
+    let (mut a, _) = seeking();
+    let x = a.connect("x");
+    assert_eq!(canvass(&mut a, x, BALLOT), None, "a server on no roster took part in a recovery");
 }

@@ -74,6 +74,9 @@ pub enum Need {
     Admission,
     /// The group has had two primaries, or two groups have had its name. One side must be discarded.
     Choice,
+    /// A server that neither its file nor its note leads to has told it of a primary, or of a newer roster.
+    /// The group has moved, or that caller lies. It goes on once its file has the agreed roster.
+    File,
 }
 
 /// What a server is doing in a group.

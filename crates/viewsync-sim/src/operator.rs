@@ -262,8 +262,32 @@ impl Operator {
                 notes.max_by_key(|note| note.as_of).map(|it| (*it.configuration).clone());
             let lent =
                 old_file.filter(|_| is_awaited && is_out && !is_done && !self.plan.lists(name));
+            let lent = lent.or_else(|| self.file_that_it_needs(world, server, statuses));
             world.set_file(server, self.group, Some(lent.unwrap_or_else(|| self.plan.clone())));
         }
+    }
+
+    /// A server that has the plan, and says that it needs another file, gets the agreed one until it has noted that.
+    fn file_that_it_needs(
+        &self,
+        world: &mut World,
+        server: usize,
+        statuses: &[(usize, GroupStatus)],
+    ) -> Option<Configuration> {
+        let (_, own) = statuses.iter().find(|(it, _)| *it == server)?;
+        let has_plan = own.wanted.as_deref() == Some(&self.plan);
+        if has_plan && own.needs != Some(Need::File) {
+            return None;
+        }
+        let members = statuses.iter().filter(|(_, it)| is_member(it));
+        let view = members.filter_map(|(_, it)| it.view.as_ref()).max_by_key(|view| view.id);
+        let agreed = match view {
+            Some(view) => view.configuration.clone(),
+            None => Answers::gather(&world.survey(self.group)).newest_note()?.configuration,
+        };
+        let is_noting =
+            own.wanted.as_ref() == Some(&agreed) && own.configuration.as_ref() != Some(&agreed);
+        (has_plan || is_noting).then(|| (*agreed).clone())
     }
 }
 

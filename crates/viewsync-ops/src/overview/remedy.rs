@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Cause, Fleet, Name, Obstacle, View, Wait};
+use viewsync::{Cause, Fleet, Name, Need, Obstacle, View, Wait};
 
 use super::sides::Side;
 use crate::explain::{explain_loss, explain_obstacle};
@@ -143,6 +143,24 @@ impl Remedy {
         );
         let risk = format!("Whatever only {holders} had of the earlier group is lost.");
         Some(Remedy { advice, command: None, risk: Some(risk) })
+    }
+
+    /// For servers that cannot tell the primary from an outsider that poses as one.
+    pub(super) fn hand_out_the_roster(
+        group: &Name,
+        roster: &[Name],
+        survey: &Survey,
+    ) -> Option<Remedy> {
+        let waiting = survey.statuses(group).filter(|(_, it)| it.needs == Some(Need::File));
+        let waiting =
+            Some(few(waiting.map(|(server, _)| server), 8)).filter(|it| !it.is_empty())?;
+        let advice = format!(
+            "The files and notes at {waiting} name none of the servers that claim to run it, so they \
+             will not follow those. Give them a file with the agreed roster ({}), and reload. Any other \
+             edit can come after that.",
+            few(roster, usize::MAX)
+        );
+        Some(Remedy { advice, command: None, risk: None })
     }
 
     pub(super) fn wake_the_founder(founder: &Name) -> Remedy {

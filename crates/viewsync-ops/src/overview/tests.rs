@@ -123,6 +123,14 @@ fn an_earlier_groups_state_beside_a_primary_is_a_leftover_and_not_a_second_prima
 }
 
 #[test]
+fn a_server_that_names_no_member_is_said_to_need_the_new_file() {
+    let sleeper = GroupStatus { needs: Some(Need::File), ..status(Phase::Seeking, 1, "e", &[]) };
+    let group = merge(&[("abcd", status(Phase::Primary, 5, "abcd", &[])), ("e", sleeper)]);
+    assert_eq!(group.health, Health::Degraded);
+    assert!(group.remedy.unwrap().advice.contains("agreed roster (a, b, c, d, e)"));
+}
+
+#[test]
 fn force_is_offered_if_the_founder_asks_for_an_order_although_the_answers_need_none() {
     let configuration = Configuration::new("abc".chars().map(name));
     let rebooted = |server: char| {
