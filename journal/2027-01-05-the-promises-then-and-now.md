@@ -37,7 +37,8 @@ A promise that is not in these two tables is in the documents at least as strong
 | C3 | At `committed`, a survivor of a crashed majority may lack an answered write. | The answer comes before that member has it. At the new default the promise holds: [W2](2027-01-05-w2-answer-at-stable.md). |
 | C2, C14 | A seat is sold once "but for the known issues". | What is left of [W7](2027-01-05-w7-second-primary-without-an-order.md) and [W9](2027-01-05-w9-two-groups-one-key.md#the-force-of-a-remembered-group) looks to every server that answers like a run that must recover. |
 | X9 | A member can forge the sender of a message in its group. | Only signatures would prevent it, and **they were not attempted**: [P15](2027-01-05-p15-forged-sender.md). |
-| L35, C8 | A member that lies can fill a cache's store beyond its limit. | A ceiling [lost confirmed writes, and was undone](2027-01-05-s7-peer-takes-memory.md#a-ceiling-for-the-store-which-was-undone). |
+| L34 | A server that slept through a move, and whose old peers are gone, rejoins only once it has a file with the agreed roster. | Otherwise any outsider could pose as its group: [S4](2027-01-05-s4-outsider-stops-a-group.md#a-server-that-remembers-the-group-follows-no-caller). |
+| L35, C8 | A member that lies can fill a cache's store beyond its limit: by writes, up to the limit for each member, and by a forged view or a snapshot, without end. | A ceiling [lost confirmed writes, and was undone](2027-01-05-s7-peer-takes-memory.md#a-ceiling-for-the-store-which-was-undone). A safer one [now bounds writes](2027-01-05-s7-peer-takes-memory.md#a-ceiling-for-each-partition). |
 | X10 | Revoking a key takes new tokens and a rolling restart too, and a server that missed the edit talks to it until it has caught up. | Every server holds the tokens, and one that was away cannot know: [S3](2027-01-05-s3-revoked-key-still-obeyed.md). |
 | S13 | A closed connection whose command was still waiting gives up its seat after five to ten seconds. | It used to keep it. The client may have closed only its own side: [H7](2027-01-05-h7-close-is-not-seen-while-a-command-waits.md). |
 | O14 | After a second SIGTERM, a note or a lookup gets one second. | It could take 26 s. The second is for a note that is being written: [P14](2027-01-05-p14-second-sigterm-waits-for-dns.md). |
