@@ -43,6 +43,7 @@ As at 20cf238, a caller is thus believed only where the group is unknown or has 
 **Tests.** `a_server_that_finds_no_primary_follows_no_outsider_that_poses_as_one` is the old expected failure, with the same steps. `a_restarted_server_follows_no_caller_while_a_server_that_it_names_is_silent_or_has_a_state` fails without the fix too,
 and so do `a_survivor_founds_no_epoch_on_a_roster_that_only_a_caller_has_noted` and `callers_do_not_crowd_out_the_roster_with_made_up_names`.
 `a_server_that_needs_the_new_file_follows_as_soon_as_it_has_it`, `a_sleeper_that_force_lists_beside_a_founder_that_it_never_knew_asks_for_the_new_file` and `a_server_that_names_no_member_is_said_to_need_the_new_file` hold the remedy.
+`tests/security/outsider-as-primary.py` shows it with real processes: before the fix, a member whose peers were paused began to learn from the outsider. 6,000 fresh seeds passed, and so did the review's reproductions of moves and orders.
 
 **Cost.** A server that slept through a move, whose file is old and whose old peers are gone, stays out until it has the new file, and so does its group if it is to found the next epoch. So do the others after a `force` whose founder no file of theirs names, if one of them has an older state or is gone.
 If such a sleeper was falsely called gone, its state shows as a split only once it has that file. It serves nothing meanwhile, and is not overwritten. `needs` has a new value, `file`.
