@@ -18,8 +18,9 @@ That pause ends after half a second if no flush comes. The first change alone tu
 ## What is left
 
 Of 208 cases, all with budgets of 4 MiB or more are now admitted within 1.5 s and four views. Those 208 leave out 40 and 60 MB a second over the longest path, which keep a learner out at the default budget too: a donor does not slow down for one that carries under a third of the traffic.
-With 1 MiB, 13 cases were not admitted in 15 s, all at 10 MB a second or more. In the one that was traced, two messages of the largest size overflow the donor's feed before any report can make it slow down, so it gives the learner up each time.
-A cure would have to exceed the budget, or hold the group up for a learner of unknown speed, and none was tried. The expected failure is `known_issue_a_server_rejoins_under_the_largest_messages_with_the_smallest_budget`.
+With 1 MiB, 13 cases were not admitted in 15 s, all at 10 MB a second or more. Those on near paths have since been mended, as told below.
+On a long path, more is on its way in one round trip than the donor may keep, so it gives the learner up before a report can show that it is quick. A cure would have to exceed the budget, or slow the group to the pace of any learner, which
+`a_donor_does_not_slow_down_for_a_learner_that_carries_little_of_the_traffic` forbids. The expected failure is `known_issue_a_distant_server_rejoins_under_a_heavy_load_with_the_smallest_budget`.
 
 A learner that does not set the pace gets no pause, and can still be passed over: four times in a row, in the story below with its larger snapshot.
 
@@ -41,3 +42,16 @@ With 4 MiB beside 64 they now got 70% through in the first 6 s and 95% in 40 s, 
 
 `known_issue_a_learner_whose_application_is_stuck_slows_the_senders` now shows that. With an application that takes nothing at all, senders get a tenth through. No fix was tried. A donor knows only that the learner is strained, as a healthy one is while it loads a large snapshot,
 and not to slow down for that one would keep it out for good. A limit in time would not help either, since the learner starts again at once. A cure needs a report of the application's progress, and a rule for when to try again, and this is only a delay.
+
+## The largest messages with the smallest budget
+
+**The causes.** With 1 MiB, one message of the largest size fills both the donor's feed and the learner's backlog. A second overflowed the feed before any report could come.
+And a learner with no disk overflowed on the few bytes that followed the first in the same read.
+
+**The fix.** If one item takes over half of a feed's limit, the donor delivers nothing more while the feed is over half full, until a report makes room (`join/donor.rs`). If none does within 100 ms, it never waits for that attempt again.
+A backlog with no disk may be overshot by its largest item, and not only by its last (`join/backlog.rs`). The bound on its memory is the same.
+
+**Tests.** `a_server_rejoins_under_the_largest_messages_with_the_smallest_budget` was the expected failure, and passes with the same steps. It still failed with a first form of the donor's change alone.
+`a_donor_waits_only_briefly_for_a_learner_to_take_a_largest_message` holds the bound. Of eight loads of up to 26 MB a second, all now let the server in on a near path, seven at a round trip of 10 ms, three at 40 ms and two at 80 ms.
+
+**The cost.** Only with a budget of 2 MiB or less: while a server learns, large messages become stable one for each round trip to it, and a learner that stops holds stability up once for about 100 ms. No format changed.

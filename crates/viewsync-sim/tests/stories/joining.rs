@@ -342,7 +342,27 @@ fn messages_that_are_larger_than_the_history_cause_no_storm_of_views() {
 }
 
 #[test]
-#[should_panic(expected = "it is kept out for as long as the load lasts")]
-fn known_issue_a_server_rejoins_under_the_largest_messages_with_the_smallest_budget() {
+fn a_server_rejoins_under_the_largest_messages_with_the_smallest_budget() {
     rejoins_from_afar([1, 1, 1], 0, MAX_MESSAGE_BYTES, 50 * MS);
+}
+
+#[test]
+fn a_donor_waits_only_briefly_for_a_learner_to_take_a_largest_message() {
+    let (mut stage, [a, b, c]) = Stage::with_budget(1 << 20);
+    stage.restart(c, Disk::Kept);
+    stage.until_anyone("began to feed a learner");
+    stage.pause(c, false);
+    let since = stage.now();
+    for sender in [a, b].repeat(3) {
+        let message = stage.send_bytes(sender, MAX_MESSAGE_BYTES, false).unwrap();
+        stage.until(|stage| stage.is_stable(message));
+    }
+    assert!(stage.now() - since < 250 * MS, "it took {} µs", stage.now() - since);
+}
+
+/// More is on its way to the learner in one round trip than the donor may keep for it.
+#[test]
+#[should_panic(expected = "it is kept out for as long as the load lasts")]
+fn known_issue_a_distant_server_rejoins_under_a_heavy_load_with_the_smallest_budget() {
+    rejoins_from_afar([1, 1, 1], 20 * MS, 5_000, MS);
 }

@@ -17,6 +17,8 @@ pub(crate) struct Backlog {
     memory: VecDeque<Bytes>,
     bytes: usize,
     limit_bytes: usize,
+    /// The cost of the largest item since the memory was last empty.
+    largest_bytes: usize,
     /// For what the spill holds in memory while its disk catches up.
     spill_limit_bytes: usize,
     spill: Option<Box<dyn Spill>>,
@@ -31,6 +33,7 @@ impl Backlog {
             memory: VecDeque::new(),
             bytes: 0,
             limit_bytes: limit_bytes - spill_share,
+            largest_bytes: 0,
             spill_limit_bytes: spill_share + MAX_MESSAGE_BYTES,
             spill,
             spilled: 0,
@@ -39,7 +42,12 @@ impl Backlog {
     }
 
     pub fn push(&mut self, tag: u8, item: &[u8]) -> Result<(), Overflow> {
-        self.append(tag, item, self.bytes < self.limit_bytes)
+        // One item may overshoot, and it need not be the last. Small ones often follow it in the same read.
+        let largest = if self.memory.is_empty() { 0 } else { self.largest_bytes };
+        let cost = cost_of(item.len() + 1);
+        self.largest_bytes = largest.max(cost);
+        let is_needed = self.spill.is_none() && self.bytes + cost < self.limit_bytes + largest;
+        self.append(tag, item, self.bytes < self.limit_bytes || is_needed)
     }
 
     /// The same, but an item that would overshoot the share of memory goes to the spill, if there is one.
