@@ -63,7 +63,7 @@ These runs failed, each begun at another moment:
 The runs with 5 and 12 members were made before the last change, which was the missing timer.
 
 **Tests.** `large_sends_go_on_whenever_a_relay_begins_to_lose_them` was the expected failure, and passes with the same steps. As the fix was built, its case was seen to fail without each of its parts, but for the ballot's longer wait.
-`a_flush_waits_for_a_member_whose_relay_has_just_failed` holds that one, and `a_relay_that_has_failed_once_is_soon_taken_again` holds the 2 s.
+With the whole fix it still fails without the coordinator's rest, and no longer without the 2 s. `a_relay_that_has_failed_once_is_soon_taken_again` fails without those, and `a_flush_waits_for_a_member_whose_relay_has_just_failed` without the longer wait.
 
 **The cost.** A pair whose only relay has paused or clogged stays on its slow path for 2 s, and for up to a minute if that keeps happening. A member that falls silent just after its relay has failed is accused after 1.5 s, and not one.
 A flush that a relayed member holds up takes 400 ms longer. The sum for a silent member still fits in five seconds. That for a healed cut does so only if the first able member leads without delay.

@@ -729,9 +729,9 @@ fn a_flush_waits_for_a_member_whose_relay_has_just_failed() {
     for later in (0..5).map(|it| it * 61 * MS) {
         let (mut stage, ranks @ [.., far, relay]) = Stage::of::<5>();
         stage.set_load(Some(STEADY));
-        stage.set_paths(&[far], &ranks[..3], Path::Slow(150 * MS));
+        stage.set_paths(&[far], &ranks[..3], Path::Slow(100 * MS));
         stage.wait(2 * SECOND + later);
-        stage.vanish(relay);
+        stage.crash(relay);
         stage.until(|stage| stage.views().len() > 1);
         assert_eq!(stage.views()[1], ranks[..4], "{later} µs later");
     }
