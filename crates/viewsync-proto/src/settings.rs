@@ -139,7 +139,7 @@ pub enum FirstStart {
     },
 }
 
-/// A queue of records outside memory. It may fail at any time, which only restarts a join.
+/// A queue of records outside memory. It may fail at any time, which restarts a join.
 ///
 /// No call may wait for a disk, since every group of the node would wait with it.
 pub trait Spill: Send {
@@ -156,6 +156,8 @@ pub trait Spill: Send {
     /// An empty queue of its own, in which a learner that has a state holds a snapshot until it has all
     /// of it. It may keep a quarter as much in memory as this one. Without one, a snapshot that
     /// outgrows an eighth of the budget resets the application as it begins to arrive.
+    ///
+    /// It must not fail for being slow to read, since it may hold the group's only state.
     fn for_snapshots(&self) -> Option<Box<dyn Spill>> {
         None
     }

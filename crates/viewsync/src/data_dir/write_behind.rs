@@ -29,8 +29,12 @@ pub(super) trait Store {
 /// Opens an empty store.
 type Open = dyn Fn() -> io::Result<Box<dyn Store>> + Send + Sync;
 
-/// With what opens the store for snapshots.
-pub(super) struct WriteBehind(Arc<Shared>, Arc<Open>);
+pub(super) struct WriteBehind {
+    shared: Arc<Shared>,
+    open_for_snapshots: Arc<Open>,
+    /// `None` for a snapshot, which may be the group's only state. The node knows when to give that up.
+    read_timeout: Option<Duration>,
+}
 
 struct Shared {
     open: Arc<Open>,
@@ -97,49 +101,58 @@ impl WriteBehind {
         open: impl Fn() -> io::Result<Box<dyn Store>> + Send + Sync + 'static,
     ) -> Self {
         let (open, state, changed) = (Arc::new(open), Mutex::default(), Condvar::new());
-        WriteBehind(Arc::new(Shared { open: open.clone(), read_ahead_bytes, state, changed }), open)
+        let shared = Arc::new(Shared { open: open.clone(), read_ahead_bytes, state, changed });
+        WriteBehind { shared, open_for_snapshots: open, read_timeout: Some(READ_TIMEOUT) }
     }
 
     pub fn with_snapshots_in(
         mut self,
         open: impl Fn() -> io::Result<Box<dyn Store>> + Send + Sync + 'static,
     ) -> Self {
-        self.1 = Arc::new(open);
+        self.open_for_snapshots = Arc::new(open);
         self
+    }
+
+    fn snapshot_queue(&self) -> WriteBehind {
+        let open = self.open_for_snapshots.clone();
+        let mut queue = WriteBehind::new(self.shared.read_ahead_bytes / 4, move || open());
+        queue.read_timeout = None;
+        queue
     }
 }
 
 impl Spill for WriteBehind {
     fn push(&mut self, record: &[u8]) -> bool {
-        let mut state = self.0.lock();
+        let mut state = self.shared.lock();
         if state.queue.broken {
             return false;
         }
         state.queue.back_bytes += cost(record);
         state.queue.back.push_back(Bytes::copy_from_slice(record));
-        state.queue.bypass_disk(self.0.read_ahead_bytes);
+        state.queue.bypass_disk(self.shared.read_ahead_bytes);
         if !state.has_thread && !state.queue.back.is_empty() {
-            let shared = self.0.clone();
+            let shared = self.shared.clone();
             match std::thread::Builder::new().name("spill".into()).spawn(move || shared.work()) {
                 Ok(_) => state.has_thread = true,
                 Err(error) => state.queue.fail(&error),
             }
         }
-        self.0.changed.notify_one();
+        self.shared.changed.notify_one();
         !state.queue.broken
     }
 
     fn pop(&mut self) -> Poll<Option<Bytes>> {
-        let queue = &mut self.0.lock().queue;
+        let queue = &mut self.shared.lock().queue;
         if let Some(record) = queue.front.pop_front() {
             queue.front_bytes -= cost(&record);
             queue.awaited_since = None;
-            queue.bypass_disk(self.0.read_ahead_bytes);
-            self.0.changed.notify_one();
+            queue.bypass_disk(self.shared.read_ahead_bytes);
+            self.shared.changed.notify_one();
             return Poll::Ready(Some(record));
         }
         if queue.stored > 0
-            && queue.awaited_since.get_or_insert_with(Instant::now).elapsed() > READ_TIMEOUT
+            && let Some(timeout) = self.read_timeout
+            && queue.awaited_since.get_or_insert_with(Instant::now).elapsed() > timeout
         {
             queue.fail(&io::ErrorKind::TimedOut.into());
         }
@@ -147,19 +160,18 @@ impl Spill for WriteBehind {
     }
 
     fn clear(&mut self) {
-        let mut state = self.0.lock();
+        let mut state = self.shared.lock();
         (state.queue, state.generation) = (Queue::default(), state.generation + 1);
-        self.0.changed.notify_one();
+        self.shared.changed.notify_one();
     }
 
     fn memory_bytes(&self) -> usize {
-        let queue = &self.0.lock().queue;
+        let queue = &self.shared.lock().queue;
         queue.front_bytes + queue.back_bytes
     }
 
     fn for_snapshots(&self) -> Option<Box<dyn Spill>> {
-        let open = self.1.clone();
-        Some(Box::new(WriteBehind::new(self.0.read_ahead_bytes / 4, move || open())))
+        Some(Box::new(self.snapshot_queue()))
     }
 }
 
@@ -309,9 +321,25 @@ mod tests {
         fill(&mut spill);
         let _stopped = disk.lock();
         while spill.pop().is_ready() {}
-        spill.0.lock().queue.awaited_since = Instant::now().checked_sub(2 * READ_TIMEOUT);
+        spill.shared.lock().queue.awaited_since = Instant::now().checked_sub(2 * READ_TIMEOUT);
         assert_eq!(spill.pop(), Poll::Ready(None));
         assert!(!spill.push(b"record"));
+    }
+
+    #[test]
+    fn a_snapshot_outlasts_a_read_however_long() {
+        let disk = Arc::default();
+        let mut spill = spill_to(&disk).snapshot_queue();
+        assert!((0..10).all(|number| spill.push(&record(number))));
+        while spill.memory_bytes() > cost(&record(0)) {
+            std::thread::yield_now();
+        }
+        let stopped = disk.lock();
+        assert_eq!(spill.pop(), Poll::Ready(Some(record(0))));
+        spill.shared.lock().queue.awaited_since = Instant::now().checked_sub(2 * READ_TIMEOUT);
+        assert_eq!(spill.pop(), Poll::Pending);
+        drop(stopped);
+        assert!((1..10).all(|number| next(&mut spill) == Some(record(number))));
     }
 
     #[test]
