@@ -108,7 +108,7 @@ impl Drop for Channel {
 /// Goes by what the group has agreed, since a sidecar that took one wrong file's word would hand out
 /// empty snapshots of real state. The file counts only until this server has heard from the group,
 /// which it does before it is given any state.
-fn is_channel(server: &Server, group: &Name) -> bool {
+pub fn is_channel(server: &Server, group: &Name) -> bool {
     match server.agreed(group) {
         Some(agreed) => agrees_on_channel(&agreed),
         None => server.fleet().group(group).is_some_and(|it| says_channel(&it.app)),

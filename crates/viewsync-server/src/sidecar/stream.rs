@@ -10,9 +10,10 @@ use std::sync::{Arc, Mutex, Weak};
 use futures_util::FutureExt;
 use futures_util::stream::{self, BoxStream, SelectAll, StreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use viewsync::{Events, Mark, Outcome, Receipt, SendError};
+use viewsync::{Event, Events, Mark, Outcome, Receipt, SendError};
 use viewsync_resp::{Reply, Reserve, Value};
 
+use super::channel::is_channel;
 use super::replies;
 use super::request::{Batch, Message};
 use super::seat::{Claim, Membership, Seats};
@@ -223,7 +224,9 @@ impl Shared {
                     continue;
                 }
                 Some(outcome) = outcomes.next() => break ((outcome, 0), None),
-                read = events.read_ahead() => if let Some((mark, event)) = read {
+                read = events.read_ahead() => if let Some((mark, event)) = read
+                    && !self.is_state_of_a_channel(&event)
+                {
                     let snapshots = &self.membership.snapshots;
                     break (replies::event(event, |writer| snapshots.open(writer)), Some(mark));
                 }
@@ -234,6 +237,13 @@ impl Shared {
         ledger.position += 1;
         ledger.unacknowledged.extend(mark.map(|mark| (ledger.position, mark)));
         Some(event)
+    }
+
+    /// A client keeps its seat when its group becomes a channel. But the donor may then be a sidecar, and
+    /// its empty snapshot would pass for the group's state if that edit were undone.
+    fn is_state_of_a_channel(&self, event: &Event<'_>) -> bool {
+        matches!(event, Event::SnapshotEnd)
+            && is_channel(&self.seats.server, self.membership.group.name())
     }
 
     /// Goes by why the events have ended, since the server may be back on the roster by the time that

@@ -109,6 +109,33 @@ fn a_group_becomes_a_channel_only_once_its_members_have_agreed() {
     drop((a, b));
 }
 
+/// Were the edit undone, that client would go on as a holder of the group's state, and give it to others.
+#[test]
+fn a_client_never_takes_a_channels_empty_snapshot_for_the_state() {
+    let mut cluster = Cluster::start(3, NO_EVICTION);
+    let [a, b, c] = three(&cluster);
+    assert_eq!(cluster.connect(0).call("SEND g sold"), STABLE);
+    let before = c.view_of(3);
+    cluster.edit("[groups.g]\n", "[groups.g]\napp.channel = true\n");
+    (0..3).for_each(|index| cluster.signal(index, Signal::HUP));
+    eventually("the edit", || (c.view_of(3) != before).then_some(()));
+    for (index, replica) in [(0, a), (1, b)] {
+        drop(replica.stop());
+        let mut reader = cluster.connect(index);
+        eventually("the sidecar to take the seat", || {
+            matches!(reader.call("NEXT g"), Value::Array(_)).then_some(())
+        });
+    }
+
+    cluster.configure(NO_EVICTION);
+    cluster.restart(2);
+    let c = Replica::join(&cluster, 2);
+    let end =
+        eventually("its transfer to end", || c.events("view").pop().or(c.events("left").pop()));
+    assert_eq!(end, ["left", "off-roster"], "it is a member, with {:?}", c.state());
+    talker(&cluster, 2, "g");
+}
+
 #[test]
 fn off_the_roster_a_channel_is_read_to_its_end_and_no_further() {
     let cluster = Cluster::start(3, NO_EVICTION);
