@@ -97,3 +97,8 @@ To spare it from the first would keep any one member with a thin path in for sec
 ### Tests that changed
 
 `a_member_that_no_frame_ever_finishes_reaching_holds_up_its_group_only_for_a_while` keeps its cases and its limit. Those frames now arrive, so it has gained a member at 20 KB a second, which still needs the bound of 10 s.
+
+## Beside quick views
+
+The streak of blame begins afresh in each view, but that hides nobody, since such a member gets through no flush. In 36 runs of nine members, with a leave every 50 ms to 2 s, it went within 2.7 s.
+It kept rejoining, and no send waited over 2.4 s, except for one of 5.7 s in a run where only its own large packets were lost. That one was not traced.
