@@ -81,3 +81,4 @@ One was traced: the views had taken the load to about 100%, and the member had b
 
 An ordeal looked for a stable send only after a whole stall and run, and before it looked at the clock. So it could excuse up to 1.4 s beyond the five, and it reported 5,295 ms for seed 8100102124, which took 4,439.
 It now looks every 40 ms, and demands that the send was stable within the five seconds. Its draws and its sends are as they were.
+An independent reviewer read that change. A send is timed by the first look that finds it stable, which can only be later than the truth, and a time over five seconds now fails. So it is stricter than before.

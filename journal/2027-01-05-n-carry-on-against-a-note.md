@@ -28,3 +28,5 @@ A second independent reviewer replayed the seed with the old oracle, and read it
 **The new oracle was not as strict**, and now is. Of two notes of one view it took the answer's, so a server that misreported its note was believed against its own disk.
 With a planted mistake, by which a server answers with its file's settings in its note, 56 of the first 1,000 seeds failed under the old oracle, and only 4 under the new.
 Each note in an answer must now equal the note of the view that was decided, if any server has installed that view. Then 85 fail, and all of the 56 are among them. Without the mistake, seed 8100084924 and 4,000 fresh seeds pass.
+
+A third reviewer read that change, and did not rerun the planted mistake. It only adds a demand, so it is at least as strict as what it replaced. A note of a view that no server is seen to decide is still believed, since there is nothing to hold it against. 6,000 fresh seeds passed with it.

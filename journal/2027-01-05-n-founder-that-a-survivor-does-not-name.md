@@ -12,3 +12,9 @@ The reverse hung too, with no order involved: a founder ignored the chunks that 
 
 **The cost.** A server on no roster that lies its way into a recovery can now read or supply the last view's chunks there. That is within what [the security document](../docs/security.md#servers-on-no-roster) already says of a server that can reach no primary.
 Nothing changes for one that can.
+
+## Attempts to break it
+
+An independent reviewer read the fix, and played both stories 480 times with a further fault, at 40 moments in the 150 ms after the survivor had confirmed. The connection was severed, either side was paused or restarted, or the survivor was cut off for two seconds.
+No promise was broken, and with an operator to give any `force` the group always formed and took sends. In six runs a learner that no roster named was cut off before the fetch, and the group went on without a send that only it had, and that was not stable. No rule waits for such a server.
+A lying server was not played.

@@ -29,4 +29,8 @@ The cost is that a leave or a move can wait for the applications' backlog eight 
 `a_leaver_finishes_its_sends_although_another_leaves_first` was the expected failure, and has the same steps. `a_retiring_server_finishes_its_sends_although_another_leaves` failed before too.
 A first attempt began the count again whenever a send became stable. A retiring member takes new sends during each view change, so `a_retiring_server_that_keeps_sending_goes_although_another_keeps_coming_and_going` failed.
 
-A leave has to end some time, so sends are still left in doubt after a second with no sign of progress: if another member's application is that far behind the leaver's own, or if one chunk takes that long to apply.
+That was then played 144 times, with a member that left or retired, another that left, crashed or restarted at six moments, and three speeds of the leaver's own application. Sends were in doubt in 32, in all of which that application was much the quickest.
+So a leaver also waits while the view is not settled, some member says that its application is behind, and none says that it has stopped. None of the 144 then had a doubt, and the longest took 3.3 s, which was its backlog.
+`a_leaver_waits_for_slower_applications_to_reach_a_new_view` fails without that, and `a_leaver_goes_soon_once_those_applications_stop` holds the bound.
+
+A leave has to end some time, so sends are still left in doubt after a second with no sign of progress, as when one chunk takes that long to apply.

@@ -31,6 +31,7 @@ So its application is now slow until the backlog has spilled. The load, the dead
 
 An independent reviewer found that less strict, since a fast application was no longer tested, and the case with a snapshot had needed no change. The story now runs both original cases as they were, and both with a slow application.
 Only the case with no snapshot and a fast application need not spill.
+A second reviewer compared that with the original. The load and the deadline are the same in all four cases. The one assertion that is waived showed only that the test had reached the disk, and three cases still show that, so it is as strict.
 
 ## Attempts to break it
 

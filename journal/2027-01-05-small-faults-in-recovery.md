@@ -5,6 +5,7 @@
 
 **`remove` did not sync the directory after deleting a note**, so a loss of power could bring the group back. It does now, which costs one sync. No test can cut the power, so `a_note_counts_as_deleted_only_once_its_directory_has_been_synced_without_it` gives it a sync that fails.
 Writing that showed that a second `remove`, after a failed sync, found no file and succeeded without one. It now syncs all the same.
+An independent reviewer saw that test fail with the sync taken out, and again with the sync made only if a file had been found.
 
 **`status` did not say whose note held up a `force`.** If a rebooted group lacked only an order, and a retired server's replaced note named a dead server, the command named that server but `WAITING FOR` was empty.
 The manual promises the server and the note. A group that waits for nobody else now shows whom a bare `force` would wait for. `status_names_a_retired_servers_note_that_holds_up_only_force` failed before that.

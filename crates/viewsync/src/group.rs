@@ -147,7 +147,7 @@ impl Group {
     ///
     /// It stops waiting for its sends once none has become stable for a second, and those that
     /// have not gone out are then refused. After each of a few view changes, that second begins when
-    /// the application has caught up. If the others cannot be told, it gives up after a few
+    /// the applications have caught up. If the others cannot be told, it gives up after a few
     /// seconds. Once it has been polled, the leave goes on even if this future is dropped.
     pub async fn leave(&self) {
         if let Some(mut state) = self.0.server.lock() {

@@ -167,6 +167,32 @@ fn a_retiring_server_finishes_its_sends_although_another_leaves() {
     assert!(sent.iter().all(|&message| stage.is_stable(message)));
 }
 
+/// The leaver's own application is quick, and one of the others leaves before it.
+fn leave_beside_slower_applications() -> (Stage, [usize; 3], Vec<MessageId>) {
+    let (mut stage, [a, b, c, d, e]) = Stage::with_budget(1 << 20);
+    let sent = send_a_backlog(&mut stage, a);
+    stage.set_pace(a, 0, 0);
+    [a, b].into_iter().for_each(|server| stage.leave(server, 0));
+    (stage, [c, d, e], sent)
+}
+
+#[test]
+fn a_leaver_waits_for_slower_applications_to_reach_a_new_view() {
+    let (mut stage, rest, sent) = leave_beside_slower_applications();
+    stage.wait(sent.len() as u64 * 50 * MS);
+    stage.until_view_of(&rest);
+    assert!(sent.iter().all(|&message| stage.is_stable(message)));
+}
+
+#[test]
+fn a_leaver_goes_soon_once_those_applications_stop() {
+    let (mut stage, rest, _) = leave_beside_slower_applications();
+    stage.wait(SECOND / 2);
+    rest.into_iter().for_each(|server| stage.set_pace(server, 0, NEVER));
+    stage.wait(2 * SECOND);
+    assert_eq!(stage.status(rest[0], 0).unwrap().view.unwrap().members.len(), 3);
+}
+
 /// Each new view lets more of the others' sends in, and keeps every application behind.
 #[test]
 fn a_leaver_goes_although_another_keeps_coming_and_going() {
