@@ -88,6 +88,8 @@ O2 itself says only that the printed command works, so a rule that named every s
 
 This bug's expected failure has no restore. It gives h's plan straight to its founder while two servers of three are down, which the commands now refuse, and so arrives at the state of run 2.
 
+The same holds, with no restore, if the successor starts on servers that were added while every server of the old file was down and named absent. Those come back knowing of nobody to miss, and only the newest file tells of the successor.
+
 **Why no list of earlier rosters.** The same list could hold every roster that a file has given g, which would close W7's case where an onlooker's file alone was put back. It was not built.
 An edit that names x and is taken back before it takes effect leaves the same list, and so does a move there and back. Every later `force` would then have to name any silent server that had ever been proposed, and the promise check, which edits rosters at random before that scene, would fail.
 Files alone cannot cause that case: the old roster must also have lost its notes of the move, or have come back after being called gone.
