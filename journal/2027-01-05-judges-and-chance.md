@@ -68,6 +68,7 @@ One blemish is the product's: after the correction, `status` no longer said whos
 
 `free_ports` began at a random port and only probed, so two processes could be given the same ports before either listened. Each process now claims blocks of 64 by holding one UDP port in each, until it ends.
 `dev` uses the same function, and so holds a few UDP ports on the loopback address. The test is `processes_that_have_yet_to_listen_are_never_given_the_same_port`.
+An independent reviewer made the claims let go of their UDP ports, and the test then failed in all of 100 runs.
 
 ## Tests that changed
 

@@ -60,7 +60,8 @@ These runs failed, each begun at another moment:
 | 300 ms | 0 of 300, and 40 of 60 before | 4 of 140, and 2 of 50 before | 4 of 24, and 1 of 12 before |
 | 400 ms | 7 of 30 | | |
 
-The runs with 5 and 12 members were made before the last change, which was the missing timer.
+The runs with 5 and 12 members were made before the last change, which was the missing timer. With that, and with the ballot's longer wait for distant members, which came later, the figures at 300 ms were 0 of 150, 2 of 140 and 3 of 24.
+Those at 160 ms were as above, and at 400 ms 18 of 30 failed. The review's reproductions of H4, H11, H12, P2, P7 and P13 were run again with real processes, and none showed its bug.
 
 **Tests.** `large_sends_go_on_whenever_a_relay_begins_to_lose_them` was the expected failure, and passes with the same steps. As the fix was built, its case was seen to fail without each of its parts, but for the ballot's longer wait.
 With the whole fix it still fails without the coordinator's rest, and no longer without the 2 s. `a_relay_that_has_failed_once_is_soon_taken_again` fails without those, and `a_flush_waits_for_a_member_whose_relay_has_just_failed` without the longer wait.
