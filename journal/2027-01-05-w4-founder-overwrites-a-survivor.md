@@ -36,7 +36,7 @@ A learner kept no chunks. If its application was ahead of every surviving member
 
 `join/tail.rs`. A learner now keeps the chunks of its state that may not be stable, and reports them when it confirms, as a member does. The founder's fetch is unchanged.
 
-- Some of them are only inside the snapshot. The donor feeds those too, newest first and only as fast as the learner receives, so that it can stop at whatever has become stable meanwhile. The snapshot ends after the last.
+- Some of them are only inside the snapshot. The donor feeds those too, newest first and only as fast as the learner receives, and at first stopped at whatever had become stable meanwhile. The snapshot ends after the last.
 - The donor says what is stable after each sixteenth of a window, and the learner lets go of that.
 - It keeps them until its application has passed the view, which for a joiner is after it is admitted. Under safe delivery it reports them as committed, since a donor feeds nothing else but a decided cut.
 
@@ -74,6 +74,25 @@ The oracle's *epoch-keeps-applied* now judges the case in which only learners su
 - `spec/learners.pml` holds with two and three learners, and fails without either rule.
 - The cost is in the format: the last field of a held state is now an enumeration. A member's is encoded as before, unless it has installed a later view. A recovery can take a second longer if a learner is working through its backlog.
 
+## Two learners that have only their snapshots
+
+That choice needs each learner to be as its donor was at one moment. But a donor stopped feeding the chunks inside a snapshot once they were stable, while the chunks that had become stable with them were still in the learner's backlog.
+Two learners that had loaded only their snapshots could each lack stable sales that the other had no chunks of, and then no founder would do.
+
+`join/earlier.rs`. The donor now feeds all that was not stable when the snapshot began, an eighth of a window at a time. What it keeps only for that counts against the feed's quarter of the budget.
+`two_learners_that_have_only_their_snapshots_keep_each_others_sales` fails with mistake 137.
+
+Nothing changes unless over an eighth of a window is not stable, which is 2 MiB by default. Beyond that a join takes up to eight more round trips, and a donor gives up sooner on a learner that is far behind.
+A server was restarted in the simulator under 6 to 60 MB a second, with delays of 1 to 20 ms, and with and without a slow member. Of 54 cases at each budget, these were not admitted within four seconds:
+
+| budget | before | after |
+| --- | --- | --- |
+| 4 MiB | 7 | 13 |
+| 16 MiB | 3 | 3 |
+| 64 MiB | 4 | 4 |
+
+All had 20 MB a second or more. Slowing the donor down for what it keeps did not help, and was not kept. No format changed.
+
 ## A learner with a smaller budget
 
 A learner keeps its chunks in half of its budget. If that was smaller than the members', a view's unstable chunks did not fit, and the oldest went. As a founder it likewise fetched only what fitted.
@@ -92,9 +111,6 @@ The cost is that senders have the narrower window during the transfer too, and f
 Until its application takes the `Reset`, a learner also holds the chunks of the view that dropped it. If both views have overshot their windows with large messages, there is no room for all, promise 6 comes first, and the oldest of the new view go.
 `known_issue_a_learner_with_a_tiny_budget_cannot_keep_two_views_of_the_largest_messages` shows it, with 1 MiB. None of that was stable, and the epoch says that data may have been lost.
 Either set may be the only copy of a sale, so the learner could only stay out for as long as such a load lasts.
-
-A donor stops feeding the chunks inside a snapshot once they are stable. If two learners have only their snapshots, each can then lack chunks that the other has no copy of, and no founder will do.
-`known_issue_two_learners_that_have_only_their_snapshots_each_lack_sales_of_the_other` shows it.
 
 ## The sentence that this fix takes back
 

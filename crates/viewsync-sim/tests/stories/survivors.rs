@@ -974,11 +974,10 @@ fn hold_up_a_request_to_learn(stage: &mut Stage, learner: usize, members: &[usiz
     donor_of(stage, learner)
 }
 
-/// Each snapshot has sales that the other lacks. They become stable before they are fed as chunks, and
+/// Each snapshot has sales that the other lacks. They become stable before they can be fed as chunks, and
 /// every member crashes while each learner still has the other's in its backlog.
 #[test]
-#[should_panic(expected = "a survivor keeps its state until it has another")]
-fn known_issue_two_learners_that_have_only_their_snapshots_each_lack_sales_of_the_other() {
+fn two_learners_that_have_only_their_snapshots_keep_each_others_sales() {
     let (mut stage, _) = Stage::with_budget::<5>(4 << 20);
     let (learners, members) = ([0, 1], [2, 3, 4]);
     learners.into_iter().for_each(|server| stage.crash(server));

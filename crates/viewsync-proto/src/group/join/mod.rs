@@ -5,6 +5,7 @@ mod damping;
 mod donor;
 #[cfg(test)]
 mod donor_tests;
+mod earlier;
 mod feed;
 mod learner;
 mod stash;
