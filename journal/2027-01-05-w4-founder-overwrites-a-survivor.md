@@ -100,7 +100,7 @@ A learner keeps its chunks in half of its budget. If that was smaller than the m
 To stop applying what it cannot keep would not do: the news that frees a chunk is behind it in the feed, and a snapshot has been applied whole or not at all. To abandon the attempt would keep it out while a member is slow.
 So the window is narrowed first, where it used to be narrowed once the learner was ready. A donor declines a learner whose window is smaller than the view's, asks for a view change, and promises that window for two seconds and while it feeds the learner.
 That takes the place of two rules: the coordinator's test of a joiner's window ([H14](2027-01-05-h14-joiner-with-a-small-budget.md)), and the limit on what a founder that was a learner fetches.
-A learner may now also overshoot by one chunk for each sender, as a member may and promise 6 allows. Storm 6722 of the second kind lost a sale for lack of that.
+A learner may now also overshoot by one chunk for each sender, as a member may and promise 6 allows. A storm had lost a sale with such a budget. `a_learner_with_the_smallest_budget_keeps_one_of_the_largest_messages_from_each_sender` fails without it.
 
 `a_learner_with_a_small_budget_keeps_all_that_it_is_ahead_by` was the expected failure, with the same steps, and fails with mistake 136.
 

@@ -14,7 +14,7 @@ use crate::stage::Stage;
 
 /// Storms that have shown a bug. A change to the generator or to the protocol's timing may blunt them.
 const FRUITFUL: [u64; 6] = [623, 809, 1680, 1721, 105_699, 302_661];
-const FRUITFUL_WITH_ONLY_LEARNERS: [u64; 4] = [1190, 1801, 2082, 6722];
+const FRUITFUL_WITH_ONLY_LEARNERS: [u64; 3] = [1190, 1801, 2082];
 
 const LARGE_BYTES: usize = 60_000;
 
