@@ -39,8 +39,16 @@ pub async fn watch_from_outside(shard: &Shard) {
             () = sleep(shard.peers.paced(lookup::REST)), if is_in_use => {}
         }
         drop(routes);
+        let mut leave = None;
+        if shard.is_rationed() {
+            leave = Some(shard.peers.turn().await);
+            // Its requests may have been answered by now, or have run out of time.
+            if shard.route.receiver_count() == 0 && !shard.route().refuses() {
+                continue;
+            }
+        }
         if shard.is_outside()
-            && let Some(heard) = find(shard, turn).await
+            && let Some(heard) = shard.peers.in_turn(leave, find(shard, turn)).await
         {
             shard.hear(&heard);
         }

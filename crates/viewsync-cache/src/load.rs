@@ -2,11 +2,13 @@
 //!
 //! A request that is slow leads to more questions, and each of those may need a new connection. If
 //! "slow" were a fixed time, then in an overloaded fleet every request would, and that alone would keep
-//! it overloaded. So pauses grow with the usual round trip. If that stays long, requests are refused.
+//! it overloaded. So pauses grow with the usual round trip. If that stays long, requests are refused,
+//! or take turns if their connection has been promised no refusal.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
+use viewsync_resp::Command;
 
 /// A question is slow once it has taken this many round trips. A dial alone takes three.
 const ROUND_TRIPS_UNTIL_SLOW: u32 = 12;
@@ -24,7 +26,27 @@ const LONGEST_LULL: Duration = Duration::from_secs(10);
 /// It is over when there has been no spell for this long.
 const CALM_AFTER: Duration = Duration::from_secs(5);
 /// Until then, this server has only so many questions under way whenever they are.
-const QUESTIONS_UNDER_OVERLOAD: usize = 2;
+pub const QUESTIONS_UNDER_OVERLOAD: usize = 2;
+
+/// What overload does to a request for a group that this server is not in.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Standing {
+    Refusable,
+    /// It waits for a [turn](crate::peers::Peers::turn).
+    Modest,
+    /// Nothing.
+    Operator,
+}
+
+impl Standing {
+    pub fn of(command: &Command) -> Standing {
+        match (command.by_operator, command.is_modest) {
+            (true, _) => Standing::Operator,
+            (false, true) => Standing::Modest,
+            (false, false) => Standing::Refusable,
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Load {

@@ -7,14 +7,16 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hashbrown::HashMap;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 use viewsync::owners::Term;
 use viewsync::{AskError, Channel, Inbox, Name, Server};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::contact::{Contact, PROOF_LASTS};
-use crate::load::{Load, STARVED_ROUND_TRIP};
+use crate::load::{Load, QUESTIONS_UNDER_OVERLOAD, STARVED_ROUND_TRIP};
 use crate::replica::Pending;
+use crate::shard::POLL_EVERY;
 use crate::state::encode;
 use crate::wire::{Answer, PATIENCE, Question};
 
@@ -23,7 +25,11 @@ pub struct Peers {
     channel: Channel,
     contact: Mutex<Contact>,
     load: Mutex<Load>,
+    turns: Semaphore,
 }
+
+/// Leave to trouble another server while the fleet is overloaded.
+pub type Turn<'a> = SemaphorePermit<'a>;
 
 /// Counts a question as under way until it is dropped.
 struct UnderWay<'a>(&'a Mutex<Load>);
@@ -44,10 +50,9 @@ impl Drop for UnderWay<'_> {
 impl Peers {
     pub fn open(server: Server) -> (Arc<Peers>, Inbox) {
         let (channel, inbox) = server.channel("cache");
-        (
-            Arc::new(Peers { server, channel, contact: Mutex::default(), load: Mutex::default() }),
-            inbox,
-        )
+        let (contact, load) = Default::default();
+        let turns = Semaphore::new(QUESTIONS_UNDER_OVERLOAD);
+        (Arc::new(Peers { server, channel, contact, load, turns }), inbox)
     }
 
     /// Whether a question would go on a connection that may be dead, or be about to be replaced.
@@ -106,6 +111,23 @@ impl Peers {
 
     pub fn is_shedding(&self) -> bool {
         self.load().is_shedding()
+    }
+
+    /// Turns are given in the order that they were asked for. Those who wait are not let go all at once
+    /// when the overload ends, since that would bring it back.
+    pub async fn turn(&self) -> Turn<'_> {
+        self.turns.acquire().await.expect("the semaphore is never closed")
+    }
+
+    /// The turn ends with the work, or once that is slow, so that a dead server holds up no other.
+    pub async fn in_turn<T>(&self, turn: Option<Turn<'_>>, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        if let Some(_turn) = turn
+            && let Ok(done) = timeout(self.paced(POLL_EVERY), &mut work).await
+        {
+            return done;
+        }
+        work.await
     }
 
     /// The group is the one that the question is about, if it is about one.
