@@ -60,6 +60,9 @@ redis-cli -p "$port" HELP SEND | grep -q payload || fail "redis-cli has no help 
 echo "the Python example with a full pool, and off the roster"
 "$deps/venv/bin/python" -B examples/python/test_tally.py "$port"
 
+echo "the Java example off the roster"
+python3 -B examples/java/test_tally.py "$deps/classes:$deps/jars/*"
+
 declare -a member
 start() {
   local command=("$deps/venv/bin/python" examples/python/tally.py)
