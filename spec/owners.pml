@@ -19,7 +19,7 @@
 #ifndef REFUSALS    /* decisions that the broadcast refuses, unknown to their owner for a while */
 #define REFUSALS 0
 #endif
-#ifndef PROBE       /* 1: show that the last term can settle a decision */
+#ifndef PROBE       /* 1: show that the last term can settle a decision. 2: that it can although member 1 only ever sent a fence */
 #define PROBE 0
 #endif
 #include "common.h"
@@ -28,7 +28,9 @@ mtype = {
     settle_needs_confirmation, only_deputies_confirm, confirmation_names_term, settle_needs_commit,
     successor_stops_confirming, witness_stops_confirming, owner_stops_deciding, fence_outlasts_term, fence_never_falls,
     successor_needs_reply, successor_catches_up, reply_follows_decisions, opening_needs_majority,
-    opening_waits_for_log, opening_drops_the_rest, early_entries_wait, index_must_be_next
+    opening_waits_for_log, opening_drops_the_rest, early_entries_wait, index_must_be_next,
+    opening_needs_deputy, skipper_has_opened, skipper_stops_settling, skip_needs_witness,
+    skip_follows_settled
 };
 bit one_order, settled_survives, same_log, builds_on_last, refused_is_final, last_term_is_idle = !PROBE;
 
@@ -44,7 +46,7 @@ bit one_order, settled_survives, same_log, builds_on_last, refused_is_final, las
 #define OPENING  2
 #define FENCE    3
 #define FENCED   4
-typedef Message { byte kind, term, index, settled, builds_on; bool refused };
+typedef Message { byte kind, term, index, settled, builds_on; bool refused, skips };
 Message sent[2 * STREAM + 1];
 byte sealed[2], committed[2];
 
@@ -64,7 +66,8 @@ bool has_hole[2];
 #define NEVER_SENT 255
 
 byte needed[TERMS];         /* one more than the least length that a reply to this term's fence gave, or 0 */
-byte opened;                /* the highest term whose opening has been sent */
+bool was_not_reached[TERMS];    /* the witness has fenced this term off without having been in it */
+byte opened[2];             /* the highest term whose opening each has sent */
 byte decisions, refusals;
 byte chosen[LONGEST + 1];   /* what anybody has applied at each index */
 
@@ -119,11 +122,21 @@ inline find_opening(limit) {
     skip
 }
 
+/* The same, but only if that opening skips the term before. */
+inline find_skip(limit) {
+    find_opening(limit);
+    k = (sent[ID(OWNER(t), k)].skips -> k : 0)
+}
+
 /* Enters each later term that the log has reached, and appends what came early. */
 inline open_terms() {
     do
     :: t = MY.term + 1;
         find_opening(MY.taken[OWNER(t)]);
+        if
+        :: k == 0 || sent[ID(OWNER(t), k)].index > MY.length + 1 && RULE(opening_waits_for_log) -> t++; find_skip(MY.taken[OWNER(t)])
+        :: else
+        fi;
         id = ID(OWNER(t), k);
         if
         :: k > 0 && (sent[id].index <= MY.length + 1 || !RULE(opening_waits_for_log)) ->
@@ -162,8 +175,12 @@ inline build() {
             :: else
             fi
         }
-        t++;
-        find_opening(built_from[OWNER(t)]);
+        t = t + 2;
+        find_skip(built_from[OWNER(t)]);
+        if
+        :: k == 0 -> t--; find_opening(built_from[OWNER(t)])
+        :: else
+        fi;
         if
         :: k > 0 && sent[ID(OWNER(t), k)].index <= built_length + 1 -> built_length = sent[ID(OWNER(t), k)].index - 1
         :: else -> break
@@ -176,7 +193,7 @@ inline handle_fence(its_term) {
     MY.fenced_below = its_term + 1;
     if
     :: me < 2 && RULE(reply_follows_decisions) -> broadcast(FENCED, its_term)
-    :: else -> k = (MY.term == its_term -> MY.length : 0); reply(its_term, k)
+    :: else -> k = (MY.term == its_term -> MY.length : 0); reply(its_term, k); was_not_reached[its_term] = (me == WITNESS && k == 0)
     fi
 }
 
@@ -204,6 +221,7 @@ inline deliver(s) {
 }
 
 #define IS_OWNER    (me == OWNER(MY.term))
+#define IS_SKIPPING (MY.fenced_below > MY.term + 1)
 #define MAY_DECIDE  (IS_OWNER && MY.settled >= MY.opened_at && (!FENCED_HERE || !RULE(owner_stops_deciding)) && decisions < DECISIONS)
 
 #define HAS_CONFIRMED(m, t) (at[m].confirmed[t] > 0 && (t == MY.term || OWNER(t) == me && !RULE(confirmation_names_term)))
@@ -233,26 +251,28 @@ end:
         forget_hole() }
 
     :: d_step { /* settle the opening, and so all that the term has inherited */
-        IS_OWNER && MY.settled < MY.opened_at ->
+        IS_OWNER && MY.settled < MY.opened_at && !IS_SKIPPING ->
         count = 1;
+        n = !RULE(opening_needs_deputy);
         for (m : 0 .. SERVERS - 1) {
             k = 0;
             for (t : 0 .. TAKEOVERS) { k = k || HAS_CONFIRMED(m, t) }
-            count = count + k
+            count = count + k;
+            n = n || k && m <= WITNESS
         }
         if
-        :: 2 * count > SERVERS || count > 1 && !RULE(opening_needs_majority) -> settle_to(MY.opened_at)
+        :: n && (2 * count > SERVERS || count > 1 && !RULE(opening_needs_majority)) -> settle_to(MY.opened_at)
         :: else
         fi }
     :: d_step { /* settle a decision */
-        IS_OWNER && MY.settled >= MY.opened_at && MY.settled < MY.length ->
+        IS_OWNER && MY.settled >= MY.opened_at && MY.settled < MY.length && (!IS_SKIPPING || !RULE(skipper_stops_settling)) ->
         count = 0;
         for (m : 0 .. (RULE(only_deputies_confirm) && CAN_MOVE -> WITNESS : SERVERS - 1)) {
             count = count + (at[m].confirmed[MY.term] > MY.settled)
         }
         if
         :: count > 0 || !CAN_MOVE || !RULE(settle_needs_confirmation) ->
-            CHECK(last_term_is_idle, MY.term < TAKEOVERS);
+            CHECK(last_term_is_idle, MY.term < TAKEOVERS || PROBE == 2 && sealed[1] > 1);
             committed[me] = (RULE(settle_needs_commit) -> MY.entry[MY.settled + 1] - ID(me, 0) : 0);
             k = MY.settled + 1;
             settle_to(k)
@@ -264,11 +284,22 @@ end:
         MY.fenced_below = MY.term + 1;
         broadcast(FENCE, MY.term) }
     :: d_step { /* open the next term */
-        me == OWNER(MY.term + 1) && FENCED_HERE && opened == MY.term && (needed[MY.term] || !RULE(successor_needs_reply)) &&
+        me == OWNER(MY.term + 1) && FENCED_HERE && opened[me] <= MY.term && (needed[MY.term] || !RULE(successor_needs_reply)) &&
         (MY.length + 1 >= needed[MY.term] || !RULE(successor_catches_up)) ->
-        opened++;
-        broadcast(OPENING, opened);
+        opened[me] = MY.term + 1;
+        broadcast(OPENING, opened[me]);
         sent[id].index = MY.length + 1; sent[id].builds_on = MY.entry[MY.length] }
+
+    :: d_step { /* having been fenced, fence the next term in turn, for any reason or none */
+        IS_OWNER && FENCED_HERE && !IS_SKIPPING && MY.term + 2 <= TAKEOVERS && (MY.settled >= MY.opened_at || !RULE(skipper_has_opened)) ->
+        MY.fenced_below = MY.term + 2;
+        broadcast(FENCE, MY.term + 1) }
+    :: d_step { /* skip it */
+        IS_OWNER && IS_SKIPPING && opened[me] <= MY.term && (was_not_reached[MY.term + 1] || needed[MY.term + 1] && !RULE(skip_needs_witness)) ->
+        opened[me] = MY.term + 2;
+        k = (RULE(skip_follows_settled) -> (MY.settled > MY.opened_at -> MY.settled : MY.opened_at) : MY.length);
+        broadcast(OPENING, opened[me]);
+        sent[id].skips = true; sent[id].index = k + 1; sent[id].builds_on = MY.entry[k] }
     od
 }
 

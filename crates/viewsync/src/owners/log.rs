@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::wire::Place;
+use super::wire::{Kind, Place};
 
 #[derive(Default, Serialize)]
 pub(super) struct Log {
@@ -24,9 +24,12 @@ pub(super) struct Log {
     unapplied_bytes: usize,
     /// Of later terms. They wait until the log reaches the place where the next one opens.
     early: Vec<(u32, Place, Bytes)>,
-    /// The index at which the next term opens, if that is among them. They can be too many to search.
+    /// The indexes at which the next term opens, and at which one opens that skips it, if those are among
+    /// them. They can be too many to search.
     #[serde(skip)]
     next_opens_at: Option<u64>,
+    #[serde(skip)]
+    skip_opens_at: Option<u64>,
 }
 
 fn cost(entry: &Bytes) -> usize {
@@ -85,20 +88,30 @@ impl Log {
 
     pub fn insert(&mut self, term: u32, place: Place, payload: Bytes) {
         self.append_or_keep(term, place, payload);
-        while let Some(index) = self.next_opens_at.filter(|&index| index <= self.len() + 1) {
+        while let Some((term, index)) = self.reached_opening() {
             self.entries.truncate(index.saturating_sub(self.applied + 1) as usize);
             self.unapplied_bytes = self.entries.iter().map(cost).sum();
-            (self.term, self.opened_at, self.next_opens_at) = (self.term + 1, index, None);
+            (self.term, self.opened_at) = (term, index);
+            (self.next_opens_at, self.skip_opens_at) = (None, None);
             for (term, place, payload) in std::mem::take(&mut self.early) {
                 self.append_or_keep(term, place, payload);
             }
         }
     }
 
+    /// A skip is never further along than the opening that it skips, so either may be taken first.
+    fn reached_opening(&self) -> Option<(u32, u64)> {
+        [(1, self.next_opens_at), (2, self.skip_opens_at)].into_iter().find_map(|(ahead, index)| {
+            index.filter(|&index| index <= self.len() + 1).map(|index| (self.term + ahead, index))
+        })
+    }
+
     /// A term has one opening.
     fn keep(&mut self, term: u32, place: Place, payload: Bytes) {
-        if place.opens && term.checked_sub(1) == Some(self.term) {
-            self.next_opens_at.get_or_insert(place.index);
+        match (place.kind, term.saturating_sub(self.term)) {
+            (Kind::Opening | Kind::Skip, 1) => _ = self.next_opens_at.get_or_insert(place.index),
+            (Kind::Skip, 2) => _ = self.skip_opens_at.get_or_insert(place.index),
+            _ => {}
         }
         self.early.push((term, place, payload));
     }
@@ -134,6 +147,31 @@ mod tests {
 
     use super::*;
 
+    fn kind(opens: bool) -> Kind {
+        if opens { Kind::Opening } else { Kind::Decision }
+    }
+
+    #[test]
+    fn a_skip_gives_one_log_whenever_the_term_that_it_skips_arrives_also_through_a_snapshot() {
+        let skipper = [
+            (0, 1, Kind::Decision),
+            (0, 2, Kind::Decision),
+            (2, 2, Kind::Skip),
+            (2, 3, Kind::Decision),
+        ];
+        for skipped_at in 0..=skipper.len() {
+            let (mut log, mut order) = (Log::default(), skipper.to_vec());
+            order.splice(skipped_at..skipped_at, [(1, 3, Kind::Opening), (1, 4, Kind::Decision)]);
+            for (term, index, kind) in order {
+                log.insert(term.into(), Place { index, settled: 0, kind }, vec![term].into());
+                let encoded = postcard::to_allocvec(&log).unwrap();
+                log = Log::decode(&mut &encoded[..], &mut 1000).unwrap();
+            }
+            assert_eq!((log.term, log.opened_at, log.early.len()), (2, 2, 0));
+            assert_eq!(log.entries, [[0], [2], [2]].map(|it| Bytes::copy_from_slice(&it)));
+        }
+    }
+
     /// A founder is replayed one sender after another, so it may get a whole term before the one that it follows.
     #[test]
     fn a_long_term_that_comes_before_the_last_has_ended_does_not_freeze_its_member() {
@@ -141,7 +179,11 @@ mod tests {
         let (mut log, began) = (Log::default(), Instant::now());
         let later = (EACH + 1..=2 * EACH).map(|index| (1, index));
         for (term, index) in later.chain((1..=EACH).map(|index| (0, index))) {
-            log.insert(term, Place { index, settled: 0, opens: index == EACH + 1 }, Bytes::new());
+            log.insert(
+                term,
+                Place { index, settled: 0, kind: kind(index == EACH + 1) },
+                Bytes::new(),
+            );
             // It needs a fraction of a second, unless each entry costs a search of all the others.
             assert!(began.elapsed() < Duration::from_secs(90), "it has only come to {index}");
         }
@@ -157,7 +199,7 @@ mod tests {
             let first = u64::from(term) * EACH + 1;
             for index in first..first + EACH {
                 let opens = term > 0 && index == first;
-                log.insert(term, Place { index, settled: 0, opens }, Bytes::new());
+                log.insert(term, Place { index, settled: 0, kind: kind(opens) }, Bytes::new());
                 assert!(began.elapsed() < Duration::from_secs(90), "it has only come to {index}");
             }
         }
@@ -166,7 +208,7 @@ mod tests {
 
     #[test]
     fn a_joiner_opens_a_term_whose_opening_was_waiting_in_its_snapshot() {
-        let place = |index, opens| Place { index, settled: 0, opens };
+        let place = |index, opens| Place { index, settled: 0, kind: kind(opens) };
         let mut donors = Log::default();
         donors.insert(1, place(2, true), Bytes::new());
         let encoded = postcard::to_allocvec(&donors).unwrap();
@@ -180,7 +222,7 @@ mod tests {
         let mut first = 1;
         let term = |term| {
             let count = 1 + below(5);
-            let place = |index| Place { index, settled: 0, opens: term > 0 && index == first };
+            let place = |index| Place { index, settled: 0, kind: kind(term > 0 && index == first) };
             let places = (first..first + count).map(place).collect();
             first += 1 + below(count + 1);
             places

@@ -2,7 +2,8 @@
 //!
 //! It is Raft's change of leader among three members, with the broadcast doing the replication. The
 //! owner needs one of its two deputies to confirm each decision. The successor needs one of the other
-//! two to stop, and starts from a log that is as long as that one's. `docs/protocol.md` has the argument.
+//! two to stop, and starts from a log that is as long as that one's. If it stalls before it has opened
+//! its term, the old owner and the witness skip that term. `docs/protocol.md` has the argument.
 
 use std::task::Context;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use super::assignment::{Panel, Stage, Term};
 use super::log::Log;
 use super::tenure::{Tenure, Verdict};
 use super::watch::Watch;
-use super::wire::{Header, Note, Outlet, Place};
+use super::wire::{Header, Kind, Note, Outlet, Place};
 use crate::receipt::Receipt;
 
 /// How soon a broadcast that found no room, or was refused, is tried again.
@@ -41,13 +42,19 @@ pub(super) struct Partition {
     reply: Option<(Header, Once)>,
     /// As the owner.
     tenure: Option<Tenure>,
-    /// As the successor, one and then the other.
+    /// As the successor, one and then the other. An owner that has been fenced is the next term's successor.
     watch: Option<Watch>,
     takeover: Option<Takeover>,
+    /// The application has long had a backlog.
+    pub is_behind: bool,
 }
 
 #[derive(Default)]
 struct Takeover {
+    /// The number of the term that it ends: the present one, or the next.
+    ends: u32,
+    /// The witness had not reached that term when it was fenced, so has confirmed nothing of it.
+    may_skip: bool,
     fence: Once,
     /// How long the log must be, once someone has replied.
     length: Option<u64>,
@@ -76,8 +83,19 @@ impl Partition {
             .then(|| Tenure::new(term, log, seat.settle_at, majority, has_deputies, now));
         let watch = (panel.deputies.filter(|&(successor, _)| successor == seat.me))
             .map(|(_, witness)| Watch::new(term, panel.owner, witness, now));
-        let (fenced_below, confirmed, reply, takeover) = Default::default();
-        Partition { seat, term, panel, fenced_below, confirmed, reply, tenure, watch, takeover }
+        let (fenced_below, confirmed, reply, takeover, is_behind) = Default::default();
+        Partition {
+            seat,
+            term,
+            panel,
+            fenced_below,
+            confirmed,
+            reply,
+            tenure,
+            watch,
+            takeover,
+            is_behind,
+        }
     }
 
     pub fn term(&self) -> Term {
@@ -139,16 +157,24 @@ impl Partition {
             Header::Fenced(term, _) if from == me => {
                 self.reply.take_if(|_| term.number.saturating_add(1) == self.fenced_below);
             }
-            Header::Fenced(term, length) if term == self.term => {
-                if let Some(takeover) = &mut self.takeover {
+            Header::Fenced(term, length) => {
+                if let Some(takeover) = self.takeover.as_mut().filter(|it| it.ends == term.number) {
                     takeover.length = Some(takeover.length.map_or(length, |it| it.min(length)));
+                    let is_witness =
+                        self.panel.deputies.is_some_and(|(_, witness)| from == witness);
+                    takeover.may_skip |= is_witness && length == 0;
                 }
             }
             _ => {}
         }
         let is_new = log.term != self.term.number;
         if is_new {
-            let next = Partition::new(self.seat, Term { number: log.term, ..self.term }, log, now);
+            let mut next =
+                Partition::new(self.seat, Term { number: log.term, ..self.term }, log, now);
+            // The term that it meant to skip has opened after all. Its fence stands.
+            if let Some(takeover) = self.takeover.take_if(|it| it.ends == log.term) {
+                (next.watch, next.takeover) = (None, Some(takeover));
+            }
             *self = Partition { fenced_below: self.fenced_below, reply: self.reply.take(), ..next };
         }
         is_new
@@ -162,10 +188,19 @@ impl Partition {
         now: Instant,
     ) {
         match note {
+            Note::Ping if self.is_behind && self.tenure.is_some() => {
+                out.tell(from, term, Note::Behind)
+            }
             Note::Ping => out.tell(from, term, Note::Pong),
             _ if term != self.term => {}
-            Note::Pong => {
-                if self.watch.as_mut().is_some_and(|watch| watch.handle_pong(from, now)) {
+            // That is as good as silence, unless this member would do no better.
+            Note::Behind if !self.is_behind => {}
+            Note::Pong | Note::Behind => {
+                let Some(watch) = &mut self.watch else { return };
+                if self.is_behind {
+                    watch.restart_probation(now);
+                }
+                if watch.handle_pong(from, now) {
                     self.take_over();
                 }
             }
@@ -181,11 +216,23 @@ impl Partition {
         self.watch.iter_mut().for_each(|watch| watch.suspect(out, now));
     }
 
-    /// Does nothing unless this member is the successor.
+    /// Does nothing unless this member is the successor, or an owner that [watches](Self::watch_successor) that.
     pub fn take_over(&mut self) {
         if self.watch.take().is_some() {
-            self.fenced_below = self.fenced_below.max(self.term.number.saturating_add(1));
-            self.takeover = Some(Takeover::default());
+            let ends = self.term.number.saturating_add(self.tenure.is_some().into());
+            self.fenced_below = self.fenced_below.max(ends.saturating_add(1));
+            self.takeover = Some(Takeover { ends, ..Takeover::default() });
+        }
+    }
+
+    /// Until an owner's opening is settled its own term may be skipped, so it cannot skip the next.
+    fn watch_successor(&mut self, log: &Log, now: Instant) {
+        let is_fenced_owner =
+            self.tenure.is_some() && self.is_fenced() && log.settled >= log.opened_at;
+        if is_fenced_owner && self.watch.is_none() && self.takeover.is_none() {
+            let watch =
+                |(successor, witness)| Watch::on_successor(self.term, successor, witness, now);
+            self.watch = self.panel.deputies.map(watch);
         }
     }
 
@@ -199,10 +246,13 @@ impl Partition {
     ) -> Option<Instant> {
         self.confirm(out, log);
         let is_fenced = self.is_fenced();
-        let remind_at = self.tenure.as_mut().and_then(|tenure| {
+        // A skip drops whatever is not settled, so an owner that may make one settles no more.
+        let tenure = self.tenure.as_mut().filter(|_| self.takeover.is_none());
+        let remind_at = tenure.and_then(|tenure| {
             tenure.settle(cx, log);
             if is_fenced { None } else { tenure.remind(out, log, now) }
         });
+        self.watch_successor(log, now);
         let watch_at = self.watch.as_mut().and_then(|watch| watch.poll(out, now));
         let has_replied = self.reply.as_mut().is_none_or(|(header, once)| once.send(out, *header));
         let is_sent = self.advance_takeover(out, log) && has_replied;
@@ -221,12 +271,21 @@ impl Partition {
     /// Returns whether all that is due has been sent.
     fn advance_takeover(&mut self, out: &mut impl Outlet, log: &Log) -> bool {
         let Some(takeover) = &mut self.takeover else { return true };
-        // With a shorter log than the witness's, it would drop decisions that have been answered.
-        if takeover.length.is_none_or(|length| log.len() < length) {
-            return takeover.fence.send(out, Header::Fence(self.term));
-        }
-        let next = Term { number: self.term.number.saturating_add(1), ..self.term };
-        let place = Place { index: log.len() + 1, settled: 0, opens: true };
-        takeover.opening.send(out, Header::Entry(next, place))
+        let start = match takeover.ends == self.term.number {
+            // With a shorter log than the witness's, it would drop decisions that have been answered.
+            true => takeover
+                .length
+                .is_some_and(|it| log.len() >= it)
+                .then_some((Kind::Opening, log.len())),
+            // A member that has opened the skipped term may have dropped all that is not settled.
+            false => takeover.may_skip.then_some((Kind::Skip, log.settled)),
+        };
+        let Some((kind, last)) = start else {
+            return takeover
+                .fence
+                .send(out, Header::Fence(Term { number: takeover.ends, ..self.term }));
+        };
+        let next = Term { number: takeover.ends.saturating_add(1), ..self.term };
+        takeover.opening.send(out, Header::Entry(next, Place { index: last + 1, settled: 0, kind }))
     }
 }

@@ -23,6 +23,8 @@ pub(super) struct Watch {
     witness: usize,
     suspicion: Suspicion,
     probation: Option<Probation>,
+    /// When it next suspects the owner of its own accord.
+    suspects_at: Option<Instant>,
 }
 
 #[derive(PartialEq)]
@@ -46,7 +48,18 @@ impl Watch {
         let is_home = term.number % 2 == 1;
         let probation =
             is_home.then_some(Probation { well_since: now, heard_at: now, ping_at: now });
-        Watch { term, owner, witness, suspicion: Suspicion::None, probation }
+        Watch { term, owner, witness, suspicion: Suspicion::None, probation, suspects_at: None }
+    }
+
+    /// For an owner that has been fenced. The keys wait for its successor, which it treats as their owner.
+    pub fn on_successor(term: Term, successor: usize, witness: usize, now: Instant) -> Watch {
+        let (probation, suspects_at) = (None, Some(now + PING_EVERY));
+        Watch { probation, suspects_at, ..Watch::new(term, successor, witness, now) }
+    }
+
+    /// This member is not well, though it may hear pongs in time.
+    pub fn restart_probation(&mut self, now: Instant) {
+        self.probation.iter_mut().for_each(|probation| probation.well_since = now);
     }
 
     pub fn suspect(&mut self, out: &mut impl Outlet, now: Instant) {
@@ -84,7 +97,11 @@ impl Watch {
             probation.ping_at = now + PING_EVERY;
             out.tell(self.owner, self.term, Note::Ping);
         }
-        let ping_at = self.probation.as_ref().map(|it| it.ping_at);
+        if self.suspects_at.is_some_and(|at| now >= at) {
+            self.suspects_at = Some(now + PING_EVERY);
+            self.suspect(out, now);
+        }
+        let ping_at = self.probation.as_ref().map(|it| it.ping_at).or(self.suspects_at);
         match self.suspicion {
             Suspicion::AskedOwner { until } if now < until => {
                 return Some(ping_at.map_or(until, |at| at.min(until)));

@@ -15,7 +15,7 @@ pub(super) const HEADER_BYTES: usize = 64;
 pub(super) enum Header {
     /// For a partition's log.
     Entry(Term, Place),
-    /// From the successor: confirm nothing more of this term.
+    /// From the successor: confirm nothing more of this term. It may be one that has yet to open.
     Fence(Term),
     /// From the owner or the witness, which has stopped. Its log was this long.
     Fenced(Term, u64),
@@ -28,8 +28,16 @@ pub(super) struct Place {
     pub index: u64,
     /// The log may be applied up to here.
     pub settled: u64,
+    pub kind: Kind,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Kind {
+    Decision,
     /// It opens its term, and so ends the last one at the index before.
-    pub opens: bool,
+    Opening,
+    /// An opening that ends the last term but one. Nothing of the term between counts, if there is any.
+    Skip,
 }
 
 /// A direct message, about one term. Any may be lost.
@@ -39,6 +47,8 @@ pub(super) enum Note {
     Confirm(u64),
     Ping,
     Pong,
+    /// In place of a pong, from an owner whose application has long had a backlog.
+    Behind,
 }
 
 /// The way out of a partition, to the members of its view.

@@ -492,10 +492,9 @@ async fn an_owner_whose_decisions_do_not_settle_is_held_back_and_keeps_its_place
     assert!(owners.owns(term));
 }
 
-/// It answers pings between its updates, while a decision of its own would wait behind all the rest.
+/// It hears pings between its updates, but a decision of its own would wait behind all the rest.
 #[tokio::test]
-#[should_panic(expected = "a slow owner keeps its keys")]
-async fn known_issue_an_owner_whose_application_is_far_behind_loses_its_keys() {
+async fn an_owner_whose_application_is_far_behind_loses_its_keys() {
     let names = ["a", "b", "c"];
     let mut cluster = Cluster::of(&names).with_settings(PATIENT_MS, 64);
     let mut apps = form(&mut cluster, &names, committed).await;

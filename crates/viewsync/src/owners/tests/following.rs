@@ -10,7 +10,6 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 use viewsync_proto::Epoch;
 
-use super::super::wire::Place;
 use super::*;
 use crate::Fleet;
 
@@ -310,7 +309,8 @@ async fn a_member_a_joiner_and_a_founder_all_come_to_the_same_state() {
 }
 
 fn entry(view: &View, number: u32, index: u64, settled: u64, write: &[u8]) -> Bytes {
-    let place = Place { index, settled, opens: number > 0 && write.is_empty() };
+    let kind = if number > 0 && write.is_empty() { Kind::Opening } else { Kind::Decision };
+    let place = Place { index, settled, kind };
     encode(&Header::Entry(Term { view: view.id, partition: 0, number }, place), write)
 }
 
@@ -416,7 +416,9 @@ fn absurd_record(dice: &mut fastrand::Rng, view: ViewId) -> Bytes {
     };
     let view = ViewId { number: view.number + u64::from(number() == u64::MAX), ..view };
     let term = Term { view, partition: number() as u8, number: number() as u32 };
-    let place = Place { index: number(), settled: number(), opens: number() == 0 };
+    let (index, settled) = (number(), number());
+    let kind = *[Kind::Opening, Kind::Skip].get(number() as usize).unwrap_or(&Kind::Decision);
+    let place = Place { index, settled, kind };
     let headers = [Header::Fence(term), Header::Fenced(term, number()), Header::Entry(term, place)];
     encode(&headers[dice.usize(..6).min(2)], &[0, 0][..dice.usize(..=2)])
 }

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use viewsync_proto::Outcome;
 
 use super::assignment::Panel;
+use super::wire::{Kind, Place};
 use super::*;
 use crate::answer::Answer;
 
@@ -101,6 +102,11 @@ impl World {
 
     fn answered(&self) -> impl Iterator<Item = &Request> {
         self.requests.iter().filter(|it| it.verdict.latest() == Some(Ok(())))
+    }
+
+    fn skips(&self) -> usize {
+        let sealed = self.members.iter().flat_map(|it| &it.out.sealed);
+        sealed.filter(|it| matches!(it.0, Header::Entry(_, Place { kind: Kind::Skip, .. }))).count()
     }
 
     fn request(&mut self, at: usize, is_write: bool) -> Option<Verdict> {
@@ -287,17 +293,20 @@ impl World {
 
 #[test]
 fn no_interleaving_loses_an_answered_write_or_answers_from_the_past() {
-    let (mut terms, mut answers) = (0, 0);
-    for seed in 0..12_000 {
+    let (mut terms, mut answers, mut skips) = (0, 0, 0);
+    let first = std::env::var("OWNERS_FROM").map_or(0, |it| it.parse().unwrap());
+    for seed in first..first + 12_000 {
         let mut world = World::new(seed, [3, 4, 5][seed as usize % 3]);
         (0..1 + seed % 7).for_each(|_| world.run_wild());
         assert!(seed % 5 > 0 || world.run_calm(), "seed {seed} is stuck");
         terms += world.members.iter().map(|it| it.log.term).max().unwrap();
         answers += world.answered().count();
+        skips += world.skips();
         let state = world.end_view();
         world.judge(&state);
     }
     assert!(terms > 6000 && answers > 12_000, "only {terms} takeovers and {answers} answers");
+    assert!(skips > 200, "only {skips} skips");
 }
 
 /// An epoch that says that nothing was lost begins from what only half of the last view holds.

@@ -154,3 +154,88 @@ fn a_decision_that_a_minority_left_in_doubt_is_still_settled_if_the_majority_ret
     world.run_among(&[0, 1]);
     assert_eq!(write.latest(), Some(Ok(())));
 }
+
+impl World {
+    /// Member 1 has fenced term 0, and its opening has reached nobody. The owner has begun to skip it.
+    fn with_a_stalled_successor(size: usize) -> (World, Verdict) {
+        let mut world = World::new(0, size);
+        world.request(0, true).unwrap();
+        world.run_among(&[0, 1, WITNESS]);
+        world.members[1].partition.take_over();
+        world.poll(1);
+        let unsettled = world.request(0, true).unwrap();
+        for at in [WITNESS, 0] {
+            world.catch_up(at, 1);
+            world.poll(at);
+        }
+        world.catch_up(1, WITNESS);
+        world.poll(1);
+        assert!(matches!(world.waiting(1)[..], [Header::Entry(Term { number: 1, .. }, _)]));
+
+        for _ in 0..2 {
+            world.now += Duration::from_secs(1);
+            world.poll(0);
+        }
+        let Member { partition, out, .. } = &mut world.members[0];
+        partition.handle_note(out, WITNESS, (partition.term(), Note::Pong), world.now);
+        (world, unsettled)
+    }
+
+    fn write_among(&mut self, owner: usize, awake: &[usize]) {
+        self.run_among(awake);
+        let write = self.request(owner, true).expect("nobody serves the keys");
+        self.run_among(awake);
+        assert_eq!(write.latest(), Some(Ok(())));
+    }
+}
+
+#[test]
+fn a_successor_that_stalls_after_its_fence_is_skipped_and_catches_up_when_it_wakes() {
+    let (mut world, unsettled) = World::with_a_stalled_successor(3);
+    world.write_among(0, &[0, WITNESS]);
+    assert_eq!((world.skips(), unsettled.latest()), (1, Some(Err(Uncommitted::InDoubt))));
+    world.catch_up(1, 1);
+    assert_eq!(world.members[1].log.term, 1);
+    world.write_among(0, &[0, 1, WITNESS]);
+    assert!(world.members.iter().all(|it| it.log.term == 2));
+    let state = world.end_view();
+    world.judge(&state);
+    assert_eq!(state.len(), 3);
+}
+
+#[test]
+fn a_term_whose_opening_has_reached_the_witness_is_not_skipped_but_taken_over() {
+    let (mut world, _) = World::with_a_stalled_successor(3);
+    world.catch_up(WITNESS, 1);
+    world.run_among(&[0, WITNESS]);
+    assert_eq!((world.skips(), world.members[0].log.term), (0, 0));
+    world.catch_up(0, 1);
+    world.write_among(0, &[0, WITNESS]);
+    assert_eq!((world.skips(), world.members[0].log.term), (0, 2));
+}
+
+#[test]
+fn an_opening_is_not_settled_by_a_majority_that_has_no_deputy() {
+    let (mut world, _) = World::with_a_stalled_successor(5);
+    world.run_among(&[1, 3, 4]);
+    assert_eq!(world.members[1].log.term, 1);
+    assert!(world.request(1, true).is_none());
+    world.write_among(0, &[0, WITNESS, 3]);
+}
+
+#[test]
+fn an_owner_that_is_behind_loses_its_keys_only_to_a_successor_that_is_not() {
+    for is_behind in [false, true] {
+        let mut world = World::new(0, 3);
+        let Member { partition, out, .. } = &mut world.members[1];
+        partition.is_behind = is_behind;
+        partition.suspect(out, world.now);
+        partition.handle_note(out, 0, (partition.term(), Note::Behind), world.now);
+        world.now += Duration::from_secs(1);
+        world.poll(1);
+        let Member { partition, out, .. } = &mut world.members[1];
+        partition.handle_note(out, WITNESS, (partition.term(), Note::Pong), world.now);
+        world.poll(1);
+        assert_eq!(world.waiting(1).is_empty(), is_behind);
+    }
+}
