@@ -11,7 +11,7 @@ use viewsync::owners::Term;
 /// socket while this server was paused.
 pub const PROOF_LASTS: Duration = Duration::from_secs(1);
 /// The same while other servers are slow. It is less than an idle connection is kept for.
-const SLOW_PROOF_LASTS: Duration = Duration::from_secs(4);
+pub const SLOW_PROOF_LASTS: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Contact {

@@ -144,7 +144,6 @@ struct Lane {
     sent: Vec<Job>,
     /// With a batch, with the pause after one that was turned back, or with the wait for a turn.
     busy: bool,
-    awaits_turn: bool,
     pause: Duration,
     /// Its owner answered the last batch, however late. So it is not failing, whatever other lanes are.
     is_served: bool,
@@ -337,7 +336,7 @@ impl<'a> Queue<'a> {
     fn await_turn(&mut self, assignment: Arc<Assignment>, term: Term) {
         let (shard, lane) = (self.shard, &mut self.lanes[usize::from(term.partition)]);
         lane.sent.drain(..).rev().for_each(|job| lane.waiting.push_front(job));
-        (lane.busy, lane.awaits_turn) = (true, true);
+        lane.busy = true;
         self.under_way.push(Box::pin(async move {
             let turn = Trip { shard, assignment: &assignment, term }.turn().await;
             Arrival { assignment, term, end: End::Turn(turn) }
@@ -367,7 +366,7 @@ impl<'a> Queue<'a> {
 
     fn finish(&mut self, Arrival { assignment, term, end }: Arrival<'a>) {
         let (shard, lane) = (self.shard, &mut self.lanes[usize::from(term.partition)]);
-        (lane.busy, lane.awaits_turn) = (false, false);
+        lane.busy = false;
         if !matches!(end, End::Turn(_)) {
             lane.is_served = matches!(&end, End::Replies(it) if it.iter().any(Option::is_some));
         }
@@ -441,8 +440,7 @@ impl<'a> Queue<'a> {
             due.for_each(|job| job.abandon(self.shard));
         }
         self.failed_at = failed_at.get();
-        // A wait for a turn says nothing about an owner.
-        if let Some(owner) = suspect.get().filter(|_| !self.lanes.iter().any(|it| it.awaits_turn)) {
+        if let Some(owner) = suspect.get() {
             self.shard.suspect.send_replace(Some(owner.server.clone()));
         }
     }

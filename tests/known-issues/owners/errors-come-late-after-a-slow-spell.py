@@ -2,18 +2,18 @@
 """docs/cache.md: CLUSTERDOWN comes "within about two seconds" if a server reaches none of the group.
 
 A server that has lately found others slow to answer gives them longer, and silence does not undo that. Here the round
-trips of an outsider grow, and then the whole group stops. With 280 ms, as with no slow spell, the error must be in time.
-With 450 ms it is not, since a dial and one question then take nearly two seconds."""
+trips of an outsider grow, and then the whole group stops. With 280 and 450 ms, as with no slow spell, the error must be in time.
+It is not if, at 450 ms, the outsider has been using only one owner. It then counts as overloaded, and dials no other member."""
 from caches import *
 
 
-def error_takes(round_trip):
+def error_takes(round_trip, keys=30, spell=3):
     delay = {}
     fleet = Fleet(delay=delay, names="abcx", outsiders="x")
-    buyer, reads = fleet.client("x"), [("GET", str(seat)) for seat in range(30)]
+    buyer, reads = fleet.client("x"), [("GET", str(seat)) for seat in range(keys)]
     until("the outsider to serve", lambda: buyer.pipeline(reads) == [None] * len(reads))
     delay.update({way: round_trip / 2 for it in "abc" for way in [(it, "x"), ("x", it)]})
-    end = time.time() + 3
+    end = time.time() + spell
     while time.time() < end:
         buyer.pipeline(reads)
     for it in "abc":
@@ -27,5 +27,6 @@ def error_takes(round_trip):
 
 control, slow, slower = error_takes(0), error_takes(0.28), error_takes(0.45)
 assert control < 3, f"the control took {control:.1f} s"
-print(f"CLUSTERDOWN came after {slower:.1f} s at 450 ms, {slow:.1f} s at 280 ms, and {control:.1f} s with no slow spell")
-sys.exit(int(max(slow, slower) > 3))
+one_owner = error_takes(0.45, keys=1, spell=6)
+print(f"CLUSTERDOWN came after {one_owner:.1f} s with one owner in use, {slower:.1f} s at 450 ms, {slow:.1f} s at 280 ms, and {control:.1f} s with no slow spell")
+sys.exit(int(max(slow, slower, one_owner) > 3))

@@ -164,6 +164,16 @@ fn commands_that_wait_behind_those_for_a_dead_group_do_not_each_wait_in_full() {
 /// The search for a route then gives each member three seconds, so the error used to take nine.
 #[test]
 fn a_group_that_stops_just_after_a_slow_spell_is_soon_found_to_be_out_of_reach() {
+    stop_a_group_after(State::Sluggish);
+}
+
+/// Such a server dials nobody to find out, but it has a connection to each member.
+#[test]
+fn a_group_that_stops_is_soon_found_to_be_out_of_reach_by_an_overloaded_server_too() {
+    stop_a_group_after(State::Slow);
+}
+
+fn stop_a_group_after(spell: State) {
     let fleet = Fleet::start_relayed(
         4,
         "groups.g.roster = ['s0', 's1', 's2']\nsettings.evict_after_ms = 2000",
@@ -172,7 +182,7 @@ fn a_group_that_stops_just_after_a_slow_spell_is_soon_found_to_be_out_of_reach()
     let (mut outsider, reads) = (fleet.client(3), || (0..30).map(|seat| format!("GET {seat}")));
     eventually("the outsider to serve", || outsider.pipeline(reads()) == ["nil"; 30]);
     let began = Instant::now();
-    fleet.relays.iter().for_each(|relay| relay.set(State::Sluggish));
+    fleet.relays.iter().for_each(|relay| relay.set(spell));
     while began.elapsed() < Duration::from_secs(3) {
         outsider.pipeline(reads());
     }
