@@ -126,13 +126,13 @@ impl<'s> Trip<'s, '_> {
         }
     }
 
-    /// `None` if the term ends first.
-    pub async fn turn(self) -> Option<Turn<'s>> {
+    /// `None` also if the term ends first.
+    pub async fn turn(self, newest_request: Instant) -> Option<Turn<'s>> {
         let mut routes = self.shard.route.subscribe();
         tokio::select! {
             biased;
             _ = routes.wait_for(|route| !route.has(self.term)) => None,
-            turn = self.shard.peers.turn() => Some(turn),
+            turn = self.shard.peers.turn(newest_request) => turn,
         }
     }
 

@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hashbrown::HashMap;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use viewsync::owners::Term;
 use viewsync::{AskError, Channel, Inbox, Name, Server};
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,6 +19,9 @@ use crate::replica::Pending;
 use crate::shard::POLL_EVERY;
 use crate::state::encode;
 use crate::wire::{Answer, PATIENCE, Question};
+
+const STALE_AFTER: Duration = Duration::from_secs(1);
+const LOOK_FOR_A_SPARE_TURN_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Peers {
     pub server: Server,
@@ -115,8 +118,17 @@ impl Peers {
 
     /// Turns are given in the order that they were asked for. Those who wait are not let go all at once
     /// when the overload ends, since that would bring it back.
-    pub async fn turn(&self) -> Turn<'_> {
-        self.turns.acquire().await.expect("the semaphore is never closed")
+    ///
+    /// What has waited long gets only a turn that nobody else wants. Otherwise a fleet with little to spare
+    /// would take minutes to work a backlog off, and every request meanwhile would be late. `None` means to ask again.
+    pub async fn turn(&self, newest_request: Instant) -> Option<Turn<'_>> {
+        if newest_request.elapsed() < STALE_AFTER {
+            return timeout(STALE_AFTER, self.turns.acquire()).await.ok()?.ok();
+        }
+        if self.turns.available_permits() == 0 {
+            sleep(LOOK_FOR_A_SPARE_TURN_EVERY).await;
+        }
+        self.turns.try_acquire().ok()
     }
 
     /// The turn ends with the work, or once that is slow, so that a dead server holds up no other.

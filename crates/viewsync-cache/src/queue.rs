@@ -335,10 +335,11 @@ impl<'a> Queue<'a> {
 
     fn await_turn(&mut self, assignment: Arc<Assignment>, term: Term) {
         let (shard, lane) = (self.shard, &mut self.lanes[usize::from(term.partition)]);
+        let newest = lane.sent.iter().map(Job::queued_at).max().unwrap_or_else(Instant::now);
         lane.sent.drain(..).rev().for_each(|job| lane.waiting.push_front(job));
         lane.busy = true;
         self.under_way.push(Box::pin(async move {
-            let turn = Trip { shard, assignment: &assignment, term }.turn().await;
+            let turn = Trip { shard, assignment: &assignment, term }.turn(newest).await;
             Arrival { assignment, term, end: End::Turn(turn) }
         }));
     }
