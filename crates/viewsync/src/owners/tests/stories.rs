@@ -239,3 +239,23 @@ fn an_owner_that_is_behind_loses_its_keys_only_to_a_successor_that_is_not() {
         assert_eq!(world.waiting(1).is_empty(), is_behind);
     }
 }
+
+/// Its own term may yet be skipped, so it cannot skip the next.
+#[test]
+#[should_panic(expected = "a stalled member holds keys up")]
+fn known_issue_a_stall_in_a_takeover_that_overtakes_another_holds_keys_up() {
+    let mut world = World::new(0, 3);
+    world.members[1].partition.take_over();
+    world.loses_notes = true;
+    world.run_among(&[0, 1, WITNESS]);
+    world.members[0].partition.take_over();
+    world.poll(0);
+    (1..3).for_each(|at| world.catch_up(at, 0));
+    world.loses_notes = false;
+    for _ in 0..5 {
+        world.now += Duration::from_secs(1);
+        world.members[1].partition.take_over();
+        world.run_among(&[1, WITNESS]);
+    }
+    assert!(world.request(1, true).is_some(), "a stalled member holds keys up");
+}
