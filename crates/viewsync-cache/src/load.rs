@@ -52,6 +52,8 @@ impl Standing {
 pub struct Load {
     round_trip: Duration,
     pub is_too_long: bool,
+    is_starved: bool,
+    spared_at: Option<Instant>,
     /// When round trips were first found to be too long and when they last were, while that spell goes on.
     too_long: Option<(Instant, Instant)>,
     overloaded_until: Option<Instant>,
@@ -61,7 +63,7 @@ pub struct Load {
 
 impl Load {
     pub fn note(&mut self, now: Instant, round_trip: Duration, is_starved: bool) {
-        self.round_trip = round_trip;
+        (self.round_trip, self.is_starved) = (round_trip, is_starved);
         self.overloaded_until.take_if(|until| *until <= now);
         let lull = if self.overloaded_until.is_some() { LONGEST_LULL } else { OVERLOADED_AFTER };
         let spell = self.too_long.filter(|(_, last)| now - *last < lull);
@@ -91,6 +93,14 @@ impl Load {
     /// Whether requests for groups that this server is not in should be refused.
     pub fn is_shedding(&self) -> bool {
         self.is_overloaded() && self.questions >= QUESTIONS_UNDER_OVERLOAD
+    }
+
+    /// Whether an old request may have a turn that is free. If it always could, a backlog would keep the
+    /// processors full, and new requests would grow old in their turn.
+    pub fn spares_a_turn(&mut self, now: Instant) -> bool {
+        let is_due = !self.is_starved || self.spared_at.is_none_or(|at| now - at >= self.pace());
+        self.spared_at = is_due.then_some(now).or(self.spared_at);
+        is_due
     }
 
     /// Whether round trips are too long, though perhaps not yet for long enough to be overload.
@@ -125,6 +135,17 @@ mod tests {
         for notes in [for_two_seconds(400, false), for_two_seconds(40, true)] {
             assert!(sheds_after(2, &notes));
             assert!(!sheds_after(1, &notes));
+        }
+    }
+
+    #[test]
+    fn a_starved_server_gives_old_requests_a_turn_only_now_and_then() {
+        for (is_starved, expected) in [(true, [true, false, true]), (false, [true; 3])] {
+            let (mut load, began) = (Load::default(), Instant::now());
+            load.note(began, Duration::from_millis(100), is_starved);
+            let spares =
+                [0, 1100, 1200].map(|at| load.spares_a_turn(began + Duration::from_millis(at)));
+            assert_eq!(spares, expected);
         }
     }
 

@@ -125,10 +125,13 @@ impl Peers {
         if newest_request.elapsed() < STALE_AFTER {
             return timeout(STALE_AFTER, self.turns.acquire()).await.ok()?.ok();
         }
-        if self.turns.available_permits() == 0 {
+        let spare =
+            || self.turns.try_acquire().ok().filter(|_| self.load().spares_a_turn(Instant::now()));
+        let turn = spare();
+        if turn.is_none() {
             sleep(LOOK_FOR_A_SPARE_TURN_EVERY).await;
         }
-        self.turns.try_acquire().ok()
+        turn
     }
 
     /// The turn ends with the work, or once that is slow, so that a dead server holds up no other.
