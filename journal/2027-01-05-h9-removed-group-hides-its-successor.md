@@ -17,3 +17,6 @@ When a lookup finds a group running, any uncertain share that overlaps it is for
 
 An independent reviewer reran both of the review's reproductions, which no longer show the bug. Lying answers to a lookup were only traced by reading. One can make a server forget a share that its file does not bear out, which the next lookup may find again, and an owner still refuses any key outside its own share.
 One could also carry an `app` table that was nested too deeply to parse, which the entry for H16's reloads describes.
+
+Another independent reviewer attacked it with 16 real servers, half of them under steady writes. Fourteen times, all the groups for one range of keys were removed and others started, with reused names, other rosters, wider and narrower prefixes, and one to three groups for a prefix.
+In some rounds an outsider slept through the `init`, or a server was restarted. Every server then raced for twelve seats. Each served them all within a second, and all agreed on one winner for each. Servers with stale files were not tried.

@@ -8,14 +8,21 @@ It goes by pings and not by commits, since those would have the view try the hub
 
 The cost is that such a view stays on the rows, at about five times the frames, and that the hub's children ping their neighbours once a second. Finding the hub takes up to 1.4 s after it becomes slow, and 300 ms in each new view. A hub that is under 4 ms away is left alone. No format changed.
 
-**A stall inside a takeover.** A cache member that stalls between its fence and its opening has already stopped the partition's healthy owner, and those keys wait until it wakes or is evicted.
-The fenced owner would have to fence the next term in its turn, which needs the owners' model first. It has not been tried yet. `tests/known-issues/owners/one-stall-in-a-takeover-holds-keys-up.py` is expected to fail.
+**A stall inside a takeover.** A cache member that stalls between its fence and its opening has already stopped the partition's healthy owner, and those keys waited until it woke or was evicted.
+The fenced owner now pings its successor, and if that is silent and the witness is not, [skips its term](../docs/protocol.md#owning-keys).
+It opens the term after that just behind its last *settled* decision. Every opening of the skipped term lies beyond that, so no log has to keep what an opening has dropped, and decisions in flight do not matter.
 
-Two cures were worked out on paper, and neither was built, since each changes the rules that keep a seat from being sold twice, for a delay at a setting that is not the default.
+The model came first. It holds with skips for three members and three takeovers, for four members and two, with four decisions, and with a refusal. Each of the five new rules gives a counterexample when it is taken out:
+the witness must not have reached the term, the skipper's own opening must be settled, it must stop settling, the skip must follow the last settled decision, and an opening needs a deputy's confirmation.
+The two largest searches no longer fit in 12 GB. They met no violation in 44 and 53 million states, and are now listed without skips.
 
-- **Skipping the stalled member's term** needs every log to keep the entries that an opening has dropped, and a deputy's confirmation before an opening is settled.
-- **The old owner opens the next term itself**, once all its decisions are settled, since only one index is then possible. That would cover a hand-back, which is the script's case, but not a takeover with decisions in flight.
-  It has two traps. A witness that is already in the next term answers a late fence with a length of 0, which would let the successor drop settled decisions. And the successor's entries can arrive before the opening.
+The seeded test of the code now makes skips, and passed 1.3 million fresh seeds. Three and five real caches were paused in pairs for 90 s, which gave 846 moves and 44 skips. All 21,838 increments were counted once, and no read was stale.
+The review's reproduction gives 0.1 s, where it gave 3. `a_successor_that_stalls_after_its_fence_is_skipped_and_catches_up_when_it_wakes` and the two stories after it are the tests.
+
+It costs a new kind of entry, which an older build cannot read. In a view of five or more, an opening now waits for a deputy, as the first decision after it did. A skip drops the owner's unsettled decisions, whose senders learn that and send them again.
+
+**What is left.** An owner whose own opening is not settled cannot skip, so a stall in a takeover that overtakes another still holds keys up: `known_issue_a_stall_in_a_takeover_that_overtakes_another_holds_keys_up`.
+The model shows a settled decision being lost without that rule. And if the opening has reached the witness but not the old owner, that waits until it arrives.
 
 ## Attempts to break it
 

@@ -6,7 +6,7 @@
 | `RESUME ... EPOCH` at an idle outsider goes by a stale route | **A bug, fixed** | below |
 | `Ledger::enter` forgets everything when it is full | A bug, fixed as [P4](2027-01-05-p4-ledger-forgets.md) | |
 | `Log::insert` searches a long backlog for each entry | A bug, [fixed](2027-01-05-n-early-terms-freeze-a-member.md) | |
-| An owner whose application is only behind keeps its keys | **A bug, open** | below |
+| An owner whose application is only behind keeps its keys | **A bug, fixed** | below |
 | Large values in 150 groups close the members' connections | Gone since [P9](2027-01-05-p9-large-messages-close-a-connection.md) | Three servers, 18 pipelines of 120 KB values, twice for 17 s: 334,000 answers, no error, no view change, and no connection closed for its queue |
 | An installer that loses hope causes a loss with no crash | Not reproduced, and only read | A member accepts only once it holds the cut, so with no crash every majority has a holder to fetch from. A holder that passes no large packets was not tried |
 | Seed 306 of the random driver | The driver's own race, as the review found | Not run again |
@@ -20,7 +20,10 @@ It now asks a member for the route first, which costs a round trip. `an_outsider
 ## A slow owner keeps its keys
 
 `Stage::Committed` says that a slow owner loses its keys. One whose application has a long backlog answers pings between its updates, so it keeps them, while its own decisions wait behind that backlog. That lasts until it catches up or is evicted for lagging.
-`known_issue_an_owner_whose_application_is_far_behind_loses_its_keys` shows it. No fix has been tried. To hold pongs back until the backlog ends would take keys from every owner that is merely busy, so the pong would have to depend on the backlog's age.
+
+An owner that has not come to the end of its events for 100 ms now answers a ping with `Behind`. Its successor takes that for silence, unless it is behind itself. A member that is behind does not take its keys back.
+One that is merely busy keeps them, since each of its decisions clears it of suspicion. Only the moment of a takeover changes, which is safe at any moment. It costs one more kind of note.
+`an_owner_whose_application_is_far_behind_loses_its_keys` was the expected failure, and has the same steps. It passed 48 of 48 runs, eight at a time on two busy cores.
 
 ## `keys-move`
 

@@ -19,6 +19,9 @@
 #ifndef REFUSALS    /* decisions that the broadcast refuses, unknown to their owner for a while */
 #define REFUSALS 0
 #endif
+#ifndef SKIPS       /* 0: no owner tries to skip a term, which the largest searches have no room for */
+#define SKIPS 1
+#endif
 #ifndef PROBE       /* 1: show that the last term can settle a decision. 2: that it can although member 1 only ever sent a fence */
 #define PROBE 0
 #endif
@@ -291,7 +294,7 @@ end:
         sent[id].index = MY.length + 1; sent[id].builds_on = MY.entry[MY.length] }
 
     :: d_step { /* having been fenced, fence the next term in turn, for any reason or none */
-        IS_OWNER && FENCED_HERE && !IS_SKIPPING && MY.term + 2 <= TAKEOVERS && (MY.settled >= MY.opened_at || !RULE(skipper_has_opened)) ->
+        SKIPS && IS_OWNER && FENCED_HERE && !IS_SKIPPING && MY.term + 2 <= TAKEOVERS && (MY.settled >= MY.opened_at || !RULE(skipper_has_opened)) ->
         MY.fenced_below = MY.term + 2;
         broadcast(FENCE, MY.term + 1) }
     :: d_step { /* skip it */
