@@ -8,7 +8,7 @@ Each of these was recorded or suspected, and had no reproduction.
 | --- | --- | --- |
 | A reload could deadlock with an application that has the fleet borrowed | It did, and in the most natural use: joining groups while reading them from `watch_fleet().borrow()`. The reload held the node's lock while it waited for the borrow, and `join` also reads the fleet again. The application now watches a copy, which is written after that lock is released | `a_server_can_be_called_during_a_reload_by_one_who_has_its_fleet_borrowed` |
 | `tally.py` shared a pool of 100 connections between counts and snapshots | With the pool full, a snapshot was neither given nor aborted, and a count got no HTTP answer. Snapshots have a pool of their own, and such a count is refused. Java's pool waits, which only delays | `examples/python/test_tally.py` |
-| Both `Tally` examples exited on `left off-roster` | They keep trying `JOIN`, as the manual says | the same, for Python only |
+| Both `Tally` examples exited on `left off-roster` | They keep trying `JOIN`, as the manual says | the same, and `examples/java/test_tally.py` |
 | `seats.rs` went on selling after `may-have-lost` | It now stops with an error | `tests/seats-example.sh` |
 
 The tests fail without the fixes. None costs anything, or changes a format.
