@@ -459,6 +459,38 @@ fn the_only_state_is_not_given_up_for_being_on_a_disk_that_hangs() {
     }
 }
 
+/// It is asked to confirm the new epoch or, if it is paused meanwhile, finds that running.
+#[test]
+fn a_snapshot_is_loaded_to_its_end_although_the_group_forms_anew_meanwhile() {
+    for is_asked in [true, false] {
+        let (mut stage, sale) = with_a_large_state_in::<3>(with_a_disk(3));
+        stage.pause(2, false);
+        stage.until_view_of(&[0, 1]);
+        stage.resume(2);
+        stage.until_it(2, "a learner holds a whole snapshot");
+        stage.set_pace(2, 0, MS);
+        stage.until(|stage| !stage.has(2, sale));
+        stage.set_pace(2, 0, NEVER);
+        if !is_asked {
+            stage.pause(2, false);
+        }
+        lose(&mut stage, &[1]);
+        stage.until(|stage| stage.epochs() == 2);
+        if !is_asked {
+            stage.resume(2);
+        }
+        stage.wait(SECOND);
+
+        lose(&mut stage, &[0, 1]);
+        stage.set_pace(2, 0, 0);
+        stage.heal();
+        stage.wait(3 * SECOND);
+        assert!(stage.has(2, sale), "{KEEPS_ITS_STATE}, asked: {is_asked}");
+        stage.until_view_of(&[0, 1, 2]);
+        assert!(stage.has(0, sale));
+    }
+}
+
 #[test]
 fn a_learner_that_is_ahead_of_every_surviving_member_is_not_overwritten() {
     let (mut stage, [behind, seller, other, learner]) = Stage::of::<4>();

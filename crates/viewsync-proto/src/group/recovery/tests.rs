@@ -524,3 +524,10 @@ fn a_learner_has_moved_if_it_has_let_go_of_more_and_not_if_it_only_has_more() {
     assert!(learner("a", [(2, 3), (1, 1)]).has_moved_since(&then));
     assert!(!learner("a", [(1, 4), (1, 2)]).has_moved_since(&then));
 }
+
+#[test]
+fn a_learner_has_moved_if_it_has_begun_to_load_another_snapshot_of_the_same_view() {
+    let idle = || learner("a", [(1, 3), (1, 1)]);
+    assert!(idle().unjoined().has_moved_since(&idle()));
+    assert!(!idle().has_moved_since(&idle().unjoined()));
+}
