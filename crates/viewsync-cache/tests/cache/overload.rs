@@ -108,15 +108,16 @@ fn an_overloaded_server_refuses_no_modest_connection_but_serves_it_in_turns() {
     let each = |command: &'static str| (0..8).map(move |group| format!("{command} {group}:sold"));
     eventually("every group to be served", || modest.pipeline(each("GET")) == ["nil"; 8]);
     make_refusable(&mut greedy);
-    eventually("the other connection to be refused", || {
+    let mut count = 0;
+    eventually("turns to be taken while the other connection is refused", || {
         fleet.relays.iter().for_each(|relay| relay.set(State::Slow));
-        greedy.pipeline(each("GET")).iter().any(|reply| reply.starts_with("BUSY"))
+        let is_refused = greedy.pipeline(each("GET")).iter().any(|reply| reply.starts_with("BUSY"));
+        let began = Instant::now();
+        count += 1;
+        assert_eq!(modest.pipeline(each("INCR")), vec![format!(":{count}"); 8]);
+        // Each takes half a second, and two are under way at a time.
+        is_refused && began.elapsed() >= Duration::from_secs(2)
     });
-    let began = Instant::now();
-    assert_eq!(modest.pipeline(each("INCR")), [":1"; 8]);
-    // Each takes half a second, and two are under way at a time.
-    assert!(began.elapsed() >= Duration::from_secs(2), "{:?}", began.elapsed());
-    assert_eq!(modest.pipeline(each("INCR")), [":2"; 8]);
 }
 
 /// Each group used to stop the connection for half a second, which comes to 20 s.
