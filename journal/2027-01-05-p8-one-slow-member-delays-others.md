@@ -16,7 +16,7 @@ The model came first. It holds with skips for three members and three takeovers,
 the witness must not have reached the term, the skipper's own opening must be settled, it must stop settling, the skip must follow the last settled decision, and an opening needs a deputy's confirmation.
 The two largest searches no longer fit in 12 GB. They met no violation in 44 and 53 million states, and are now listed without skips.
 
-The seeded test of the code now makes skips, and passed 1.3 million fresh seeds. Three and five real caches were paused in pairs for 90 s, which gave 846 moves and 44 skips. All 21,838 increments were counted once, and no read was stale.
+The seeded test of the code now makes skips, and passed 1.3 million fresh seeds. It fails with each of four of those rules taken out of the code; the rule about the skipper's own opening was taken out of the model only. Three and five real caches were paused in pairs for 90 s, which gave 846 moves and 44 skips. All 21,838 increments were counted once, and no read was stale.
 The review's reproduction gives 0.1 s, where it gave 3. `a_successor_that_stalls_after_its_fence_is_skipped_and_catches_up_when_it_wakes` and the two stories after it are the tests.
 
 It costs a new kind of entry, which an older build cannot read. In a view of five or more, an opening now waits for a deputy, as the first decision after it did. A skip drops the owner's unsettled decisions, whose senders learn that and send them again.

@@ -217,8 +217,9 @@ fn a_term_whose_opening_has_reached_the_witness_is_not_skipped_but_taken_over() 
 #[test]
 fn an_opening_is_not_settled_by_a_majority_that_has_no_deputy() {
     let (mut world, _) = World::with_a_stalled_successor(5);
+    (3..5).for_each(|at| world.catch_up(at, 0));
     world.run_among(&[1, 3, 4]);
-    assert_eq!(world.members[1].log.term, 1);
+    assert!([1, 3, 4].iter().all(|&at| world.members[at].log.term == 1));
     assert!(world.request(1, true).is_none());
     world.write_among(0, &[0, WITNESS, 3]);
 }
