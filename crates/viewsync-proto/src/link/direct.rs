@@ -28,7 +28,7 @@ pub enum Reach {
     Open(ConnectionId),
     /// This connection is being made.
     Dialling(ConnectionId),
-    /// The last dial failed, the server has stopped answering, or it has been deleted from the fleet.
+    /// The last dial failed, the server has stopped answering, it has been deleted from the fleet, or it is this one.
     Unreachable,
 }
 
@@ -55,7 +55,7 @@ impl Peer {
 impl Links {
     /// Dials the server if need be. Call it again while waiting for a reply, so that silence is noticed.
     pub fn reach(&mut self, now: Time, server: &Name) -> Reach {
-        if self.is_barred(server) {
+        if self.is_barred(server) || *server == self.me.server {
             return Reach::Unreachable;
         }
         let patience = self.call_patience(now);
@@ -235,6 +235,16 @@ mod tests {
             assert!(links.is_open(id) || number > 1 << 16);
         }
         assert!(!links.is_open(id));
+    }
+
+    /// A cache server that has just left a group still has a route that names it as an owner.
+    #[test]
+    fn a_server_does_not_dial_itself() {
+        let ((mut links, _), now) = (with_guest("a", "x"), Time::default());
+        let me = links.me.server.clone();
+        links.set_fleet(now, links.peers.keys().chain([&me]).cloned().collect());
+        assert_eq!(links.reach(now, &me), Reach::Unreachable);
+        assert!(!links.peers.contains_key(&me));
     }
 
     #[test]
