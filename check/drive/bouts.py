@@ -281,7 +281,8 @@ class Bouts:
 
         So the donor is behind when it is asked for its snapshot. Donors are among the youngest members.
         """
-        joiner, *_, donor = sorted(self.group.roster, key=lambda server: self._restarted.get(server, 0))
+        mortal = (server for server in self.group.roster if server not in self.spared)
+        joiner, *_, donor = sorted(mortal, key=lambda server: self._restarted.get(server, 0))
         dead = self.inject("kill", [joiner])
         self._await_size(donor, len(self.group.roster) - 1, 2)
         for server in set(self.fleet.plan.servers) - {joiner, donor}:

@@ -10,6 +10,7 @@ AT_ONCE_S = 0.001
 @dataclass
 class Losses:
     crashed: set[str] = field(default_factory=set)  # they lost what they held in memory
+    deserted: set[str] = field(default_factory=set)  # their applications were ended, and they ran on
     replaced: set[str] = field(default_factory=set)  # they restarted on another disk than their own
     mended: bool = False  # some fault has been undone
     # A crash came after that, perhaps while the survivors were still taking the state from its victim.
@@ -22,6 +23,8 @@ class Losses:
         self.crashed_while_mending |= self.mended
 
     def note_fault(self, kind: str, servers: list[str], took: float) -> None:
+        if kind in ("leave", "kill-client"):
+            self.deserted.update(servers)
         if kind == "kill" and (len(servers) == 1 or took < AT_ONCE_S):
             self.strokes.append(set(servers))
         elif kind != "slow":
@@ -42,7 +45,7 @@ class Losses:
         roster. What `status` advises is believed only where the driver cannot know who held what.
         """
         crashed = self.crashed & (before | wanted)
-        if before <= crashed or wanted <= crashed:
+        if before <= crashed or wanted <= crashed or wanted <= self.deserted:
             return True
         is_note_gone = bool(noteless & (self.replaced | (before ^ wanted)))
         if self.crashed_while_mending or before != wanted:

@@ -153,11 +153,13 @@ class Operations(Bouts):
             self.undo(fault)
             self._linger()
 
-    def _await_view(self, roster: Sequence[str], probe: str = "replaces", aided: bool = False) -> None:
-        """If it is `aided`, the operator may give one `force`, which names nobody as gone."""
+    def _await_view(
+        self, roster: Sequence[str], probe: str = "replaces", aided: bool = False, gone: Sequence[str] = ()
+    ) -> None:
+        """If it is `aided`, the operator may give one `force`, which names only those as gone."""
         deadline = time.monotonic() + 30
         while time.monotonic() < deadline:
-            aided = aided and not self.operator.force_if_due(self.group)
+            aided = aided and not self.operator.force_if_due(self.group, gone)
             if moved := all(self.fleet.view_size(server, self.group) == len(roster) for server in roster):
                 break
             time.sleep(0.1)

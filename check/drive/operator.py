@@ -3,7 +3,7 @@
 import re
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 
 import redis
@@ -22,16 +22,15 @@ FORCED_VIEW_S = 5
 BRIEFLY = ("--wait", "2")
 
 
-def _offers_force(group: Group, advice: str) -> bool:
-    """With no server named as gone, and no application still to come, for which the group may only be waiting."""
-    offered = re.search(rf"viewsync force {group.name}( --absent [\w,]+)?(`|$)", advice, re.MULTILINE)
-    return bool(offered) and "(not_joined)" not in advice
+def _offered_force(group: Group, advice: str, gone: Sequence[str] = ()) -> list[str] | None:
+    """The arguments of a `force` that names exactly those as gone, and any silent servers as absent.
 
-
-def _offered_force(group: Group, advice: str) -> list[str]:
-    """The arguments of that command, with the silent servers that it names as absent."""
-    offered = re.search(rf"viewsync (force {group.name}( --absent [\w,]+)?)(`|$)", advice, re.MULTILINE)
-    return [*offered[1].split(), "--yes"]
+    There is none while an application is still to come, since the group may only be waiting for that.
+    """
+    named = f" --gone {','.join(sorted(gone))}" * bool(gone)
+    pattern = rf"viewsync (force {group.name}{named}( --absent [\w,]+)?)(`|$)"
+    offered = re.search(pattern, advice, re.MULTILINE)
+    return [*offered[1].split(), "--yes"] if offered and "(not_joined)" not in advice else None
 
 
 class Operator:
@@ -69,9 +68,7 @@ class Operator:
         self.run("check", expect=OK, why=why)
         if self.run("reload", expect=OK, why=why):
             deadline = time.monotonic() + 0.5  # for the last member to read of a view that is decided
-            while (astray := self._astray()) and time.monotonic() < deadline:
-                time.sleep(0.02)
-            self._record.write("reloaded", astray=astray)
+            self._record.write("reloaded", astray=self._astray(deadline))
 
     def edit(self, *groups: Group, but: Iterable[str] = ()) -> None:
         """Changes the operator's file, and copies it to all servers but those. Nobody has read it yet."""
@@ -160,14 +157,24 @@ class Operator:
                     )
         return waiting
 
-    def _astray(self) -> list[str]:
-        """The servers on a roster whose view of that group has another size than the roster."""
+    def _astray(self, deadline: float = 0) -> list[str]:
+        """The servers on a roster whose view of that group has another size than the roster.
+
+        Each is asked again until the deadline, before the next is: one round of all may take longer than that.
+        """
         return [
             f"{server} in {group.name}: {size}"
             for group in self._fleet.groups.values()
             for server in group.roster
-            if (size := self._fleet.view_size(server, group)) != len(group.roster)
+            if (size := self._await_whole_view(server, group, deadline)) != len(group.roster)
         ]
+
+    def _await_whole_view(self, server: str, group: Group, deadline: float) -> int:
+        size = self._fleet.view_size(server, group)
+        while size != len(group.roster) and time.monotonic() < deadline:
+            time.sleep(0.02)
+            size = self._fleet.view_size(server, group)
+        return size
 
     def _only_halted(self, server: str) -> bool:
         """Whether a halt, which only an operator can end, is all that keeps a server from being ready."""
@@ -190,24 +197,25 @@ class Operator:
             holders = re.findall(r"(\w+) \(holds_state\)", advice)
             if group not in forgotten and self.movers(group).isdisjoint(holders):
                 continue
-            if not _offers_force(group, advice):
+            if not (order := _offered_force(group, advice)):
                 continue
             if self.starts_afresh:
                 self.run("init", group.name, expect=OK, why="every disk is empty")
             else:
-                self.run(*_offered_force(group, advice), expect=None, why="too few may remember it")
+                self.run(*order, expect=None, why="too few may remember it")
 
-    def force_if_due(self, group: Group) -> bool:
+    def force_if_due(self, group: Group, gone: Sequence[str] = ()) -> bool:
         """If `status` says to, and the bout may have left the group without the evidence to go on unaided."""
         unjoined = [server for server in group.roster if not self._fleet.has_joined(server, group)]
         asked, advice = now(), self._fleet.command("status", group.name).stdout
         awaited = set(re.findall(r"(\w+)\s+\(not_joined\)", advice))
-        if not _offers_force(group, advice) and awaited.isdisjoint(unjoined):
+        order = _offered_force(group, advice, gone)
+        if not order and awaited.isdisjoint(unjoined):
             self._record.write("unadvised", group=group.name, began=asked)
-        if not _offers_force(group, advice) or not self.may_need_force(group, " ".join(advice.split())):
+        if not order or not self.may_need_force(group, " ".join(advice.split())):
             return False
         began, servers = time.monotonic(), {*group.roster, *self.movers(group)}
-        self.run(*_offered_force(group, advice), expect=None, why="it may lack the evidence to form anew")
+        self.run(*order, expect=None, why="it may lack the evidence to form anew")
         while not (formed := any(self._fleet.view_size(server, group) for server in servers)):
             if time.monotonic() > began + FORCED_VIEW_S:
                 break

@@ -148,7 +148,7 @@ class Recoveries(Operations):
     def power_loss_after_reload(self) -> None:
         """The group moves to new servers, whose disks are full at first. All die as soon as `reload` succeeds.
 
-        The new roster must then have its notes, and form anew with no word about the old one, which is dead.
+        The new roster must then have its notes, and those must not make it wait for the old one, which is dead.
         """
         old = self._make_trio()
         self.group = replace(self.group, roster=tuple(self._mortal_outsiders()[:SMALLEST]))
@@ -163,7 +163,10 @@ class Recoveries(Operations):
         if early:
             self.fleet.disks.free()
         self.undo(new, "kept")
-        self._await_view(self.group.roster, "keeps-the-new-roster", aided=True)
+        # An order has to name whomever a note names, and an earlier move may have left one at a retired server.
+        retired = set(self.fleet.plan.servers) - {*self.group.roster, *old}
+        noted = [server for server in old if self.fleet.disks.any_names(retired, self.group.name, server)]
+        self._await_view(self.group.roster, "keeps-the-new-roster", aided=True, gone=noted)
 
     def _wait_for_the_dead(self, dead: str, *culprits: str) -> None:
         self.operator.await_applications(list(self.group.roster))

@@ -28,6 +28,16 @@ class Forces(unittest.TestCase):
         self.assertTrue(forces("abc", advice=EMPTY))
         self.assertTrue(forces("ab", "a"))
 
+    def test_ended_applications_get_one_only_if_none_is_left(self):
+        for kind, servers, due in (
+            ("leave", "ab", True),
+            ("kill-client", "abc", True),
+            ("leave", "ac", False),
+        ):
+            losses = Losses()
+            losses.note_fault(kind, list(servers), 0)
+            self.assertEqual(losses.may_need_force({"a", "b"}, {"a", "b"}, set(), set(), EMPTY), due)
+
     def test_a_majority_that_restarts_beside_a_survivor_gets_none(self):
         self.assertFalse(forces("ab"))
         self.assertFalse(forces("ab", advice=EMPTY))  # the survivor had no cause to lose its state
