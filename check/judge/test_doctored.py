@@ -319,6 +319,17 @@ class Doctored(Trial):
         self.assertEqual(count([11, 11], (1.5, "heavy"), (2, "new view")).checked, 0)
         self.assertIn("faults", rows.lacking(count([11])))
 
+    def test_a_group_that_is_wholly_on_one_side_of_a_cut_needs_no_view_and_must_keep_its_majority(self):
+        def is_broken(cut: str, *lines: dict) -> bool:
+            record = {f"{server}.1": [view(1, f"{server}/1", 1, "abc", 0)] for server in "abc"}
+            record["a.1"] += lines
+            faults = [fault(10, 1, "cut", "a", alone=True) | {"servers": list(cut)}, line(20, "end")]
+            return bool(judge_group(record | {"faults": faults})["recovery"].broken)
+
+        self.assertFalse(is_broken("abc"))
+        self.assertTrue(is_broken("abc", line(11, "minority")))
+        self.assertTrue(is_broken("ab"))
+
     def test_safe_delivery_follows_the_edits(self):
         def broken(*edits):
             record = group_record()

@@ -55,6 +55,10 @@ def recovery(history: History, verdict: Verdict):
             continue
         listed = set(newest(history, fault["t"]).members)
         hit = {name for name in listed if server_of(name) in fault["servers"]}
+        if hit == listed and fault["do"] == "cut":  # it runs past this group, which must keep its majority
+            lost = [n for n in listed if n in history.members and history.members[n].in_minority(due)]
+            verdict.expect(not lost, "%s had no majority 5 s after %s", lost, fault)
+            continue
         for side in [listed - hit] + [hit] * (fault["do"] == "cut") if hit else ():
             members = [history.members[name] for name in side if name in history.members]
             if 2 * len(side) <= len(listed):
