@@ -3,8 +3,8 @@
 The simulator and the lab were written by people who knew the code. [`check/`](../check/README.md) was written, and later
 reviewed, from the documents alone. This file lists its long runs, the failed ones included.
 
-To add one: `cargo build --release --workspace && check/run full --publish --out DIR`. On 20 cores it drives for 30 minutes,
-judges for about three more, and records 7 GB. That rewrites the figures in [the promises](../docs/promises.md). Then add a row here.
+To add one: `cargo build --release --workspace && check/run full --publish --out DIR`. It drives for 30 minutes,
+judges for about three more, and records 7 GB. Eighteen cores are too few to keep the heavy fleets from starving. That rewrites the figures in [the promises](../docs/promises.md). Then add a row here.
 
 | commit | seed | what | faults | verdict |
 | --- | --- | --- | --- | --- |
@@ -63,6 +63,12 @@ judges for about three more, and records 7 GB. That rewrites the figures in [the
 | before 695aced | 2881488865 | `break_forwarding` alone, tightened, on two cache fleets, 45 s | 33 | held |
 | 695aced | 3609744852 | full, fourteen fleets, 30 minutes, with waves and the owners of keys | 9,473, and 348 in `heavy` | **failed**: [the driver of `heavy` crashed](#a-driver-that-read-half-a-line) after 18 minutes. In the other thirteen fleets every judge held, and so did the audit. It was run once |
 | 8fbac23 | 4161466445 | full, fourteen fleets, 30 minutes, with the driver mended | 10,009 | **failed**: `slow-links`, [once in 306](#all-fourteen-fleets-with-owners-of-keys). Every other judge held, and so did the audit. It was run once |
+| 273bfce | 619647531 | full, fifteen fleets, 30 minutes on 18 saturated cores, after the review's fixes | 8,607 | **failed**: [four faults of the driver, and `slow-links` once in 209](2027-01-05-the-full-check-after-the-fixes.md). Every judge of safety held, and so did the audit. It was run once |
+| 273bfce | 554718535 | `power_loss_after_reload` and `replace_one` on the two operated fleets, with the driver mended, 3 minutes | | held |
+| 273bfce | 188465120 | `lose_client` on `small`, 3 minutes | | held, but never ended both clients of the group of two |
+| 273bfce | 3095023236 | the same, altered to end just those two, 90 s | | Each of 11 orders brought a view in time. The audit refused to rule on the two groups that had met no fault |
+| 273bfce | 3169556773 | `cache-joins` and `cache-operated`, 8 minutes on two cores | 617 | held |
+| 273bfce | 619647531 | `heavy` alone, 15 minutes on two cores, which starved it | 247 | **failed**: `recovery`, whose judge [was wrong](2027-01-05-the-full-check-after-the-fixes.md#a-cut-that-left-a-group-whole). Judged again with the change, the record holds |
 
 ## All fourteen fleets, with owners of keys
 
