@@ -12,9 +12,9 @@ The cost is that such a view stays on the rows, at about five times the frames, 
 The fenced owner now pings its successor, and if that is silent and the witness is not, [skips its term](../docs/protocol.md#owning-keys).
 It opens the term after that just behind its last *settled* decision. Every opening of the skipped term lies beyond that, so no log has to keep what an opening has dropped, and decisions in flight do not matter.
 
-The model came first. It holds with skips for three members and three takeovers, for four members and two, with four decisions, and with a refusal. Each of the five new rules gives a counterexample when it is taken out:
+The model came first. It holds with skips for three members and three takeovers, for four or five members and two, with four decisions, and with a refusal. Each of the five new rules gives a counterexample when it is taken out:
 the witness must not have reached the term, the skipper's own opening must be settled, it must stop settling, the skip must follow the last settled decision, and an opening needs a deputy's confirmation.
-The two largest searches no longer fit in 12 GB. They met no violation in 44 and 53 million states, and are now listed without skips.
+The search with three takeovers and three decisions no longer fits in 12 GB. It met no violation in 44 million states, and is now listed without skips.
 
 The seeded test of the code now makes skips, and passed 1.3 million fresh seeds. It fails with each of four of those rules taken out of the code; the rule about the skipper's own opening was taken out of the model only. Three and five real caches were paused in pairs for 90 s, which gave 846 moves and 44 skips. All 21,838 increments were counted once, and no read was stale.
 The review's reproduction gives 0.1 s, where it gave 3. `a_successor_that_stalls_after_its_fence_is_skipped_and_catches_up_when_it_wakes` and the two stories after it are the tests.

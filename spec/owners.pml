@@ -19,7 +19,7 @@
 #ifndef REFUSALS    /* decisions that the broadcast refuses, unknown to their owner for a while */
 #define REFUSALS 0
 #endif
-#ifndef SKIPS       /* 0: no owner tries to skip a term, which the largest searches have no room for */
+#ifndef SKIPS       /* 0: no owner tries to skip a term, which the largest search has no room for */
 #define SKIPS 1
 #endif
 #ifndef PROBE       /* 1: show that the last term can settle a decision. 2: that it can although member 1 only ever sent a fence */
