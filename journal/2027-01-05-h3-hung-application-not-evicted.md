@@ -77,6 +77,12 @@ One was traced: the views had taken the load to about 100%, and the member had b
 
 **What is left.** A wait at a view's gate is no lag, so it can restart the count for an application that is slow but moves. With ten views a second, one run in seven took 7.7 s over such an eviction. Sends become stable at that application's pace meanwhile.
 
+## Attempts to break the count across views
+
+An independent reviewer hung one application of seven real servers, while three others left and joined in turn, one every 30 to 600 ms. In seven runs whose churn began with the hang, it was out in about 0.5 s.
+In 20 more the churn began earlier, and in some of those four applications were slow as well. The others had read a view without it within 4.7 s in 18. In two they were so far behind that this took over 6 s, but their servers had evicted it after 2.4 and 2.5 s.
+Only two or three views fell within a hang on average, since leavers were slow to return. So this says little about many views a second, which only the stories have.
+
 ## Tests that changed
 
 An ordeal looked for a stable send only after a whole stall and run, and before it looked at the clock. So it could excuse up to 1.4 s beyond the five, and it reported 5,295 ms for seed 8100102124, which took 4,439.

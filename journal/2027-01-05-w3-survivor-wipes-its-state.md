@@ -119,3 +119,11 @@ The tests of the lifted bound of 1 GiB, and of the advice to wait for a server t
 
 These were only read. The file has no name, so a crash leaves nothing. The half of the disk is for each group, so two groups that learn at once, or two lying donors, can fill it. A write that fails frees that file, and notes are written again until they fit.
 The advice on free space counted only the largest state, and now counts every group's. No fault was found in the memory of small budgets, or in the rest that a learner takes when it resigns.
+
+### A hung disk in real processes
+
+A third independent reviewer stopped the reads of a real server's disk, with a whole snapshot of 17 MB on it. With a primary running, the server was back in 1.9 to 4.7 s in all of 60 runs.
+Two earlier runs reported one send lost, where the driver had read the states too soon after the last send. It then waited longer.
+
+With the other servers killed, the state outlived a hang of 5 s, but [not one of 13 s](2027-01-05-n-slow-disk-drops-the-only-state.md). Random runs also showed that [a new epoch stopped a load halfway](2027-01-05-n-new-epoch-stops-a-load-halfway.md).
+Both are fixed, and the review's reproduction still passes.

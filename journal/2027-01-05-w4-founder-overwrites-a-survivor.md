@@ -199,3 +199,10 @@ These were only read, and no fault was found:
 - A learner whose disk hangs gives up its snapshot only while a primary answers.
 
 `spec/salvage.pml` never described the rank, and `spec/README.md` now says so. No real processes were run.
+
+### The founder's rank in real processes
+
+A fifth independent reviewer aimed [real servers](2027-01-05-second-look-at-the-library.md) at three of the mendings above. One member was cut off, the application of another hung, views went by, and all the rest were killed.
+The hung one was a member that was then evicted, a joiner, or one of an epoch's first members with a late `Reset`. In 74 runs of four such rounds each, no survivor lost a committed send that it had applied.
+
+With the whole view's rank and the joiner's keeping of its cut both taken out, 4 of 20 runs lost some: three by the evicted member, and one by the joiner. The mending for a late `Reset` was not taken out by itself, so those rounds are not known to reach it.
