@@ -1,6 +1,6 @@
 # A second look at the library
 
-An independent reviewer looked for lost data and wrong answers in the library's runtime, the sidecar's seats and channels, and the cache's commands and snapshots. Three faults were found, and fixed. Each lost state that a server which never crashed had held:
+An independent reviewer looked for lost data and wrong answers in the library's runtime, the sidecar's seats and channels, and the cache's commands and snapshots. Three faults were found, and fixed. The first two lost stable sends that a survivor had held:
 
 - [A new epoch stopped a survivor halfway through loading its snapshot.](2027-01-05-n-new-epoch-stops-a-load-halfway.md)
 - [A disk that hung for ten seconds cost a group its only state.](2027-01-05-n-slow-disk-drops-the-only-state.md)
