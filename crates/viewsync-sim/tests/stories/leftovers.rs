@@ -339,3 +339,29 @@ fn force_keeps_the_state_of_a_holder_whose_own_file_has_retired_it() {
     stage.until_view_of(&new);
     assert!(new.iter().all(|&server| stage.has(server, sale)));
 }
+
+/// There is no second state, so an operator who was told to discard one side could only lose the last copy.
+#[test]
+fn the_only_state_is_no_side_of_a_split_though_a_note_of_another_identity_lists_its_holder() {
+    let (mut stage, [old, founder, holder], []) = Stage::with_spares();
+    stage.crash(old);
+    stage.edit(&[old, founder]);
+    stage.set_clock_error(founder, -MINUTE);
+    reboot(&mut stage, &[founder, holder], Disk::Empty);
+    assert!(stage.force(0, &[old]));
+    stage.until_view_of(&[founder]);
+    let sale = stage.send_until_stable(founder);
+
+    // The holder has learnt the state, and is not yet on the roster.
+    stage.edit(&[old, founder, holder]);
+    stage.until_it(holder, "a learner is ready to be admitted");
+    stage.crash(founder);
+    stage.edit(&[old, founder]);
+    stage.start(founder, Disk::Empty);
+    stage.start(old, Disk::Kept);
+    stage.wait(2 * SECOND);
+    assert_eq!(stage.obstacle(), (Cause::StateOffRoster, vec![(holder, Why::HoldsState)]));
+    assert!(stage.force(0, &[]));
+    stage.until_view_of(&[old, founder]);
+    assert!(stage.has(old, sale));
+}
