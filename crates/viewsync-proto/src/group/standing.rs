@@ -52,11 +52,12 @@ impl Group {
         servers.filter(|_| !self.has_left())
     }
 
-    /// Whether its views, its note or its file name this server, or lead to an answer that does.
+    /// Whether its views, its votes, its note or its file name this server, or lead to an answer that does.
     /// To have called is not enough, since any server of the fleet may.
     pub(super) fn knows(&self, server: &Name) -> bool {
         self.history.servers().any(|it| it == server)
             || self.wanted.as_ref().is_some_and(|wanted| wanted.lists(server))
+            || self.membership().is_some_and(|member| member.may_have_admitted(server))
             || self.recovery.survey.traces(server)
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Members that are content say nothing, so this costs nothing until somebody's file changes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tracing::debug;
@@ -26,13 +27,15 @@ pub(crate) struct Wishes {
     approved: Option<Move>,
     has_step: bool,
     retiring_since: Option<Time>,
+    /// The servers of each move that it wanted, or found approved, when it promised a ballot.
+    promised_for: BTreeSet<Name>,
 }
 
 impl Wishes {
     pub fn new(view: Arc<View>, me: Rank) -> Wishes {
         let wishes = vec![None; view.members.len()];
-        let (has_spoken, approved, has_step, retiring_since) = Default::default();
-        Wishes { view, me, wishes, has_spoken, approved, has_step, retiring_since }
+        let (has_spoken, approved, has_step, retiring_since, promised_for) = Default::default();
+        Wishes { view, me, wishes, has_spoken, approved, has_step, retiring_since, promised_for }
     }
 
     /// What this member's own file asks for.
@@ -77,6 +80,17 @@ impl Wishes {
         }
         self.approved = approved;
         true
+    }
+
+    /// A ballot may admit these servers, whatever this member's file says afterwards.
+    pub fn handle_promise(&mut self) {
+        let approved = self.approved.as_ref().map(Move::target);
+        let targets = self.wishes[self.me].iter().chain(approved);
+        self.promised_for.extend(targets.flat_map(|it| it.roster.iter().cloned()));
+    }
+
+    pub fn has_promised_for(&self, server: &Name) -> bool {
+        self.promised_for.contains(server)
     }
 
     pub fn own(&self) -> Option<&Arc<Configuration>> {
