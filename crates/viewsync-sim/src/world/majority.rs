@@ -22,6 +22,8 @@ pub(super) struct MajorityWatch {
     /// When it last woke from a pause in which its clock stood still, and how far ahead that clock is.
     woke_at: Micros,
     clock_offset: i64,
+    /// The end and the length of each such pause that was too short to count as one.
+    short_stops: Vec<(Micros, Micros)>,
     has_news: bool,
     /// Its members that were in a minority when it last had news.
     in_minority: Vec<Member>,
@@ -30,6 +32,13 @@ pub(super) struct MajorityWatch {
 impl MajorityWatch {
     pub fn hear(&mut self, mark: Mark) {
         self.has_news |= MARKS.contains(&mark);
+    }
+
+    /// When it was, that the server's own clock says was `span` ago.
+    fn by_its_clock(&self, now: Micros, span: Micros) -> Micros {
+        self.short_stops.iter().rev().fold(now.saturating_sub(span), |then, &(ended_at, length)| {
+            if ended_at > then { then.saturating_sub(length) } else { then }
+        })
     }
 }
 
@@ -49,9 +58,12 @@ impl World {
     pub(super) fn check_majority(&mut self, server: usize) -> Checked {
         let offset = self.process(server).clock_offset;
         let (now, watch) = (self.now(), &mut self.servers[server].majority);
-        let has_stood_still = std::mem::replace(&mut watch.clock_offset, offset) != offset;
-        if now - std::mem::replace(&mut watch.ran_at, now) > LONGEST_GAP && has_stood_still {
+        let lost = std::mem::replace(&mut watch.clock_offset, offset) - offset;
+        let gap = now - std::mem::replace(&mut watch.ran_at, now);
+        if gap > LONGEST_GAP && lost != 0 {
             watch.woke_at = now;
+        } else if (1..=gap as i64).contains(&lost) {
+            watch.short_stops.push((now, lost as Micros));
         }
         if !std::mem::take(&mut watch.has_news) {
             return Ok(());
@@ -64,7 +76,7 @@ impl World {
             let evict_after = view.configuration.evict_after.as_micros() as u64;
             let usual = (evict_after * 5 / 2).min(500 * MS).max(evict_after);
             let slow = self.longest_slow_answer(server, &view, evict_after);
-            let lately = now.saturating_sub(usual.max(slow));
+            let lately = self.servers[server].majority.by_its_clock(now, usual.max(slow));
             if status.phase == Phase::Minority {
                 self.servers[server].majority.in_minority.push(me);
             // One whose clock has stopped cannot tell how old an answer is.
