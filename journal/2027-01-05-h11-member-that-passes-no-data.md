@@ -101,4 +101,4 @@ To spare it from the first would keep any one member with a thin path in for sec
 ## Beside quick views
 
 The streak of blame begins afresh in each view, but that hides nobody, since such a member gets through no flush. In 36 runs of nine members, with a leave every 50 ms to 2 s, it went within 2.7 s.
-It kept rejoining, and no send waited over 2.4 s, except for one of 5.7 s in a run where only its own large packets were lost. That one was not traced.
+It kept rejoining, and no send waited over 2.4 s, except for one of 5.7 s in a run where only its own large packets were lost. An independent reviewer found [a hang in such runs](2027-01-05-n-coordinator-behind-lossy-paths.md), which has been mended.

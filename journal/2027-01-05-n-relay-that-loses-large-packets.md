@@ -49,7 +49,7 @@ The second that a relayed member is given does not add up with other patience, b
 - **A hang of its own:** the bad relay could lead a flush for good. It asked for the cut, the votes were stuck behind those chunks, and nobody else led while it kept beginning ballots.
 
 **The fix.** Both ends remember a relay whose connection ended with a ping waiting (`link/setbacks.rs`). They prefer the slow path to it for 2 s, doubling up to 64 s, and doubt it at once when it is next taken.
-The peer is given twice that path's round trip, and 1.5 s for its first answer. A ballot waits 400 ms longer for a member that is relayed. A coordinator that twice in a row lacks the cut when its ballot runs out lets all others go first.
+The peer is given twice that path's round trip, and 1.5 s for its first answer. A ballot waits 400 ms longer for a member that is relayed. A coordinator that twice in a row lacks the cut when its ballot runs out lets all others go first ([and so now does any that twice runs out of time](2027-01-05-n-coordinator-behind-lossy-paths.md)).
 
 These runs failed, each begun at another moment:
 

@@ -266,7 +266,7 @@ fn a_request_is_repeated_each_beat_to_those_who_have_not_answered() {
 fn a_ballot_that_no_majority_promises_is_abandoned_for_a_rest() {
     let mut scene = Scene::after_a_crash(A);
     scene.until_ballot();
-    for rest in [100, 200] {
+    for rest in [100, 1400] {
         scene.promise(&[A, B]);
         assert!((500 + rest..=525 + rest).contains(&scene.until_ballot().unwrap()));
     }
@@ -338,6 +338,24 @@ fn a_proposal_that_no_majority_accepts_is_abandoned_and_sooner_if_a_holder_has_c
     let mut scene = Scene::proposing();
     scene.crash(D);
     assert!((25..=50).contains(&scene.until_ballot().unwrap()));
+}
+
+/// It may hold the whole cut, and be unable to pass it on. Those who have promised wait for as long as it tries.
+#[test]
+fn a_coordinator_that_has_run_out_of_time_twice_lets_the_others_lead() {
+    for is_promised_again in [false, true] {
+        let mut scene = Scene::proposing();
+        scene.coordinator.handle_accepted(A, ballot(1, A));
+        scene.until_ballot();
+        if is_promised_again {
+            scene.promise(&[A, B, C, D]);
+            scene.until_proposal();
+            scene.coordinator.handle_accepted(A, ballot(2, A));
+        }
+        let mut last_in_line = Scene::after_a_crash(D);
+        last_in_line.promised = Some((ballot(2, A), last_in_line.rig.now));
+        assert!(scene.until_ballot().unwrap() > 500 + last_in_line.until_ballot().unwrap());
+    }
 }
 
 #[test]
