@@ -75,7 +75,23 @@ The same change cures [a storm of evictions](2027-01-05-n-throttled-large-group-
 **The cost.** A view change no longer pardons a laggard. In 60 runs of 20 s with equally slow applications, at 60 to 200% of capacity and with others coming and going, two lost one such member, where none did before.
 One was traced: the views had taken the load to about 100%, and the member had been behind for 2.6 s without a break while the others caught up, which is the rule.
 
-**What is left.** A wait at a view's gate is no lag, so it can restart the count for an application that is slow but moves. With ten views a second, one run in seven took 7.7 s over such an eviction. Sends become stable at that application's pace meanwhile.
+## Attempts to break the fix for quick views
+
+An independent reviewer played views of nine for 20 s, with a leave every 50 ms to 2 s, and found two faults.
+
+**Equal applications lost their places**, in 11 runs of 420. The views had taken them to about all that they could do. One stayed a few events behind the rest, and the rest only seemed to catch up, since they were never behind for 400 ms without a break.
+Now a view pardons an application that is under half a second behind and moves. And once a view has come between, a streak of lagging grows only while a majority is not even behind.
+Of 240 runs at 50 to 90% of capacity before the views, none loses a member. With only the first rule 35 did, and with only the second, two.
+
+**A wait at a view's gate restarted the count** of an application that was far behind, if a review fell in that moment. Beside applications that took 30 ms over an event, with up to ten leaves a second, its eviction took up to 9.8 s.
+An application that is behind now stays so for the first 100 ms at a gate, and that eviction takes 2.7 to 4 s. At twenty leaves a second it takes up to 5.1 s.
+
+**Tests.** `equal_applications_with_no_time_to_spare_keep_their_places_while_others_come_and_go` fails without either rule, and `a_wait_at_the_gate_of_a_view_does_not_pardon_an_application_that_is_far_behind` without the last.
+
+**The cost.** A slow application goes up to 0.7 s later beside idle ones, if views come quickly. If they also keep a majority behind, that is overload, and it stays until they catch up: for 6 to 8 s at about 70% of capacity, 10 to 15 s at 90%, and for as long as it lasted beyond that.
+No promise covers that time, since nothing has crashed, views go on, and sends become stable at its pace. A hung application goes as soon as before.
+
+The three expected failures that became ordinary tests (the throttled large group, the two sites, and the member that passes no data) have the same steps and limits as before.
 
 ## Attempts to break the count across views
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::app::App;
 use super::context::Context;
-use super::failure::Paces;
+use super::failure::{Paces, Progress};
 use super::flush::{ClosedView, Repair};
 use super::join::Donor;
 use crate::name::Name;
@@ -131,7 +131,7 @@ impl Installer {
         let (view, decision, streams) =
             closed.parts_mut().expect("a cut is kept until its successor has been installed");
         if !self.repair.poll(cx, view, streams) {
-            let pace = self.paces.own.review(cx, app.inbox.lag(cx.now), app.inbox.acknowledged());
+            let pace = self.paces.own.review(cx, Progress::of(&app.inbox, cx.now));
             self.pace = pace.max(Pace::Strained);
             let progressed_at = self.repair.progressed_at().unwrap_or(cx.now);
             if progressed_at > self.hope.progressed_at {

@@ -1,7 +1,7 @@
 //! A view change tells nothing of how applications are doing, so it neither costs a member its place
 //! nor saves one.
 
-use viewsync_sim::{Load, MS, Micros, NEVER, SECOND};
+use viewsync_sim::{Load, MS, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -34,13 +34,17 @@ fn come_and_go(stage: &mut Stage, ranks: [usize; 9], gap: Micros, span: Micros) 
             stage.send(ranks[0]);
         }
         if since % gap == 0 {
-            restless.rotate_left(1);
-            restless.into_iter().for_each(|server| stage.join(server, 0));
-            if stage.views().last().unwrap().contains(&restless[0]) {
-                stage.leave_without_waiting(restless[0], 0);
-            }
+            let_the_next_leave(stage, &mut restless);
         }
         stage.wait(10 * MS);
+    }
+}
+
+fn let_the_next_leave(stage: &mut Stage, restless: &mut [usize; 4]) {
+    restless.rotate_left(1);
+    restless.iter().for_each(|&server| stage.join(server, 0));
+    if stage.views().last().unwrap().contains(&restless[0]) {
+        stage.leave_without_waiting(restless[0], 0);
     }
 }
 
@@ -76,4 +80,53 @@ fn applications_that_hang_together_keep_their_places_however_quickly_views_follo
         come_and_go(&mut stage, ranks, 300 * MS, 4 * SECOND);
     }
     assert!(stage.views().iter().all(|view| stayers.iter().all(|it| view.contains(it))));
+}
+
+#[test]
+fn a_wait_at_the_gate_of_a_view_does_not_pardon_an_application_that_is_far_behind() {
+    for slow in [250 * MS, 300 * MS, 600 * MS] {
+        assert!(is_dropped(slow, 30 * MS, 100 * MS, 4 * SECOND), "at {slow} µs for each event");
+    }
+}
+
+/// The views take them to about all that they can do, and one that gives a snapshot falls behind by that.
+#[test]
+fn equal_applications_with_no_time_to_spare_keep_their_places_while_others_come_and_go() {
+    for (pace, send_gap, gap) in [(60, 100, 500), (40, 80, 100), (90, 150, 500), (20, 33, 100)] {
+        let (mut stage, ranks) = Stage::of::<9>();
+        let mut restless = *ranks.last_chunk().unwrap();
+        ranks.into_iter().for_each(|server| stage.set_pace(server, 0, pace * MS));
+        for millis in 0..12_000 {
+            if millis % send_gap == 0 {
+                stage.send(ranks[0]);
+            }
+            if millis % gap == gap - 1 {
+                let_the_next_leave(&mut stage, &mut restless);
+            }
+            stage.wait(MS);
+        }
+        let has_stayers = |view: &Vec<usize>| ranks[..5].iter().all(|it| view.contains(it));
+        assert!(stage.views().iter().all(has_stayers), "at {pace} ms, with a leave each {gap}");
+    }
+}
+
+/// It keeps rejoining, and sooner or later it leads a flush whose cut only it holds.
+#[test]
+fn sends_go_on_beside_a_member_whose_own_large_packets_are_lost_while_others_come_and_go() {
+    let (mut stage, ranks @ [_, _, sender, _, narrow, ..]) = Stage::of::<9>();
+    let (mut restless, mut sent) = (*ranks.last_chunk().unwrap(), Vec::new());
+    let others = ranks.into_iter().filter(|&it| it != narrow);
+    others.for_each(|other| stage.set_path(narrow, other, Path::Narrow));
+    for millis in (0..10_000).step_by(10) {
+        if millis % 200 == 170 {
+            sent.extend(stage.send_bytes(sender, 20_000, false).map(|it| (stage.now(), it)));
+            stage.send_bytes(narrow, 20_000, false).ok();
+        }
+        if millis % 500 == 0 {
+            let_the_next_leave(&mut stage, &mut restless);
+        }
+        stage.wait(10 * MS);
+        sent.retain(|&(_, message)| !stage.is_stable(message));
+        assert!(sent.iter().all(|(at, _)| stage.now() - at <= 5 * SECOND), "a send has waited 5 s");
+    }
 }

@@ -10,5 +10,6 @@ mod verdict;
 
 pub(crate) use blockage::Unreached;
 pub(crate) use detector::{Detector, Introspection};
+pub(crate) use pace::Progress;
 pub(crate) use paces::Paces;
 pub(crate) use verdict::Verdict;

@@ -5,8 +5,8 @@
 
 use super::pace::Pacer;
 use super::streaks::Streaks;
+use crate::group::context::Context;
 use crate::stall::Stall;
-use crate::timing::Timing;
 use crate::view::View;
 
 #[derive(Default)]
@@ -23,7 +23,9 @@ impl Paces {
         self.hung.handle_stall(stall);
     }
 
-    pub(super) fn bequeath(self, view: &View, next: &View, timing: Timing) -> Paces {
+    pub(super) fn bequeath(mut self, cx: &Context, view: &View, next: &View) -> Paces {
+        let timing = cx.timing();
+        self.own.handle_view(cx.now, timing);
         let [outpaced, hung] = [self.outpaced, self.hung].map(|it| it.bequeath(view, next, timing));
         Paces { own: self.own, outpaced, hung }
     }

@@ -20,6 +20,7 @@ struct Streak {
     counted: Duration,
     /// Whether it is from the view before, and the finding has yet to be made in this one.
     is_inherited: bool,
+    spans_views: bool,
 }
 
 #[derive(Default)]
@@ -55,10 +56,15 @@ impl Streaks {
             let stalled = streak.stalled + timing.long_wait();
             Some((
                 next.rank_of(&view.members[rank])?,
-                Streak { stalled, is_inherited: true, ..streak },
+                Streak { stalled, is_inherited: true, spans_views: true, ..streak },
             ))
         };
         Streaks(self.0.into_iter().filter_map(inherit).collect())
+    }
+
+    /// Whether any streak began in an earlier view.
+    pub fn spans_views(&self) -> bool {
+        self.0.values().any(|it| it.spans_views)
     }
 
     pub fn handle_stall(&mut self, stall: Stall) {
