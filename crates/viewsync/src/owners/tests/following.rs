@@ -61,7 +61,7 @@ struct History {
 }
 
 impl History {
-    fn new(dice: &mut fastrand::Rng, template: &View) -> History {
+    fn new(dice: &mut fastrand::Rng, template: &View, run: fn(&mut World)) -> History {
         let mut history = History { views: Vec::new(), states: vec![State::default()] };
         for number in 1..=3 {
             let size = dice.usize(2..=5);
@@ -71,7 +71,7 @@ impl History {
             for partition in 0..PARTITIONS {
                 let mut world = World::new(dice.u64(..), size);
                 // Sometimes a view passes with no message at all.
-                (0..dice.usize(..5)).for_each(|_| world.run_wild());
+                (0..dice.usize(..5)).for_each(|_| run(&mut world));
                 let (writes, cut) = world.end_view_among(size / 2 + 1);
                 let label = |write: &Bytes| match write.is_empty() {
                     true => Bytes::new(),
@@ -259,14 +259,24 @@ fn terms_of(steps: &[Step]) -> HashMap<&[u8], Term> {
 
 #[tokio::test]
 async fn a_member_a_joiner_and_a_founder_all_come_to_the_same_state() {
+    all_come_to_the_same_state(World::run_wild, 0).await;
+}
+
+#[tokio::test]
+async fn skipped_terms_bring_a_member_a_joiner_and_a_founder_a_view_behind_to_the_same_state() {
+    all_come_to_the_same_state(World::run_rivals, 1).await;
+}
+
+async fn all_come_to_the_same_state(run: fn(&mut World), views_behind: usize) {
     let (mut it, template) = Follower::start().await;
     let next_view = view_like(&template, ViewId { number: 4, ..ViewId::default() }, 3);
     let next_epoch =
         view_like(&template, ViewId { epoch: Epoch { round: 1, nonce: 0 }, number: 1 }, 1);
     let (mut outlived, mut carried) = (0, 0);
-    for seed in 0..600 {
+    let first = std::env::var("OWNERS_FROM").map_or(0, |it| it.parse().unwrap());
+    for seed in first..first + 600 {
         let dice = &mut fastrand::Rng::with_seed(seed);
-        let history = History::new(dice, &template);
+        let history = History::new(dice, &template, run);
         let (steps, expected) = (history.interleave(dice), history.states.last().unwrap());
 
         let (before, after) = steps.split_at(dice.usize(1..=steps.len()));
@@ -293,10 +303,11 @@ async fn a_member_a_joiner_and_a_founder_all_come_to_the_same_state() {
         it.enter(&next_view);
         assert_eq!(it.state, *expected, "seed {seed}: a joiner");
 
-        // A founder has taken all that came before the last view, though perhaps not that view itself.
+        // A founder has taken all that came before some view, though perhaps not that view itself.
         let steps = history.interleave(dice);
-        let last_view = steps.iter().rposition(|it| matches!(it, Step::View(_))).unwrap();
-        let (before, after) = steps.split_at(dice.usize(last_view..=steps.len()));
+        let mut views = (0..steps.len()).filter(|&at| matches!(steps[at], Step::View(_)));
+        let reached = views.nth_back(views_behind).unwrap();
+        let (before, after) = steps.split_at(dice.usize(reached..=steps.len()));
         it.restore(dice, &[]);
         it.follow(dice, before, Some(&history));
         it.handle(Step::Excluded);

@@ -129,6 +129,11 @@ impl World {
         held[at] = out.sealed.len();
     }
 
+    fn refuse(&mut self, at: usize) {
+        let refused = Outcome::Refused(Refusal::Minority);
+        self.members[at].out.waiting.drain(..).for_each(|it| it.2.0.settle(refused));
+    }
+
     fn hold(&mut self, at: usize, from: usize) {
         let sealed = self.members[from].out.sealed.len();
         self.members[at].held[from] = sealed.min(self.members[at].held[from] + 1);
@@ -190,10 +195,7 @@ impl World {
             let is_open = at == from || self.dice.u8(..) < pace[at * size + from];
             match self.dice.u8(..64) {
                 0 => self.members[at].partition.take_over(),
-                1 => {
-                    let refused = Outcome::Refused(Refusal::Minority);
-                    self.members[at].out.waiting.drain(..).for_each(|it| it.2.0.settle(refused));
-                }
+                1 => self.refuse(at),
                 2 => self.pass_note(from, true),
                 3 => self.now += Duration::from_millis(60),
                 roll @ 4..12 => drop(self.request(at, roll > 6)),
@@ -203,6 +205,34 @@ impl World {
                 32..42 => _ = self.poll(at),
                 42..46 if is_open => self.hold(at, from),
                 _ if is_open => {
+                    self.hold(at, from);
+                    self.deliver(at, from);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The two owners keep taking the keys from each other, and the witness hears one of them late.
+    /// So about one change of owner in five is a skip, which [`World::run_wild`] seldom comes to.
+    fn run_rivals(&mut self) {
+        let (size, late) = (self.members.len(), self.dice.usize(..2));
+        for _ in 0..150 * size {
+            let (at, from) = (self.dice.usize(..size), self.dice.usize(..size));
+            let is_successor = self.members[at].partition.tenure().is_none();
+            let next = self.members[at].out.waiting.front().map(|it| it.0);
+            let stalls = matches!(next, Some(Header::Entry(_, Place { kind: Kind::Opening, .. })));
+            match self.dice.u8(..64) {
+                0 if self.dice.u8(..4) == 0 => self.refuse(at),
+                0 => self.now += Duration::from_millis(60),
+                1 => self.members[at].partition.take_over(),
+                2..8 if !is_successor => self.members[at].partition.take_over(),
+                roll @ 8..12 => drop(self.request(at, roll > 8)),
+                12..22 if !stalls || self.dice.u8(..8) == 0 => self.seal(at),
+                22..26 => self.commit(at),
+                26..32 => self.pass_note(from, false),
+                32..42 => _ = self.poll(at),
+                42.. if (at, from) != (2, late) || self.dice.bool() => {
                     self.hold(at, from);
                     self.deliver(at, from);
                 }
@@ -307,6 +337,24 @@ fn no_interleaving_loses_an_answered_write_or_answers_from_the_past() {
     }
     assert!(terms > 6000 && answers > 12_000, "only {terms} takeovers and {answers} answers");
     assert!(skips > 200, "only {skips} skips");
+}
+
+#[test]
+fn no_run_of_skipped_terms_loses_an_answered_write_or_answers_from_the_past() {
+    let (mut answers, mut skips) = (0, 0);
+    let first = std::env::var("OWNERS_FROM").map_or(0, |it| it.parse().unwrap());
+    for seed in first..first + 3000 {
+        let size = 3 + seed as usize % 4;
+        let mut world = World::new(seed, size);
+        for _ in 0..1 + seed % 7 {
+            if world.dice.u8(..4) == 0 { world.run_wild() } else { world.run_rivals() }
+        }
+        assert!(seed % 5 > 0 || world.run_calm(), "seed {seed} is stuck");
+        (answers, skips) = (answers + world.answered().count(), skips + world.skips());
+        let (state, _) = world.end_view_among(size.div_ceil(2));
+        world.judge(&state);
+    }
+    assert!(skips > 1000 && answers > 3000, "only {skips} skips and {answers} answers");
 }
 
 /// An epoch that says that nothing was lost begins from what only half of the last view holds.

@@ -260,3 +260,17 @@ fn known_issue_a_stall_in_a_takeover_that_overtakes_another_holds_keys_up() {
     }
     assert!(world.request(1, true).is_some(), "a stalled member holds keys up");
 }
+
+/// The witness may have confirmed that term, and only its owner's stream says what it holds.
+#[test]
+#[should_panic(expected = "nobody serves the keys")]
+fn known_issue_an_opening_that_has_reached_only_the_witness_holds_keys_up() {
+    let (mut world, _) = World::with_a_stalled_successor(3);
+    world.catch_up(WITNESS, 1);
+    for _ in 0..5 {
+        world.now += Duration::from_secs(1);
+        world.members[0].partition.take_over();
+        world.run_among(&[0, WITNESS]);
+    }
+    world.write_among(0, &[0, WITNESS]);
+}
