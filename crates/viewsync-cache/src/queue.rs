@@ -145,7 +145,8 @@ struct Lane {
     /// With a batch, with the pause after one that was turned back, or with the wait for a turn.
     busy: bool,
     pause: Duration,
-    /// Its owner answered the last batch, however late. So it is not failing, whatever other lanes are.
+    /// Its owner answered the last batch, however late, and it has missed no turn since. So it is not failing,
+    /// whatever other lanes are.
     is_served: bool,
 }
 
@@ -368,7 +369,7 @@ impl<'a> Queue<'a> {
     fn finish(&mut self, Arrival { assignment, term, end }: Arrival<'a>) {
         let (shard, lane) = (self.shard, &mut self.lanes[usize::from(term.partition)]);
         lane.busy = false;
-        if !matches!(end, End::Turn(_)) {
+        if !matches!(end, End::Turn(Some(_))) {
             lane.is_served = matches!(&end, End::Replies(it) if it.iter().any(Option::is_some));
         }
         let replies = match end {
