@@ -46,7 +46,7 @@ and so do `a_survivor_founds_no_epoch_on_a_roster_that_only_a_caller_has_noted` 
 `tests/security/outsider-as-primary.py` shows it with real processes: before the fix, a member whose peers were paused began to learn from the outsider. 6,000 fresh seeds passed, and so did the review's reproductions of moves and orders.
 
 **Cost.** A server that slept through a move, whose file is old and whose old peers are gone, stays out until it has the new file, and so does its group if it is to found the next epoch. So do the others after a `force` whose founder no file of theirs names, if one of them has an older state or is gone.
-If such a sleeper was falsely called gone, its state shows as a split only once it has that file. It serves nothing meanwhile, and is not overwritten. `needs` has a new value, `file`.
+It serves nothing meanwhile, and is not overwritten. `needs` has a new value, `file`.
 
 **What is left.**
 

@@ -270,3 +270,29 @@ fn known_issue_a_server_that_finds_no_primary_votes_for_an_outsider() {
     let x = a.connect("x");
     assert_eq!(canvass(&mut a, x, BALLOT), None, "a server on no roster took part in a recovery");
 }
+
+#[test]
+fn a_split_that_rests_on_a_callers_word_is_told_to_that_caller_alone() {
+    let (mut a, view) = seeking();
+    a.wait(Duration::from_secs(2));
+    let (b, x) = (a.connect("b"), a.connect("x"));
+    let me = Member { server: name("x"), process: PROCESS, stay: 1 };
+    let rival =
+        View { identity: Identity(!view.identity.0), ..View::clone(&usurping(&view, me.clone())) };
+    let place = Place { view: Some(rival.into()), me: Some(me), primary: true, ..Place::default() };
+    let standing = Standing { place, has_joined: true, ..a.blank_standing("x") };
+    let mut told = [false; 2];
+    for _ in 0..500 {
+        let sent = [
+            a.hear(b, Recovery::Inquire),
+            [Recovery::Inquire, Recovery::Standing(Box::new(standing.clone()))]
+                .map(|it| a.hear(x, it))
+                .concat(),
+        ];
+        for (told, sent) in told.iter_mut().zip(sent) {
+            *told |= sent.iter().any(|it| matches!(it, Recovery::Split(_)));
+        }
+    }
+    assert_eq!(told, [false, true]);
+    assert_eq!(a.node.standing(a.now, &name("g")).split, None);
+}

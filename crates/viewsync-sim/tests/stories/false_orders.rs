@@ -184,3 +184,21 @@ fn servers_that_were_called_gone_and_replaced_stop_the_forced_side_too() {
     assert_both_sides_wait(&mut stage, &[a, b, c, d, e]);
     assert!(stage.has(a, sale));
 }
+
+/// It follows no caller, and takes no caller's word for a split. The forced side must still hear of it.
+#[test]
+fn a_server_that_was_called_gone_stops_a_forced_side_of_servers_that_it_never_knew() {
+    let (mut stage, old @ [a, b, c], [x, y]) = Stage::with_spares();
+    let sale = stage.send_until_stable(a);
+    stage.pause(a, true);
+    [b, c].into_iter().for_each(|server| stage.vanish(server));
+    [x, y].into_iter().for_each(|server| stage.set_roster(server, 0, &[a, x, y]));
+    stage.wait(SECOND);
+    assert!(stage.force(0, &old));
+    stage.wait_despite_the_operator(5 * SECOND);
+    assert_eq!(stage.epochs(), 2);
+    stage.resume(a);
+
+    assert_both_sides_wait(&mut stage, &[x, y, a]);
+    assert!(stage.has(a, sale));
+}
