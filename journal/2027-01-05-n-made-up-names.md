@@ -18,4 +18,8 @@ but only until it restarts, and the limit never applies to a group that is in it
 **A second reviewer broke it with real processes.** One answer that named 36,000 servers took only 10 MiB. But the lookup searched its whole queue again for each name, so the server stayed busy for the 8 s of the test, and answered `PING` up to 0.28 s late.
 A lookup now takes 256 names from an answer, which is the most that a correct server gives, so it costs nothing. `a_lookup_follows_no_more_referrals_than_a_correct_server_could_give` and `tests/security/made-up-servers.py` show it.
 The server is now busy for 1.2 s of the 8, against 7.7 s before, and 0.2 s with no made-up names. The script as first written failed with the fix too, and was changed: it sent its large answer to every question, which measured only decoding,
-and it allowed a tenth of the time, a limit that had been set on a starved machine. It now answers only lookups so, and allows a quarter. Nobody else has checked that change.
+and it allowed a tenth of the time, a limit that had been set on a starved machine. It was made to answer only lookups so, and to allow a quarter.
+
+**A third reviewer rejected that change.** The script as first written kept the server busy for 3.5 s of the 8, and still did when the decoder was made to stop after 256 names. A profile showed the real cause: each made-up server fails at once, so a lookup called all 256 in a moment,
+and every turn of the links then walked over all that had lately been called. A lookup now leaves 25 ms between calls to servers that its file lacks. The script is back as first written, with its limit of a tenth, and the server is busy for 0.5 s.
+The Rust test now holds the pause too, and fails without it. The cost is that a lookup takes up to 25 ms longer for each dead server that it is referred to and that its file lacks.

@@ -20,14 +20,12 @@ def keep_misleading(lookups):
 def mislead(peer, names, lookups):
     while True:
         request = peer.wait_for(number(DIRECT, 1, digest("cache")))
-        asked, _, _ = request.number(), request.take(14), request.blob()
-        # To anything but `Locate` it says `Retry`, or the time would go on decoding answers that are not used.
-        answer = number(4)
-        if request.number() == 5:
-            servers = b"".join(blob(f"{next(names) % 16**5:x}") + blob("") for _ in range(NAMES))
-            answer = number(3) + blob("other") + number(0, NAMES) + servers
-            lookups.append(asked)
-        peer.send(number(DIRECT, 2, asked) + struct.pack("<BQI", 0, 0, len(answer)) + answer)
+        servers = b"".join(blob(f"{next(names) % 16**5:x}") + blob("") for _ in range(NAMES))
+        lead = number(3) + blob("other") + number(0, NAMES) + servers
+        peer.send(number(DIRECT, 2, request.number()) + struct.pack("<BQI", 0, 0, len(lead)) + lead)
+        # The question is about a group, and is `Locate`.
+        request.take(14), request.blob()
+        lookups += [time.time()] * (request.number() == 5)
 
 
 def case():
@@ -48,7 +46,7 @@ def case():
     assert lookups, "a never asked x where the group is"
     busy = fleet.processor_seconds("a") - idle
     saw = f"after {len(lookups)} answers, a had been busy for {busy:.1f} s of {SECONDS}, its longest wait for PING was {longest:.2f} s, and it went from {before} MiB to {most} MiB"
-    return longest > LONGEST_HARMLESS_S or busy > SECONDS / 4 or most - before > LIMIT_MIB, saw
+    return longest > LONGEST_HARMLESS_S or busy > SECONDS / 10 or most - before > LIMIT_MIB, saw
 
 
 run(case)

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use viewsync::owners::Assignment;
 use viewsync::{MAX_MEMBERS, Name};
 
@@ -56,9 +56,15 @@ pub async fn locate(
     let neighbours = after.iter().chain(before).take(NEIGHBOURS).map(|spec| spec.name.clone());
     let mut to_ask: VecDeque<Name> = likely.into_iter().chain(neighbours).collect();
     let (mut asked, mut asking) = (BTreeSet::from([me.clone()]), FuturesUnordered::new());
+    let mut next_stranger_at = Instant::now();
     loop {
         to_ask.retain(|server| !asked.contains(server));
         if let Some(server) = to_ask.pop_front() {
+            // Made-up servers fail at once, and each that has lately been called slows every turn of the links.
+            if fleet.server(&server).is_none() {
+                sleep_until(next_stranger_at).await;
+                next_stranger_at = Instant::now() + POLL_EVERY;
+            }
             asked.insert(server.clone());
             asking.push(
                 async move { peers.ask(&server, group, &Question::Locate(key.clone())).await },
@@ -99,9 +105,11 @@ mod tests {
         }));
 
         let (key, knows) = (Bytes::new(), |number| a.server.address_of(&made_up(number)).is_some());
+        let mut has_asked_all = false;
         while !knows(0) {
-            let _ = timeout(REST, locate(&a, None, &key, Vec::new())).await;
+            has_asked_all = timeout(2 * REST, locate(&a, None, &key, Vec::new())).await.is_ok();
         }
         assert!(knows(MOST_REFERRALS - 1) && !knows(MOST_REFERRALS));
+        assert!(!has_asked_all, "it called them all at once");
     }
 }
