@@ -52,8 +52,21 @@ It serves nothing meanwhile, and is not overwritten. `needs` has a new value, `f
 
 - A server with no note follows a caller: `known_issue_a_server_with_no_note_follows_an_outsider_that_poses_as_a_primary`. A newcomer in a move that replaces every server has the same file, the same empty disk and the same bytes from the caller, and nobody that it names knows better.
   A rule that refuses one refuses the other, and so forbids that move. The same holds for a group that is all up with no state, and a retired holder that `force` has made its founder.
-- A server with no primary in sight still votes for a founder that it does not name, and lets it fetch the last view's messages: `known_issue_a_server_that_finds_no_primary_votes_for_an_outsider`. That is what it sees when
-  [a newcomer has the best state](2027-01-05-n-founder-that-a-survivor-does-not-name.md). To refuse would make the `force` that `status` prints time out, unless `force` first demanded files that name its founder. That was not tried.
+- A server whose application has no state still votes for a founder that it does not name, as a newcomer must. If it has the last view's messages, because its application has taken nothing of its first view, that founder can fetch them.
+
+## A server with a state votes for no caller
+
+**How it showed.** With no primary in sight, a server voted for any founder, gave up its place, and let it fetch the last view's messages. That is just what it sees when [a newcomer has the best state](2027-01-05-n-founder-that-a-survivor-does-not-name.md).
+
+**Fix.** A server that has a state ignores both rounds of a founder that it does not name. To refuse a vote cannot make a second primary, since the founder needs every participant's.
+`Answers::strangers_to` tells which participants would refuse. If there are any, `status` prints no `force` and `force` is refused, and both say which server to add to the roster in the files. `status` says so too if no order is needed.
+
+**Tests.** `a_server_that_finds_no_primary_votes_for_no_outsider` is the old expected failure, with the same steps. `a_founder_that_a_holder_of_state_does_not_name_is_said_to_belong_in_the_files` holds the advice.
+
+**Cost.** If the founder is a newcomer or a retired server, and no note or file leads some holder of a state to it, the group has no primary until an operator has changed a file.
+
+**Tests that changed.** `a_founder_fetches_from_a_survivor_whose_rosters_do_not_name_it` demanded that the survivor vote for a founder that nothing vouched for, which is this bug. It now demands that the survivor is reported, puts the founder in another server's file,
+and then demands the same sale as before. The simulator's operator follows the new advice. No deadline changed. Nobody else has checked these two changes.
 
 ## Tests that changed
 

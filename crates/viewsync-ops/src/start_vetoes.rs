@@ -43,7 +43,8 @@ pub async fn start_vetoes(
         let silence = || veto_for_silence(survey, group, &plan(group)?, absent);
         let answers = census.answered.iter().map(|it| (it, previews[it].as_ref().ok()));
         let unknown = || too_few_files(answers.collect(), survey, order, group);
-        Some((group.clone(), other_files.chain(vetoes).next().or_else(silence).or_else(unknown)?))
+        let why = other_files.chain(vetoes).next().or_else(silence).or_else(unknown);
+        Some((group.clone(), why.or_else(|| survey.unknown_founder(group, &plan(group)?))?))
     };
     groups.iter().filter_map(veto).collect()
 }
@@ -142,7 +143,8 @@ async fn foresee(
         let mut vetoes = previews.iter();
         let why = vetoes.find_map(|(at, preview)| veto_at(at, preview.as_ref(), &group, survey));
         let unknown = || too_few_files(answers.clone(), survey, plan.order.as_ref()?, &group);
-        let why = why.or_else(unknown).or_else(|| survey.out_of_reach(&group, &plan))?;
+        let why = why.or_else(unknown).or_else(|| survey.out_of_reach(&group, &plan));
+        let why = why.or_else(|| survey.unknown_founder(&group, &plan))?;
         Some((group, why))
     };
     plans.into_iter().filter_map(veto).collect()

@@ -7,6 +7,8 @@ use viewsync::{
     Standing, View, Wait, Why,
 };
 
+use crate::words::few;
+
 /// The answers of a fleet's servers to a request for their status.
 #[derive(Debug, Clone, Default)]
 pub struct Survey {
@@ -161,6 +163,18 @@ impl Survey {
             "the file at {founder} lacks {server}, which must take part: give every server the same \
              file, and reload"
         ))
+    }
+
+    /// Why some participants would not vote for this plan's founder, if any would not.
+    pub(crate) fn unknown_founder(&self, group: &Name, plan: &Plan) -> Option<String> {
+        let founder = &plan.founder;
+        let strangers = few(self.participants(group).strangers_to(founder), 8);
+        (!strangers.is_empty()).then(|| {
+            format!(
+                "{founder} must found it, but the files and notes at {strangers} do not name that \
+                 server: add it to the roster in every file until the group runs, and reload"
+            )
+        })
     }
 
     /// The `force` that names as gone all the silent servers that the group waits for.

@@ -262,10 +262,9 @@ fn known_issue_a_server_with_no_note_follows_an_outsider_that_poses_as_a_primary
     assert_ne!(phase(&mut a), Phase::Learning, "a server on no roster disturbed the group");
 }
 
-/// This is just what a survivor sees when `force` makes a founder of a server that it never knew.
+/// This is just what a survivor sees when `force` makes a founder of a server that it never knew, so that needs a file.
 #[test]
-#[should_panic(expected = "a server on no roster took part in a recovery")]
-fn known_issue_a_server_that_finds_no_primary_votes_for_an_outsider() {
+fn a_server_that_finds_no_primary_votes_for_no_outsider() {
     let (mut a, _) = seeking();
     let x = a.connect("x");
     assert_eq!(canvass(&mut a, x, BALLOT), None, "a server on no roster took part in a recovery");

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use viewsync_proto::{
-    Answers, Cause, Configuration, Delivery, GroupStatus, Need, Order, Phase, Why,
+    Answers, Cause, Configuration, Delivery, GroupStatus, Name, Need, Order, Phase, Why,
 };
 
 use crate::agenda::{Micros, SECOND};
@@ -27,13 +27,15 @@ pub(crate) struct Operator {
     given_up: Vec<usize>,
     ordered_at: Option<Micros>,
     has_edited: bool,
+    /// Founders that it has added to every file for now, since a server with a state did not name them.
+    introduced: Vec<Name>,
 }
 
 impl Operator {
     pub fn new(world: &World, group: usize) -> Operator {
-        let (old_plans, behind, given_up, ordered_at, has_edited) = Default::default();
+        let (old_plans, behind, given_up, ordered_at, has_edited, introduced) = Default::default();
         let plan = world.first_file(group);
-        Operator { group, plan, old_plans, behind, given_up, ordered_at, has_edited }
+        Operator { group, plan, old_plans, behind, given_up, ordered_at, has_edited, introduced }
     }
 
     pub fn plan(&self) -> &Configuration {
@@ -183,7 +185,10 @@ impl Operator {
     pub fn look_in(&mut self, world: &mut World) {
         self.discard_old_history(world);
         let statuses = self.statuses(world);
-        self.lend_files(world, &statuses);
+        self.introduce_the_founder(world, &statuses);
+        if self.introduced.is_empty() {
+            self.lend_files(world, &statuses);
+        }
         if self.ordered_at.is_none_or(|at| world.now() - at >= SECOND / 2)
             && self.is_asked_for_an_order(world)
             && self.silent(world).iter().all(|it| self.given_up.contains(it))
@@ -239,6 +244,25 @@ impl Operator {
                 world.scrap_disk(*server, self.group);
                 world.join(*server, self.group);
             }
+        }
+    }
+
+    /// If a server with a state would not vote for the founder, every file lists that until there is a member.
+    fn introduce_the_founder(&mut self, world: &mut World, statuses: &[(usize, GroupStatus)]) {
+        if statuses.iter().any(|(_, it)| is_member(it)) {
+            return self.introduced.clear();
+        }
+        let survey = world.survey(self.group);
+        let answers = Answers::gather(&survey);
+        let plan = answers.judge(None).or_else(|_| {
+            let silent = self.silent(world);
+            answers.judge(Some(&Order::Force { gone: world.names(&silent).into_iter().collect() }))
+        });
+        if let Some(plan) = plan.ok().filter(|it| !answers.strangers_to(&it.founder).is_empty()) {
+            self.introduced.push(plan.founder);
+            let file =
+                self.plan.with_roster(self.plan.roster.iter().chain(&self.introduced).cloned());
+            world.servers().for_each(|it| world.set_file(it, self.group, Some(file.clone())));
         }
     }
 

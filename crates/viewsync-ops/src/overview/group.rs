@@ -228,7 +228,8 @@ impl GroupOverview {
             _ if overview.health == Health::Unknown && all.is_empty() => None,
             (Some(founder), _) => Some(Remedy::wake_the_founder(founder)),
             (_, Some(obstacle)) => Some(Remedy::overcome(obstacle, group, fleet, survey)),
-            _ if primary.is_empty() => Remedy::hand_out_the_roster(group, &overview.roster, survey)
+            _ if primary.is_empty() => Remedy::name_the_founder(group, fleet, survey)
+                .or_else(|| Remedy::hand_out_the_roster(group, &overview.roster, survey))
                 .or_else(|| Some(Remedy::mend_links(&overview.waiting_for))),
             _ => Remedy::discard_leftovers(leftovers.into_iter().map(|(server, _)| server))
                 .or_else(|| Remedy::hand_out_the_roster(group, &overview.roster, survey)),

@@ -163,6 +163,16 @@ impl Remedy {
         Some(Remedy { advice, command: None, risk: None })
     }
 
+    /// For a group that needs no order, if servers cannot tell its founder from an outsider.
+    pub(super) fn name_the_founder(group: &Name, fleet: &Fleet, survey: &Survey) -> Option<Remedy> {
+        let why = survey.unknown_founder(group, &survey.judge(group, fleet, None).ok()?)?;
+        Some(Remedy {
+            advice: format!("It cannot form anew yet: {why}."),
+            command: None,
+            risk: None,
+        })
+    }
+
     pub(super) fn wake_the_founder(founder: &Name) -> Remedy {
         let advice = format!(
             "The application at {founder} is not taking its events. That server is the only member, \

@@ -131,6 +131,32 @@ fn a_server_that_names_no_member_is_said_to_need_the_new_file() {
 }
 
 #[test]
+fn a_founder_that_a_holder_of_state_does_not_name_is_said_to_belong_in_the_files() {
+    let holder = |server: char, number, roster: &str, file: &str| {
+        let [roster, file] = [roster, file].map(|it| Configuration::new(it.chars().map(name)));
+        let note = json!({ "identity": 1, "as_of": id(number), "configuration": roster });
+        let held =
+            json!({ "mark": { "view": id(number), "as_member": true }, "earlier_epochs": [] });
+        let standing = json!({
+            "server": server, "process": 1, "has_joined": true, "note": { "legible": note },
+            "place": { "hearsay": false, "primary": false }, "wanted": file, "held": held,
+            "is_moving": false, "starts_by_itself": false, "turned_away": [],
+            "highest_round": 1, "window_bytes": 1,
+        });
+        serde_json::from_value(standing).unwrap()
+    };
+    let asks_for_it = |file| {
+        let seeking = GroupStatus { view: None, ..status(Phase::Seeking, 1, "", &[]) };
+        let mut survey = survey(&[("ab", seeking)]);
+        let standings = vec![holder('a', 1, "a", file), holder('b', 2, "ab", "ab")];
+        survey.standings.insert(name("g"), standings);
+        let advice = merge_survey(&survey).remedy.unwrap().advice;
+        advice.contains("b must found it, but the files and notes at a do not name")
+    };
+    assert!(asks_for_it("a") && !asks_for_it("ab"));
+}
+
+#[test]
 fn force_is_offered_if_the_founder_asks_for_an_order_although_the_answers_need_none() {
     let configuration = Configuration::new("abc".chars().map(name));
     let rebooted = |server: char| {

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use viewsync_proto::{Cause, Delivery, Origin, Phase, Why};
+use viewsync_proto::{Answers, Cause, Delivery, Origin, Phase, Why};
 use viewsync_sim::{Disk, Layout, MS, MessageId, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
@@ -879,6 +879,12 @@ fn a_founder_fetches_from_a_survivor_whose_rosters_do_not_name_it() {
     stage.start(crashed, Disk::Kept);
     stage.sever(newcomer, slow);
     stage.heal();
+    stage.wait(SECOND);
+    // It cannot tell the newcomer from an outsider until some file on its roster vouches for that.
+    let survey = stage.survey(0);
+    let strangers = Answers::gather(&survey).strangers_to(&stage.names(&[newcomer])[0]);
+    assert_eq!(strangers, [&stage.names(&[slow])[0]]);
+    stage.set_roster(crashed, 0, &[slow, seller, crashed, newcomer]);
     stage.wait(SECOND);
     assert!(stage.force(0, &[]));
     stage.until(|stage| stage.has(newcomer, sale));
