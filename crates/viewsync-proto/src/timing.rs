@@ -386,9 +386,10 @@ impl Timing {
         self.phase_timeout(distance) + self.beat
     }
 
-    /// How much longer a ballot waits for the promise of a member that is reached through a relay (400 ms).
+    /// For how long after a flush falls due it waits for the promise of a member that is reached through
+    /// a relay (1.3 s). That is as long as any straggler has if the last in line leads.
     pub fn relayed_grace(self) -> Duration {
-        4 * self.beat
+        self.turn_to_coordinate(MAX_MEMBERS) + self.long_wait()
     }
 
     /// How long a member waits that lets all the others coordinate first (1.4 s).
@@ -575,8 +576,9 @@ mod tests {
     /// From a verdict to a decision, in a ballot that has to wait for a straggler.
     fn flush(timing: Timing) -> Duration {
         // The wait for everyone to answer overlaps with the wait for its turn.
-        timing.turn_to_coordinate(MAX_MEMBERS).max(timing.long_wait())
-            + 2 * timing.phase_timeout(Duration::ZERO)
+        let turn = timing.turn_to_coordinate(MAX_MEMBERS).max(timing.long_wait());
+        let phase = timing.phase_timeout(Duration::ZERO);
+        (turn + phase).max(timing.relayed_grace()) + phase
     }
 
     /// These sums count the waiting, and take round trips to be short. The simulator holds whole
@@ -589,7 +591,7 @@ mod tests {
         // cut off from most, but not all, gets a long wait more.
         let total = (detection(timing) + timing.long_wait()).max(longest_rest) + flush(timing);
         assert_eq!([detection(timing), flush(timing)].map(|it| it.as_millis()), [2275, 1800]);
-        assert!(total + timing.relayed_grace() <= PROMISED, "{total:?}");
+        assert!(total <= PROMISED, "{total:?}");
     }
 
     /// The first to ask may be stalled again and again, and so may those whom its alarm reaches.

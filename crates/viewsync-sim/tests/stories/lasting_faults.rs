@@ -701,7 +701,8 @@ fn do_large_sends_go_on<const N: usize>(one_way: Micros, later: Micros) -> bool 
 /// Whichever member relays, and whether or not it is a neighbour of the two, large sends go on.
 #[test]
 fn large_sends_go_on_beside_a_relay_that_loses_them() {
-    for (one_way, later) in [50, 80].into_iter().flat_map(|it| [(it, 0), (it, 70), (it, 210)]) {
+    let near = [50, 80].into_iter().flat_map(|it| [(it, 0), (it, 70), (it, 210)]);
+    for (one_way, later) in near.chain([(150, 0), (150, 42), (150, 63)]) {
         let plays =
             [do_large_sends_go_on::<3>, do_large_sends_go_on::<5>, do_large_sends_go_on::<12>];
         let go_on = plays.map(|play| play(one_way * MS, later * MS));
@@ -712,11 +713,11 @@ fn large_sends_go_on_beside_a_relay_that_loses_them() {
     }
 }
 
-/// The distant member hears of no ballot, so it leads its own, and drops those whom it hears too late.
+/// Only one end has seen the relay fail. The other takes it again, and its ballot then hears that end too late.
 #[test]
 #[should_panic(expected = "a healthy sender was held up or evicted")]
 fn known_issue_a_larger_view_bears_a_relay_that_loses_large_packets_between_regions() {
-    for later in (0..100).map(|it| it * 7 * MS) {
+    for later in (24..324).map(|it| it * 7 * MS) {
         let plays = [do_large_sends_go_on::<12>, do_large_sends_go_on::<5>];
         let go_on = plays.iter().all(|play| play(150 * MS, later));
         assert!(go_on, "a healthy sender was held up or evicted");
@@ -753,6 +754,28 @@ fn a_relay_that_has_failed_once_is_soon_taken_again() {
     assert_eq!(stage.relay_between(a, b), None);
     stage.wait(2 * SECOND);
     assert_eq!(stage.relay_between(a, b), Some(c));
+}
+
+/// A relay is avoided in favour of a path that is slow, and not of one that is dead.
+#[test]
+fn a_path_that_fails_at_a_flush_is_gone_around_through_a_relay_that_has_failed() {
+    let (mut stage, [a, b, relay, d, victim]) = Stage::of();
+    stage.set_load(Some(STEADY));
+    stage.set_paths(&[b], &[a, d, victim], Path::Cut);
+    stage.until(|stage| stage.relay_between(a, b) == Some(relay));
+    stage.wait(SECOND);
+    stage.pause(relay, false);
+    stage.chatter(&[a, b], 150 * MS);
+    stage.heal();
+    stage.until(|stage| stage.relay_between(a, b).is_none());
+    stage.resume(relay);
+    assert!(stage.count("a relayed connection ended with a ping overdue") > 0);
+    stage.wait(1050 * MS);
+    stage.crash(victim);
+    stage.until_it(a, "began a ballot");
+    stage.set_paths(&[b], &[a, d], Path::Cut);
+    stage.until(|stage| stage.views().len() > 1);
+    assert_eq!(stage.views()[1], [a, b, relay, d]);
 }
 
 /// Only a frame that the way round has failed too is let finish on such a path.
