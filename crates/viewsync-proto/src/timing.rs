@@ -235,6 +235,11 @@ impl Timing {
         self.long_wait().max(patience).min(CONNECT_TIMEOUT) + (4 * way_round).min(CONNECT_TIMEOUT)
     }
 
+    /// When the answer to such a dial's hello is overdue (100 ms more than four times `way_round`).
+    pub fn relayed_hello_overdue_after(self, way_round: Duration) -> Duration {
+        self.beat + 4 * way_round
+    }
+
     /// For how long a hub's pongs must stand out before the rows are called for (300 ms).
     pub fn far_hub_tested_for(self) -> Duration {
         3 * self.beat

@@ -241,6 +241,9 @@ impl Links {
             return self.close(now, id);
         }
         self.note_end_of_connection(now, &hello.server);
+        if via.is_none() {
+            self.note_end_of_detour(now, &hello.server);
+        }
         let Some(peer) = self.peers.get_mut(&hello.server) else { return };
         match (&via, &peer.via) {
             (Some(via), _) => {
@@ -318,6 +321,11 @@ impl Links {
 
     pub fn handle_closed(&mut self, now: Time, id: ConnectionId, how: Closed) {
         self.relaying.splices.remove(&id);
+        let server = self.connections.get(&id).and_then(|it| it.peer.clone());
+        let is_detour = |it: &Name| self.peers.get(it).is_some_and(|it| it.detour == Some(id));
+        if let Some(server) = server.filter(is_detour) {
+            self.note_end_of_detour(now, &server);
+        }
         let Some(Connection { peer: Some(server), process, stage, deadline, .. }) =
             self.connections.remove(&id)
         else {

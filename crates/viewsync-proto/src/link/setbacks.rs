@@ -99,6 +99,20 @@ impl Links {
         }
     }
 
+    /// A dial through a relay is about to be given up. If its hello is overdue, the peer may have taken it,
+    /// and the answer be stuck in the relay with all that followed. The peer then avoids that relay, and
+    /// this end must too, or its next dial would displace the direct connection.
+    pub(super) fn note_end_of_detour(&mut self, now: Time, server: &Name) {
+        let Some(peer) = self.peers.get_mut(server) else { return };
+        let Some(detour) = peer.detour.and_then(|it| self.connections.get(&it)) else { return };
+        let (Some(relay), Some(greeted_at)) = (&detour.via, detour.greeted_at) else { return };
+        if now - greeted_at >= self.timing.relayed_hello_overdue_after(peer.search.way_round()) {
+            debug!(%server, %relay, "a relayed dial ended with its hello overdue");
+            peer.left_relay_at = Some(now);
+            peer.setbacks.shun(now, relay.clone());
+        }
+    }
+
     /// Until when the open connection is neither replaced nor gone around, since that has not helped.
     /// It lasts while a slow frame moves, and there is time for the first sign of one.
     pub(super) fn respite_until(&self, server: &Name) -> Option<Time> {

@@ -685,12 +685,21 @@ fn a_relay_that_loses_large_packets_is_given_up_for_a_slow_path() {
 /// Only the last member has a quick path to the second, and `later` it begins to lose large packets.
 /// Returns whether eight large sends each arrive within five seconds, and their sender keeps its place.
 fn do_large_sends_go_on<const N: usize>(one_way: Micros, later: Micros) -> bool {
+    do_large_sends_go_on_beside::<N>(1, one_way, later)
+}
+
+/// The same with so many such `relays`.
+fn do_large_sends_go_on_beside<const N: usize>(
+    relays: usize,
+    one_way: Micros,
+    later: Micros,
+) -> bool {
     let (mut stage, ranks) = Stage::of::<N>();
-    let (a, b, narrow) = (ranks[0], ranks[1], ranks[N - 1]);
-    stage.set_paths(&[b], &ranks[..N - 1], Path::Slow(one_way));
+    let (a, b, (healthy, narrow)) = (ranks[0], ranks[1], ranks.split_at(N - relays));
+    stage.set_paths(&[b], healthy, Path::Slow(one_way));
     stage.chatter(&[a], SECOND + later);
-    assert_eq!(stage.relay_between(a, b), Some(narrow));
-    stage.set_paths(&[narrow], &ranks, Path::Narrow);
+    assert!(stage.relay_between(a, b).is_some_and(|it| narrow.contains(&it)));
+    stage.set_paths(narrow, &ranks, Path::Narrow);
     (0..8).all(|_| {
         let message = stage.send_bytes(a, 20_000, false);
         stage.wait(5 * SECOND);
@@ -713,13 +722,38 @@ fn large_sends_go_on_beside_a_relay_that_loses_them() {
     }
 }
 
-/// Only one end has seen the relay fail. The other takes it again, and its ballot then hears that end too late.
+/// The distant member's dial through the relay is taken, but the answer is stuck behind a large send.
+#[test]
+fn a_relay_that_swallows_the_answer_to_a_hello_is_avoided_too() {
+    for later in [238, 378, 553] {
+        assert!(do_large_sends_go_on::<12>(150 * MS, later * MS), "{later} ms later");
+    }
+}
+
+/// Fewer than one moment in a hundred is such.
 #[test]
 #[should_panic(expected = "a healthy sender was held up or evicted")]
 fn known_issue_a_larger_view_bears_a_relay_that_loses_large_packets_between_regions() {
-    for later in (24..324).map(|it| it * 7 * MS) {
-        let plays = [do_large_sends_go_on::<12>, do_large_sends_go_on::<5>];
-        let go_on = plays.iter().all(|play| play(150 * MS, later));
+    for later in (136..1000).map(|it| it * 7 * MS) {
+        let go_on = do_large_sends_go_on::<5>(150 * MS, later);
+        assert!(go_on, "a healthy sender was held up or evicted");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a healthy sender was held up or evicted")]
+fn known_issue_a_view_of_three_bears_a_relay_that_loses_large_packets_between_continents() {
+    for later in (0..30).map(|it| it * 7 * MS) {
+        let go_on = do_large_sends_go_on::<3>(200 * MS, later);
+        assert!(go_on, "a healthy sender was held up or evicted");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a healthy sender was held up or evicted")]
+fn known_issue_large_sends_go_on_beside_two_relays_that_lose_them() {
+    for later in (0..30).map(|it| it * 7 * MS) {
+        let go_on = do_large_sends_go_on_beside::<5>(2, 150 * MS, later);
         assert!(go_on, "a healthy sender was held up or evicted");
     }
 }
