@@ -28,3 +28,16 @@ A group with no note draws no stamp when it first becomes ready, so that the fir
 
 The story `a_server_that_slept_through_a_whole_epoch_does_not_start_by_the_leave_that_it_had_before` and, over sockets, `nor_does_one_that_was_already_waiting_when_the_group_went_on_without_it` both failed without the fix.
 The second also fails with the new leave and the old stamp. **Cost:** under `auto_init`, a participant that restarts while its group waits costs two more rolls. `Node::neighbours_to_ask` became `Node::start_question`. No format changes.
+
+### A second review
+
+**Broken and fixed: a roll missed a group that moved while it was being called.** A roll waits up to 30 s for its last answer. A rebuilt server had an old file that gave it the group, which ran on y, and the path to y was cut.
+x answered that it knew nothing. The group then moved to x, and y was rebuilt, and answered the same roll that it knew nothing either. The stale server founded a second primary, with no order given.
+
+An answer now carries a number that is drawn for each process. The first server sends out a roll only if every answer in it is from a process that answered the roll before. So all of them were running at one moment, and whichever had the group then still has its note.
+The servers that an asker calls itself are held to the same: a new process among them draws a new stamp. `a_group_that_moves_during_a_roll_is_not_missed` and `nor_is_one_that_moves_from_a_server_which_the_first_ones_file_lacks` both showed two primaries before.
+
+**Cost.** The answer to a roll has one more field. A restart of any server costs those who wait one more roll, so a server that restarts faster than a roll is called keeps every group from starting by itself. An asker whose file lists more servers than the first one's takes two more rolls.
+
+**What was not closed or tried.** A process also forgets a group by `remove`. That is an order to give the group up, so it was not played during a roll.
+The simulator and `reconfiguration.pml` do not have the roll's messages. The model lets a fleet with `auto_init` start with no roll at all, so neither this fix nor the last one changes it, and it proves nothing of either. Only the tests over sockets cover the roll.

@@ -71,6 +71,8 @@ struct Answer {
     stamp: u64,
     traces: Vec<Trace>,
     wants_the_roll: bool,
+    /// A number that is drawn once for each process.
+    process: u64,
 }
 
 /// A number that is drawn afresh at every start and every reload. From a server's answer on, its wish
@@ -84,21 +86,29 @@ struct Drawn {
     number: u64,
     fleet: Arc<Fleet>,
     waiting: BTreeMap<Name, Occasion>,
+    /// The processes of those whom this server has to call itself, as they last answered.
+    called: BTreeMap<Name, u64>,
 }
 
 /// What a group was last seen waiting with: the epoch in its note, and its participants' processes.
 type Occasion = (Option<Epoch>, BTreeMap<Name, u64>);
 
 impl Stamp {
-    fn of(&self, fleet: &Arc<Fleet>, ready: &[Candidate]) -> u64 {
-        let draw = || RandomState::new().hash_one(());
+    /// `called` have answered this server after its roll, and so count only if they were running before it.
+    fn of(&self, fleet: &Arc<Fleet>, ready: &[Candidate], called: &BTreeMap<Name, u64>) -> u64 {
         let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         last.take_if(|drawn| !Arc::ptr_eq(&drawn.fleet, fleet));
         let drawn = last.get_or_insert_with(|| Drawn {
             number: draw(),
             fleet: fleet.clone(),
             waiting: BTreeMap::new(),
+            called: BTreeMap::new(),
         });
+        for (server, &process) in called {
+            if drawn.called.insert(server.clone(), process) != Some(process) {
+                drawn.number = draw();
+            }
+        }
         for Candidate { group, noted, question, .. } in ready {
             let epoch = noted.as_ref().map(|note| note.as_of.epoch);
             let occasion = (epoch, question.participants.clone());
@@ -110,6 +120,10 @@ impl Stamp {
         }
         drawn.number
     }
+}
+
+pub(super) fn draw() -> u64 {
+    RandomState::new().hash_one(())
 }
 
 /// A group that waits for nothing but a roll call.
@@ -130,6 +144,9 @@ struct Roll {
     waiting: Vec<Name>,
     /// With the servers that have each.
     traces: Vec<(Trace, Vec<Name>)>,
+    /// Of those who have answered this server itself.
+    #[serde(skip)]
+    processes: BTreeMap<Name, u64>,
 }
 
 impl Roll {
@@ -153,15 +170,20 @@ impl Roll {
             }
         }
         self.waiting.extend(answer.wants_the_roll.then(|| server.clone()));
+        self.processes.insert(server.clone(), answer.process);
         self.present.insert(server, answer.stamp);
     }
 
     /// Leaves for the next roll those whose stamps the last one lacked, and returns whether there are any.
     /// Such a server may have got its file after a rival had answered. Meanwhile that one may have got its
     /// own, and be late likewise for the roll of another first server, so that neither would see the other.
-    fn put_off_newcomers(&mut self, last_stamps: &BTreeMap<Name, u64>) -> bool {
+    ///
+    /// All are left if any answer is from a process that the last roll lacked. A group may have moved from that
+    /// server to one that had answered already, and only the process that ran it is sure to remember.
+    fn put_off_newcomers(&mut self, last: &Roll) -> bool {
         let before = self.waiting.len();
-        self.waiting.retain(|server| self.present.get(server) == last_stamps.get(server));
+        let is_steady = self.processes.iter().all(|(at, it)| last.processes.get(at) == Some(it));
+        self.waiting.retain(|it| is_steady && self.present.get(it) == last.present.get(it));
         self.waiting.len() < before
     }
 
@@ -216,6 +238,7 @@ pub(super) struct RollCall {
     pub news: Arc<Notify>,
     pub are_rivals: AreRivals,
     pub stamp: Stamp,
+    pub process: u64,
 }
 
 impl RollCall {
@@ -259,9 +282,10 @@ impl RollCall {
     fn own_answer(&self, fleet: &Arc<Fleet>) -> Answer {
         let ready = self.groups_that_are_ready();
         Answer {
-            stamp: self.stamp.of(fleet, &ready),
+            stamp: self.stamp.of(fleet, &ready, &BTreeMap::new()),
             traces: self.traces(fleet),
             wants_the_roll: self.wants_a_group_without_a_note(fleet) || !ready.is_empty(),
+            process: self.process,
         }
     }
 
@@ -278,14 +302,14 @@ impl RollCall {
     }
 
     async fn call_for_others(&self, channel: &Channel, is_wanted: &Notify) {
-        let mut stamps = BTreeMap::new();
+        let mut last = Roll::default();
         loop {
             is_wanted.notified().await;
             let mut roll = Roll::default().call(channel, &self.fleet()).await;
-            if roll.put_off_newcomers(&stamps) {
+            if roll.put_off_newcomers(&last) {
                 is_wanted.notify_one();
             }
-            stamps = roll.present.clone();
+            last = roll.clone();
             roll.send_out(channel).await;
             sleep(SHORTEST_REST).await;
         }
@@ -363,7 +387,8 @@ impl RollCall {
         ready: Vec<Candidate>,
         objections: &mut BTreeMap<Name, String>,
     ) -> bool {
-        let (me, mut all_may_start) = ((&self.me, self.stamp.of(fleet, &ready)), true);
+        let me = (&self.me, self.stamp.of(fleet, &ready, &roll.processes));
+        let mut all_may_start = true;
         for candidate in ready {
             let Some(wanted) = fleet.configuration(&candidate.group) else { continue };
             let objection = roll.objection(me, &candidate, &wanted, &self.are_rivals);

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use viewsync_proto::{Config, Configuration};
 
 use super::past_files::PastFiles;
-use super::roll_call::{AreRivals, RollCall};
+use super::roll_call::{self, AreRivals, RollCall};
 use super::{Inner, Server};
 use crate::answer::Answer;
 use crate::config::{Fleet, Settings};
@@ -124,6 +124,7 @@ impl ServerBuilder {
             news: Arc::clone(&news),
             are_rivals,
             stamp: Default::default(),
+            process: roll_call::draw(),
         };
         let hold = Hold::new(shared);
         let server = Server(Arc::new(Inner {

@@ -241,6 +241,62 @@ async fn nor_does_one_that_was_already_waiting_when_the_group_went_on_without_it
     assert_a_founds_nothing_after_a_move(cluster, epoch).await;
 }
 
+/// `asker` has a file from long ago. It hears from `x` before the group moves there, and from `y` after it has left.
+async fn assert_a_roll_does_not_miss_a_move(asker: &'static str, first_lists_y: bool) {
+    let mut cluster = Cluster::of(&["a", "b", "x", "y"]).with_proxies();
+    let file = |cluster: &Cluster, me: &'static str, roster: &str| {
+        let (whole, fleet) = (cluster.fleet_of(me), Fleet::builder("test").auto_init(true));
+        let add = |fleet: FleetBuilder, name: &str| {
+            fleet.server(name, &whole.server(name).unwrap().address)
+        };
+        let y = (me != "a" || first_lists_y).then_some("y");
+        ["a", "b", "x"]
+            .into_iter()
+            .chain(y)
+            .fold(fleet, add)
+            .group(GROUP, [roster])
+            .build()
+            .unwrap()
+    };
+    for name in ["a", "b", "x", "y"] {
+        let roster = if name == "a" { "x" } else { "y" };
+        cluster.boot(name, file(&cluster, name, roster)).await.unwrap();
+    }
+    let y = Replica::join(cluster.server("y"), GROUP);
+    cluster.init(&["y"]).await;
+    y.view_of(&["y"]).await;
+    cluster.server(asker).reload(file(&cluster, asker, asker)).unwrap();
+    let stale = Replica::join(cluster.server(asker), GROUP);
+    assert_waits(&cluster, asker, &stale, Need::Init).await;
+    cluster.cut_path(asker, "y");
+    // For the next roll to be answered by all whom it can reach. Less could only hide the fault.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+
+    for name in ["x", "y"] {
+        cluster.server(name).reload(file(&cluster, name, "x")).unwrap();
+    }
+    let x = Replica::join(cluster.server("x"), GROUP);
+    x.view_of(&["x"]).await;
+    cluster.crash("y");
+    std::fs::remove_dir_all(cluster.path("y")).unwrap();
+    cluster.boot("y", file(&cluster, "y", "x")).await.unwrap();
+    cluster.reset_connections();
+    cluster.heal();
+    let start = stale.until(|story| story.view.is_some());
+    let started = tokio::time::timeout(std::time::Duration::from_secs(4), start).await;
+    assert!(started.is_err(), "the group has two primaries");
+}
+
+#[tokio::test]
+async fn a_group_that_moves_during_a_roll_is_not_missed() {
+    assert_a_roll_does_not_miss_a_move("a", true).await;
+}
+
+#[tokio::test]
+async fn nor_is_one_that_moves_from_a_server_which_the_first_ones_file_lacks() {
+    assert_a_roll_does_not_miss_a_move("b", false).await;
+}
+
 /// Two files have different first servers, whose rolls overlap. Each has heard from one rival before that
 /// was given its file, and hears from the other afterwards.
 #[tokio::test]
