@@ -34,3 +34,9 @@ So a leaver also waits while the view is not settled, some member says that its 
 `a_leaver_waits_for_slower_applications_to_reach_a_new_view` fails without that, and `a_leaver_goes_soon_once_those_applications_stop` holds the bound.
 
 A leave has to end some time, so sends are still left in doubt after a second with no sign of progress, as when one chunk takes that long to apply.
+
+### Attempts to break the wait through view changes
+
+**Broken and fixed: others could hold a leave up for as long as they said that they lagged.** An independent reviewer gave four applications of five 300 ms for each event, and a quarter of a second's sends. The fifth's leave took 90 s, and only the backlog bounded that.
+The leaver goes by their word alone, so a member that lies could have kept it for ever, and SIGTERM with it. That word now counts for 20 s in all. `a_leaver_goes_although_those_applications_only_crawl` holds it. A lying member was not played.
+The cost is that sends are left in doubt if others need longer than that to reach a new view.

@@ -516,6 +516,11 @@ impl Timing {
         10 * self.beat
     }
 
+    /// How long in all it takes the others' word that their applications are catching up (20 s).
+    pub fn catching_up_believed(self) -> Duration {
+        200 * self.beat
+    }
+
     /// How long it waits after the last, before it goes as if it had crashed (3 s).
     pub fn leave_timeout(self) -> Duration {
         30 * self.beat

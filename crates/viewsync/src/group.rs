@@ -147,8 +147,9 @@ impl Group {
     ///
     /// It stops waiting for its sends once none has become stable for a second, and those that
     /// have not gone out are then refused. After each of a few view changes, that second begins when
-    /// the applications have caught up. If the others cannot be told, it gives up after a few
-    /// seconds. Once it has been polled, the leave goes on even if this future is dropped.
+    /// the applications have caught up, though it waits at most 20 s for those of other members. If the
+    /// others cannot be told, it gives up after a few seconds. Once it has been polled, the leave goes on
+    /// even if this future is dropped.
     pub async fn leave(&self) {
         if let Some(mut state) = self.0.server.lock() {
             state.leave(self.0.server.now(), self.0.id);

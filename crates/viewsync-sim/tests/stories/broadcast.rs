@@ -193,6 +193,21 @@ fn a_leaver_goes_soon_once_those_applications_stop() {
     assert_eq!(stage.status(rest[0], 0).unwrap().view.unwrap().members.len(), 3);
 }
 
+/// They say that they lag, and never that they have stopped. A member that lies could do so for ever.
+#[test]
+fn a_leaver_goes_although_those_applications_only_crawl() {
+    let (mut stage, [a, b, c, d, e]) = Stage::with_budget(64 << 20);
+    [b, c, d, e].into_iter().for_each(|server| stage.set_pace(server, 0, 300 * MS));
+    for _ in 0..1000 {
+        stage.send_bytes(a, 400, false).unwrap();
+        stage.wait(MS / 4);
+    }
+    [a, b].into_iter().for_each(|server| stage.leave(server, 0));
+    stage.wait(25 * SECOND);
+    let view = stage.status(c, 0).unwrap().view.unwrap();
+    assert_eq!(stage.servers_of(&view), [c, d, e], "the leave is held up");
+}
+
 /// Each new view lets more of the others' sends in, and keeps every application behind.
 #[test]
 fn a_leaver_goes_although_another_keeps_coming_and_going() {
