@@ -89,3 +89,10 @@ Any change to timing deals every seed anew. At 1c6343f two of the million failed
 - **505334.** One of 30 members had slow links to several others, but not to a majority, so nobody could be blamed. With no round trip measured
   yet, the root waited 1, 2 and 4 s between layouts. It now starts at 300 ms (0cf3fe4), and that seed recovers in 3.7 s. This only improves the odds:
   layouts take no account of which links are slow, and there is no story for it.
+
+## A false order from the simulator's operator
+
+Seed 9200166153 broke `epoch-justified` at 3d9621b. A founder was paused just after it had installed its first view. The operator then forced the group onto another server, and named the founder as absent, which was untrue.
+It is meant to vouch for no paused member, but a member says that it is learning until its application has taken a view. Without that name the order is refused, so the protocol was not at fault.
+
+The operator now counts a server that its own view lists. No oracle changed, and the seed passes. `it_does_not_vouch_for_a_paused_founder_whose_application_has_yet_to_take_the_view` failed before.

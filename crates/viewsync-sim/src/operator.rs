@@ -159,7 +159,7 @@ impl Operator {
             world.holds_order(server, self.group)
                 || world
                     .status(server, self.group)
-                    .is_some_and(|it| is_member(&it) || may_found(&it))
+                    .is_some_and(|it| is_member(&it) || is_new_member(&it) || may_found(&it))
         };
         if paused.iter().copied().any(is_at_work) || gone.iter().any(|it| world.is_alive(*it)) {
             return None;
@@ -317,4 +317,34 @@ impl Operator {
 
 fn is_member(status: &GroupStatus) -> bool {
     matches!(status.phase, Phase::Primary | Phase::Flushing)
+}
+
+/// A member says that it is learning until its application has taken a view.
+fn is_new_member(status: &GroupStatus) -> bool {
+    let place = status.view.as_ref().zip(status.me.as_ref());
+    status.phase == Phase::Learning && place.is_some_and(|(view, me)| view.members.contains(me))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Disk, Layout, NEVER, Verbosity};
+
+    #[test]
+    fn it_does_not_vouch_for_a_paused_founder_whose_application_has_yet_to_take_the_view() {
+        let mut layout = Layout::plain(2, Delivery::OnReceipt);
+        (layout.groups[0].0, layout.starts_by_itself) = (vec![0], false);
+        let mut world = World::new(layout, 1, Verbosity::Quiet);
+        world.servers().for_each(|server| world.start(server, Disk::Empty));
+        world.set_pace(0, 0, NEVER);
+        assert!(world.init(0, &[]));
+        world.run_for(SECOND).unwrap();
+        assert_eq!(world.status(0, 0).unwrap().phase, Phase::Learning);
+        world.pause(0, true);
+
+        let elsewhere = world.first_file(0).with_roster(world.names(&[1]));
+        world.set_file(1, 0, Some(elsewhere));
+        world.run_for(SECOND).unwrap();
+        assert_eq!(Operator::new(&world, 0).order(&mut world), None);
+    }
 }
