@@ -104,7 +104,7 @@ Servers with the same layout and `app` tables give the same verdict, so it asks 
 Real fleets of 3, 4 and 6 caches were then given mixed files, crashes and empty disks at random. `status` withheld 44 commands, and each was refused when it was given all the same. It printed 201, of which 199 worked.
 One was refused for a caller that had been turned away. In the other the founder's file lacked a participant, so the order timed out. `status` now says that too, and `status_offers_no_force_whose_founder_has_no_address_for_a_participant` plays it.
 
-**Cost.** While a group could be forced, a survey makes one or two more requests for each different file. The groups of one request vouch for each other, so a refusal that rests on the silent servers of another stopped group is still not foreseen. It names its cure.
+**Cost.** While a group could be forced, a survey makes one or two more requests for each different file.
 
 ## Tests that changed
 
@@ -176,3 +176,29 @@ That has [since been fixed](#status-foresees-a-refusal).
 By reading, it would fail if a scrapped server were named only by an outsider's stale file. That is just what a roster that has been moved to looks like, so the rule was not narrowed.
 
 **The changed tests** in the cache, the commands and the outside check were read, as was the simulator's operator. Each adds `--absent` and keeps its assertions, so they are as strict. The simulator's `force` now counts every crashed server as named, so only paused ones try the rule there.
+
+### A fourth review
+
+Another independent reviewer attacked the list of earlier files, and the dry run that `status` makes.
+
+**Broken and fixed: three more ways for a `force` to overlook a silent successor.** In each, a server that answered had had a file with the successor, and the `force` was allowed. Each test failed before.
+
+| How | Fix | Test |
+|---|---|---|
+| Files were put back one edit at a time, and the last to have the successor put it on other servers. | The list keeps every server that was ever on a group's roster. | `force_waits_for_a_silent_successor_that_an_earlier_file_put_on_other_servers` |
+| The old file used the successor's name for other keys. | The list keeps every `app` table of a name, and gives those that have none of its present keys. | `force_waits_for_a_silent_successor_whose_name_an_earlier_file_gave_to_other_keys` |
+| A server's present file had the successor, on a roster that it had left. | If a file gives some of the keys to another group, every silent server must be named. | `force_waits_for_any_silent_server_if_a_file_gives_its_keys_to_another_group` |
+
+**Fixed: `status` did not foresee a refusal that rested on another stopped group's silent servers.** A `force` is for one group, so those of one dry run no longer vouch for each other. `status_offers_no_force_that_the_silent_servers_of_another_stopped_group_rule_out` failed before.
+
+**Cost.** `known-groups.json` and `former_groups` have a list for each name. While a server is silent and a group is stopped, a survey makes one or two more requests for each different file.
+
+**A test that changed.** The second half of `force_of_a_remembered_group_is_refused_if_a_servers_file_gives_its_keys_to_a_silent_one` gave h other keys in a server's file, and demanded that g could be forced. But h was running with g's keys, and that server had had the file that said so: it demanded the second fault above.
+The server's list is now deleted first. The assertions are the same.
+
+**The `force` that met a turned-away caller** was replayed with real processes. The command before it had started another group, whose member then began to call a server whose file lacked it. `status` printed the `force` at once after that command, and no longer did 260 ms later.
+So the fleet changed between the advice and the order, and the refusal was right. The second look is there for just that, and nothing was changed.
+
+**The changed tests** of the last fix. `a_group_is_given_keys_only_once_most_files_have_it` demands a refusal where it allowed an order, and still has an order that is allowed. `init_needs_every_server_of_any_file_to_answer_or_be_named` keeps its refusals, and still has an order allowed by naming a server that the operator's file lacks. Both are as strict.
+
+**The proof** under "Why the rest cannot be closed" holds in that no rule can tell its two runs apart. It does not show that no fix is possible: refusing both is safe, and costs one more flag. What rules that out is the promise check, which demands that a bare `force` works there. So what is left is a choice of availability.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{bail, ensure};
-use viewsync::{Configuration, Fleet, GroupSpec, Name, toml};
+use viewsync::{Configuration, Fleet, GroupSpec, Name, Order, toml};
 use viewsync_ops::{Application, Census, few};
 
 use crate::layout::{GroupSettings, Share};
@@ -150,7 +150,9 @@ impl<'a> Plan<'a> {
             } else if self.held.iter().any(|(it, held)| *it == group && held == share) {
                 // It takes no key that it did not have, but it may have been given up since.
                 return doubt(&self.successors(&silent, &rivals, share), group, share)
-                    .or_else(|| self.rollback(&former, group, share));
+                    .or_else(|| self.rollback(&former, group, share))
+                    // A successor need not be on the roster that this server's file gives it.
+                    .or_else(|| overlapping(&rivals, group, share).and(unheard.clone()));
             }
             doubt(&silent, group, share)
                 .or_else(|| rivalry(&rivals, group, share))
@@ -163,9 +165,11 @@ impl<'a> Plan<'a> {
     /// The groups that may have started on servers that do not answer, with their prefixes. This
     /// server's own file may still have one that the operator's has dropped or changed.
     fn silent_groups(&self, running: &'a Fleet) -> anyhow::Result<Vec<(&'a Name, String)>> {
+        // A `force` is for one group, so several that `status` asks about do not vouch for each other.
+        let is_force = matches!(self.census.order, Some(Order::Force { .. }));
         let is_silent = |spec: &&GroupSpec| {
             !self.census.has_started(&spec.name)
-                && !self.census.starting.contains(&spec.name)
+                && (is_force || !self.census.starting.contains(&spec.name))
                 && spec.roster.iter().any(|server| self.census.silent.contains(server))
         };
         let specs = self.file.groups().iter().chain(running.groups()).filter(is_silent);

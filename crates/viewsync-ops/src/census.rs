@@ -3,7 +3,7 @@
 //! A server knows only its own groups. An operator's command has asked every server, so it sends
 //! what it found with each dry run.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,8 @@ pub struct Census {
     /// each different `app` table that some server remembers.
     pub started: Vec<(Name, Arc<Configuration>)>,
     /// The groups that some server's earlier file had and its present one lacks, once for each way in which
-    /// they were described. The file may have been put back, so they may still be running.
+    /// they were described. The file may have been put back, so they may still be running on a server that did
+    /// not answer. Those with no such server are left out.
     #[serde(default)]
     pub former: Vec<(Name, Configuration)>,
     /// The servers that did not answer, and so may be running any group.
@@ -44,12 +45,12 @@ impl Census {
     pub fn of(survey: &Survey) -> Census {
         let silent = survey.unreachable.keys().cloned().collect();
         let answered = survey.answers.keys().cloned().collect();
-        let mut former = Vec::new();
-        for (group, it) in survey.answers.values().flat_map(|status| &status.former_groups) {
-            if !former.iter().any(|(known, same)| known == group && same == it) {
-                former.push((group.clone(), it.clone()));
-            }
-        }
+        let mut seen = HashSet::new();
+        let former = survey.former_groups().filter(|it| seen.insert(*it));
+        let former = former
+            .filter(|(_, it)| it.roster.iter().any(|server| !survey.answers.contains_key(server)))
+            .map(|(group, it)| (group.clone(), it.clone()))
+            .collect();
         Census { silent, answered, former, ..Census::of_answers(survey.answers.values()) }
     }
 

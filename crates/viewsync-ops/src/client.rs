@@ -35,7 +35,7 @@ const MAX_ANSWER_BYTES: usize = 16 << 20;
 /// Orders for different groups may all go to one server, which takes only so many connections.
 const ORDERS_AT_ONCE: usize = 32;
 /// How many servers are tried in turn, for a question that any can answer.
-pub(crate) const MOST_JUDGES: usize = 3;
+const MOST_JUDGES: usize = 3;
 /// The longest that [`Server::found`] waits for a group to form.
 const FORMING_TAKES: Duration = Duration::from_secs(10);
 

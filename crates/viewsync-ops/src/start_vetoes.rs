@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use viewsync::{Name, Order, Plan, ServerStatus};
 
 use crate::census::Census;
-use crate::client::{Client, MOST_JUDGES, RequestError};
+use crate::client::{Client, RequestError};
 use crate::reload::Preview;
 use crate::survey::Survey;
 use crate::words::few;
@@ -68,12 +68,13 @@ pub fn veto_for_silence(
 pub(crate) async fn vetoed_for_silence(
     client: &Client,
     survey: &Survey,
-    mut starting: BTreeSet<Name>,
+    starting: BTreeSet<Name>,
 ) -> BTreeSet<Name> {
     let census = Census::of(survey);
     let absent: BTreeSet<_> = survey.unaccounted_for().into_iter().cloned().collect();
-    let may_be_vetoed = |group: &Name| !census.has_started(group) || !census.former.is_empty();
-    starting.retain(|group| !absent.is_empty() && may_be_vetoed(group));
+    if absent.is_empty() {
+        return BTreeSet::new();
+    }
     // A judge goes by the operator's file, so it must be told of any group that that lacks.
     let wanted = |group: &Name| {
         Some((group.clone(), survey.statuses(group).find_map(|(_, it)| it.wanted.clone())?))
@@ -83,16 +84,22 @@ pub(crate) async fn vetoed_for_silence(
     let order = Some(Order::Force { gone: [].into() });
     let bare = Census { starting, planned, order, ..census };
     let vouched = Census { absent, ..bare.clone() };
-    // Only those whose files have the unlisted servers will miss them.
-    let judges = survey.unlisted.values().take(1).chain(&bare.answered);
-    for judge in judges.filter(|_| !bare.starting.is_empty()).take(MOST_JUDGES) {
-        let ask = async |census| client.preview([judge], census).await.remove(judge)?.ok();
-        let Some(before) = ask(&bare).await else { continue };
-        let Some(after) = ask(&vouched).await else { continue };
-        let vetoed = before.start_vetoes.into_keys().filter(|it| bare.starting.contains(it));
-        return vetoed.filter(|group| !after.start_vetoes.contains_key(group)).collect();
-    }
-    BTreeSet::new()
+    let judges = judges(survey);
+    let ask = async |census| -> BTreeSet<Name> {
+        let previews = client.preview(judges.values().copied(), census).await.into_values();
+        previews.flatten().flat_map(|it| it.start_vetoes.into_keys()).collect()
+    };
+    let before = &ask(&bare).await & &bare.starting;
+    if before.is_empty() { before } else { &before - &ask(&vouched).await }
+}
+
+/// Servers with the same file give the same verdict, so one is asked for all of them.
+fn judges(survey: &Survey) -> BTreeMap<(u32, u32), &Name> {
+    survey.answers.iter().rev().map(|(server, status)| (file_of(status), server)).collect()
+}
+
+fn file_of(status: &ServerStatus) -> (u32, u32) {
+    (status.layout_digest, status.apps_digest)
 }
 
 /// Of these stopped groups, those whose `force` would be refused although it named every silent server.
@@ -113,7 +120,6 @@ pub(crate) async fn foreseen_vetoes(
     old.into_iter().chain(new).collect()
 }
 
-/// Servers with the same file give the same verdict, so one is asked for all of them.
 async fn foresee(
     client: &Client,
     survey: &Survey,
@@ -130,9 +136,7 @@ async fn foresee(
         absent: survey.unaccounted_for().into_iter().cloned().collect(),
         ..census.clone()
     };
-    let file_of = |status: &ServerStatus| (status.layout_digest, status.apps_digest);
-    let judges: BTreeMap<_, _> =
-        survey.answers.iter().rev().map(|(server, status)| (file_of(status), server)).collect();
+    let judges = judges(survey);
     let mut previews = client.preview(judges.values().copied(), &census).await;
     // A refusal of the whole census may be for any one of its groups.
     let is_telling = |it: &RequestError| matches!(it, RequestError::Refused(_)) && plans.len() == 1;

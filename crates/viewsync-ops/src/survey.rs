@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use viewsync::{
-    Answers, Cause, Epoch, Fleet, GroupStatus, Name, Obstacle, Order, Phase, Plan, ServerStatus,
-    Standing, View, Wait, Why,
+    Answers, Cause, Configuration, Epoch, Fleet, GroupStatus, Name, Obstacle, Order, Phase, Plan,
+    ServerStatus, Standing, View, Wait, Why,
 };
 
 use crate::words::few;
@@ -142,9 +142,14 @@ impl Survey {
 
     /// All that `--absent` could have to name: the silent, and those who may run a group of an earlier file.
     pub fn unaccounted_for(&self) -> BTreeSet<&Name> {
-        let former = self.answers.values().flat_map(|status| status.former_groups.values());
-        let rosters = former.flat_map(|it| &it.roster).filter(|it| !self.answers.contains_key(*it));
-        self.silent().chain(rosters).collect()
+        let rosters = self.former_groups().flat_map(|(_, it)| &it.roster);
+        self.silent().chain(rosters.filter(|it| !self.answers.contains_key(*it))).collect()
+    }
+
+    /// The groups of earlier files, as often as servers remember them.
+    pub(crate) fn former_groups(&self) -> impl Iterator<Item = (&Name, &Configuration)> {
+        let groups = self.answers.values().flat_map(|status| &status.former_groups);
+        groups.flat_map(|(group, all)| all.iter().map(move |it| (group, it)))
     }
 
     /// Why the founder could not ask every participant, if it has no address for one and no sign of it.

@@ -186,6 +186,9 @@ fn force_of_a_remembered_group_is_refused_if_a_servers_file_gives_its_keys_to_a_
     assert_says(fleet.veto(&force(), &["g"]), "group h may hold some of the keys of g");
 
     // A silent group with other keys is no reason to wait, whoever's file has it.
+    fleet.kill(2);
+    // It would remember that h has had these keys, if it has had the time to write that down.
+    let _ = std::fs::remove_file(fleet.dir.path().join("data/s2/known-groups.json"));
     fleet.configure(&new.replace("x:", "y:"));
     fleet.restart(2);
     fleet.client(2);
@@ -435,6 +438,59 @@ fn force_waits_for_a_silent_successor_although_every_file_has_been_put_back() {
     assert_says(fleet.veto(&force(), &["g"]), "gave some keys of g to h, and s1 did not answer");
     assert_eq!(remedy(&fleet, "g").command.as_deref(), Some("viewsync force g --absent s1"));
     assert_eq!(fleet.veto_without(&["s1"], &force(), &["g"]), None);
+}
+
+/// The files are put back one edit at a time, and the last to have h is not the one that it ran with.
+fn assert_h_is_remembered_after(earlier: &str, last: &str) {
+    let (mut fleet, new) = with_a_silent_successor();
+    fleet.configure(&new);
+    fleet.restart(2);
+    fleet.client(2);
+    for groups in [earlier, last] {
+        fleet.reload([2], &format!("{TOLD}{groups}"));
+    }
+    assert_says(fleet.veto(&force(), &["g"]), "gave some keys of g to h, and s1 did not answer");
+}
+
+#[test]
+fn force_waits_for_a_silent_successor_that_an_earlier_file_put_on_other_servers() {
+    assert_h_is_remembered_after(&group("h", 0, "x:"), &group("g", 0, "x:"));
+}
+
+#[test]
+fn force_waits_for_a_silent_successor_whose_name_an_earlier_file_gave_to_other_keys() {
+    let both = format!("{}{}", group("g", 0, "x:"), group("h", 1, "y:"));
+    assert_h_is_remembered_after(&both, &both);
+}
+
+/// It may have moved since that file was written.
+#[test]
+fn force_waits_for_any_silent_server_if_a_file_gives_its_keys_to_another_group() {
+    let (mut fleet, _) = with_a_silent_successor();
+    fleet.configure(&format!("{TOLD}{}", group("h", 0, "x:")));
+    fleet.restart(2);
+    fleet.client(2);
+    fleet.configure(&format!("{TOLD}{}", group("g", 0, "x:")));
+    assert_says(fleet.veto(&force(), &["g"]), "s1 did not answer");
+    assert_eq!(remedy(&fleet, "g").command.as_deref(), Some("viewsync force g --absent s1"));
+    assert_eq!(fleet.veto_without(&["s1"], &force(), &["g"]), None);
+}
+
+/// Each could be forced but for the other's silent server.
+#[test]
+fn status_offers_no_force_that_the_silent_servers_of_another_stopped_group_rule_out() {
+    let pair = |name, prefix| {
+        format!("groups.{name} = {{ roster = ['s0', 's1'], app.prefix = '{prefix}' }}\n")
+    };
+    let file = format!("{TOLD}{}{}", pair("g", "x:"), pair("h", "x:y"));
+    let mut fleet = Fleet::stopped(2, 0, "");
+    start(&mut fleet, 0, &file, "g");
+    eventually("h to be joined", || fleet.get(0, "/status").contains(r#""group":"h""#));
+    let order = Order::Force { gone: ["s1".parse().unwrap()].into() };
+    assert_says(fleet.veto(&order, &["g"]), "group h may hold some of the keys of g");
+    let Remedy { advice, command, .. } = remedy(&fleet, "g");
+    assert_eq!(command, None);
+    assert_says(Some(advice), "group h may hold some of the keys of g");
 }
 
 #[test]

@@ -94,10 +94,11 @@ pub struct ServerStatus {
     /// The [`Fleet::layout_digest`] of its fleet.
     #[serde(default)]
     pub layout_digest: u32,
-    /// The groups that an earlier fleet of this server had and its present one lacks, if they are their own
-    /// [rivals](ServerBuilder::rivals). They are kept in the data directory.
+    /// The groups that an earlier fleet of this server had and its present one lacks or gives other data to,
+    /// if they are their own [rivals](ServerBuilder::rivals). Each is here once for every `app` table that it
+    /// had, with all the servers that were ever on its roster. They are kept in the data directory.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub former_groups: BTreeMap<Name, Configuration>,
+    pub former_groups: BTreeMap<Name, Vec<Configuration>>,
     /// It differs between servers that have other `app` tables for groups which are their own rivals.
     #[serde(default)]
     pub apps_digest: u32,
@@ -267,7 +268,7 @@ impl Server {
             notes,
             turned_away: self.turned_away(),
             layout_digest: fleet.layout_digest(),
-            former_groups: self.0.past_files.dropped_by(&fleet),
+            former_groups: self.0.past_files.dropped(),
             apps_digest: self.0.past_files.digest(),
         }
     }

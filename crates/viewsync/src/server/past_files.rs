@@ -17,13 +17,16 @@ use crate::config::Fleet;
 
 const FILE_NAME: &str = "known-groups.json";
 
-type Groups = BTreeMap<Name, Configuration>;
+/// Each `app` table that a group has had, with every server that was ever on its roster under that table.
+/// Files are put back one edit at a time, so the last description need not be the one that it runs with.
+type Groups = BTreeMap<Name, Vec<Configuration>>;
 
 pub(super) struct PastFiles {
     are_rivals: AreRivals,
     dir: Option<PathBuf>,
-    /// Each as the last file that had it described it.
     known: Mutex<Groups>,
+    /// What the present file makes of them: [`PastFiles::dropped`] and [`PastFiles::digest`].
+    summary: Mutex<(Groups, u32)>,
     /// Held while the disk is written, so that an older list never lands on top of a newer one.
     writing: Mutex<()>,
 }
@@ -38,39 +41,48 @@ impl PastFiles {
             read => read.ok(),
         });
         let (dir, known) = (dir.map(Path::to_owned), Mutex::new(known.unwrap_or_default()));
-        Arc::new(PastFiles { are_rivals, dir, known, writing: Mutex::default() })
+        let (summary, writing) = Default::default();
+        Arc::new(PastFiles { are_rivals, dir, known, summary, writing })
     }
 
     /// It does not wait for the disk, since one that hangs must not hold up a reload.
     pub fn add(self: &Arc<Self>, fleet: &Fleet) {
         let names = fleet.groups().iter().map(|spec| &spec.name);
         let groups = names.filter_map(|name| Some((name.clone(), fleet.configuration(name)?)));
-        let before = lock(&self.known).clone();
         // A group that could run beside a copy of itself has nothing that others must keep off.
-        let is_news = |(name, it): &(Name, Configuration)| {
-            before.get(name) != Some(it) && (self.are_rivals)(it, it)
-        };
-        let news: Groups = groups.filter(is_news).collect();
-        if !news.is_empty() {
-            lock(&self.known).extend(news);
+        let present: BTreeMap<_, _> = groups.filter(|(_, it)| (self.are_rivals)(it, it)).collect();
+        let (mut known, mut hash, mut has_news) =
+            (lock(&self.known), crc32fast::Hasher::new(), false);
+        for (name, it) in &present {
+            has_news |= merge(known.entry(name.clone()).or_default(), it);
+            hash.update(&it.app);
+        }
+        *lock(&self.summary) = (self.lacking_in(&present, known.clone()), hash.finalize());
+        if has_news {
             let files = self.clone();
             let save = move || files.save().unwrap_or_else(warn_unsaved);
             std::thread::Builder::new().spawn(save).map(drop).unwrap_or_else(warn_unsaved);
         }
     }
 
-    /// The groups that an earlier file had, and this one lacks.
-    pub fn dropped_by(&self, fleet: &Fleet) -> Groups {
-        let known = lock(&self.known);
-        let dropped = known.iter().filter(|(name, _)| fleet.group(name).is_none());
-        dropped.map(|(name, it)| (name.clone(), it.clone())).collect()
+    fn lacking_in(&self, present: &BTreeMap<Name, Configuration>, mut known: Groups) -> Groups {
+        for (name, now) in present {
+            let has_other_data =
+                |it: &Configuration| it.app != now.app && !(self.are_rivals)(it, now);
+            known.entry(name.clone()).or_default().retain(has_other_data);
+        }
+        known.retain(|_, descriptions| !descriptions.is_empty());
+        known
     }
 
-    /// A number that tells whether two servers have the same `app` tables for those groups.
+    /// The groups that an earlier file had, and that the present one lacks or gives other data to.
+    pub fn dropped(&self) -> Groups {
+        lock(&self.summary).0.clone()
+    }
+
+    /// A number that tells whether two servers' present files have the same `app` tables for such groups.
     pub fn digest(&self) -> u32 {
-        let mut hash = crc32fast::Hasher::new();
-        lock(&self.known).values().for_each(|it| hash.update(&it.app));
-        hash.finalize()
+        lock(&self.summary).1
     }
 
     fn save(&self) -> io::Result<()> {
@@ -84,6 +96,16 @@ impl PastFiles {
         file.persist(dir.join(FILE_NAME))?;
         File::open(dir)?.sync_all()
     }
+}
+
+/// Returns whether that has told anything new.
+fn merge(known: &mut Vec<Configuration>, new: &Configuration) -> bool {
+    match known.iter_mut().find(|it| it.app == new.app) {
+        Some(same) if new.roster.iter().all(|server| same.lists(server)) => return false,
+        Some(same) => *same = new.with_roster(same.roster.iter().chain(&new.roster).cloned()),
+        None => known.push(new.clone()),
+    }
+    true
 }
 
 fn read(dir: &Path) -> io::Result<Groups> {
