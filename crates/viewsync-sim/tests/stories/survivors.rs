@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use viewsync_proto::{Answers, Cause, Delivery, Origin, Phase, Why};
+use viewsync_proto::{Answers, Cause, Delivery, MAX_MESSAGE_BYTES, Origin, Phase, Why};
 use viewsync_sim::{Disk, Layout, MS, MessageId, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
@@ -970,6 +970,24 @@ fn a_founder_that_is_a_view_behind_has_what_a_learner_out_of_reach_has_applied()
     assert!(stage.has(learner, sale), "{KEEPS_ITS_STATE}");
 }
 
+/// The old view's members could overshoot the budget by more than a view of one may.
+#[test]
+fn a_founder_is_replayed_one_of_the_largest_messages_from_each_member() {
+    for budget in [1 << 20, 4 << 20] {
+        let (mut stage, everyone @ [slow, others @ ..]) = Stage::with_budget::<20>(budget);
+        stage.set_pace(slow, 0, NEVER);
+        let sales = others.map(|it| stage.send_bytes(it, MAX_MESSAGE_BYTES, false).unwrap());
+        stage.until(|stage| sales.iter().all(|&sale| stage.is_committed(0, sale)));
+        stage.wait(50 * MS);
+        lose(&mut stage, &others);
+        stage.until_it(slow, "installed a view");
+
+        stage.set_pace(slow, 0, 0);
+        stage.until_view_of(&everyone);
+        assert!(sales.iter().all(|&sale| stage.has(slow, sale)), "{KEEPS_ITS_STATE}");
+    }
+}
+
 /// Restarts the first two of five servers, and returns their donors, which are different.
 fn start_two_learners(stage: &mut Stage) -> [usize; 2] {
     [0, 1].into_iter().for_each(|server| stage.crash(server));
@@ -1078,4 +1096,31 @@ fn a_request_to_learn_that_outlasts_its_epoch_does_not_make_two_histories() {
     stage.heal();
     stage.until_view_of(&everyone);
     assert!(stage.has(learner, sale));
+}
+
+/// Its state is still marked as of the first view, and the learner's as of the second.
+#[test]
+fn a_founder_that_hangs_in_the_replay_of_a_second_view_keeps_what_it_has_applied() {
+    for hangs_after in 0..4 {
+        let (mut stage, everyone @ [slow, seller, learner]) = Stage::of();
+        stage.set_pace(slow, 0, NEVER);
+        let first = sell(&mut stage, seller, seller);
+        stage.restart(learner, Disk::Kept);
+        stage.until(|stage| stage.number_at(seller) == Some(2));
+        stage.until_it(learner, "a learner is ready to be admitted");
+        let learnt = sell(&mut stage, seller, learner);
+        stage.isolate(learner);
+        let sales = [first, learnt, sell(&mut stage, seller, seller)];
+        lose(&mut stage, &[seller]);
+        stage.until_it(slow, "installed a view");
+
+        stage.set_pace(slow, 0, 10 * MS);
+        stage.until(|stage| sales[..hangs_after].iter().all(|&sale| stage.has(slow, sale)));
+        stage.set_pace(slow, 0, NEVER);
+        stage.heal();
+        stage.wait(20 * SECOND);
+        stage.set_pace(slow, 0, 0);
+        stage.until_view_of(&everyone);
+        assert!(sales.iter().all(|&sale| stage.has(slow, sale)), "{KEEPS_ITS_STATE}");
+    }
 }
