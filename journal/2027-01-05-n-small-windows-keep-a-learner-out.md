@@ -56,3 +56,13 @@ A backlog with no disk may be overshot by its largest item, and not only by its 
 `a_donor_waits_only_briefly_for_a_learner_to_take_a_largest_message` holds the bound. Of eight loads of up to 26 MB a second, all now let the server in on a near path, seven at a round trip of 10 ms, three at 40 ms and two at 80 ms.
 
 **The cost.** Only with a budget of 2 MiB or less: while a server learns, large messages become stable one for each round trip to it, and a learner that stops holds stability up once for about 100 ms. No format changed.
+
+## Passed over for a message that it had received
+
+An independent reviewer found a learner that stayed out under only 8 MB a second, with 1 MiB and a round trip of 40 ms, and caused a view change each half second meanwhile. Two large messages arrived together, and it reported both as received while its position had only the first.
+Its donor took it to be level, and the members had let go of the second.
+
+A learner that has been passed over now holds its report back while it is ready and has a backlog, which lasts 50 ms at most (`join/learner.rs`). `a_learner_is_not_passed_over_for_ever_for_a_message_that_it_has_received` fails without that.
+Having the donor test the position ended the view changes, but kept 12 more of 108 learners out. The cost is that such a learner's donor may wait up to 50 ms longer for a report. No format changed.
+
+The README gave the default budget as the cure for a distant server that stays out, which it is not if the path carries under a third of the traffic. `known_issue_a_server_rejoins_over_a_path_that_carries_little_of_the_traffic` now shows that.

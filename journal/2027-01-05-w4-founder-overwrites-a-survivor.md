@@ -79,7 +79,7 @@ The oracle's *epoch-keeps-applied* now judges the case in which only learners su
 That choice needs each learner to be as its donor was at one moment. But a donor stopped feeding the chunks inside a snapshot once they were stable, while the chunks that had become stable with them were still in the learner's backlog.
 Two learners that had loaded only their snapshots could each lack stable sales that the other had no chunks of, and then no founder would do.
 
-`join/earlier.rs`. The donor now feeds all that was not stable when the snapshot began, an eighth of a window at a time. What it keeps only for that counts against the feed's quarter of the budget.
+`join/earlier.rs`. The donor now feeds all that was not stable when the snapshot began, an eighth of a window at a time. What it keeps only for that takes what its own chunks leave of the room for two views, and beyond that counts against the feed's quarter of the budget.
 `two_learners_that_have_only_their_snapshots_keep_each_others_sales` fails with mistake 137.
 
 Nothing changes unless over an eighth of a window is not stable, which is 2 MiB by default. Beyond that a join takes up to eight more round trips, and a donor gives up sooner on a learner that is far behind.
@@ -91,7 +91,7 @@ A server was restarted in the simulator under 6 to 60 MB a second, with delays o
 | 16 MiB | 3 | 3 |
 | 64 MiB | 4 | 4 |
 
-All had 20 MB a second or more. Slowing the donor down for what it keeps did not help, and was not kept. No format changed.
+Most of that has [since been won back](#learners-extents-and-windows). All had 20 MB a second or more. Slowing the donor down for what it keeps did not help, and was not kept. No format changed.
 
 ## A learner with a smaller budget
 
@@ -206,3 +206,25 @@ A fifth independent reviewer aimed [real servers](2027-01-05-second-look-at-the-
 The hung one was a member that was then evicted, a joiner, or one of an epoch's first members with a late `Reset`. In 74 runs of four such rounds each, no survivor lost a committed send that it had applied.
 
 With the whole view's rank and the joiner's keeping of its cut both taken out, 4 of 20 runs lost some: three by the evicted member, and one by the joiner. The mending for a late `Reset` was not taken out by itself, so those rounds are not known to reach it.
+
+### Learners' extents and windows
+
+An independent reviewer played 18,000 fresh storms of each kind, and none broke a promise. Extents of the wrong length, or with the greatest numbers, cause no panic (`an_extent_that_makes_no_sense_still_leaves_a_founder_with_a_state`).
+A server that lies in one can become the founder, as it can by lying about its state.
+
+In 300 simulated groups of seven, three servers with budgets of 1 to 16 MiB rejoined four with 16 or 64, under load. Each was stuck, slow, distant, paused or well. No view changed in the six seconds that were counted, and all came back once they were well.
+By reading, a server of the roster that has a stolen key can have a view change for each request, by asking for ever narrower windows. As a member it could do as much.
+
+**Feeding all that was not stable kept learners out needlessly.** Those chunks counted against the feed, although the donor's room for a second view was empty. They may now have that room, and go when the view ends.
+`what_a_donor_keeps_of_a_snapshots_unstable_chunks_does_not_keep_the_learner_out` fails without that. Of 108 rejoins at each budget, under 6 to 60 MB a second, these were not admitted in four seconds:
+
+| budget | before those chunks were fed | with them | now |
+| --- | --- | --- | --- |
+| 1 MiB | 22 | 26 | 22 |
+| 4 MiB | 15 | 18 | 17 |
+| 16 MiB | 9 | 9 | 9 |
+
+The two that remain at 4 MiB had 40 and 60 MB a second, and fall under the README's known issue.
+
+`memory_bytes` counts the larger of the chunks and the queue for the application. A survivor that is a view behind can hold one view in each, so the figure in `status` may then be too low, by up to a window.
+Five stories with up to 20 members filled both views as far as the senders were allowed, and the replay, in which both are counted, stayed within promise 6. Such a survivor's memory while it learns was not measured.

@@ -178,10 +178,15 @@ impl Group {
         current + closed + self.recovery.salvage.bytes()
     }
 
-    pub fn memory_bytes(&self) -> usize {
+    /// Those, a learner's, and whatever waits for the application.
+    pub(super) fn message_bytes(&self) -> usize {
         let queued = self.app.inbox.bytes() + self.recovery.salvage.unread_bytes();
         // The inbox mostly refers to the same chunks as the streams.
         (self.chunk_bytes() + self.tails.bytes()).max(queued)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.message_bytes()
             + self.app.outbox.waiting_bytes()
             + self.donor.bytes()
             + self.backlog.bytes()

@@ -360,9 +360,45 @@ fn a_donor_waits_only_briefly_for_a_learner_to_take_a_largest_message() {
     assert!(stage.now() - since < 250 * MS, "it took {} µs", stage.now() - since);
 }
 
+/// Two messages arrive together, and the second waits in the backlog until the first has been applied.
+#[test]
+fn a_learner_is_not_passed_over_for_ever_for_a_message_that_it_has_received() {
+    let mut layout = Layout::plain(3, Delivery::OnReceipt);
+    layout.servers.iter_mut().for_each(|server| server.group_budget_bytes = 1 << 20);
+    let (mut stage, everyone) = Stage::from::<3>(Layout { spill_records: Some(10_000), ..layout });
+    stage.set_paths(&everyone, &[2], Path::Slow(20 * MS));
+    rejoins_under(&mut stage, 2, |stage| {
+        [0, 1].into_iter().for_each(|sender| _ = stage.send_bytes(sender, 200_000, false));
+        stage.wait(50 * MS);
+    });
+}
+
+/// The members are far apart, so a whole window is not stable whenever a snapshot begins.
+#[test]
+fn what_a_donor_keeps_of_a_snapshots_unstable_chunks_does_not_keep_the_learner_out() {
+    let mut layout = Layout::plain(3, Delivery::OnReceipt);
+    layout.servers.iter_mut().for_each(|server| server.group_budget_bytes = 1 << 20);
+    let (mut stage, everyone) = Stage::from::<3>(Layout { spill_records: Some(10_000), ..layout });
+    stage.set_paths(&everyone, &[2], Path::Slow(5 * MS));
+    stage.set_paths(&[0], &[1], Path::Slow(20 * MS));
+    let load = |stage: &mut Stage| {
+        [0, 1].into_iter().for_each(|sender| _ = stage.send_bytes(sender, 100_000, false));
+        stage.wait(10 * MS);
+    };
+    (0..10).for_each(|_| load(&mut stage));
+    rejoins_under(&mut stage, 2, load);
+}
+
 /// More is on its way to the learner in one round trip than the donor may keep for it.
 #[test]
 #[should_panic(expected = "it is kept out for as long as the load lasts")]
 fn known_issue_a_distant_server_rejoins_under_a_heavy_load_with_the_smallest_budget() {
     rejoins_from_afar([1, 1, 1], 20 * MS, 5_000, MS);
+}
+
+/// One connection carries far less than 40 MB a second at this distance.
+#[test]
+#[should_panic(expected = "it is kept out for as long as the load lasts")]
+fn known_issue_a_server_rejoins_over_a_path_that_carries_little_of_the_traffic() {
+    rejoins_from_afar([64, 64, 64], 20 * MS, 20_000, MS);
 }

@@ -88,17 +88,17 @@ impl Scene {
     /// Returns whether the feed outlasts this silence.
     fn survives(&mut self, silence: Duration) -> bool {
         self.rig.now = self.rig.now + silence;
-        self.donor.poll(&mut self.rig.cx());
+        self.donor.poll(&mut self.rig.cx(), 0);
         self.receive(0)
     }
 
     fn transmit(&mut self) -> Vec<u64> {
-        self.donor.poll(&mut self.rig.cx());
+        self.donor.poll(&mut self.rig.cx(), 0);
         self.rig.take_fed()
     }
 
     fn offers_room(&mut self) -> bool {
-        self.donor.poll(&mut self.rig.cx());
+        self.donor.poll(&mut self.rig.cx(), 0);
         self.rig.take_actions().iter().any(|action| matches!(action, Action::Room(_)))
     }
 
