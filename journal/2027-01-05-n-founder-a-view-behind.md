@@ -14,3 +14,17 @@ and `a_founder_whose_application_lacks_what_another_entered_the_last_view_with_a
 **The test.** `a_founder_that_is_a_view_behind_has_what_a_learner_out_of_reach_has_applied`, which fails with mistake 135. No Spin model has two views' chunks.
 
 **The cost.** Such a founder may fetch up to a window, and its application is replayed two views' messages, as a learner's can be. No format changed.
+
+## Attempts to break it
+
+An independent reviewer followed a replay of two views through each entry point. Every message was applied once and in order, and these tests stay:
+
+- The sidecar, in three processes: `a_stalled_client_that_founds_an_epoch_is_replayed_both_views_that_it_has_missed`.
+- `Owners` over sockets: `a_founder_that_is_a_view_behind_applies_the_decisions_of_both_views_once_and_in_order`. Its 600 scripted histories now also have a founder that is views behind.
+- A founder that hangs at each step of the replay, beside a learner of the second view: `a_founder_that_hangs_in_the_replay_of_a_second_view_keeps_what_it_has_applied`.
+
+The cache was not driven into such a replay, since its application cannot be stopped apart from its server. It sees only what `Owners` hands it.
+
+A second recovery needs the founder to give up its first view before its application has taken it. One way to that was found, and was a bug of its own: [a large replay](2027-01-05-n-founder-over-its-budget.md).
+By reading, the others are a split, a leave, and a direct call of `Node::resign`. After the last, the founder's state is still marked as of the first view, so a learner of the second would outrank it, in an epoch that says that data may have been lost.
+Neither `Owners`, the sidecar nor the cache makes that call during a replay.

@@ -127,3 +127,9 @@ Two earlier runs reported one send lost, where the driver had read the states to
 
 With the other servers killed, the state outlived a hang of 5 s, but [not one of 13 s](2027-01-05-n-slow-disk-drops-the-only-state.md). Random runs also showed that [a new epoch stopped a load halfway](2027-01-05-n-new-epoch-stops-a-load-halfway.md).
 Both are fixed, and the review's reproduction still passes.
+
+### The proof, and the reserve on the disk
+
+A third independent reviewer checked [the proof](#why-no-fix-is-possible), and found it sound. It rests on two premises that are part of the design: an application holds one state at a time, and no state outlives its process, so no peer can keep the old one safe either.
+An interface that loaded a snapshot beside the old state would escape it, at the price of twice the application's memory.
+The test of free space was only read. A file is never shortened, and is made anew after each attempt, so what it has been allowed cannot go out of date. No fault was found.

@@ -55,6 +55,11 @@ impl Cluster {
     /// Stops a server gracefully, and starts it with whatever the fleet file now says.
     pub fn restart(&mut self, index: u16) {
         self.signal(index.into(), rustix::process::Signal::TERM);
+        self.start_again(index);
+    }
+
+    /// Starts a server that has been told to stop, or has been killed.
+    pub fn start_again(&mut self, index: u16) {
         self.servers[usize::from(index)].wait().unwrap();
         self.servers[usize::from(index)] = self.command(index).spawn().unwrap();
         drop(self.tcp(index));

@@ -109,6 +109,32 @@ fn a_send_in_doubt_is_committed_once_the_majority_is_back() {
 }
 
 #[test]
+fn a_stalled_client_that_founds_an_epoch_is_replayed_both_views_that_it_has_missed() {
+    let mut cluster = Cluster::start(3, NO_EVICTION);
+    let [a, _b, c] = three(&cluster);
+    let (stalled, committed) = (c.stop(), Value::simple("COMMITTED"));
+    assert_eq!(cluster.connect(0).call("SEND g first COMMITTED"), committed);
+    cluster.signal(1, Signal::KILL);
+    a.view_of(2);
+    assert_eq!(cluster.connect(0).call("SEND g second COMMITTED"), committed);
+    cluster.signal(0, Signal::KILL);
+
+    let others = [0, 1].map(|index| {
+        cluster.start_again(index);
+        Replica::join(&cluster, index)
+    });
+    let log = || std::fs::read_to_string(cluster.path("s2.log")).unwrap();
+    let founds = |line: &str| line.contains("group=g ") && line.contains("size=1");
+    eventually("a new epoch", || log().lines().any(founds).then_some(()));
+    let c = Replica::resume(stalled);
+    for replica in others.iter().chain([&c]) {
+        replica.view_of(3);
+        assert_eq!(replica.state(), ["first", "second"]);
+    }
+    assert_eq!(c.events("replay").len(), 2);
+}
+
+#[test]
 fn a_stalled_client_is_evicted_and_comes_back_with_the_state() {
     let cluster = Cluster::start(3, EVICTION);
     let [a, _b, c] = three(&cluster);

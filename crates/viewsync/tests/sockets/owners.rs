@@ -266,6 +266,33 @@ async fn an_epoch_that_has_lost_nothing_has_a_decision_that_only_its_dead_owner_
     apps.iter().for_each(|it| assert_eq!(it.applied, ["1"]));
 }
 
+#[tokio::test]
+async fn a_founder_that_is_a_view_behind_applies_the_decisions_of_both_views_once_and_in_order() {
+    let mut cluster = Cluster::of(&["a", "b", "c"]).with_settings(PATIENT_MS, 64);
+    let mut apps = form(&mut cluster, &["a", "b", "c"], committed).await;
+    let (mut slow, second) = (apps.pop().unwrap(), apps[1].name);
+    let first = apps[0].decide("1");
+    assert_eq!(outcome(&mut apps, first).await, Ok(()));
+    cluster.crash(second);
+    apps.pop();
+    run_until(&mut apps, |apps| apps[0].view().is_some_and(|it| it.members.len() == 2)).await;
+    run_until(&mut apps, |apps| apps[0].is_owner()).await;
+    let last = apps[0].decide("2");
+    assert_eq!(outcome(&mut apps, last).await, Ok(()));
+
+    let (owner, epoch) = (apps[0].name, apps[0].view().unwrap().id.epoch);
+    cluster.crash(owner);
+    apps.clear();
+    for name in [owner, second] {
+        apps.push(App::start(&mut cluster, name, committed).await);
+    }
+    eventually(|| cluster.status(slow.name).view.is_some_and(|it| it.id.epoch > epoch)).await;
+    slow.step().await;
+    apps.push(slow);
+    run_until(&mut apps, |apps| share_a_view(apps)).await;
+    apps.iter().for_each(|it| assert_eq!(it.applied, ["1", "2"]));
+}
+
 /// What each member held as each view began.
 type Replicas = HashMap<ViewId, Vec<Bytes>>;
 

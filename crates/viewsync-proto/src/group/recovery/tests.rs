@@ -519,6 +519,20 @@ fn the_founder_among_learners_has_all_that_the_others_have_let_go_of() {
 }
 
 #[test]
+fn an_extent_that_makes_no_sense_still_leaves_a_founder_with_a_state() {
+    let nonsense = |spans: &[(u64, u64)]| {
+        let spans = spans.iter().map(|&(discarded, held)| Span { discarded, held }).collect();
+        learner("a", [(1, 1); 2])
+            .with(|it| it.held.as_mut().unwrap().extent = Extent::Learnt(spans))
+    };
+    for spans in [&[][..], &[(u64::MAX, 0)], &[(0, u64::MAX); 3], &[(u64::MAX, u64::MAX); 64]] {
+        let all = [nonsense(spans), learner("b", [(2, 3), (1, 1)]), rebooted("c", "abc")];
+        assert_ne!(plan(&all, None).founder, name("c"));
+        assert!(!all[0].has_moved_since(&all[0]));
+    }
+}
+
+#[test]
 fn a_learner_has_moved_if_it_has_let_go_of_more_and_not_if_it_only_has_more() {
     let then = learner("a", [(1, 3), (1, 1)]);
     assert!(learner("a", [(2, 3), (1, 1)]).has_moved_since(&then));

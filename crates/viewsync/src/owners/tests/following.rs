@@ -314,6 +314,16 @@ async fn all_come_to_the_same_state(run: fn(&mut World), views_behind: usize) {
         it.replay(dice, after);
         it.enter(&next_epoch);
         assert_eq!(it.state, *expected, "seed {seed}: a founder");
+
+        // One that is further behind is replayed the rest of its view, and goes on into the next.
+        let dice = &mut fastrand::Rng::with_seed(!seed);
+        let (before, after) = steps.split_at(dice.usize(..=last_view));
+        it.restore(dice, &[]);
+        it.follow(dice, before, Some(&history));
+        it.handle(Step::Excluded);
+        it.replay(dice, after);
+        it.enter(&next_epoch);
+        assert_eq!(it.state, *expected, "seed {seed}: a founder that was views behind");
     }
     assert!(outlived > 100 && carried > 1000, "only {outlived} terms and {carried} decisions");
     assert!(it.snapshots_behind >= 10, "only {} donors were behind", it.snapshots_behind);
