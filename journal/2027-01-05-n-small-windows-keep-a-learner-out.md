@@ -41,7 +41,7 @@ Stability never stopped for more than 1.3 s, and no case had more than four view
 A learner whose application is stuck or slow, but which goes on receiving, keeps setting the pace. At 40 ms, with 4 MiB everywhere, senders got 35 to 47% of 4 MB a second through for 40 s, with or without this fix.
 With 4 MiB beside 64 they now got 70% through in the first 6 s and 95% in 40 s, where before they got all.
 
-`known_issue_a_learner_whose_application_is_stuck_slows_the_senders` now shows that. With an application that takes nothing at all, senders get a tenth through. No fix was tried. A donor knows only that the learner is strained, as a healthy one is while it loads a large snapshot,
+An expected failure showed that, until [most of it was mended](#a-stuck-learner-and-the-senders). With an application that takes nothing at all, senders get a tenth through. No fix was tried. A donor knows only that the learner is strained, as a healthy one is while it loads a large snapshot,
 and not to slow down for that one would keep it out for good. A limit in time would not help either, since the learner starts again at once. A cure needs a report of the application's progress, and a rule for when to try again, and this is only a delay.
 
 ## The largest messages with the smallest budget
@@ -66,3 +66,15 @@ A learner that has been passed over now holds its report back while it is ready 
 Having the donor test the position ended the view changes, but kept 12 more of 108 learners out. The cost is that such a learner's donor may wait up to 50 ms longer for a report. No format changed.
 
 The README gave the default budget as the cure for a distant server that stays out, which it is not if the path carries under a third of the traffic. `known_issue_a_server_rejoins_over_a_path_that_carries_little_of_the_traffic` now shows that.
+
+## A stuck learner and the senders
+
+**The cause.** A donor that has slowed down brings the feed level, which on a long path allows only a sliver of a window in each round trip. It did so even for a learner that was waiting for its own application.
+
+**The fix.** While a learner is strained and not ready, its donor slows only enough to keep the feed half empty (`join/donor.rs`). `a_learner_whose_application_is_stuck_does_not_slow_the_senders` was the expected failure, and passes with the same steps and limit.
+Senders had a tenth of 4 MB a second beside a stuck learner, and now have all of it. No format changed, and the cost is that the feed is brought level later, once the application has caught up.
+
+**What is left.** Of 8 MB a second they get three quarters: see `known_issue_a_stuck_learner_slows_the_senders_to_what_its_path_carries`. An application that can only just keep up is ready and yet never fit, and still holds them to a tenth.
+
+**An attempt that was not kept.** The learner told its donor, in a new message, when its application had done nothing for 5 s, and the donor then did not slow down at all. That freed the senders of a stuck application after those 5 s, and did nothing for a slow one.
+But a healthy application that takes as long over the end of a snapshot would stay out while such a load lasts, which is worse than the delay.

@@ -317,10 +317,8 @@ fn a_donor_slows_down_far_enough_for_a_learner_with_a_smaller_budget() {
     rejoins_from_afar([64, 64, 4], 5 * MS, 5_000, MS);
 }
 
-/// Its path carries half of the traffic, so its donor slows down for it, although it will never be ready.
-#[test]
-#[should_panic(expected = "senders do not wait for a learner that is stuck")]
-fn known_issue_a_learner_whose_application_is_stuck_slows_the_senders() {
+/// Two members each send so much every millisecond, beside a distant learner that will never be ready.
+fn senders_keep_their_rate_beside_a_stuck_learner(bytes: usize) {
     let mut layout = Layout::plain(3, Delivery::OnReceipt);
     layout.servers.iter_mut().for_each(|server| server.group_budget_bytes = 4 << 20);
     let (mut stage, everyone) = Stage::from::<3>(Layout { spill_records: Some(100_000), ..layout });
@@ -329,11 +327,23 @@ fn known_issue_a_learner_whose_application_is_stuck_slows_the_senders() {
     stage.set_pace(2, 0, NEVER);
     let mut accepted = [0; 8];
     for millisecond in 0..8_000 {
-        let sends = [0, 1].map(|sender| stage.send_bytes(sender, 2_000, false));
+        let sends = [0, 1].map(|sender| stage.send_bytes(sender, bytes, false));
         accepted[millisecond / 1_000] += sends.iter().flatten().count();
         stage.wait(MS);
     }
     assert!(accepted[7] >= 1_900, "senders do not wait for a learner that is stuck: {accepted:?}");
+}
+
+#[test]
+fn a_learner_whose_application_is_stuck_does_not_slow_the_senders() {
+    senders_keep_their_rate_beside_a_stuck_learner(2_000);
+}
+
+/// More is on its way in one round trip than half of a feed, so its donor slows down for it.
+#[test]
+#[should_panic(expected = "senders do not wait for a learner that is stuck")]
+fn known_issue_a_stuck_learner_slows_the_senders_to_what_its_path_carries() {
+    senders_keep_their_rate_beside_a_stuck_learner(4_000);
 }
 
 #[test]
