@@ -97,3 +97,8 @@ That is how any member is treated which is too far from everyone. To keep them w
 The expected failure was traced. Of its 6.4 s until both had installed the view, 1.7 went on giving up the relay and connecting, 2.2 on the two answers that end a minority, 2 on the ballot and 0.5 on its decision. The view's gate then takes another round trip.
 With no wait for answers at all, the connection, the two phases and the gate would take 4.7 s here, and a real connection takes longer than the simulator's: a round trip each for TCP, TLS and the hello.
 That makes six round trips, none of which can be left out, so no change of timeouts can keep five seconds at that distance. The protocol was left as it is.
+
+## Attempts to break the fix for two sites
+
+An independent reviewer had the waits for a distant member and for a relayed one add up, in 81 simulated runs. In a view of seven, one member was 340 to 740 ms away, and another was relayed and paused as a leave began.
+Up to 1.6 s later the coordinator crashed or lost power, or another member lost power. A new send was always stable within 2 s of that.

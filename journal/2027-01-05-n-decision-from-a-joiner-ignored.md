@@ -10,4 +10,5 @@
 
 **The cost.** A server that is taken out of a file again is heeded until the flush ends.
 
-**What is left.** A member that is to be retired may be kept on a promise alone, with a file that has never named the joiner and before it has heard the others' wishes. It then needs the new file to follow that joiner. That was not played.
+**What is left.** A member that is to be retired may be kept on a promise alone, with a file that has never named the joiner and before it has heard the others' wishes. It then needs the new file to follow that joiner, since it cannot tell that run from one in which an outsider makes up the decision.
+`known_issue_a_member_that_never_heard_of_a_move_takes_a_decision_from_its_joiners` shows it, and that the file cures it. To send the roster with the request for a promise would close it, at the cost of a change of format, and was not tried.

@@ -31,3 +31,8 @@ The story `a_crashed_member_is_dropped_in_time_though_every_server_is_starved` h
 
 **An attempt that was taken back.** A coordinator also wants fresh opinions of a majority before it begins. To let it go by whom it has heard in 1.5 s cut the worst cases at a second by about a half, but made some at half a second later.
 It would also let a member that has just woken disturb a flush, so it was not kept.
+
+## Attempts to break it
+
+An independent reviewer played 80 simulated runs in a view of five. A firewall refused one member's dials to the first in rank throughout, and to one other at a time, for 50 ms to 1 s each, with and without shared stalls of 400 ms.
+So a majority called it crashed in turn, and never at once. Nobody was dropped, with the fix or without it.
