@@ -166,34 +166,26 @@ The lull of ten seconds, the test for a server's own stalls, and the fresh route
 
 **The changed test** is as exact as before, but 2.5 s is the cap, so it no longer showed that the time grows with the round trips. It now also demands 1.5 s for round trips of 45 ms.
 
-## A modest connection is again never refused
+## An attempt to refuse no modest connection
 
-The fix above broke the promise that a connection with under 16 KiB unanswered gets no `BUSY`, and the manual was weakened to fit. The manual and the judge `known-errors` now say what they said before it.
+The fix above breaks the promise (C20) that a connection with under 16 KiB unanswered gets no `BUSY`. The review's check showed that. It is still open, and `known_issue_an_overloaded_fleet_refuses_no_modest_connection` is its expected failure.
 
-**Fix.** The client port notes whether a connection has ever had 16 KiB unanswered, and only such a one is refused. In an overloaded server, the other connections' batches for other groups, and all searches for a route, wait for one of two turns.
-A turn ends with its answer, or after twelve round trips. What has waited for a second gets only a spare turn, and at a starved server only one in twelve round trips. A command whose time runs out gets the usual error.
+**The attempt.** The client port noted whether a connection had ever had 16 KiB unanswered, and only such a one was refused. In an overloaded server, the other connections' batches for other groups, and all searches for a route, waited for one of two turns.
+Three orders of turns were tried: as they came, newest first, and newest first with a spare turn for old requests only now and then. With the last, the review's check held its judge of `BUSY` through 9 overloads.
 
-**Tests.** `an_overloaded_server_refuses_no_modest_connection_but_serves_it_in_turns`, `a_connection_is_modest_until_it_has_had_16_kib_unanswered` and `a_starved_server_gives_old_requests_a_turn_only_now_and_then`.
-The review's check held its judge of `BUSY` through 22 overloads, in 171,000 cases, of which the last 9 overloads were of the finished fix.
-
-The review's reproduction ran twice with the finished fix, in a release build on a busy machine. One run passed. The other recovered as well, but gave no verdict, since its median before the burst was 0.1 s.
-
-**Cost. It is large.** Replies leave in order, so when more arrives than can be served and nothing may be refused, commands wait until their time runs out. Buyers who ask again after a second then add to the load until their connections reach 16 KiB.
-Each row is one run, on a machine whose speed varied by half between them. In the last two every buyer was answered, and no seat was sold twice or lost. It has not been run on 600 servers.
+**Why it was undone.** It brought H5 back, which is the worse bug. Replies leave in order, so when more arrives than can be served and nothing may be refused, commands wait until their time runs out.
+Buyers who ask again after a second then add to the load until their connections reach 16 KiB. Each row is one run of a release build, except those on 112 servers, which were made on a busy machine. No run sold a seat twice or lost a sale.
 
 | | with refusals | with turns |
 | --- | --- | --- |
+| 600 servers, 8,000 buyers a second and then 1,000: buyers never answered | none | **68,866** |
+| the same: service 40 to 50 s after the overload | prompt | a median wait of 17 s, with every core still busy |
 | the reproduction: last error after the burst's end | within 15 s | within 20 s, and 30 s |
 | its errors, of 22,000 requests | 6,929 `BUSY`, 22 `INDOUBT` and 15 others | 132 `INDOUBT` and 3,800 others, mostly after 8 s |
 | 112 servers on three cores, 675 buyers a second for 24 s: median and longest wait | 0.16 s and 12 s | 15 s and 49 s |
 | the same at 900 a second | 7.7 s and 52 s | 21 s and 64 s |
 
-A client that prefers `BUSY` can send one command of 16 KiB when it connects. The operator's commands are not refused, but can wait for a search that waits for a turn. `Command` has one more field.
-
-**Attempts that failed.** With turns in plain order, and searches repeated while requests waited, the fleet had not recovered after 50 s. With spare turns for old requests at any rate, it took 35 s. Both runs were slow before the burst too.
-
-**Tests that changed.** `a_server_whose_owners_are_all_slow_says_busy_and_serves_again_once_they_are_not`, `an_overloaded_server_forwards_nothing_for_a_connection_that_is_held_up` and `a_server_that_hardly_runs_refuses_nothing_if_the_fleet_is_well`
-first give their connection 16 KiB, so that it can be refused, and are otherwise the same. One test of the strict `known-errors` takes the place of the two of the loose one.
+The tests and the judge `known-errors` are again as they were before the attempt.
 
 ## `CLUSTERDOWN` at an overloaded server
 
@@ -203,4 +195,4 @@ The script's case of 450 ms gives 1.8 s. `a_group_that_stops_is_soon_found_to_be
 **Cost.** If all those members take that long in an overload, their group gets `CLUSTERDOWN`, and writes under way `INDOUBT`, although it is up.
 
 **Still open.** An overloaded server that has lately heard from fewer members takes up to 10 s. Dials are what kept the fleet down, and with round trips of half a second a dial and a question take the whole two seconds anyway.
-`errors-come-late-after-a-slow-spell.py` keeps its cases and its limit, no longer asks again after a `BUSY`, and has gained that case, which gives 8.2 s.
+`errors-come-late-after-a-slow-spell.py` keeps its cases and its limit, and has gained that case, which gives 8.2 s.

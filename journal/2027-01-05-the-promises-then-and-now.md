@@ -17,7 +17,7 @@ A promise that is not in these two tables is in the documents at least as strong
 | The third assumption | A note that a later one of its epoch has replaced no longer counts as naming a server, so slightly more is assumed. | Such a note held up recovery for ever: [P10](2027-01-05-p10-replaced-note-holds-up-recovery.md). |
 | C16 | The same words, but `committed` is no longer the default. By default buyers wait for a stalled member. | [W2](2027-01-05-w2-answer-at-stable.md). |
 | C16 | At `committed`, an `OOM`, and a delete from a nearly full group, wait for every member. | [W14](2027-01-05-w14-oom-after-a-delete.md). |
-| C20 | A connection with little unanswered could get `BUSY` while the whole fleet was overloaded. The promise has since been [restored](2027-01-05-h5-fleet-never-recovers.md#a-modest-connection-is-again-never-refused). | Such connections are the whole load there: [H5](2027-01-05-h5-fleet-never-recovers.md). |
+| C20 | A connection with little unanswered can get `BUSY` while the whole fleet is overloaded. That is a known issue: [an attempt to restore the promise](2027-01-05-h5-fleet-never-recovers.md#an-attempt-to-refuse-no-modest-connection) was undone. | Such connections are the whole load there: [H5](2027-01-05-h5-fleet-never-recovers.md). |
 | C13 | `RESUME` can answer `INDOUBT` too. | It used to answer `TRYAGAIN` after taking effect, which broke C6: [W13](2027-01-05-w13-resume-in-doubt.md). |
 | O2, O5, O9 | A cache's `init`, and some `force`s, need every silent server to be named. No cache group is given keys while most of the fleet is absent. | [W9](2027-01-05-w9-two-groups-one-key.md). |
 | C27 | Under `auto_init` the first server of the file calls every other while a group waits to start. | [W6](2027-01-05-w6-auto-init-starts-a-second-group.md). |

@@ -9,7 +9,6 @@ use viewsync_resp::{Account, Command, CommandSpec, Reply, Session, Value};
 
 use crate::cache::{Cache, SlowLookup};
 use crate::command::{self, COMMANDS};
-use crate::load::Standing;
 use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::pipeline::Pipeline;
 use crate::queue::BUSY;
@@ -33,21 +32,17 @@ impl Session for Client {
         Some(self.account.clone())
     }
 
-    async fn call(&mut self, command: Command) -> Reply {
-        let Command { name, ref args, by_operator, waited, .. } = command;
+    async fn call(&mut self, Command { name, args, by_operator, waited }: Command) -> Reply {
         self.cache.metrics.count_command(name);
         match (name, &args[..]) {
             ("info", _) => Value::bulk(self.cache.info()).into(),
             ("config", [verb, names @ ..]) => config(verb, names).into(),
             ("resume", args) => self.resume(args, by_operator).await.into(),
-            _ => match command::parse(name, args) {
-                Ok((keys, _))
-                    if Standing::of(&command) == Standing::Refusable
-                        && self.is_futile(keys, waited) =>
-                {
+            _ => match command::parse(name, &args) {
+                Ok((keys, _)) if !by_operator && self.is_futile(keys, waited) => {
                     Value::error(BUSY).into()
                 }
-                Ok((keys, op)) => self.start(&command, keys, op).await,
+                Ok((keys, op)) => self.start(name, keys, op, by_operator, waited).await,
                 Err(text) => Value::error(text).into(),
             },
         }
@@ -75,8 +70,14 @@ impl Client {
     }
 
     /// Pipelined commands run side by side, except that those for one key keep their order.
-    async fn start(&mut self, command: &Command, keys: &[Bytes], op: Op) -> Reply {
-        let Command { name, by_operator, waited, .. } = *command;
+    async fn start(
+        &mut self,
+        name: &'static str,
+        keys: &[Bytes],
+        op: Op,
+        by_operator: bool,
+        waited: Duration,
+    ) -> Reply {
         let (metrics, began) = (self.cache.metrics.clone(), Instant::now());
         let directory = self.cache.directory_for(keys, &mut self.slow_lookup).await;
         let (traffic, places) = self.pipeline.admit(keys, op.is_read()).await;
@@ -84,7 +85,7 @@ impl Client {
         let waited = if by_operator { Duration::ZERO } else { waited + began.elapsed() };
         let submit = |key: &Bytes| {
             let request = Request { key: key.clone(), op: op.clone(), by_operator };
-            directory.submit(request, traffic, self.account.clone(), waited, Standing::of(command))
+            directory.submit(request, traffic, self.account.clone(), waited)
         };
         let replies = keys.iter().map(submit).collect();
         Reply::later(async move {

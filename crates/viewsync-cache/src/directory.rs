@@ -10,7 +10,6 @@ use viewsync::{Fleet, Name};
 use viewsync_resp::Account;
 
 use crate::layout::{GroupSettings, Share};
-use crate::load::Standing;
 use crate::op::{Reply, error};
 use crate::pipeline::Traffic;
 use crate::queue::{self, Job};
@@ -118,14 +117,12 @@ impl Directory {
         traffic: Traffic,
         account: Arc<Account>,
         waited: Duration,
-        standing: Standing,
     ) -> oneshot::Receiver<Reply> {
         let (client, reply) = oneshot::channel();
         match self.place(&request.key) {
             Some(place) => {
                 let job = Job::new(request, account, client)
                     .having_waited(waited)
-                    .standing(standing)
                     .taking_turns(traffic == Traffic::Reads);
                 drop(place.queues[traffic as usize].send(job));
             }

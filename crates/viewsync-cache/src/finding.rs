@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
 use viewsync::owners::Assignment;
 use viewsync::{GroupStatus, Name, Need};
@@ -32,8 +31,7 @@ pub async fn watch_from_outside(shard: &Shard) {
     for turn in 0.. {
         // Batches in flight each hold a receiver, and may be waiting for a term to end.
         // Those that are slow raise doubts by themselves, ever less often.
-        // So under overload, when those that wait for a turn hold one too, that is left to them.
-        let is_in_use = shard.route.receiver_count() > 0 && !shard.is_rationed();
+        let is_in_use = shard.route.receiver_count() > 0;
         let mut routes = shard.route.subscribe();
         tokio::select! {
             () = shard.doubt.notified() => {}
@@ -41,21 +39,9 @@ pub async fn watch_from_outside(shard: &Shard) {
             () = sleep(shard.peers.paced(lookup::REST)), if is_in_use => {}
         }
         drop(routes);
-        let mut leave = None;
-        if shard.is_rationed() {
-            leave = shard.peers.turn(Instant::now()).await;
-            // Its requests may have been answered by now, or have run out of time.
-            if leave.is_none() || shard.route.receiver_count() == 0 && !shard.route().refuses() {
-                continue;
-            }
-        }
         if shard.is_outside()
-            && let Some(heard) = shard.peers.in_turn(leave, find(shard, turn)).await
+            && let Some(heard) = find(shard, turn).await
         {
-            // The doubts that were raised meanwhile would cost another dial.
-            if shard.is_rationed() && shard.route().assignment().is_none() {
-                shard.doubt.notified().now_or_never();
-            }
             shard.hear(&heard);
         }
         sleep(shard.peers.paced(POLL_EVERY)).await;

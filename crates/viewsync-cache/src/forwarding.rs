@@ -10,7 +10,6 @@ use viewsync::owners::{Assignment, Term};
 
 use crate::ledger::{BatchId, Fate};
 use crate::op::Replies;
-use crate::peers::Turn;
 use crate::shard::{POLL_EVERY, Shard};
 use crate::wire::{Answer, Batch, PATIENCE, Question, Route};
 
@@ -123,16 +122,6 @@ impl<'s> Trip<'s, '_> {
             biased;
             () = self.shard.canvass(&owner, || Question::Fate(self.term, id), accept) => true,
             () = self.wait(PATIENCE) => false,
-        }
-    }
-
-    /// `None` also if the term ends first.
-    pub async fn turn(self, newest_request: Instant) -> Option<Turn<'s>> {
-        let mut routes = self.shard.route.subscribe();
-        tokio::select! {
-            biased;
-            _ = routes.wait_for(|route| !route.has(self.term)) => None,
-            turn = self.shard.peers.turn(newest_request) => turn,
         }
     }
 

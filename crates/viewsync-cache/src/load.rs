@@ -2,13 +2,11 @@
 //!
 //! A request that is slow leads to more questions, and each of those may need a new connection. If
 //! "slow" were a fixed time, then in an overloaded fleet every request would, and that alone would keep
-//! it overloaded. So pauses grow with the usual round trip. If that stays long, requests are refused,
-//! or take turns if their connection has been promised no refusal.
+//! it overloaded. So pauses grow with the usual round trip. If that stays long, requests are refused.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
-use viewsync_resp::Command;
 
 /// A question is slow once it has taken this many round trips. A dial alone takes three.
 const ROUND_TRIPS_UNTIL_SLOW: u32 = 12;
@@ -26,34 +24,12 @@ const LONGEST_LULL: Duration = Duration::from_secs(10);
 /// It is over when there has been no spell for this long.
 const CALM_AFTER: Duration = Duration::from_secs(5);
 /// Until then, this server has only so many questions under way whenever they are.
-pub const QUESTIONS_UNDER_OVERLOAD: usize = 2;
-
-/// What overload does to a request for a group that this server is not in.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Standing {
-    Refusable,
-    /// It waits for a [turn](crate::peers::Peers::turn).
-    Modest,
-    /// Nothing.
-    Operator,
-}
-
-impl Standing {
-    pub fn of(command: &Command) -> Standing {
-        match (command.by_operator, command.is_modest) {
-            (true, _) => Standing::Operator,
-            (false, true) => Standing::Modest,
-            (false, false) => Standing::Refusable,
-        }
-    }
-}
+const QUESTIONS_UNDER_OVERLOAD: usize = 2;
 
 #[derive(Default)]
 pub struct Load {
     round_trip: Duration,
     pub is_too_long: bool,
-    is_starved: bool,
-    spared_at: Option<Instant>,
     /// When round trips were first found to be too long and when they last were, while that spell goes on.
     too_long: Option<(Instant, Instant)>,
     overloaded_until: Option<Instant>,
@@ -63,7 +39,7 @@ pub struct Load {
 
 impl Load {
     pub fn note(&mut self, now: Instant, round_trip: Duration, is_starved: bool) {
-        (self.round_trip, self.is_starved) = (round_trip, is_starved);
+        self.round_trip = round_trip;
         self.overloaded_until.take_if(|until| *until <= now);
         let lull = if self.overloaded_until.is_some() { LONGEST_LULL } else { OVERLOADED_AFTER };
         let spell = self.too_long.filter(|(_, last)| now - *last < lull);
@@ -93,14 +69,6 @@ impl Load {
     /// Whether requests for groups that this server is not in should be refused.
     pub fn is_shedding(&self) -> bool {
         self.is_overloaded() && self.questions >= QUESTIONS_UNDER_OVERLOAD
-    }
-
-    /// Whether an old request may have a turn that is free. If it always could, a backlog would keep the
-    /// processors full, and new requests would grow old in their turn.
-    pub fn spares_a_turn(&mut self, now: Instant) -> bool {
-        let is_due = !self.is_starved || self.spared_at.is_none_or(|at| now - at >= self.pace());
-        self.spared_at = is_due.then_some(now).or(self.spared_at);
-        is_due
     }
 
     /// Whether round trips are too long, though perhaps not yet for long enough to be overload.
@@ -135,17 +103,6 @@ mod tests {
         for notes in [for_two_seconds(400, false), for_two_seconds(40, true)] {
             assert!(sheds_after(2, &notes));
             assert!(!sheds_after(1, &notes));
-        }
-    }
-
-    #[test]
-    fn a_starved_server_gives_old_requests_a_turn_only_now_and_then() {
-        for (is_starved, expected) in [(true, [true, false, true]), (false, [true; 3])] {
-            let (mut load, began) = (Load::default(), Instant::now());
-            load.note(began, Duration::from_millis(100), is_starved);
-            let spares =
-                [0, 1100, 1200].map(|at| load.spares_a_turn(began + Duration::from_millis(at)));
-            assert_eq!(spares, expected);
         }
     }
 

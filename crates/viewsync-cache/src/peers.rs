@@ -7,32 +7,23 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hashbrown::HashMap;
-use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use viewsync::owners::Term;
 use viewsync::{AskError, Channel, Inbox, Name, Server};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::contact::{Contact, PROOF_LASTS};
-use crate::load::{Load, QUESTIONS_UNDER_OVERLOAD, STARVED_ROUND_TRIP};
+use crate::load::{Load, STARVED_ROUND_TRIP};
 use crate::replica::Pending;
-use crate::shard::POLL_EVERY;
 use crate::state::encode;
 use crate::wire::{Answer, PATIENCE, Question};
-
-const STALE_AFTER: Duration = Duration::from_secs(1);
-const LOOK_FOR_A_SPARE_TURN_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Peers {
     pub server: Server,
     channel: Channel,
     contact: Mutex<Contact>,
     load: Mutex<Load>,
-    turns: Semaphore,
 }
-
-/// Leave to trouble another server while the fleet is overloaded.
-pub type Turn<'a> = SemaphorePermit<'a>;
 
 /// Counts a question as under way until it is dropped.
 struct UnderWay<'a>(&'a Mutex<Load>);
@@ -53,9 +44,10 @@ impl Drop for UnderWay<'_> {
 impl Peers {
     pub fn open(server: Server) -> (Arc<Peers>, Inbox) {
         let (channel, inbox) = server.channel("cache");
-        let (contact, load) = Default::default();
-        let turns = Semaphore::new(QUESTIONS_UNDER_OVERLOAD);
-        (Arc::new(Peers { server, channel, contact, load, turns }), inbox)
+        (
+            Arc::new(Peers { server, channel, contact: Mutex::default(), load: Mutex::default() }),
+            inbox,
+        )
     }
 
     /// Whether a question would go on a connection that may be dead, or be about to be replaced.
@@ -114,35 +106,6 @@ impl Peers {
 
     pub fn is_shedding(&self) -> bool {
         self.load().is_shedding()
-    }
-
-    /// Turns are given in the order that they were asked for. Those who wait are not let go all at once
-    /// when the overload ends, since that would bring it back.
-    ///
-    /// What has waited long gets only a turn that nobody else wants. Otherwise a fleet with little to spare
-    /// would take minutes to work a backlog off, and every request meanwhile would be late. `None` means to ask again.
-    pub async fn turn(&self, newest_request: Instant) -> Option<Turn<'_>> {
-        if newest_request.elapsed() < STALE_AFTER {
-            return timeout(STALE_AFTER, self.turns.acquire()).await.ok()?.ok();
-        }
-        let spare =
-            || self.turns.try_acquire().ok().filter(|_| self.load().spares_a_turn(Instant::now()));
-        let turn = spare();
-        if turn.is_none() {
-            sleep(LOOK_FOR_A_SPARE_TURN_EVERY).await;
-        }
-        turn
-    }
-
-    /// The turn ends with the work, or once that is slow, so that a dead server holds up no other.
-    pub async fn in_turn<T>(&self, turn: Option<Turn<'_>>, work: impl Future<Output = T>) -> T {
-        let mut work = std::pin::pin!(work);
-        if let Some(_turn) = turn
-            && let Ok(done) = timeout(self.paced(POLL_EVERY), &mut work).await
-        {
-            return done;
-        }
-        work.await
     }
 
     /// The group is the one that the question is about, if it is about one.

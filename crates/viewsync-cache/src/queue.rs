@@ -24,9 +24,7 @@ use viewsync_resp::Account;
 use crate::backlog::{Backlog, OfClient};
 use crate::forwarding::{Doubt, Trip};
 use crate::ledger::BatchId;
-use crate::load::Standing;
 use crate::op::{Replies, Reply, error};
-use crate::peers::Turn;
 use crate::shard::{Shard, longer};
 use crate::silence::SUSPECT_AFTER;
 use crate::wire::{BATCH_BYTES, Batch, PATIENCE, Request, Route};
@@ -51,7 +49,6 @@ pub struct Job {
     waited: Duration,
     account: Arc<Account>,
     takes_turns: bool,
-    standing: Standing,
     /// `None` once it has been answered.
     client: Option<oneshot::Sender<Reply>>,
 }
@@ -65,7 +62,6 @@ impl Job {
             waited: Duration::ZERO,
             account,
             takes_turns: false,
-            standing: Standing::Modest,
             client: Some(client),
         }
     }
@@ -78,10 +74,6 @@ impl Job {
 
     pub fn having_waited(self, waited: Duration) -> Job {
         Job { waited, ..self }
-    }
-
-    pub fn standing(self, standing: Standing) -> Job {
-        Job { standing, ..self }
     }
 
     /// A connection has only so many requests in flight, so more wait behind those for a group that is
@@ -142,11 +134,10 @@ impl OfClient for Job {
 struct Lane {
     waiting: Backlog<Job>,
     sent: Vec<Job>,
-    /// With a batch, with the pause after one that was turned back, or with the wait for a turn.
+    /// With a batch, or with the pause after one that was turned back.
     busy: bool,
     pause: Duration,
-    /// Its owner answered the last batch, however late, and it has missed no turn since. So it is not failing,
-    /// whatever other lanes are.
+    /// Its owner answered the last batch, however late. So it is not failing, whatever other lanes are.
     is_served: bool,
 }
 
@@ -163,8 +154,6 @@ enum End<'a> {
     InDoubt(Doubt<'a>),
     /// A batch that was given up on can no longer overtake a later one.
     Fenced(BatchId),
-    /// The lane has waited for this, and has sent nothing.
-    Turn(Option<Turn<'a>>),
 }
 
 struct Queue<'a> {
@@ -259,12 +248,11 @@ impl<'a> Queue<'a> {
                     let partition = assignment.term_of(&job.request.key).partition;
                     self.lanes[usize::from(partition)].waiting.push_back(job);
                 }
-                assignment.terms().for_each(|term| self.send(assignment, term, None));
+                assignment.terms().for_each(|term| self.send(assignment, term));
             }
             // Holding them would begin a search for the route.
             Route::Loading if !self.unsorted.is_empty() && self.shard.is_shedding() => {
-                let refused =
-                    self.unsorted.extract_if(.., |job| job.standing == Standing::Refusable);
+                let refused = self.unsorted.extract_if(.., |job| !job.request.by_operator);
                 refused.for_each(|mut job| job.answer(error(BUSY)));
             }
             Route::Primary(_) | Route::Loading | Route::CutOff => {}
@@ -277,42 +265,14 @@ impl<'a> Queue<'a> {
         self.unsorted.splice(..0, first.into_iter().chain(self.held.drain(..)).chain(waiting));
     }
 
-    fn send(&mut self, assignment: &Arc<Assignment>, term: Term, turn: Option<Turn<'a>>) {
-        let lane = &mut self.lanes[usize::from(term.partition)];
+    fn send(&mut self, assignment: &Arc<Assignment>, term: Term) {
+        let (lane, mut bytes) = (&mut self.lanes[usize::from(term.partition)], 0);
         if lane.busy || lane.waiting.is_empty() {
             return;
         }
         if let Some(&(id, _)) = self.given_up.iter().find(|(_, its)| *its == term) {
             return self.fence(assignment.clone(), term, id);
         }
-        self.fill(term);
-        let lane = &mut self.lanes[usize::from(term.partition)];
-        let has = |standing| lane.sent.iter().any(|job| job.standing == standing);
-        if turn.is_none()
-            && self.shard.is_rationed()
-            && has(Standing::Modest)
-            && !has(Standing::Operator)
-        {
-            return self.await_turn(assignment.clone(), term);
-        }
-        if lane.sent.is_empty() {
-            return;
-        }
-        lane.busy = true;
-        let requests: Vec<_> = lane.sent.iter().map(|job| job.request.clone()).collect();
-        let has_writes = requests.iter().any(|request| !request.op.is_read());
-        let batch = Batch { id: has_writes.then(|| self.next_id(term.partition)), requests };
-        let (shard, assignment) = (self.shard, assignment.clone());
-        self.under_way.push(Box::pin(async move {
-            let trip = Trip { shard, assignment: &assignment, term }.carry(batch);
-            let replies = shard.peers.in_turn(turn, trip).await;
-            Arrival { assignment, term, end: replies.map_or_else(End::InDoubt, End::Replies) }
-        }));
-    }
-
-    /// Moves a batch's worth from those that wait to those that are sent.
-    fn fill(&mut self, term: Term) {
-        let (lane, mut bytes) = (&mut self.lanes[usize::from(term.partition)], 0);
         let too_late = Instant::now() + TOO_LATE_TO_SEND;
         let is_shedding = self.shard.is_shedding();
         while lane.sent.len() < lane.waiting.batch_limit()
@@ -320,7 +280,7 @@ impl<'a> Queue<'a> {
         {
             if job.deadline <= too_late {
                 job.answer(self.shard.unavailable());
-            } else if is_shedding && job.standing == Standing::Refusable {
+            } else if is_shedding && !job.request.by_operator {
                 job.answer(error(BUSY));
             } else if self.keys_in_doubt.contains(&job.request.key) {
                 self.held.push(job);
@@ -332,16 +292,17 @@ impl<'a> Queue<'a> {
                 lane.sent.push(job);
             }
         }
-    }
-
-    fn await_turn(&mut self, assignment: Arc<Assignment>, term: Term) {
-        let (shard, lane) = (self.shard, &mut self.lanes[usize::from(term.partition)]);
-        let newest = lane.sent.iter().map(Job::queued_at).max().unwrap_or_else(Instant::now);
-        lane.sent.drain(..).rev().for_each(|job| lane.waiting.push_front(job));
+        if lane.sent.is_empty() {
+            return;
+        }
         lane.busy = true;
+        let requests: Vec<_> = lane.sent.iter().map(|job| job.request.clone()).collect();
+        let has_writes = requests.iter().any(|request| !request.op.is_read());
+        let batch = Batch { id: has_writes.then(|| self.next_id(term.partition)), requests };
+        let (shard, assignment) = (self.shard, assignment.clone());
         self.under_way.push(Box::pin(async move {
-            let turn = Trip { shard, assignment: &assignment, term }.turn(newest).await;
-            Arrival { assignment, term, end: End::Turn(turn) }
+            let replies = Trip { shard, assignment: &assignment, term }.carry(batch).await;
+            Arrival { assignment, term, end: replies.map_or_else(End::InDoubt, End::Replies) }
         }));
     }
 
@@ -369,15 +330,9 @@ impl<'a> Queue<'a> {
     fn finish(&mut self, Arrival { assignment, term, end }: Arrival<'a>) {
         let (shard, lane) = (self.shard, &mut self.lanes[usize::from(term.partition)]);
         lane.busy = false;
-        if !matches!(end, End::Turn(Some(_))) {
-            lane.is_served = matches!(&end, End::Replies(it) if it.iter().any(Option::is_some));
-        }
+        lane.is_served = matches!(&end, End::Replies(it) if it.iter().any(Option::is_some));
         let replies = match end {
             End::Replies(replies) => replies,
-            End::Turn(turn) if shard.route().has(term) => {
-                return self.send(&assignment, term, turn);
-            }
-            End::Turn(_) => return,
             End::Fenced(id) => return self.given_up.retain(|(it, _)| it.number != id.number),
             End::InDoubt(doubt) => {
                 let id = doubt.id;

@@ -17,8 +17,6 @@ pub struct Command {
     pub by_operator: bool,
     /// The longest that it may have waited, unread or behind the connection's earlier commands.
     pub waited: Duration,
-    /// Whether the connection has never been seen to have 16 KiB of commands unanswered.
-    pub is_modest: bool,
 }
 
 /// One entry of a table of commands. Clients read it with `COMMAND`: cluster clients to find the
@@ -105,13 +103,7 @@ impl Table {
         let name = words.remove(0);
         let spec = self.find(&name).ok_or_else(|| unknown("command", &name))?;
         if count == spec.arity || (spec.arity < 0 && count >= -spec.arity) {
-            Ok(Command {
-                name: spec.name,
-                args: words,
-                by_operator: false,
-                waited: Duration::ZERO,
-                is_modest: true,
-            })
+            Ok(Command { name: spec.name, args: words, by_operator: false, waited: Duration::ZERO })
         } else {
             Err(wrong_arity(spec.name))
         }

@@ -105,7 +105,6 @@ impl<W: AsyncWrite + Unpin> Outlet<'_, W> {
                 Outgoing::Reply(Reply::Now(value), protocol) => self.write(value, protocol).await?,
                 Outgoing::Reply(Reply::Later(answer), protocol) => {
                     let (value, waited) = self.flush_before(answer).await?;
-                    self.overload.note_answered();
                     waited.inspect(|&waited| self.overload.note_wait(waited));
                     self.write(value, protocol).await?;
                 }

@@ -7,7 +7,6 @@
 //! Being behind is not enough, since a bulk load always is. Nor is one long stall. The session must
 //! have served the connection *slowly*, for a while, without ever reaching the end of its input.
 
-use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -26,8 +25,6 @@ const OVERLOADED_AT: Duration = Duration::from_secs(2);
 const STALE_AFTER: Duration = Duration::from_millis(250);
 /// Overload is over when nothing has been refused for this long.
 const CALM_AFTER: Duration = Duration::from_secs(5);
-/// A connection that always has fewer bytes of commands unanswered is promised no refusal.
-const MODEST_BYTES: u64 = 16 << 10;
 
 /// Shared by the two sides of one connection.
 pub(crate) struct Overload(Mutex<State>);
@@ -40,8 +37,6 @@ struct State {
     /// How much longer than is fair the session has kept the connection waiting, while behind.
     arrears: Duration,
     until: Option<Instant>,
-    /// Where in the input each command began whose reply is not ready. `None` once it is not modest.
-    unanswered: Option<VecDeque<u64>>,
 }
 
 impl State {
@@ -57,7 +52,6 @@ impl Overload {
             is_behind: false,
             arrears: Duration::ZERO,
             until: None,
-            unanswered: Some(VecDeque::new()),
         };
         Overload(Mutex::new(state))
     }
@@ -70,26 +64,6 @@ impl Overload {
         if !is_behind {
             (state.caught_up, state.arrears) = (Instant::now(), Duration::ZERO);
         }
-    }
-
-    /// Commands have been started up to the first of these places in the input, and read up to the second.
-    pub fn note_input(&self, started_to: u64, read_to: u64) {
-        let oldest = |starts: &VecDeque<u64>| starts.front().copied().unwrap_or(started_to);
-        self.state().unanswered.take_if(|starts| read_to - oldest(starts) >= MODEST_BYTES);
-    }
-
-    /// The command that began at this place in the input will be answered later.
-    pub fn note_deferred(&self, began_at: u64) {
-        self.state().unanswered.iter_mut().for_each(|starts| starts.push_back(began_at));
-    }
-
-    /// The oldest of those has its reply.
-    pub fn note_answered(&self) {
-        self.state().unanswered.as_mut().and_then(VecDeque::pop_front);
-    }
-
-    pub fn is_modest(&self) -> bool {
-        self.state().unanswered.is_some()
     }
 
     pub fn note_written(&self, bytes: usize) {
@@ -128,23 +102,6 @@ impl Overload {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_connection_is_modest_until_it_has_had_16_kib_unanswered() {
-        let overload = Overload::new();
-        for began_at in (0..100).map(|number| number * 8000) {
-            overload.note_input(began_at, began_at + 8000);
-            overload.note_deferred(began_at);
-            if began_at > 0 {
-                overload.note_answered();
-            }
-        }
-        overload.note_input(800_000, 792_000 + MODEST_BYTES - 1);
-        assert!(overload.is_modest());
-        overload.note_input(800_000, 792_000 + MODEST_BYTES);
-        overload.note_answered();
-        assert!(!overload.is_modest());
-    }
 
     /// Over a socket this is hard to show, since a fast reader keeps finding it empty.
     #[test]

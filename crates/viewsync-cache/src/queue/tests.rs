@@ -245,25 +245,6 @@ async fn the_wait_for_a_lookup_counts_towards_the_ten_seconds() {
     assert!(reply.try_recv().is_ok());
 }
 
-/// Otherwise each lot of a long pipeline would wait in full for a turn that never comes.
-#[tokio::test]
-async fn a_lane_that_has_missed_its_turn_is_failing_although_its_last_batch_was_answered() {
-    let (shard, _silent) = serving_alone().await;
-    let (mut queue, assignment) = (Queue::new(&shard), shard.assignment().await.unwrap());
-    let answered = queue.submit(add("seat", 1));
-    queue.run_until(answered).await;
-
-    let (client, mut reply) = oneshot::channel();
-    let mut job = Job::new(add("seat", 1), account(), client).having_waited(PATIENCE);
-    job.deadline -= LAST_CHANCE;
-    queue.lanes[0].waiting.push_back(job);
-    let term = assignment.term_of(b"seat");
-    queue.finish(Arrival { assignment, term, end: End::Turn(None) });
-    queue.failed_at = Some(Instant::now());
-    queue.expire(&shard.route());
-    assert!(reply.try_recv().is_ok(), "its error was due long ago");
-}
-
 /// The connection is ten seconds behind, and each batch is still under way after half a second.
 #[tokio::test]
 async fn an_owner_that_answers_late_ends_the_early_errors_of_a_connection_that_is_behind() {

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use crate::relay::Relay;
 
-const GENEROUS: Duration = Duration::from_secs(60);
+pub const GENEROUS: Duration = Duration::from_secs(60);
 pub const CLIENT_TOKEN: &str = "client-secret";
 
 pub const COMMITTED: &str = "groups.g.app.answer_at = 'committed'";

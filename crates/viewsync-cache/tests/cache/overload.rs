@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crate::failures::StopOnDrop;
-use crate::fleet::{COMMITTED, Client, Fleet, eventually};
+use crate::fleet::{COMMITTED, Fleet, GENEROUS, eventually};
 use crate::relay::State;
 
 #[test]
@@ -65,12 +65,6 @@ fn a_stock_client_can_write_a_large_pipeline_before_it_reads() {
     assert!(values.len() == 10_000 && values.iter().all(|got| *got == value));
 }
 
-/// Gives the connection 16 KiB unanswered for once, after which it is promised nothing.
-fn make_refusable(client: &mut Client) {
-    let word = "w".repeat(16 << 10);
-    assert_eq!(client.say(&format!("ECHO {word}")), word);
-}
-
 #[test]
 fn a_server_whose_owners_are_all_slow_says_busy_and_serves_again_once_they_are_not() {
     let groups =
@@ -78,7 +72,6 @@ fn a_server_whose_owners_are_all_slow_says_busy_and_serves_again_once_they_are_n
     let fleet = Fleet::start_relayed(9, &groups.collect::<String>());
     fleet.until(0..8, "members=1");
     let (mut outsider, mut counts) = (fleet.client(8), [0; 8]);
-    make_refusable(&mut outsider);
     // Returns how many were refused. Each reply shows that no refusal has had an effect.
     let mut count_on = || {
         let replies = outsider.pipeline((0..8).map(|group| format!("INCR {group}:sold")));
@@ -98,26 +91,22 @@ fn a_server_whose_owners_are_all_slow_says_busy_and_serves_again_once_they_are_n
     eventually("refusals to end", || count_on() == 0);
 }
 
+/// To have such connections wait instead kept a fleet of 600 from recovering.
 #[test]
-fn an_overloaded_server_refuses_no_modest_connection_but_serves_it_in_turns() {
+#[should_panic(expected = "a modest connection was refused")]
+fn known_issue_an_overloaded_fleet_refuses_no_modest_connection() {
     let groups =
         (0..8).map(|n| format!("groups.g{n} = {{ roster = ['s{n}'], app.prefix = '{n}:' }}\n"));
     let fleet = Fleet::start_relayed(9, &groups.collect::<String>());
     fleet.until(0..8, "members=1");
-    let (mut modest, mut greedy) = (fleet.client(8), fleet.client(8));
-    let each = |command: &'static str| (0..8).map(move |group| format!("{command} {group}:sold"));
-    eventually("every group to be served", || modest.pipeline(each("GET")) == ["nil"; 8]);
-    make_refusable(&mut greedy);
-    let mut count = 0;
-    eventually("turns to be taken while the other connection is refused", || {
+    let (mut modest, reads) = (fleet.client(8), || (0..8).map(|group| format!("GET {group}:a")));
+    eventually("every group to be served", || modest.pipeline(reads()) == ["nil"; 8]);
+    let began = Instant::now();
+    while began.elapsed() < GENEROUS {
         fleet.relays.iter().for_each(|relay| relay.set(State::Slow));
-        let is_refused = greedy.pipeline(each("GET")).iter().any(|reply| reply.starts_with("BUSY"));
-        let began = Instant::now();
-        count += 1;
-        assert_eq!(modest.pipeline(each("INCR")), vec![format!(":{count}"); 8]);
-        // Each takes half a second, and two are under way at a time.
-        is_refused && began.elapsed() >= Duration::from_secs(2)
-    });
+        let is_refused = modest.pipeline(reads()).iter().any(|reply| reply.starts_with("BUSY"));
+        assert!(!is_refused, "a modest connection was refused");
+    }
 }
 
 /// Each group used to stop the connection for half a second, which comes to 20 s.
@@ -204,7 +193,6 @@ fn an_overloaded_server_forwards_nothing_for_a_connection_that_is_held_up() {
     fleet.until([8], "members=2");
     let (mut client, reads) = (fleet.client(8), || (0..8).map(|group| format!("GET {group}:a")));
     eventually("every group to be served", || client.pipeline(reads()) == ["nil"; 8]);
-    make_refusable(&mut client);
     eventually("a refusal behind a write that waits", || {
         fleet.relays[..8].iter().for_each(|relay| relay.set(State::Slow));
         if client.pipeline(reads()) == ["nil"; 8] {
@@ -230,7 +218,6 @@ fn a_server_that_hardly_runs_refuses_nothing_if_the_fleet_is_well() {
     let fleet = Fleet::start(9, &groups.collect::<String>());
     let (mut client, reads) = (fleet.client(8), || (0..8).map(|group| format!("GET {group}:a")));
     eventually("every group to be served", || client.pipeline(reads()) == ["nil"; 8]);
-    make_refusable(&mut client);
     let (stop, began) = (AtomicBool::new(false), Instant::now());
     std::thread::scope(|scope| {
         let _stop = StopOnDrop(&stop);
