@@ -22,6 +22,11 @@ pub struct GroupSettings {
     pub prefix: String,
     pub max_memory_mib: usize,
     pub on_loss: OnLoss,
+    // `"committed"` gains: no write waits for a stalled member. Beside one that pauses for 120 ms
+    // each second, the p99 was 1.3 to 1.4 ms, against 117 ms at `"stable"` with the other fixes of
+    // that time. Off because two crashes of three then lost 123 to 162 confirmed sales that the
+    // survivor lacked. Turn it on only if such sales can be put back from elsewhere. See
+    // journal/2027-01-05-w2-answer-at-stable.md and journal/2027-01-05-the-fixes-together.md.
     pub answer_at: Stage,
     /// Not for operators to write: [`crate::plan`] fills it in.
     pub share: Share,
@@ -32,6 +37,9 @@ pub struct GroupSettings {
 #[serde(rename_all = "snake_case")]
 pub enum OnLoss {
     Halt,
+    // Gains: the group serves again with no operator. The time that saves was not measured. Off
+    // because a seat whose sale was lost is then sold again. Turn it on only for keys that may be
+    // lost, such as cached pages. See journal/2027-01-05-refilling.md.
     CarryOn,
 }
 

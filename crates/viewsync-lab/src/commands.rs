@@ -48,6 +48,8 @@ struct Outputs {
     /// Writes the report as one page with charts
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
+    // Gains: an outside checker can judge the run. Off because it writes a record of every
+    // message; that cost was not measured. Turn it on to audit a run. It has no journal entry.
     /// Writes every send, delivery and view there, for a checker of your own
     #[arg(long, value_name = "DIR")]
     history: Option<PathBuf>,
@@ -96,6 +98,9 @@ pub struct Run {
     source: Source,
     #[command(flatten)]
     outputs: Outputs,
+    // Gains: figures that include TLS, which took about 8% more CPU (docs/performance.md). Off so
+    // that runs compare with the recorded ones. Turn it on to size a real fleet. See
+    // journal/tls.md.
     /// Has the servers talk TLS, with certificates made for the run
     #[arg(long)]
     tls: bool,
@@ -213,6 +218,7 @@ pub struct Share {
     /// Has the servers talk TLS, with the certificates that `certs` put there
     #[arg(long, value_name = "DIR")]
     certs: Option<PathBuf>,
+    // As `Outputs::history`, which says what it gains and why it is off.
     /// Also writes this machine's share of a history to --out
     #[arg(long)]
     history: bool,

@@ -46,9 +46,15 @@ struct Args {
     /// When the cache's groups answer a write
     #[arg(long, default_value = "stable", value_parser = ["committed", "stable"])]
     answer_at: String,
+    // Gains: tests takeovers, which longer faults hide behind evictions. Off because it tests no
+    // view change. Turn it on after a change to the owners. The gain was not measured. See
+    // journal/2027-01-05-owners.md.
     /// Make every fault too brief for an eviction, so that at committed keys change owner inside a view
     #[arg(long)]
     brief: bool,
+    // Gains: shows a write that a joiner has undone, which hot keys hide: it found 11 lost sales
+    // in 630,851. Off because it replaces the usual workload and faults. Turn it on after a change
+    // to joins or snapshots. See journal/2027-01-05-w1-joiner-undoes-writes.md.
     /// Write each key twice and then leave it alone, while servers restart beside a donor that is behind
     #[arg(long, conflicts_with = "brief")]
     cold: bool,

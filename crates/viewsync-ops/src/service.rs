@@ -22,6 +22,7 @@ pub struct ServeArgs {
     /// Which of the fleet's servers this is
     #[arg(long)]
     pub name: String,
+    // `ServerBuilder::data_dir` says what this gains, why it is off, and when to turn it on.
     /// Where to remember groups, and to spill messages while catching up
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
@@ -31,6 +32,8 @@ pub struct ServeArgs {
     /// How to write logs
     #[arg(long, value_enum, default_value_t)]
     pub log_format: LogFormat,
+    // Gains: no server outlives a `dev` that was killed. Off because a real server must outlive
+    // what started it. Only `dev` turns it on. Nothing was measured, and it has no journal entry.
     /// End when the parent process does. `dev` gives this to its children.
     #[arg(long, hide = true)]
     supervised: bool,

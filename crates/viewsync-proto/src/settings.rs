@@ -106,6 +106,10 @@ pub enum Delivery {
     /// the survivors never will.
     #[default]
     OnReceipt,
+    // Gains: no member delivers a message that the survivors never will. Off because it about
+    // doubles the time to delivery (0.14 to 0.36 ms at the median, for three members at 80,000 a
+    // second), and a sender that waits for stable gains nothing. Turn it on if receivers act on a
+    // message in ways that cannot be undone. See journal/safe-delivery.md.
     /// Only once the survivors are certain to deliver them too. Costs one more round trip.
     Safe,
 }

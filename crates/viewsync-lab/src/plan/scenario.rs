@@ -45,6 +45,7 @@ pub struct FleetShape {
     pub state_kib: usize,
     #[serde(default = "one")]
     pub copies: usize,
+    // As the lab's `--tls`, which says what it gains and why it is off.
     #[serde(default)]
     pub tls: bool,
 }

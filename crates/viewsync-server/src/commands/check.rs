@@ -21,9 +21,15 @@ pub struct Args {
     file: Option<PathBuf>,
     #[command(flatten)]
     target: RunningFleet,
+    // Gains: needs no running fleet. Off because only the servers can say that an edit would lose
+    // data. Turn it on before a fleet's first start, or where it cannot be reached. Nothing was
+    // measured. See journal/2027-01-04-operator-commands.md.
     /// Look only at the file, and ask no server
     #[arg(long)]
     offline: bool,
+    // Gains: a warning stops a script. Off because a file with warnings can be meant as it is.
+    // Turn it on in a pipeline that ships files. Nothing was measured, and it has no journal
+    // entry.
     /// Exit with 3 if there are warnings
     #[arg(long)]
     strict: bool,

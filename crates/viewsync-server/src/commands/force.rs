@@ -25,6 +25,9 @@ pub struct Args {
     /// running neither this group nor another with the same data
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     absent: Vec<Name>,
+    // Gains: runs with no terminal. Off because a false order starts a second primary. Turn it on
+    // only in a script that has made sure that the named servers are gone. Nothing was measured.
+    // See journal/2027-01-05-w10-false-orders.md.
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,

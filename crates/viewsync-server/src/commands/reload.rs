@@ -22,6 +22,9 @@ pub struct Args {
     /// How long to wait for groups that are moving. They go on afterwards
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     wait: u32,
+    // Gains: does not wait, for up to two minutes, for groups to move. Off because success then
+    // does not mean that old servers can be stopped. Turn it on if new servers will be started
+    // later. Nothing was measured. See journal/2027-01-04-operator-commands.md.
     /// Succeed as soon as the servers have taken their files
     #[arg(long, conflicts_with = "wait")]
     no_wait: bool,

@@ -14,6 +14,8 @@ use super::text::{confirm, few, say, say_problems};
 pub struct Args {
     /// The group, which the fleet file must no longer have
     group: Name,
+    // Gains: runs with no terminal. Off because the group's state is then gone for good. Turn it
+    // on only in a script that means that. Nothing was measured, and it has no journal entry.
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,

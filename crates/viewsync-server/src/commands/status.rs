@@ -23,6 +23,9 @@ pub struct Args {
     groups: Vec<Name>,
     #[command(flatten)]
     target: RunningFleet,
+    // This and `json` change only what is printed, and are off to keep that short for a person.
+    // Turn this on to find a server, and `json` in scripts. Nothing was measured, and it has no
+    // journal entry.
     /// List the servers of every group
     #[arg(long, short)]
     members: bool,

@@ -19,6 +19,8 @@ pub struct Args {
     /// How many of the latest views the table shows
     #[arg(long, short = 'n', default_value_t = 40)]
     last: usize,
+    // Changes only what is printed, and is off since people read that. Turn it on in scripts.
+    // Nothing was measured, and it has no journal entry.
     /// Print each group's views, as JSON
     #[arg(long)]
     json: bool,

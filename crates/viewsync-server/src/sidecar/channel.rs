@@ -119,6 +119,10 @@ fn agrees_on_channel(agreed: &Configuration) -> bool {
     viewsync::app_table(&agreed.app).is_ok_and(|app| says_channel(&app))
 }
 
+// `app.channel` gains: people at terminals can take part, with nothing to acknowledge. One rough
+// run gave 193,211 pipelined sends a second, against 82,139 when clients acknowledge. Off because
+// `STABLE` then speaks only of the sidecars, and joiners get no state. Turn it on for trials, and
+// for notices that build no state. See journal/sidecar.md.
 fn says_channel(app: &toml::Table) -> bool {
     app.get("channel").and_then(|value| value.as_bool()) == Some(true)
 }

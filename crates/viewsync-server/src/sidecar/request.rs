@@ -56,6 +56,10 @@ pub enum Request {
 pub struct Message {
     pub payload: Bytes,
     pub view: Option<ViewId>,
+    // `COMMITTED` gains: no one slow member holds up the answer. Beside one that pauses for 120 ms
+    // each second, the p99.9 was 10 ms, against 133 to stable (docs/performance.md). Off because a
+    // committed send can be lost with a majority although a member lives. Turn it on where the
+    // wait matters more than that. See journal/2027-01-05-committed-sends.md.
     /// Whether the client wants to hear when the message is committed.
     pub committed: bool,
 }
@@ -165,6 +169,10 @@ impl Args {
     /// Also says whether `RESOLVE` was given.
     fn message(&mut self) -> Result<(Message, bool), Value> {
         let mut message = Message { payload: self.bytes()?, view: None, committed: false };
+        // `RESOLVE` gains: a send in doubt gets its true outcome, if that can ever be known. There
+        // is no figure to measure. Off because the answer then waits for as long as the minority
+        // lasts. Turn it on if the client can wait, and must not send twice. It has no journal
+        // entry.
         let mut resolve = false;
         while let Some(option) = self.keyword() {
             match &option[..] {

@@ -16,6 +16,7 @@ use super::spec::{Auth, Plaintext, Settings};
 #[must_use]
 pub struct FleetBuilder {
     cluster: String,
+    // `FleetFile` and the types of its fields say what each switch gains, and why it is off.
     insecure: bool,
     auto_init: bool,
     settings: Settings,

@@ -12,12 +12,25 @@ use super::spec::{Auth, GroupSpec, Plaintext, ServerSpec, Settings};
 #[serde(deny_unknown_fields)]
 pub(super) struct FleetFile {
     pub cluster: Name,
+    // Gains: ports off the loopback address open with no certificates or tokens. Doing without TLS
+    // saved about 8% of the CPU in a group of 40; what tokens cost was not measured. Off because
+    // whoever reaches such a port can read and change everything. Turn it on only for a trial on a
+    // network that nobody else can reach. See journal/2027-01-04-client-port.md, and
+    // docs/performance.md for the figure.
     #[serde(default, skip_serializing_if = "is_default")]
     pub insecure: bool,
+    // Gains: groups start with no `init`. The time that saves an operator was not measured. Off
+    // because a group that has lost every disk then starts empty, as if it were new, and a cache
+    // sells its seats again. Turn it on for development, or where the state may be lost. See
+    // journal/2027-01-05-w6-auto-init-starts-a-second-group.md.
     #[serde(default, skip_serializing_if = "is_default")]
     pub auto_init: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub settings: Settings,
+    // Gains: peers prove their names, and traffic is encrypted. It costs about 8% more CPU and 0.2
+    // ms at the median in a group of 40 (docs/performance.md). Off because it needs the fleet's
+    // own certificates. Turn it on for any fleet that leaves the loopback address, which is
+    // otherwise refused. See journal/tls.md.
     pub tls: Option<TlsEntry>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub auth: Auth,

@@ -32,13 +32,24 @@ pub enum Plaintext {
     /// Only clients and operators on the server's own machine.
     #[default]
     Loopback,
+    // Gains: clients that cannot speak TLS can connect from other machines. Any gain in speed was
+    // not measured. Off because their token and data can then be read on the way. Turn it on only
+    // while clients move to TLS, or on a network that is encrypted already. See
+    // journal/2027-01-04-client-port.md.
     /// Clients on any machine too. Their token and their data can be read on the way.
     Clients,
+    // Gains: a running fleet can turn TLS on and keep its data. There is no figure to measure. Off
+    // because an attacker can then force plain text. Turn it on only for the first of the two
+    // rolling restarts. See journal/2027-01-04-turning-tls-on.md.
     /// Peers and operators too, and servers fall back to plain text for a peer that has no TLS. It
     /// is for turning TLS on by a rolling restart, and until then is no safer than having none.
     Everyone,
 }
 
+// Gains: only holders of a token can use the port. What that costs was not measured. Each is off
+// because the fleet must make its own secret. Turn it on for any port off the loopback address,
+// which is otherwise refused, and on a machine that others share. See
+// journal/2027-01-05-s5-reload-leaves-a-port-open.md.
 /// Where the tokens of clients and operators are kept: `[auth]` in a fleet file.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

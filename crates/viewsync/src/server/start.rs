@@ -56,6 +56,10 @@ impl Server {
 }
 
 impl ServerBuilder {
+    // Gains: groups form anew with fewer orders after restarts, and a survivor keeps its state
+    // until a large snapshot has all come. Neither gain was measured. Off because only the
+    // operator can name a directory. Turn it on for every server that holds real data. See
+    // journal/2027-01-05-w3-survivor-wipes-its-state.md.
     /// Gives the server a directory of its own, which is made if need be. With one, the server
     /// remembers its groups across a restart, and a joiner can spill what piles up behind its snapshot.
     /// No promise rests on it, and nothing in it needs a backup.
