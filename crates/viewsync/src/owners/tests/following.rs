@@ -317,7 +317,7 @@ async fn all_come_to_the_same_state(run: fn(&mut World), views_behind: usize) {
 
         // One that is further behind is replayed the rest of its view, and goes on into the next.
         let dice = &mut fastrand::Rng::with_seed(!seed);
-        let (before, after) = steps.split_at(dice.usize(..=last_view));
+        let (before, after) = steps.split_at(dice.usize(..=reached));
         it.restore(dice, &[]);
         it.follow(dice, before, Some(&history));
         it.handle(Step::Excluded);
