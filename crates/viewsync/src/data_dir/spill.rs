@@ -16,9 +16,10 @@ pub(super) const MAX_BYTES: u64 = 1 << 30;
 const STEP_BYTES: u64 = 1 << 20;
 /// What all the files together leave for notes. Several may take a step at once.
 const RESERVE_BYTES: u64 = 16 * STEP_BYTES;
-const LENGTH_BYTES: u64 = size_of::<u64>() as u64;
+/// A record's length and its checksum.
+const HEADER_BYTES: u64 = size_of::<[u32; 2]>() as u64;
 
-/// Records, each behind its length, that wrap round at `capacity`.
+/// Records, each behind its header, that wrap round at `capacity`.
 pub(super) struct SpillFile {
     file: File,
     capacity: u64,
@@ -31,26 +32,30 @@ pub(super) struct SpillFile {
 impl Store for SpillFile {
     fn push(&mut self, record: &[u8]) -> io::Result<()> {
         let length = record.len() as u64;
-        if self.used() + LENGTH_BYTES + length > self.capacity {
+        if self.used() + HEADER_BYTES + length > self.capacity {
             return Err(ErrorKind::FileTooLarge.into());
         }
-        self.make_room(self.written + LENGTH_BYTES + length, free_bytes)?;
-        self.write_at(self.written, &length.to_le_bytes())?;
-        self.write_at(self.written + LENGTH_BYTES, record)?;
-        self.written += LENGTH_BYTES + length;
+        self.make_room(self.written + HEADER_BYTES + length, free_bytes)?;
+        self.write_at(self.written, &header(self.written, record).to_le_bytes())?;
+        self.write_at(self.written + HEADER_BYTES, record)?;
+        self.written += HEADER_BYTES + length;
         Ok(())
     }
 
     fn pop(&mut self) -> io::Result<Bytes> {
-        let mut length = [0; LENGTH_BYTES as usize];
-        self.read_at(self.read, &mut length)?;
-        let length = u64::from_le_bytes(length);
-        if length > self.used() - LENGTH_BYTES {
+        let mut found = [0; HEADER_BYTES as usize];
+        self.read_at(self.read, &mut found)?;
+        let found = u64::from_le_bytes(found);
+        let length = u64::from(found as u32);
+        if length > self.used() - HEADER_BYTES {
             return Err(ErrorKind::InvalidData.into());
         }
         let mut record = vec![0; length as usize];
-        self.read_at(self.read + LENGTH_BYTES, &mut record)?;
-        self.read += LENGTH_BYTES + length;
+        self.read_at(self.read + HEADER_BYTES, &mut record)?;
+        if found != header(self.read, &record) {
+            return Err(io::Error::new(ErrorKind::InvalidData, "the disk has changed a record"));
+        }
+        self.read += HEADER_BYTES + length;
         Ok(record.into())
     }
 }
@@ -110,6 +115,14 @@ impl SpillFile {
     }
 }
 
+/// The checksum covers the position, since a write that the disk has lost leaves an older record there.
+fn header(position: u64, record: &[u8]) -> u64 {
+    let mut checksum = crc32fast::Hasher::new();
+    checksum.update(&position.to_le_bytes());
+    checksum.update(record);
+    u64::from(checksum.finalize()) << 32 | record.len() as u64
+}
+
 /// Half of the disk is left for notes, for other groups' snapshots, and for whatever else is on it.
 fn snapshot_capacity(free_bytes: u64) -> u64 {
     MAX_BYTES.max(free_bytes / 2)
@@ -150,6 +163,31 @@ mod tests {
             model.extend((needed <= 1000).then_some(record));
         }
         assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_record_with_any_bit_changed_is_an_error() {
+        let dir = tempfile::tempdir().unwrap();
+        for bit in 0..8 * (HEADER_BYTES + 4) {
+            let mut spill = SpillFile::create(dir.path(), 1000).unwrap();
+            (0..2).for_each(|_| spill.push(b"sold").unwrap());
+            let mut byte = [0];
+            spill.read_at(bit / 8, &mut byte).unwrap();
+            spill.write_at(bit / 8, &[byte[0] ^ 1 << (bit % 8)]).unwrap();
+            assert!(spill.pop().is_err(), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn an_older_record_that_a_lost_write_has_left_is_an_error() {
+        let (dir, mut older) = (tempfile::tempdir().unwrap(), [0; HEADER_BYTES as usize + 4]);
+        let mut spill = SpillFile::create(dir.path(), older.len() as u64).unwrap();
+        spill.push(b"free").unwrap();
+        spill.read_at(0, &mut older).unwrap();
+        spill.pop().unwrap();
+        spill.push(b"sold").unwrap();
+        spill.write_at(0, &older).unwrap();
+        assert!(spill.pop().is_err());
     }
 
     #[test]
