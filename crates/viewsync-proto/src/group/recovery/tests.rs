@@ -533,6 +533,21 @@ fn an_extent_that_makes_no_sense_still_leaves_a_founder_with_a_state() {
 }
 
 #[test]
+fn force_waits_for_a_learner_that_is_loading_a_later_snapshot_of_the_same_view() {
+    let (behind, ahead) = (learner("a", [(1, 2), (1, 1)]), learner("b", [(9, 9), (1, 1)]));
+    let refusal = (Cause::StateOffRoster, "b HoldsState".into());
+    assert_eq!(obstacle(&[behind.clone(), ahead.clone().unjoined()], force("c")), refusal);
+    assert_eq!(plan(&[behind.unjoined(), ahead], force("c")).founder, name("b"));
+}
+
+#[test]
+fn force_takes_back_a_learner_that_has_more_of_the_same_view() {
+    let behind = learner("a", [(1, 2), (1, 1)]).noting(id(1, 6), "a");
+    let ahead = learner("b", [(9, 9), (1, 1)]);
+    assert_eq!(plan(&[behind, ahead], force("c")).founder, name("b"));
+}
+
+#[test]
 fn a_learner_has_moved_if_it_has_let_go_of_more_and_not_if_it_only_has_more() {
     let then = learner("a", [(1, 3), (1, 1)]);
     assert!(learner("a", [(2, 3), (1, 1)]).has_moved_since(&then));
