@@ -1,8 +1,8 @@
 //! Groups in which the sidecar itself is the member, so that people at terminals can use them.
 //!
 //! A person takes longer to type than a member may take to acknowledge, and has no state to give a
-//! joiner. So the sidecar acknowledges, gives empty snapshots, and keeps a short backlog that any
-//! connection may read at its own pace. The promises then end at the sidecar.
+//! joiner. So the sidecar acknowledges, gives snapshots with no state, and keeps a short backlog that
+//! any connection may read at its own pace. The promises then end at the sidecar.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -15,6 +15,9 @@ use viewsync_resp::{Reply, Value};
 use super::replies;
 use super::request::Batch;
 use super::seat::Seats;
+
+/// The only part of a sidecar's snapshot, which no client must take for a state.
+pub const NO_STATE: &[u8] = b"\0viewsync: a channel has no state\0";
 
 const BACKLOG_EVENTS: usize = 1024;
 const BACKLOG_BYTES: usize = 1 << 20;
@@ -151,7 +154,7 @@ async fn take_part(
         match event {
             Event::View { view, .. } if !agrees_on_channel(&view.configuration) => return,
             Event::Reset | Event::SnapshotEnd if !is_channel(server, group) => return,
-            Event::SnapshotWanted(writer) => writer.finish(),
+            Event::SnapshotWanted(writer) => writer.send(vec![NO_STATE.into()]),
             Event::Reset | Event::SnapshotPart(_) | Event::SnapshotEnd | Event::Replay { .. } => {}
             event => {
                 let event = replies::event(event, |_| unreachable!("answered above"));

@@ -13,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use viewsync::{Event, Events, Mark, Outcome, Receipt, SendError};
 use viewsync_resp::{Reply, Reserve, Value};
 
-use super::channel::is_channel;
+use super::channel::{NO_STATE, is_channel};
 use super::replies;
 use super::request::{Batch, Message};
 use super::seat::{Claim, Membership, Seats};
@@ -240,10 +240,13 @@ impl Shared {
     }
 
     /// A client keeps its seat when its group becomes a channel. But the donor may then be a sidecar, and
-    /// its empty snapshot would pass for the group's state if that edit were undone.
+    /// its snapshot would pass for the group's state if that edit were undone, or has been since.
     fn is_state_of_a_channel(&self, event: &Event<'_>) -> bool {
-        matches!(event, Event::SnapshotEnd)
-            && is_channel(&self.seats.server, self.membership.group.name())
+        match event {
+            Event::SnapshotPart(part) => *part == NO_STATE,
+            Event::SnapshotEnd => is_channel(&self.seats.server, self.membership.group.name()),
+            _ => false,
+        }
     }
 
     /// Goes by why the events have ended, since the server may be back on the roster by the time that

@@ -109,9 +109,9 @@ fn a_group_becomes_a_channel_only_once_its_members_have_agreed() {
     drop((a, b));
 }
 
-/// Were the edit undone, that client would go on as a holder of the group's state, and give it to others.
-#[test]
-fn a_client_never_takes_a_channels_empty_snapshot_for_the_state() {
+/// Sidecars hold the first two seats of what was an ordinary group. The third server has restarted with the
+/// file from before that edit.
+fn with_a_channel_and_an_old_file() -> Cluster {
     let mut cluster = Cluster::start(3, NO_EVICTION);
     let [a, b, c] = three(&cluster);
     assert_eq!(cluster.connect(0).call("SEND g sold"), STABLE);
@@ -129,6 +129,28 @@ fn a_client_never_takes_a_channels_empty_snapshot_for_the_state() {
 
     cluster.configure(NO_EVICTION);
     cluster.restart(2);
+    cluster
+}
+
+#[test]
+fn a_client_that_is_slow_to_read_a_channels_snapshot_does_not_take_it_once_the_edit_is_undone() {
+    let cluster = with_a_channel_and_an_old_file();
+    let mut slow = cluster.connect(2);
+    slow.call("JOIN g");
+    let mut next = || format!("{:?}", slow.call("NEXT g COUNT 1"));
+    eventually("its transfer to begin", || next().contains("reset").then_some(()));
+    (0..2).for_each(|index| cluster.signal(index, Signal::HUP));
+    eventually("the edit to be undone", || {
+        matches!(cluster.connect(0).call("NEXT g TIMEOUT 1"), Value::Error(_)).then_some(())
+    });
+    let event = next();
+    assert!(event.contains("left"), "{event}");
+}
+
+/// Were the edit undone, that client would go on as a holder of the group's state, and give it to others.
+#[test]
+fn a_client_never_takes_a_channels_empty_snapshot_for_the_state() {
+    let cluster = with_a_channel_and_an_old_file();
     let c = Replica::join(&cluster, 2);
     let end =
         eventually("its transfer to end", || c.events("view").pop().or(c.events("left").pop()));
