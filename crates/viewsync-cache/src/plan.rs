@@ -157,6 +157,7 @@ impl<'a> Plan<'a> {
             doubt(&silent, group, share)
                 .or_else(|| rivalry(&rivals, group, share))
                 .or(unheard.clone())
+                .or_else(|| self.rollback(&former, group, share))
         };
         let vetoes = shares.into_iter().map(|(group, share)| (group, veto(group, share)));
         Ok(vetoes.filter_map(|(group, why)| Some((group.clone(), why?))).collect())

@@ -463,6 +463,36 @@ fn force_waits_for_a_silent_successor_whose_name_an_earlier_file_gave_to_other_k
     assert_h_is_remembered_after(&both, &both);
 }
 
+/// s0 has had a file that gave `x:` to h on s1, which its present file does not list.
+fn with_a_successor_on_a_deleted_server(present: &str) -> Fleet {
+    let mut fleet = Fleet::stopped(2, 0, &format!("{TOLD}{}", group("h", 1, "x:")));
+    fleet.restart(0);
+    eventually("the list", || fleet.dir.path().join("data/s0/known-groups.json").exists());
+    fleet.kill(0);
+    fleet.listed = 1;
+    fleet.configure(&format!("{TOLD}{present}"));
+    fleet.restart(0);
+    fleet.client(0);
+    fleet
+}
+
+#[test]
+fn a_group_with_no_note_waits_for_a_successor_on_servers_that_only_an_earlier_file_lists() {
+    let fleet = with_a_successor_on_a_deleted_server(&group("g", 0, "x:"));
+    for order in [force(), Order::Init { absent: [].into() }] {
+        assert_says(fleet.veto(&order, &["g"]), "gave some keys of g to h, and s1 did not answer");
+    }
+    assert_eq!(fleet.veto_without(&["s1"], &force(), &["g"]), None);
+    assert_eq!(fleet.veto(&Order::Init { absent: ["s1".parse().unwrap()].into() }, &["g"]), None);
+}
+
+#[test]
+fn a_successor_that_is_still_in_the_file_is_remembered_with_the_servers_that_the_file_has_lost() {
+    let fleet = with_a_successor_on_a_deleted_server(&group("h", 0, "x:"));
+    let status = fleet.get(0, "/status");
+    assert!(status.contains(r#""former_groups":{"h":[{"roster":["s0","s1"]"#), "{status}");
+}
+
 /// It may have moved since that file was written.
 #[test]
 fn force_waits_for_any_silent_server_if_a_file_gives_its_keys_to_another_group() {

@@ -94,8 +94,8 @@ pub struct ServerStatus {
     /// The [`Fleet::layout_digest`] of its fleet.
     #[serde(default)]
     pub layout_digest: u32,
-    /// The groups that an earlier fleet of this server had and its present one lacks or gives other data to,
-    /// if they are their own [rivals](ServerBuilder::rivals). Each is here once for every `app` table that it
+    /// The groups that an earlier fleet of this server had and its present one lacks, gives other data to,
+    /// or lacks some servers of, if they are their own [rivals](ServerBuilder::rivals). Each is here once for every `app` table that it
     /// had, with all the servers that were ever on its roster. They are kept in the data directory.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub former_groups: BTreeMap<Name, Vec<Configuration>>,

@@ -57,7 +57,7 @@ impl PastFiles {
             has_news |= merge(known.entry(name.clone()).or_default(), it);
             hash.update(&it.app);
         }
-        *lock(&self.summary) = (self.lacking_in(&present, known.clone()), hash.finalize());
+        *lock(&self.summary) = (self.lacking_in(fleet, &present, known.clone()), hash.finalize());
         if has_news {
             let files = self.clone();
             let save = move || files.save().unwrap_or_else(warn_unsaved);
@@ -65,17 +65,28 @@ impl PastFiles {
         }
     }
 
-    fn lacking_in(&self, present: &BTreeMap<Name, Configuration>, mut known: Groups) -> Groups {
+    fn lacking_in(
+        &self,
+        fleet: &Fleet,
+        present: &BTreeMap<Name, Configuration>,
+        mut known: Groups,
+    ) -> Groups {
+        let has_other_servers =
+            |it: &Configuration| it.roster.iter().any(|server| fleet.server(server).is_none());
         for (name, now) in present {
             let has_other_data =
                 |it: &Configuration| it.app != now.app && !(self.are_rivals)(it, now);
-            known.entry(name.clone()).or_default().retain(has_other_data);
+            known
+                .entry(name.clone())
+                .or_default()
+                .retain(|it| has_other_data(it) || has_other_servers(it));
         }
         known.retain(|_, descriptions| !descriptions.is_empty());
         known
     }
 
-    /// The groups that an earlier file had, and that the present one lacks or gives other data to.
+    /// The groups that an earlier file had, and that the present one lacks, gives other data to, or
+    /// lacks some servers of.
     pub fn dropped(&self) -> Groups {
         lock(&self.summary).0.clone()
     }

@@ -1,0 +1,14 @@
+# Two orders ignored the groups of earlier files, and seats were sold twice
+
+**How it showed.** An independent tester of the fixes to orders put back a file from before the servers of a successor were added. In two cases `status` then printed a bare `force`, which worked, and both groups sold the same seats, four times of four.
+
+1. The older group had been removed cleanly, so no server had a note of it.
+2. The successor was still in the file, on the roster that it had since moved from.
+
+**Causes.** What the servers [remember of earlier files](2027-01-05-w9-two-groups-one-key.md) was consulted only for a group that already held its share. And a server reported nothing of a group that its present file has with the same keys, whatever its roster had been.
+
+**Fix.** Every `init` and `force` consults it (`Plan::start_vetoes`). A server also reports a group that was once on a server which its present file does not list (`PastFiles::lacking_in`). Silent servers that the file does list had to be named already.
+
+**Tests.** `a_group_with_no_note_waits_for_a_successor_on_servers_that_only_an_earlier_file_lists` and `a_successor_that_is_still_in_the_file_is_remembered_with_the_servers_that_the_file_has_lost`.
+
+**Cost.** The `init` of a successor must name, with `--absent`, any server that its predecessor was ever on and that does not answer, even if it has long been deleted. A server's status is longer by each group that has had such a server.
