@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 
+use bytes::Bytes;
 use viewsync::{MAX_MEMBERS, SnapshotError, SnapshotWriter};
 use viewsync_resp::Value;
 
@@ -53,15 +54,11 @@ impl Snapshots {
 
 impl Progress {
     async fn step(&mut self, step: SnapshotStep) -> Result<(), Value> {
-        let mut writer = self.writer.take().ok_or_else(cancelled)?;
+        if let SnapshotStep::Part(part) = step {
+            return self.add(part).await;
+        }
+        let writer = self.writer.take().ok_or_else(cancelled)?;
         match step {
-            SnapshotStep::Part(part) => {
-                writer.write(part).await.map_err(|error| match error {
-                    SnapshotError::TooLarge => replies::too_large(),
-                    _ => cancelled(),
-                })?;
-                *self = Progress { writer: Some(writer), parts: self.parts + 1 };
-            }
             SnapshotStep::End { parts } if parts == self.parts => writer.finish(),
             // A part that was rejected in a pipeline, or sent twice by a client's retry, must not
             // become a joiner's state.
@@ -69,7 +66,20 @@ impl Progress {
                 let problem = format!("CANCELLED {} parts arrived, not {parts}", self.parts);
                 return Err(Value::error(problem));
             }
-            SnapshotStep::Abort => {}
+            SnapshotStep::Abort | SnapshotStep::Part(_) => {}
+        }
+        Ok(())
+    }
+
+    /// The snapshot goes on if the part is too large, or if its connection closes while it waits.
+    async fn add(&mut self, part: Bytes) -> Result<(), Value> {
+        match self.writer.as_mut().ok_or_else(cancelled)?.write(part).await {
+            Ok(()) => self.parts += 1,
+            Err(SnapshotError::TooLarge) => return Err(replies::too_large()),
+            Err(_) => {
+                self.writer = None;
+                return Err(cancelled());
+            }
         }
         Ok(())
     }

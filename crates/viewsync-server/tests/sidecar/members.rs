@@ -249,6 +249,8 @@ fn a_snapshot_with_a_part_missing_never_becomes_state() {
     };
     assert_error(give(["torn", &"x".repeat(1 << 20)]), "CANCELLED 1 parts arrived");
     let largest = "y".repeat(viewsync::MAX_MESSAGE_BYTES);
+    // The refusal of a part that is only just too large does not end the snapshot either.
+    assert_error(give([&format!("{largest}y"), "torn"]), "CANCELLED 1 parts arrived");
     assert_eq!(give(["whole", &largest]), Value::OK);
     let _donors = donors.map(Replica::resume);
     joiner.view_of(3);
