@@ -124,3 +124,18 @@ fn a_server_rejoins_a_group_whose_limit_was_lowered_far_below_what_it_holds() {
     fleet.restart(2);
     fleet.until(0..3, whole);
 }
+
+/// ioredis sends no command until `INFO` says `loading:0`.
+#[test]
+fn a_group_that_waits_for_init_does_not_have_the_whole_server_say_that_it_is_loading() {
+    let groups = "groups.g = { roster = ['s0'], app.prefix = 'x:' }\n\
+                  groups.h = { roster = ['s0'], app.prefix = 'y:' }";
+    let mut fleet = Fleet::stopped(1, 0, &format!("auto_init = false\n{groups}"));
+    fleet.restart(0);
+    fleet.until([0], "loading:1");
+    eventually("g to be joined", || fleet.get(0, "/status").contains(r#""group":"g""#));
+    fleet.force("g", &[]);
+    fleet.until([0], "group_g:state=halted");
+    let info = fleet.client(0).say("INFO");
+    assert!(info.contains("group_h:state=loading") && info.contains("loading:0"), "{info}");
+}
