@@ -18,5 +18,5 @@ So the only clients in a channel are those that have been members since before i
 An independent tester of that fix had the client read the end of the snapshot only after the edit had been undone. It took the empty state, founded the next epoch, and overwrote the client that had the real one, five times of five.
 The sidecar asked what was agreed when the client read, and not what the snapshot was.
 
-A sidecar's snapshot now has one part, which says that it is no state, and a client reads `left off-roster` in place of that part. `a_client_that_is_slow_to_read_a_channels_snapshot_does_not_take_it_once_the_edit_is_undone` is the test.
+A sidecar's snapshot now has one part, which says that it is no state, and a client reads `left off-roster` in place of that part. `a_client_that_is_slow_to_read_a_channels_snapshot_does_not_take_it_once_the_edit_is_undone` fails without that, and the tester's script no longer shows the bug.
 The cost is that a member which uses the Rust API in a channel is given that part too, and that no client can use those same 34 bytes as a part of its own.

@@ -7,6 +7,6 @@ The `force` that `status` printed founded the epoch on the first, with 52 of the
 
 **Fix.** That rule, and the two by which `force` changes the roster to keep a state, now rank learners in the same way (`Answers::progress_of`).
 
-**Tests.** `force_waits_for_a_learner_that_is_loading_a_later_snapshot_of_the_same_view` and `force_takes_back_a_learner_that_has_more_of_the_same_view`.
+**Tests.** `force_waits_for_a_learner_that_is_loading_a_later_snapshot_of_the_same_view` and `force_takes_back_a_learner_that_has_more_of_the_same_view`. Without the fix both fail, and with it the tester's script no longer shows the bug.
 
 **Cost.** Such a `force` is refused until that learner has loaded its snapshot, or has been restarted. A group also waits for `force` if the best of its learners is off the roster.

@@ -9,6 +9,6 @@
 
 **Fix.** Every `init` and `force` consults it (`Plan::start_vetoes`). A server also reports a group that was once on a server which its present file does not list (`PastFiles::lacking_in`). Silent servers that the file does list had to be named already.
 
-**Tests.** `a_group_with_no_note_waits_for_a_successor_on_servers_that_only_an_earlier_file_lists` and `a_successor_that_is_still_in_the_file_is_remembered_with_the_servers_that_the_file_has_lost`.
+**Tests.** `a_group_with_no_note_waits_for_a_successor_on_servers_that_only_an_earlier_file_lists` and `a_successor_that_is_still_in_the_file_is_remembered_with_the_servers_that_the_file_has_lost`. Without the fix both fail, and with it the tester's script no longer shows the bug.
 
 **Cost.** The `init` of a successor must name, with `--absent`, any server that its predecessor was ever on and that does not answer, even if it has long been deleted. A server's status is longer by each group that has had such a server.

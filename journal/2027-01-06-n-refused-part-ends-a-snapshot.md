@@ -6,6 +6,6 @@
 
 **Fix.** The writer stays in its place until the snapshot is over (`sidecar/snapshots.rs`).
 
-**Test.** `a_snapshot_with_a_part_missing_never_becomes_state` has gained that case. The close has no test.
+**Test.** `a_snapshot_with_a_part_missing_never_becomes_state` has gained that case. Without the fix that fails, and with it the tester's script no longer shows the bug. The close has no test.
 
 **Cost.** A client that closes while a part waits, and sends no `ABORT`, now holds the joiner up for as long as the manual says.
