@@ -134,7 +134,10 @@ fn a_server_that_is_cut_off_takes_its_state_into_no_epoch_of_an_outsiders() {
     let (mut a, view) = seeking();
     a.wait(Duration::from_secs(2));
     let x = a.connect("x");
-    let candidate = canvass(&mut a, x, BALLOT).unwrap();
+    assert_eq!(canvass(&mut a, x, BALLOT), None);
+    // It goes on as if it had the vote, and guesses what that would have said.
+    let candidate = Member { stay: view.members[0].stay + 1, ..view.members[0].clone() };
+    assert_eq!(candidate.server, name("a"));
     let place = Place { view: Some(usurping(&view, candidate)), ..Place::default() };
     let standing = Standing { place, ..a.blank_standing("x") };
     a.hear(x, Recovery::Standing(Box::new(standing)));
