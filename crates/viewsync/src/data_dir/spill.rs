@@ -27,6 +27,7 @@ pub(super) struct SpillFile {
     written: u64,
     /// How long the file may become before it looks again.
     allowed: u64,
+    is_for_a_snapshot: bool,
 }
 
 impl Store for SpillFile {
@@ -64,20 +65,27 @@ impl SpillFile {
     pub fn create(dir: &Path, capacity: u64) -> io::Result<SpillFile> {
         let file = std::fs::create_dir_all(dir).and_then(|()| tempfile::tempfile_in(dir));
         let name_dir = |error| io::Error::other(format!("{}: {error}", dir.display()));
-        Ok(SpillFile { file: file.map_err(name_dir)?, capacity, read: 0, written: 0, allowed: 0 })
+        let file = file.map_err(name_dir)?;
+        Ok(SpillFile { file, capacity, read: 0, written: 0, allowed: 0, is_for_a_snapshot: false })
     }
 
     /// A snapshot that does not fit costs its learner the state that it has, so this may be larger.
     pub fn for_a_snapshot(dir: &Path) -> io::Result<SpillFile> {
         let spill = SpillFile::create(dir, MAX_BYTES)?;
-        Ok(SpillFile { capacity: snapshot_capacity(free_bytes(&spill.file).unwrap_or(0)), ..spill })
+        let capacity = snapshot_capacity(free_bytes(&spill.file).unwrap_or(0));
+        Ok(SpillFile { capacity, is_for_a_snapshot: true, ..spill })
     }
 
     /// Other groups' files grow at the same time, so what was free when this one was made says little.
     fn make_room(&mut self, end: u64, free: impl Fn(&File) -> Option<u64>) -> io::Result<()> {
         let length = end.min(self.capacity);
         if length > self.allowed {
-            let to_leave = if length > MAX_BYTES { length } else { RESERVE_BYTES };
+            let to_leave = match self.is_for_a_snapshot {
+                true if length > MAX_BYTES => length,
+                true => RESERVE_BYTES,
+                // A backlog that does not fit costs only another attempt, so it must be the first to give up.
+                false => RESERVE_BYTES + 2 * length,
+            };
             if free(&self.file).is_some_and(|free| free < to_leave) {
                 return Err(ErrorKind::StorageFull.into());
             }
@@ -202,7 +210,8 @@ mod tests {
     /// What is left of a disk once so many snapshots have grown on it, side by side, as far as they may.
     fn left_by(snapshots: usize, mut free: u64) -> u64 {
         let dir = tempfile::tempdir().unwrap();
-        let open = |_| SpillFile::create(dir.path(), snapshot_capacity(free)).unwrap();
+        let capacity = snapshot_capacity(free);
+        let open = |_| SpillFile { capacity, ..SpillFile::for_a_snapshot(dir.path()).unwrap() };
         let mut spills: VecDeque<_> = (0..snapshots).map(open).collect();
         while let Some(mut spill) = spills.pop_front() {
             spill.written += STEP_BYTES / 4;
@@ -220,6 +229,15 @@ mod tests {
         assert!(left_by(2, 30 * MAX_BYTES) > 9 * MAX_BYTES);
         assert!((STEP_BYTES..=RESERVE_BYTES).contains(&left_by(1, MAX_BYTES / 2)));
         assert!((STEP_BYTES..=RESERVE_BYTES).contains(&left_by(10, MAX_BYTES)));
+    }
+
+    #[test]
+    fn a_backlog_leaves_two_thirds_of_a_small_disk_to_the_snapshot() {
+        let (dir, disk) = (tempfile::tempdir().unwrap(), 120 * STEP_BYTES);
+        let mut backlog = SpillFile::create(dir.path(), MAX_BYTES).unwrap();
+        let mut ends = (0..disk).step_by(STEP_BYTES as usize / 4);
+        let taken = ends.find(|&end| backlog.make_room(end, |_| Some(disk - end)).is_err());
+        assert!(taken.is_some_and(|it| (disk / 4..=disk / 3).contains(&it)), "{taken:?}");
     }
 
     #[test]
