@@ -9,6 +9,7 @@ use viewsync_resp::{Account, Command, CommandSpec, Reply, Session, Value};
 
 use crate::cache::{Cache, SlowLookup};
 use crate::command::{self, COMMANDS};
+use crate::era::Opened;
 use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::pipeline::Pipeline;
 use crate::queue::BUSY;
@@ -23,6 +24,7 @@ pub struct Client {
     pipeline: Pipeline,
     account: Arc<Account>,
     slow_lookup: SlowLookup,
+    opened: Opened,
 }
 
 impl Session for Client {
@@ -58,7 +60,8 @@ impl Drop for Client {
 impl Client {
     pub fn new(cache: Arc<Cache>) -> Client {
         cache.metrics.connections.inc();
-        Client { account: cache.unread.open(), pipeline: Pipeline::new(), slow_lookup: None, cache }
+        let (account, pipeline) = (cache.unread.open(), Pipeline::new());
+        Client { cache, pipeline, account, slow_lookup: None, opened: Opened::now() }
     }
 
     /// Replies leave in order. So on a connection that is held up, an overloaded fleet would spend what
@@ -83,9 +86,10 @@ impl Client {
         let (traffic, places) = self.pipeline.admit(keys, op.is_read()).await;
         // An operator's commands are a bulk load, which is meant to wait in the socket.
         let waited = if by_operator { Duration::ZERO } else { waited + began.elapsed() };
+        self.opened.has_written |= by_operator && !op.is_read();
         let submit = |key: &Bytes| {
             let request = Request { key: key.clone(), op: op.clone(), by_operator };
-            directory.submit(request, traffic, self.account.clone(), waited)
+            directory.submit(request, traffic, self.account.clone(), waited, &self.opened)
         };
         let replies = keys.iter().map(submit).collect();
         Reply::later(async move {
@@ -99,7 +103,7 @@ impl Client {
     /// Waits for the connection's earlier commands, or the end of a refill would race with buyers.
     async fn resume(&mut self, args: &[Bytes], by_operator: bool) -> Value {
         self.pipeline.drained().await;
-        value_of(resume::run(&self.cache, args, by_operator).await)
+        value_of(resume::run(&self.cache, args, by_operator, &mut self.opened).await)
     }
 }
 

@@ -9,6 +9,7 @@ use tokio::sync::{mpsc, oneshot};
 use viewsync::{Fleet, Name};
 use viewsync_resp::Account;
 
+use crate::era::Opened;
 use crate::layout::{GroupSettings, Share};
 use crate::op::{Reply, error};
 use crate::pipeline::Traffic;
@@ -117,11 +118,12 @@ impl Directory {
         traffic: Traffic,
         account: Arc<Account>,
         waited: Duration,
+        opened: &Opened,
     ) -> oneshot::Receiver<Reply> {
         let (client, reply) = oneshot::channel();
         match self.place(&request.key) {
             Some(place) => {
-                let job = Job::new(request, account, client)
+                let job = Job::new(request, account, client, opened.for_group(&place.shard.name))
                     .having_waited(waited)
                     .taking_turns(traffic == Traffic::Reads);
                 drop(place.queues[traffic as usize].send(job));

@@ -37,7 +37,7 @@ pub struct Doubt<'s> {
 fn replies_in(answer: Answer) -> Option<Replies> {
     match answer {
         Answer::Replies(replies) => Some(replies),
-        Answer::Retry | Answer::Unreachable => Some(Replies::new()),
+        Answer::Retry | Answer::Unreachable | Answer::OtherEra(_) => Some(Replies::new()),
         _ => None,
     }
 }
@@ -45,7 +45,7 @@ fn replies_in(answer: Answer) -> Option<Replies> {
 impl<'s> Trip<'s, '_> {
     /// Hands a batch to its owner, once.
     pub async fn carry(self, batch: Batch) -> Result<Replies, Doubt<'s>> {
-        let (Trip { shard, term, .. }, id) = (self, batch.id);
+        let (Trip { shard, term, .. }, id, era) = (self, batch.id, batch.era);
         let owner = self.assignment.owner(term).server.clone();
         if id.is_some() && !self.finds_owner_there().await {
             shard.doubt.notify_one();
@@ -59,7 +59,12 @@ impl<'s> Trip<'s, '_> {
             answer = &mut asked => match answer {
                 Answer::Replies(replies) => {
                     shard.peers.note_served(&self.assignment.owner(term).server, term, sent_at);
+                    era.into_iter().for_each(|era| shard.era().note_served(era, sent_at));
                     return Ok(replies);
+                }
+                Answer::OtherEra(heard) => {
+                    shard.era().hear(heard);
+                    return Ok(Replies::new());
                 }
                 other => (replies_in(other), None),
             },

@@ -22,6 +22,7 @@ use viewsync::owners::{Assignment, Term};
 use viewsync_resp::Account;
 
 use crate::backlog::{Backlog, OfClient};
+use crate::era::outdated_error;
 use crate::forwarding::{Doubt, Trip};
 use crate::ledger::BatchId;
 use crate::op::{Replies, Reply, error};
@@ -48,19 +49,27 @@ pub struct Job {
     /// The longest that it may have waited at the client port, before its time began.
     waited: Duration,
     account: Arc<Account>,
+    /// When its connection was opened.
+    opened: Instant,
     takes_turns: bool,
     /// `None` once it has been answered.
     client: Option<oneshot::Sender<Reply>>,
 }
 
 impl Job {
-    pub fn new(request: Request, account: Arc<Account>, client: oneshot::Sender<Reply>) -> Job {
+    pub fn new(
+        request: Request,
+        account: Arc<Account>,
+        client: oneshot::Sender<Reply>,
+        opened: Instant,
+    ) -> Job {
         let deadline = Instant::now() + PATIENCE;
         Job {
             request,
             deadline,
             waited: Duration::ZERO,
             account,
+            opened,
             takes_turns: false,
             client: Some(client),
         }
@@ -274,7 +283,7 @@ impl<'a> Queue<'a> {
             return self.fence(assignment.clone(), term, id);
         }
         let too_late = Instant::now() + TOO_LATE_TO_SEND;
-        let is_shedding = self.shard.is_shedding();
+        let (is_shedding, era) = (self.shard.is_shedding(), *self.shard.era());
         while lane.sent.len() < lane.waiting.batch_limit()
             && let Some(mut job) = lane.waiting.pop_front()
         {
@@ -282,6 +291,8 @@ impl<'a> Queue<'a> {
                 job.answer(self.shard.unavailable());
             } else if is_shedding && !job.request.by_operator {
                 job.answer(error(BUSY));
+            } else if job.request.is_operators_write() && era.began_after(job.opened) {
+                job.answer(outdated_error(&self.shard.name));
             } else if self.keys_in_doubt.contains(&job.request.key) {
                 self.held.push(job);
             } else if bytes + job.request.size() > BATCH_BYTES {
@@ -298,7 +309,8 @@ impl<'a> Queue<'a> {
         lane.busy = true;
         let requests: Vec<_> = lane.sent.iter().map(|job| job.request.clone()).collect();
         let has_writes = requests.iter().any(|request| !request.op.is_read());
-        let batch = Batch { id: has_writes.then(|| self.next_id(term.partition)), requests };
+        let era = requests.iter().any(Request::is_operators_write).then_some(era.id);
+        let batch = Batch { id: has_writes.then(|| self.next_id(term.partition)), era, requests };
         let (shard, assignment) = (self.shard, assignment.clone());
         self.under_way.push(Box::pin(async move {
             let replies = Trip { shard, assignment: &assignment, term }.carry(batch).await;

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use viewsync::{Epoch, Origin, SnapshotWriter, View};
 
+use crate::era::{Era, EraAge};
 use crate::head_count::Count;
 use crate::layout::{GroupSettings, OnLoss, Share};
 use crate::ledger::{BatchId, Ledger, Page};
@@ -37,6 +38,7 @@ pub enum Message {
         rank: usize,
         digest: u64,
     },
+    EndEra,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +47,7 @@ pub enum SnapshotPart {
     Records(Vec<Record>),
     Ledger(Page),
     Skipped(Skipped),
+    Era(EraAge),
 }
 
 #[derive(Default)]
@@ -55,6 +58,7 @@ pub struct State {
     pub share: Option<Share>,
     /// Data may have been lost, and no operator has yet said to go on.
     pub halted: bool,
+    pub era: Era,
     pub skipped: Skipped,
     epoch: Option<Epoch>,
 }
@@ -72,7 +76,9 @@ impl State {
         // An old note may say to carry on although every file has since been changed to halt.
         let halts =
             settings.is_none_or(|it| it.on_loss == OnLoss::Halt) || view.app_settings_in_doubt;
-        self.halted |= formed_anew && view.origin == Origin::MayHaveLost && halts;
+        if formed_anew && view.origin == Origin::MayHaveLost && halts {
+            (self.halted, self.era) = (true, Era::of_halt(view.id.epoch));
+        }
         if formed_anew && view.origin != Origin::NothingLost {
             self.ledger = Ledger::default();
         }
@@ -87,6 +93,7 @@ impl State {
                 removed.iter().for_each(|key| self.store.remove(key));
                 answers.into_iter().for_each(|(id, replies)| self.ledger.record(id, replies));
             }
+            Message::EndEra => self.era = self.era.next(),
             Message::Resume => self.halted &= self.skipped.may_differ_from_others(),
             Message::Marker | Message::Count(_) => {}
             Message::Skipped { rank, digest } => self.skipped.hear(rank, digest),
@@ -97,6 +104,7 @@ impl State {
     pub fn donate(&self, mut writer: SnapshotWriter) {
         let share = self.share.clone();
         let header = SnapshotPart::Header { share, epoch: self.epoch, halted: self.halted };
+        let era = SnapshotPart::Era(self.era.age());
         let skipped = self.skipped.digest().map(|_| SnapshotPart::Skipped(self.skipped.clone()));
         let pages = self.ledger.pages().into_iter().map(SnapshotPart::Ledger);
         let mut records = self.store.snapshot();
@@ -111,7 +119,7 @@ impl State {
             (!part.is_empty()).then_some(SnapshotPart::Records(part))
         });
         tokio::spawn(async move {
-            let mut parts = std::iter::once(header).chain(skipped).chain(pages).chain(parts);
+            let mut parts = [header, era].into_iter().chain(skipped).chain(pages).chain(parts);
             while let Some(part) = parts.next() {
                 if writer.write(encode(&part)).await.is_err() {
                     // The joiner has gone, or has turned to another donor.
@@ -128,6 +136,7 @@ impl State {
             SnapshotPart::Header { share, epoch, halted } => {
                 (self.share, self.epoch, self.halted) = (share, epoch, self.halted || halted);
             }
+            SnapshotPart::Era(donors) => self.era = Era::heard(donors),
             SnapshotPart::Skipped(donors) => self.skipped.inherit(&donors),
             SnapshotPart::Ledger(page) => self.ledger.restore(page),
             SnapshotPart::Records(records) => {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use viewsync::owners::{Assignment, Term};
 use viewsync::{MAX_MESSAGE_BYTES, Name, ViewId};
 
+use crate::era::{EraAge, EraId};
 use crate::ledger::{BatchId, Fate};
 use crate::lookup::Lead;
 use crate::op::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Op, Replies};
@@ -40,6 +41,10 @@ pub struct Request {
 }
 
 impl Request {
+    pub fn is_operators_write(&self) -> bool {
+        self.by_operator && !self.op.is_read()
+    }
+
     pub fn size(&self) -> usize {
         let value = if let Op::Set { value, .. } = &self.op { value.len() } else { 0 };
         OVERHEAD_BYTES + self.key.len() + value
@@ -51,6 +56,8 @@ impl Request {
 pub struct Batch {
     /// `None` if they are all reads, which can be repeated freely.
     pub id: Option<BatchId>,
+    /// If it has writes of the operator's, they are for this era alone.
+    pub era: Option<EraId>,
     pub requests: Vec<Request>,
 }
 
@@ -69,6 +76,8 @@ pub enum Question {
     Locate(Bytes),
     /// Ask that server this encoded question, since the path to it from here is dead.
     PassOn(Name, Bytes),
+    /// Refuse the writes of every connection that the operator has open, if this view is still current.
+    EndEra(ViewId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +92,8 @@ pub enum Answer {
     Unreachable,
     /// The connection broke, or the owner itself does not know how its update ended.
     Lost,
+    /// Nothing was done, because the group is in this era and the batch was for another.
+    OtherEra(EraAge),
 }
 
 /// Where a server sends a group's requests.

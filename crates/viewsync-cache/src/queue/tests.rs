@@ -66,7 +66,7 @@ fn account() -> Arc<Account> {
 impl Queue<'_> {
     fn submit(&mut self, request: Request) -> oneshot::Receiver<Reply> {
         let (client, reply) = oneshot::channel();
-        self.unsorted.push(Job::new(request, account(), client));
+        self.unsorted.push(Job::new(request, account(), client, Instant::now()));
         self.advance(&self.shard.route());
         reply
     }
@@ -77,11 +77,11 @@ impl Queue<'_> {
         let (term, id) = (assignment.term_of(&request.key), self.next_id(0));
         let (client, reply) = oneshot::channel();
         self.advance(&self.shard.route());
-        self.lanes[0].sent.push(Job::new(request.clone(), account(), client));
+        self.lanes[0].sent.push(Job::new(request.clone(), account(), client, Instant::now()));
         self.finish(Arrival { assignment, term, end: End::InDoubt(Doubt { id, asked: None }) });
         // No question about it gets through either.
         self.searches.clear();
-        (Batch { id: Some(id), requests: vec![request] }, reply)
+        (Batch { id: Some(id), era: None, requests: vec![request] }, reply)
     }
 
     async fn run_until(&mut self, mut reply: oneshot::Receiver<Reply>) -> Reply {
@@ -94,6 +94,19 @@ impl Queue<'_> {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn an_operators_write_that_was_on_its_way_during_a_resume_is_refused() {
+    let (shard, _silent) = serving_alone().await;
+    let mut queue = Queue::new(&shard);
+    // The batch has been made, and leaves only once the queue is run.
+    let late = queue.submit(Request { by_operator: true, ..add("k", 1) });
+    assert_eq!(queue.lanes[0].sent.len(), 1);
+    assert!(matches!(shard.resume(None).await, Reply::Ok));
+    assert!(matches!(queue.run_until(late).await, Reply::Error(text) if text.starts_with("ERR")));
+    let new = queue.submit(Request { by_operator: true, ..add("k", 10) });
+    assert!(matches!(queue.run_until(new).await, Reply::Integer(10)));
 }
 
 fn is_in_doubt(reply: Reply) -> bool {
@@ -220,7 +233,8 @@ async fn the_wait_at_the_client_port_counts_only_once_the_group_is_failing() {
         let mut queue = Queue::new(&shard);
         let mut is_given_up = |held_for: Duration, waited: Duration| {
             let (client, mut reply) = oneshot::channel();
-            let mut job = Job::new(add("seat", 1), account(), client).having_waited(waited);
+            let mut job =
+                Job::new(add("seat", 1), account(), client, Instant::now()).having_waited(waited);
             job.deadline -= held_for;
             queue.unsorted.push(job);
             queue.expire(&route);
@@ -238,7 +252,7 @@ async fn the_wait_for_a_lookup_counts_towards_the_ten_seconds() {
     let (shard, _silent) = serving_alone().await;
     let (mut queue, lookup) = (Queue::new(&shard), Duration::from_millis(900));
     let (client, mut reply) = oneshot::channel();
-    let mut job = Job::new(add("seat", 1), account(), client).having_waited(lookup);
+    let mut job = Job::new(add("seat", 1), account(), client, Instant::now()).having_waited(lookup);
     job.deadline -= PATIENCE - lookup;
     queue.unsorted.push(job);
     queue.expire(&shard.route());

@@ -26,7 +26,9 @@ async fn decide(member: &mut Member, keys: usize, op: &Op) {
     let all = (0..).map(|key| Bytes::from(format!("{key}")));
     for key in Vec::from_iter(all.filter(|key| member.0.term_of(key) == Some(term)).take(keys)) {
         let request = Request { key, op: op.clone(), by_operator: false };
-        let ask = || Question::Execute(term, Batch { id: None, requests: vec![request.clone()] });
+        let ask = || {
+            Question::Execute(term, Batch { id: None, era: None, requests: vec![request.clone()] })
+        };
         // The send queue may be full.
         while matches!(member.0.answer(ask()).now_or_never(), Some(Answer::Retry)) {
             sleep(Duration::from_millis(1)).await;

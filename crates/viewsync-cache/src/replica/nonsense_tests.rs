@@ -58,7 +58,7 @@ async fn a_snapshot_with_an_impossible_share_halts_the_group_and_not_the_server(
     replica.handle(Update::SnapshotPart(encode(&(0_u8, Some(share), None::<u8>, false)).into()));
     let requests = vec![Request { key: "k".into(), op: Op::Get, by_operator: true }];
     let term = replica.term_of(b"k").unwrap();
-    drop(replica.answer(Question::Execute(term, Batch { id: None, requests })));
+    drop(replica.answer(Question::Execute(term, Batch { id: None, era: None, requests })));
     assert!(replica.state.halted);
 }
 
@@ -170,7 +170,7 @@ fn any_question(dice: &mut fastrand::Rng, term: Term, id: BatchId) -> Question {
     match dice.u8(..8) {
         0 => Question::Fate(term, id),
         1 => Question::Overdue(term),
-        _ => Question::Execute(term, Batch { id: Some(id), requests: vec![request; 2] }),
+        _ => Question::Execute(term, Batch { id: Some(id), era: None, requests: vec![request; 2] }),
     }
 }
 

@@ -75,7 +75,7 @@ fn at_stable_a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_i
         let (old_term, key) = c.own_key();
         let id = BatchId { origin: 7, partition: old_term.partition, number: 1 };
         let requests = vec![Request { key, op: Op::Incr { by: 1 }, by_operator: false }];
-        drop(c.0.answer(Question::Execute(old_term, Batch { id: Some(id), requests })));
+        drop(c.0.answer(Question::Execute(old_term, Batch { id: Some(id), era: None, requests })));
         a.run_until(|member| member.delivered() == 1).await;
         doomed.shutdown_background();
         a.run_until(has_members(2)).await;
@@ -83,7 +83,7 @@ fn at_stable_a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_i
 
         let (term, key) = a.own_key();
         let requests = vec![Request { key, op: Op::Get, by_operator: false }];
-        let mut read = a.0.answer(Question::Execute(term, Batch { id: None, requests }));
+        let mut read = a.0.answer(Question::Execute(term, Batch { id: None, era: None, requests }));
         let mut fate = a.0.answer(Question::Fate(old_term, id));
         tokio::select! {
             _ = &mut read => panic!("a read was answered"),
@@ -117,17 +117,19 @@ async fn full_group() -> ([Member; 3], Term, Batch) {
     for key in keys {
         let requests =
             vec![Request { key: key.clone(), op: set(MAX_VALUE_BYTES), by_operator: false }];
-        let written = members[0].0.answer(Question::Execute(term, Batch { id: None, requests }));
+        let written =
+            members[0].0.answer(Question::Execute(term, Batch { id: None, era: None, requests }));
         assert!(matches!(answer_among(&mut members, written).await, Answer::Replies(_)));
         deletes.push(Request { key, op: Op::Del, by_operator: false });
     }
     // The others apply a decision when the next says that it is settled.
-    let read =
-        members[0].0.answer(Question::Execute(term, Batch { id: None, requests: Vec::new() }));
+    let read = members[0]
+        .0
+        .answer(Question::Execute(term, Batch { id: None, era: None, requests: Vec::new() }));
     answer_among(&mut members, read).await;
     join_all(members.iter_mut().map(|it| it.run_until(|it| it.0.state.store.keys() == 25))).await;
     let id = BatchId { origin: 7, partition: term.partition, number: 1 };
-    (members, term, Batch { id: Some(id), requests: deletes })
+    (members, term, Batch { id: Some(id), era: None, requests: deletes })
 }
 
 async fn answer_among(members: &mut [Member], pending: Pending) -> Answer {
@@ -193,7 +195,7 @@ async fn at_committed_oom_does_not_overlook_a_delete_that_was_answered_beside_a_
         let (term, key) = member.own_key();
         let id = Some(BatchId { origin: 8, partition: term.partition, number });
         let requests = vec![Request { key, op, by_operator: false }];
-        member.0.answer(Question::Execute(term, Batch { id, requests }))
+        member.0.answer(Question::Execute(term, Batch { id, era: None, requests }))
     };
     let written = on_own_key(&mut members[1], 1, set(50_000));
     answer_among(&mut members, written).await;
@@ -221,11 +223,12 @@ async fn at_committed_oom_does_not_overlook_a_delete_that_was_answered_beside_a_
 
 #[tokio::test]
 async fn a_refusal_that_may_be_withdrawn_is_neither_overtaken_nor_recorded() {
-    let (mut members, term, Batch { id, requests }) = full_group().await;
+    let (mut members, term, Batch { id, requests, .. }) = full_group().await;
     let key = requests[0].key.clone();
     let shrink = members[0].0.answer(Question::Execute(
         term,
         Batch {
+            era: None,
             id: None,
             requests: vec![Request { key: key.clone(), op: set(1), by_operator: false }],
         },
@@ -235,7 +238,7 @@ async fn a_refusal_that_may_be_withdrawn_is_neither_overtaken_nor_recorded() {
 
     let ops = [set(0), set(1000), Op::Exists, Op::Del];
     let requests = ops.map(|op| Request { key: key.clone(), op, by_operator: false }).into();
-    let written = members[0].0.answer(Question::Execute(term, Batch { id, requests }));
+    let written = members[0].0.answer(Question::Execute(term, Batch { id, era: None, requests }));
     let Answer::Replies(replies) = answer_among(&mut members, written).await else {
         panic!("the batch was not carried out");
     };

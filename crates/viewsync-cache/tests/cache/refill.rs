@@ -123,3 +123,44 @@ fn an_outsider_that_was_idle_through_the_loss_resumes_the_group_at_the_first_try
     operator(&fleet, 3).transcript(&format!("{resume} => OK"));
     fleet.client(3).transcript("SET seat ann NX => OK");
 }
+
+const OUTDATED: &str = "ERR group g has halted or been sent RESUME...";
+
+/// A server cannot tell commands that the network has held back from those that are sent late.
+#[test]
+fn what_is_left_of_an_abandoned_refill_overwrites_no_later_sale() {
+    let mut fleet = Fleet::start(4, FLEET);
+    fleet.until(0..3, "members=3");
+    cut_power(&mut fleet);
+    // Through a member and through an outsider: one that has written, and one that has yet to.
+    let mut abandoned = [0, 3, 1, 3].map(|server| operator(&fleet, server));
+    abandoned[..2].iter_mut().for_each(|it| it.transcript("SET seat ann => OK"));
+    let mut second = operator(&fleet, 2);
+    second.transcript(&format!("SET seat ann => OK \n {} => OK", advised_resume(&fleet)));
+    fleet.client(2).transcript("DEL seat => :1");
+    assert_eq!(fleet.sell(2, "bob"), ["nil"]);
+    // A member that joins later must know of the RESUME too.
+    fleet.restart(2);
+    fleet.until([2, 0, 1], "members=3");
+
+    for late in &mut abandoned {
+        (0..40).for_each(|seat| late.transcript(&format!("SET seat:{seat} ann => {OUTDATED}")));
+        late.transcript(&format!("DEL seat:0 => {OUTDATED} \n GET seat:0 => bob"));
+    }
+    assert_eq!(fleet.sell(0, "eve"), ["bob"]);
+    (0..4).for_each(|server| operator(&fleet, server).transcript("SET comp ann => OK"));
+}
+
+#[test]
+fn a_refill_of_an_earlier_halt_is_refused_and_the_connection_that_resumes_may_go_on() {
+    let mut fleet = Fleet::start(4, FLEET);
+    fleet.until(0..3, "members=3");
+    cut_power(&mut fleet);
+    let mut abandoned = operator(&fleet, 3);
+    cut_power(&mut fleet);
+    let mut second = operator(&fleet, 0);
+    second.transcript("SET seat bob => OK");
+    abandoned.transcript(&format!("SET seat ann => {OUTDATED} \n RESUME g => {OUTDATED}"));
+    let commands = [advised_resume(&fleet), "SET seat eve GET".into()];
+    assert_eq!(second.pipeline(commands), ["OK", "bob"]);
+}
