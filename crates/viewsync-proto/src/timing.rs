@@ -516,9 +516,10 @@ impl Timing {
         10 * self.beat
     }
 
-    /// How long in all it takes the others' word that their applications are catching up (20 s).
+    /// How long in all it takes the others' word that their applications are catching up, and how long
+    /// it lets them fetch the cut (20 s). It never grows, since whoever stops a server waits for it.
     pub fn catching_up_believed(self) -> Duration {
-        200 * self.beat
+        (200 * self.beat).min(Duration::from_secs(20))
     }
 
     /// How long it waits after the last, before it goes as if it had crashed (3 s).
@@ -658,6 +659,7 @@ mod tests {
             assert!(timing.founding_round_timeout() > timing.exclusion_notice_timeout());
             assert!(timing.fetch_hopeless_after() > timing.fetch_timeout());
             assert!(timing.leave_timeout() > timing.drain_timeout() + timing.beat);
+            assert!(timing.catching_up_believed() <= Duration::from_secs(20));
         }
     }
 }

@@ -147,9 +147,11 @@ impl Group {
     ///
     /// It stops waiting for its sends once none has become stable for a second, and those that
     /// have not gone out are then refused. After each of a few view changes, that second begins when
-    /// the applications have caught up, though it waits at most 20 s for those of other members. If the
-    /// others cannot be told, it gives up after a few seconds. Once it has been polled, the leave goes on
-    /// even if this future is dropped.
+    /// the applications have caught up, though it waits at most 20 s for those of other members. It
+    /// then stays, for at most 20 s more, while the next view is fetching messages from it. If the
+    /// others cannot be told, or stop fetching, it gives up after at most 5 s, which counts as a crash.
+    /// The second grows with `evict_after_ms`, up to those 5 s. Once it has been polled, the leave
+    /// goes on even if this future is dropped.
     pub async fn leave(&self) {
         if let Some(mut state) = self.0.server.lock() {
             state.leave(self.0.server.now(), self.0.id);

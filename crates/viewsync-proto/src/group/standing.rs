@@ -9,7 +9,7 @@ use crate::status::{GroupStatus, Phase};
 use crate::time::Time;
 use crate::timing::Timing;
 use crate::view::{Epoch, Member, View, ViewId};
-use crate::wire::{Place, Standing, Testimony};
+use crate::wire::{HeldState, Place, Standing, Testimony};
 
 impl Group {
     pub(super) fn has_primary(&self) -> bool {
@@ -78,6 +78,18 @@ impl Group {
         }
     }
 
+    /// The members that left the roster as the newest view began, if that lists this server, and it
+    /// has never had the whole cut.
+    fn leavers_with_the_cut(&self, cx: &Context) -> Vec<Name> {
+        let Some(closed) = self.history.closed() else { return Vec::new() };
+        let next = &closed.decision().next;
+        let lacks_the_cut = self.history.newest().is_some_and(|newest| newest.id == next.id)
+            && next.rank_of_server(cx.server()).is_some()
+            && !self.recovery.salvage.has_installed(next.id);
+        let servers = closed.view().members.iter().map(|member| &member.server);
+        servers.filter(|it| lacks_the_cut && !next.configuration.lists(it)).cloned().collect()
+    }
+
     pub fn standing(&self, cx: &Context) -> Standing {
         let me = match &self.role {
             Role::Installer(installer) if !installer.is_hopeful(cx) => None,
@@ -99,8 +111,10 @@ impl Group {
                 primary: self.has_primary() && self.membership().is_some(),
                 testimony: self.testimony(),
             },
-            held: state
-                .map(|mark| self.recovery.held_state(mark, self.tails.learnt_spans(mark.view))),
+            held: state.map(|mark| HeldState {
+                leavers: self.leavers_with_the_cut(cx),
+                ..self.recovery.held_state(mark, self.tails.learnt_spans(mark.view))
+            }),
             // One that is leaving will neither found an epoch nor be a member of it.
             // One that is loading a whole snapshot can do neither yet, and is waited for.
             has_joined: self.has_primary()

@@ -24,6 +24,7 @@ mod minority;
 mod orders;
 mod paths;
 mod quick_views;
+mod retiring;
 mod rosters;
 mod shares;
 mod slow_steps;

@@ -56,6 +56,10 @@ impl Salvage {
         self.installed = Some(view);
     }
 
+    pub fn has_installed(&self, view: ViewId) -> bool {
+        self.installed == Some(view)
+    }
+
     /// Whether all of the application's view has been queued for it. The chunks may then be gone, so
     /// that no other founder could fetch them.
     pub(super) fn is_beyond(&self, view: ViewId) -> bool {

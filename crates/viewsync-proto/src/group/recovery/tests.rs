@@ -76,7 +76,12 @@ impl Standing {
         let earlier_epochs = (1..view.epoch.round).map(|round| id(round, 1).epoch).collect();
         let mark = StateMark { view, as_member: true };
         Standing {
-            held: Some(HeldState { mark, earlier_epochs, extent: Extent::Unstated }),
+            held: Some(HeldState {
+                mark,
+                earlier_epochs,
+                extent: Extent::Unstated,
+                leavers: Vec::new(),
+            }),
             ..self
         }
     }

@@ -1,0 +1,122 @@
+//! A server that leaves a view may have the last copy of committed sends.
+
+use viewsync_proto::{Delivery, Origin};
+use viewsync_sim::{Disk, Layout, MS, MessageId, Path, SECOND};
+
+use crate::stage::Stage;
+
+const SALES_ARE_KEPT: &str = "committed sends outlive one crash";
+
+/// The first member leaves, or is taken off the roster, while the third is far behind on a thin path.
+/// The second crashes as soon as that is decided. Returns the committed sends too.
+fn crash_beside_a_leaver(is_asked_to_leave: bool) -> (Stage, [usize; 3], Vec<MessageId>) {
+    let (mut stage, ranks @ [_, b, _], sales) = leave_one_behind(is_asked_to_leave);
+    stage.lose_last_words(b);
+    stage.crash(b);
+    (stage, ranks, sales)
+}
+
+fn leave_one_behind(is_asked_to_leave: bool) -> (Stage, [usize; 3], Vec<MessageId>) {
+    let mut layout = Layout::plain(3, Delivery::OnReceipt);
+    layout.servers.iter_mut().for_each(|server| server.group_budget_bytes = 256 << 20);
+    (layout.wiring.buffer_bytes, layout.starts_by_itself) = (64 << 10, false);
+    let (mut stage, ranks @ [a, b, c]) = Stage::from(layout);
+    stage.set_paths(&ranks, &[c], Path::Slow(40 * MS));
+    let mut sales = Vec::new();
+    for _ in 0..200 {
+        sales.push(stage.send_bytes(b, 60 << 10, false).unwrap());
+        stage.wait(2 * MS);
+    }
+    stage.until(|stage| stage.is_committed(0, sales[199]));
+    if is_asked_to_leave {
+        stage.leave(a, 0);
+    } else {
+        stage.edit(&[b, c]);
+    }
+    stage.until_it(a, "left the view");
+    assert!(!stage.has(c, sales[100]));
+    (stage, ranks, sales)
+}
+
+fn restart_and_count(mut stage: Stage, [a, b, c]: [usize; 3], sales: &[MessageId]) {
+    stage.heal();
+    stage.wait(SECOND);
+    stage.start(b, Disk::Kept);
+    stage.until(|stage| stage.epochs() == 2);
+    stage.until_view_of(&[b, c]);
+    assert!(sales.iter().all(|&sale| stage.has(b, sale) && stage.has(c, sale)), "{SALES_ARE_KEPT}");
+    assert_eq!(stage.view().origin, Origin::NothingLost);
+    stage.until(|stage| stage.app(a, 0).is_none());
+}
+
+#[test]
+fn a_retired_server_keeps_the_cut_for_as_long_as_a_member_that_lacks_it_is_paused() {
+    let (mut stage, ranks @ [_, _, c], sales) = crash_beside_a_leaver(false);
+    stage.pause(c, false);
+    stage.wait(60 * SECOND);
+    stage.resume(c);
+    restart_and_count(stage, ranks, &sales);
+}
+
+#[test]
+fn a_retired_server_stays_for_the_fetch_of_a_founder_that_it_has_confirmed() {
+    let (mut stage, [a, b, c], sales) = crash_beside_a_leaver(false);
+    stage.start(b, Disk::Kept);
+    stage.wait(30 * SECOND);
+    stage.until_view_of(&[b, c]);
+    assert!(sales.iter().all(|&sale| stage.has(b, sale) && stage.has(c, sale)), "{SALES_ARE_KEPT}");
+    assert!(stage.app(a, 0).is_none());
+}
+
+#[test]
+fn forming_anew_waits_for_a_retired_server_that_has_the_cut_which_the_founder_lacks() {
+    for hears_the_decision in [false, true] {
+        let (mut stage, [a, b, c], sales) = leave_one_behind(false);
+        if hears_the_decision {
+            stage.wait(500 * MS);
+            let view = stage.status(c, 0).unwrap().view.unwrap();
+            assert_eq!(view.members.len(), 2);
+        } else {
+            stage.isolate(c);
+            stage.wait(50 * MS);
+        }
+        stage.isolate(a);
+        stage.lose_last_words(b);
+        stage.restart(b, Disk::Kept);
+        assert!(!stage.note(b, 0).legible().unwrap().configuration.lists(&stage.names(&[a])[0]));
+        stage.set_paths(&[b], &[c], Path::Open);
+        stage.wait(10 * SECOND);
+        assert_eq!(stage.epochs(), 1, "{SALES_ARE_KEPT}");
+        let waits = stage.status(c, 0).unwrap().waiting_for;
+        assert!(stage.named(&waits).iter().any(|(server, _)| *server == a));
+
+        stage.heal();
+        stage.until(|stage| stage.epochs() == 2);
+        stage.until_view_of(&[b, c]);
+        assert!(sales.iter().all(|&sale| stage.has(b, sale) && stage.has(c, sale)));
+    }
+}
+
+#[test]
+fn a_leaver_stays_while_the_cut_is_being_fetched_from_it() {
+    let (mut stage, ranks, sales) = crash_beside_a_leaver(true);
+    stage.wait(10 * SECOND);
+    restart_and_count(stage, ranks, &sales);
+}
+
+/// A leave must end although nobody answers, since the whole group may be being stopped.
+#[test]
+#[should_panic(expected = "committed sends outlive one crash")]
+fn known_issue_a_leaver_keeps_the_cut_for_a_member_that_is_paused() {
+    let (mut stage, [a, b, c], sales) = crash_beside_a_leaver(true);
+    stage.pause(c, false);
+    stage.wait(4 * SECOND);
+    stage.resume(c);
+    stage.heal();
+    stage.wait(SECOND);
+    stage.join(a, 0);
+    stage.start(b, Disk::Kept);
+    stage.until(|stage| stage.epochs() == 2);
+    stage.until_view_of(&[a, b, c]);
+    assert!(sales.iter().all(|&sale| stage.has(c, sale)), "{SALES_ARE_KEPT}");
+}
