@@ -10,6 +10,7 @@ use viewsync_resp::{Account, Command, CommandSpec, Reply, Session, Value};
 use crate::cache::{Cache, SlowLookup};
 use crate::command::{self, COMMANDS};
 use crate::era::Opened;
+use crate::neighbours::Neighbours;
 use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::pipeline::Pipeline;
 use crate::queue::BUSY;
@@ -25,6 +26,7 @@ pub struct Client {
     account: Arc<Account>,
     slow_lookup: SlowLookup,
     opened: Opened,
+    neighbours: Arc<Neighbours>,
 }
 
 impl Session for Client {
@@ -61,7 +63,8 @@ impl Client {
     pub fn new(cache: Arc<Cache>) -> Client {
         cache.metrics.connections.inc();
         let (account, pipeline) = (cache.unread.open(), Pipeline::new());
-        Client { cache, pipeline, account, slow_lookup: None, opened: Opened::now() }
+        let (opened, neighbours) = (Opened::now(), Arc::default());
+        Client { cache, pipeline, account, slow_lookup: None, opened, neighbours }
     }
 
     /// Replies leave in order. So on a connection that is held up, an overloaded fleet would spend what
@@ -82,6 +85,7 @@ impl Client {
         waited: Duration,
     ) -> Reply {
         let (metrics, began) = (self.cache.metrics.clone(), Instant::now());
+        let unanswered = self.neighbours.start(!op.is_read());
         let directory = self.cache.directory_for(keys, &mut self.slow_lookup).await;
         let (traffic, places) = self.pipeline.admit(keys, op.is_read()).await;
         // An operator's commands are a bulk load, which is meant to wait in the socket.
@@ -96,14 +100,16 @@ impl Client {
             let _places = places;
             let value = gather(name, replies).await;
             metrics.observe_latency(name, began.elapsed());
-            value
+            unanswered.answer(value)
         })
     }
 
     /// Waits for the connection's earlier commands, or the end of a refill would race with buyers.
     async fn resume(&mut self, args: &[Bytes], by_operator: bool) -> Value {
+        let unanswered = self.neighbours.start(true);
         self.pipeline.drained().await;
-        value_of(resume::run(&self.cache, args, by_operator, &mut self.opened).await)
+        let reply = resume::run(&self.cache, args, by_operator, &mut self.opened).await;
+        unanswered.answer(value_of(reply))
     }
 }
 

@@ -15,5 +15,6 @@ mod overload;
 mod ports;
 mod refill;
 mod relay;
+mod resending;
 mod stalls;
 mod turning_tls_on;

@@ -1,0 +1,58 @@
+//! Words an error so that a stock client does not send the commands beside it again.
+//!
+//! In Redis, `LOADING` and `CLUSTERDOWN` mean that the server is carrying nothing out, so some clients take
+//! them as leave to resend a whole pipeline. Here they concern one key's group, and the others go on.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use viewsync_resp::Value;
+
+/// What one connection has sent. Nothing marks where a pipeline begins, so any earlier write may be part of it.
+#[derive(Default)]
+pub struct Neighbours {
+    started: AtomicU64,
+    may_have_written: AtomicBool,
+}
+
+/// A command that has yet to be answered.
+pub struct Unanswered {
+    neighbours: Arc<Neighbours>,
+    number: u64,
+    is_write: bool,
+    /// Every earlier command had been answered when it started, so it may begin a pipeline.
+    is_first: bool,
+}
+
+impl Neighbours {
+    /// Call it before the command waits for anything.
+    pub fn start(self: &Arc<Self>, is_write: bool) -> Unanswered {
+        let is_first = Arc::strong_count(self) == 1;
+        let number = self.started.fetch_add(1, Relaxed) + 1;
+        Unanswered { neighbours: self.clone(), number, is_write, is_first }
+    }
+}
+
+impl Unanswered {
+    /// Call it in the order of the commands.
+    pub fn answer(self, reply: Value) -> Value {
+        let Neighbours { started, may_have_written } = &*self.neighbours;
+        let is_followed = started.load(Relaxed) > self.number;
+        let error = if let Value::Error(text) = &reply { text.split_once(' ') } else { None };
+        match error {
+            // go-redis resends a pipeline whose first reply is either word and then a space.
+            Some(("LOADING" | "CLUSTERDOWN", _)) if self.is_first && is_followed => {
+                Value::error("CLUSTERDOWN")
+            }
+            // redis-py resends one with `LOADING` anywhere.
+            Some(("LOADING", why)) if is_followed || may_have_written.load(Relaxed) => {
+                Value::error(format!("CLUSTERDOWN {why}"))
+            }
+            Some(("LOADING" | "CLUSTERDOWN", _)) => reply,
+            _ => {
+                may_have_written.fetch_or(self.is_write, Relaxed);
+                reply
+            }
+        }
+    }
+}
