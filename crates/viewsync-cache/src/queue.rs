@@ -32,8 +32,8 @@ use crate::wire::{BATCH_BYTES, Batch, PATIENCE, Request, Route};
 
 pub const BUSY: &str = "BUSY overloaded";
 const EXPIRE_EVERY: Duration = Duration::from_millis(100);
-/// A request with less time left than this is refused. Sent, it might be under way at its deadline,
-/// and so be in doubt although every attempt had been turned back.
+/// A request with less time left than this, and than half of its time, is refused. Sent, it might be under
+/// way when it is due, and so be in doubt although every attempt had been turned back.
 const TOO_LATE_TO_SEND: Duration = Duration::from_millis(500);
 /// With this many batches given up on, those of other epochs than the latest one's are forgotten.
 const MANY_GIVEN_UP: usize = 256;
@@ -88,23 +88,17 @@ impl Job {
     /// A connection has only so many requests in flight, so more wait behind those for a group that is
     /// failing. That wait counts then. Otherwise only as much counts as a lookup might take, since
     /// a bulk load waits there too.
-    fn is_due(
-        &self,
-        now: Instant,
-        route: &Route,
-        failed_at: Option<Instant>,
-        is_overloaded: bool,
-    ) -> bool {
+    fn held_for(&self, route: &Route, outlook: Outlook, served_at: Option<Instant>) -> Duration {
         let queued_at = self.queued_at();
         let least = if route.assignment().is_some() { LAST_CHANCE } else { Duration::ZERO };
         let tenth = route.holds_for() / 10;
         // An overloaded server reads requests and writes replies late.
-        let lateness = if is_overloaded { tenth } else { Duration::ZERO };
-        let held_for = match failed_at.is_some_and(|at| queued_at < at + FAILING_FOR) {
+        let lateness = if outlook.is_overloaded { tenth } else { Duration::ZERO };
+        let is_served = served_at.is_some_and(|at| queued_at <= at + self.waited);
+        match !is_served && outlook.failed_at.is_some_and(|at| queued_at < at + FAILING_FOR) {
             true => route.holds_for().saturating_sub(self.waited + lateness).max(least),
             false => route.holds_for() - self.waited.min(tenth) - lateness,
-        };
-        self.is_awaited() && queued_at + held_for <= now
+        }
     }
 
     fn queued_at(&self) -> Instant {
@@ -132,6 +126,20 @@ impl Job {
     }
 }
 
+/// What shortens the time that a group's requests are held for.
+#[derive(Clone, Copy)]
+struct Outlook {
+    failed_at: Option<Instant>,
+    is_overloaded: bool,
+}
+
+impl Outlook {
+    fn of(shard: &Shard) -> Outlook {
+        let failed_at = *shard.failed_at();
+        Outlook { failed_at, is_overloaded: shard.peers.is_overloaded() }
+    }
+}
+
 impl OfClient for Job {
     fn client(&self) -> usize {
         if self.takes_turns { Arc::as_ptr(&self.account).addr() } else { 0 }
@@ -146,8 +154,9 @@ struct Lane {
     /// With a batch, or with the pause after one that was turned back.
     busy: bool,
     pause: Duration,
-    /// Its owner answered the last batch, however late. So it is not failing, whatever other lanes are.
-    is_served: bool,
+    /// When its owner answered the last batch, if it did. For requests that had arrived by then it is not
+    /// failing, whatever other lanes are.
+    served_at: Option<Instant>,
 }
 
 /// How a lane's batch, or its pause, has ended.
@@ -181,8 +190,6 @@ struct Queue<'a> {
     held: Vec<Job>,
     /// The batches whose fate nobody could tell, until they are fenced off or their views are over.
     given_up: Vec<(BatchId, Term)>,
-    /// When a request last ran out of time.
-    failed_at: Option<Instant>,
     first_origin: u64,
     batches: u64,
 }
@@ -232,7 +239,6 @@ impl<'a> Queue<'a> {
             keys_in_doubt,
             held,
             given_up,
-            failed_at: None,
             first_origin,
             batches,
         }
@@ -282,12 +288,15 @@ impl<'a> Queue<'a> {
         if let Some(&(id, _)) = self.given_up.iter().find(|(_, its)| *its == term) {
             return self.fence(assignment.clone(), term, id);
         }
-        let too_late = Instant::now() + TOO_LATE_TO_SEND;
+        let (now, outlook) = (Instant::now(), Outlook::of(self.shard));
+        let route = Route::Primary(assignment.clone());
         let (is_shedding, era) = (self.shard.is_shedding(), *self.shard.era());
         while lane.sent.len() < lane.waiting.batch_limit()
             && let Some(mut job) = lane.waiting.pop_front()
         {
-            if job.deadline <= too_late {
+            let held_for = job.held_for(&route, outlook, lane.served_at);
+            if job.queued_at() + held_for <= now + TOO_LATE_TO_SEND.min(held_for / 2) {
+                *self.shard.failed_at() = Some(now);
                 job.answer(self.shard.unavailable());
             } else if is_shedding && !job.request.by_operator {
                 job.answer(error(BUSY));
@@ -342,7 +351,8 @@ impl<'a> Queue<'a> {
     fn finish(&mut self, Arrival { assignment, term, end }: Arrival<'a>) {
         let (shard, lane) = (self.shard, &mut self.lanes[usize::from(term.partition)]);
         lane.busy = false;
-        lane.is_served = matches!(&end, End::Replies(it) if it.iter().any(Option::is_some));
+        let is_served = matches!(&end, End::Replies(it) if it.iter().any(Option::is_some));
+        lane.served_at = is_served.then(Instant::now);
         let replies = match end {
             End::Replies(replies) => replies,
             End::Fenced(id) => return self.given_up.retain(|(it, _)| it.number != id.number),
@@ -356,7 +366,7 @@ impl<'a> Queue<'a> {
                 }));
             }
         };
-        if lane.is_served {
+        if is_served {
             lane.pause = Duration::ZERO;
             lane.waiting.note_answered(replies.len(), lane.sent.len());
         } else if !lane.sent.is_empty() {
@@ -390,42 +400,43 @@ impl<'a> Queue<'a> {
     }
 
     fn expire(&mut self, route: &Route) {
-        let (now, before, failed_at) = (Instant::now(), self.failed_at, Cell::new(self.failed_at));
+        let (now, shard, outlook) = (Instant::now(), self.shard, Outlook::of(self.shard));
         let suspect = Cell::new(None);
-        let is_overloaded = self.shard.peers.is_overloaded();
-        let is_due = |job: &Job, is_served: bool| {
-            let is_due = job.is_due(now, route, before.filter(|_| !is_served), is_overloaded);
-            failed_at.set(is_due.then_some(now).or(failed_at.get()));
+        let is_due = |job: &Job, served_at: Option<Instant>| {
+            let is_due = job.is_awaited()
+                && job.queued_at() + job.held_for(route, outlook, served_at) <= now;
+            if is_due {
+                *shard.failed_at() = Some(now);
+            }
             if now - job.queued_at() >= SUSPECT_AFTER {
                 suspect.set(route.assignment().map(|it| it.owner(it.term_of(&job.request.key))));
             }
             is_due
         };
         self.fail_waiting(is_due);
-        let in_doubt = self.set_aside.iter_mut().map(|(.., jobs)| (jobs, false));
-        let sent = self.lanes.iter_mut().map(|lane| (&mut lane.sent, lane.is_served));
-        for (jobs, is_served) in sent.chain(in_doubt) {
-            let due = jobs.iter_mut().filter(|job| is_due(job, is_served));
+        let in_doubt = self.set_aside.iter_mut().map(|(.., jobs)| (jobs, None));
+        let sent = self.lanes.iter_mut().map(|lane| (&mut lane.sent, lane.served_at));
+        for (jobs, served_at) in sent.chain(in_doubt) {
+            let due = jobs.iter_mut().filter(|job| is_due(job, served_at));
             due.for_each(|job| job.abandon(self.shard));
         }
-        self.failed_at = failed_at.get();
         if let Some(owner) = suspect.get() {
             self.shard.suspect.send_replace(Some(owner.server.clone()));
         }
     }
 
-    /// `fails` is also told whether the job's lane [is served](Lane::is_served).
-    fn fail_waiting(&mut self, fails: impl Fn(&Job, bool) -> bool) {
-        let stays = |job: &mut Job, is_served| {
-            if fails(job, is_served) {
+    /// `fails` is also told when the job's lane [was served](Lane::served_at).
+    fn fail_waiting(&mut self, fails: impl Fn(&Job, Option<Instant>) -> bool) {
+        let stays = |job: &mut Job, served_at| {
+            if fails(job, served_at) {
                 job.answer(self.shard.unavailable());
             }
             job.is_awaited()
         };
-        self.unsorted.retain_mut(|job| stays(job, false));
-        self.held.retain_mut(|job| stays(job, false));
+        self.unsorted.retain_mut(|job| stays(job, None));
+        self.held.retain_mut(|job| stays(job, None));
         for lane in &mut self.lanes {
-            lane.waiting.retain_mut(|job| stays(job, lane.is_served));
+            lane.waiting.retain_mut(|job| stays(job, lane.served_at));
         }
     }
 }

@@ -231,6 +231,7 @@ async fn the_wait_at_the_client_port_counts_only_once_the_group_is_failing() {
     let (shard, _silent) = serving_alone().await;
     for route in [shard.route(), Route::CutOff, Route::Loading] {
         let mut queue = Queue::new(&shard);
+        *shard.failed_at() = None;
         let mut is_given_up = |held_for: Duration, waited: Duration| {
             let (client, mut reply) = oneshot::channel();
             let mut job =
@@ -264,17 +265,50 @@ async fn the_wait_for_a_lookup_counts_towards_the_ten_seconds() {
 async fn an_owner_that_answers_late_ends_the_early_errors_of_a_connection_that_is_behind() {
     let (shard, _silent) = serving_alone().await;
     let (mut queue, route) = (Queue::new(&shard), shard.route());
-    queue.failed_at = Some(Instant::now());
+    *shard.failed_at() = Some(Instant::now());
     for is_first in [true, false] {
         let mut reply = queue.submit(add("seat", 1));
         let job = &mut queue.lanes[0].sent[0];
         (job.waited, job.deadline) = (PATIENCE, job.deadline - LAST_CHANCE);
-        queue.failed_at = queue.failed_at.map(|_| Instant::now());
+        *shard.failed_at() = Some(Instant::now());
         queue.expire(&route);
         assert_eq!(reply.try_recv().is_ok(), is_first, "only the first is given up on");
         let arrival = queue.under_way.next().await.unwrap();
         queue.finish(arrival);
     }
+}
+
+/// The write has waited for the read at the client port, and its own queue was last served before that.
+#[tokio::test]
+async fn a_write_behind_a_read_that_ran_out_of_time_does_not_wait_in_full_again() {
+    let (shard, _silent) = serving_alone().await;
+    let (mut reads, mut writes, route) = (Queue::new(&shard), Queue::new(&shard), shard.route());
+    let earlier = writes.submit(add("seat", 1));
+    writes.run_until(earlier).await;
+    writes.lanes[0].served_at = Some(Instant::now() - 2 * PATIENCE);
+    let mut write = writes.submit(add("seat", 1));
+    let job = &mut writes.lanes[0].sent[0];
+    (job.waited, job.deadline) = (PATIENCE, job.deadline - LAST_CHANCE);
+
+    let mut read = reads.submit(Request { op: Op::Get, ..add("seat", 0) });
+    reads.lanes[0].sent[0].deadline -= PATIENCE;
+    reads.expire(&route);
+    assert!(read.try_recv().is_ok());
+    writes.expire(&route);
+    assert!(write.try_recv().is_ok());
+}
+
+/// Its wait at the client port has taken a second off its time.
+#[tokio::test]
+async fn a_write_is_not_sent_just_before_it_would_be_given_up_on() {
+    let (shard, _silent) = serving_alone().await;
+    let (mut queue, (client, mut reply)) = (Queue::new(&shard), oneshot::channel());
+    let mut job =
+        Job::new(add("seat", 1), account(), client, Instant::now()).having_waited(PATIENCE / 10);
+    job.deadline -= PATIENCE - PATIENCE / 10 - TOO_LATE_TO_SEND / 2;
+    queue.unsorted.push(job);
+    queue.advance(&shard.route());
+    assert!(matches!(reply.try_recv(), Ok(Reply::Error(text)) if text.starts_with("CLUSTERDOWN")));
 }
 
 /// The old owner's machine has lost power, so nothing closes the connection. For all that the outsider can
