@@ -100,7 +100,8 @@ fn an_outsiders_claim_is_answered_so_that_it_can_stop_but_stops_nothing_here() {
     let claim = |server, outlived: bool| {
         let (mut a, view) = running();
         let on = a.connect(server);
-        let claim = Claim { epoch: BALLOT, outlived: outlived.then_some(view.id.epoch) };
+        let claim =
+            Claim { epoch: BALLOT, outlived: outlived.then_some(view.id.epoch), misses_for: None };
         a.hear(on, Recovery::Claim(claim));
         a.wait(Duration::from_millis(500));
         let is_proof =
@@ -118,7 +119,7 @@ fn an_outsiders_claims_neither_hide_a_real_split_nor_put_the_outsider_in_it() {
         let (mut a, view) = running();
         let (b, x) = (a.connect("b"), a.connect("x"));
         let claim = |epoch| {
-            let claim = Claim { epoch, outlived: Some(view.id.epoch) };
+            let claim = Claim { epoch, outlived: Some(view.id.epoch), misses_for: None };
             Victim::frame(&Message::Recovery(Recovery::Claim(claim)))
         };
         a.deliver(b, claim(BALLOT));
@@ -297,4 +298,34 @@ fn a_split_that_rests_on_a_callers_word_is_told_to_that_caller_alone() {
     }
     assert_eq!(told, [false, true]);
     assert_eq!(a.node.standing(a.now, &name("g")).split, None);
+}
+
+/// `a` has not joined, and its file has this roster. Says whom it believes, once each caller has
+/// claimed that the agreed roster lists it.
+fn missed_by(file: &str, callers: &str) -> (Victim, Vec<Name>) {
+    let mut a = Victim::new("abcxy");
+    a.node.know_of([(name("g"), Some(Configuration::new(names(file))), SavedNote::Blank)]);
+    for caller in callers.chars() {
+        let (on, misses_for) = (a.connect(&caller.to_string()), Some(Duration::MAX));
+        a.hear(on, Recovery::Claim(Claim { epoch: BALLOT, outlived: None, misses_for }));
+    }
+    let believed = a.node.missed_by(a.now);
+    (a, believed)
+}
+
+#[test]
+fn a_server_believes_that_a_group_misses_it_only_from_two_callers_or_one_on_its_files_roster() {
+    assert_eq!(missed_by("y", "xxx").1, []);
+    assert_eq!(missed_by("by", "b").1, names("b"));
+    let (mut a, believed) = missed_by("y", "bc");
+    assert_eq!(believed, names("bc"));
+    a.wait(Duration::from_secs(31));
+    assert_eq!(a.node.missed_by(a.now), []);
+}
+
+/// It cannot tell that member from an outsider.
+#[test]
+#[should_panic(expected = "it would say that it is ready")]
+fn known_issue_a_rebuilt_server_believes_the_only_member_of_a_group_that_misses_it() {
+    assert_eq!(missed_by("xy", "b").1, names("b"), "it would say that it is ready");
 }

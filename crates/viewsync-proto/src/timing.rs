@@ -535,6 +535,11 @@ impl Timing {
         10 * self.beat
     }
 
+    /// How long a claim keeps a server of the roster unready, if that knows nothing of the group (3 s).
+    pub fn missed_for(self) -> Duration {
+        (3 * self.claim_interval()).max(Duration::from_secs(3))
+    }
+
     /// How long a server with no primary goes on asking one that has called it (1.5 s).
     pub fn caller_remembered_for(self) -> Duration {
         15 * self.beat

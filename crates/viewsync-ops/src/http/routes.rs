@@ -24,6 +24,7 @@ use crate::overview::Overview;
 use crate::part::Part;
 use crate::reload::{Reloaded, Reloader};
 use crate::requests::{DryRun, Founding, Inquiry, Layout, Removal};
+use crate::words::few;
 
 const JSON: &str = "application/json";
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -33,6 +34,9 @@ const POLICY: &str =
 const MAX_BODY_BYTES: usize = 4 << 20;
 /// How long the server's runtime may take to run a task before it counts as stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
+/// A server may be on a roster that it knows nothing of. This is time for the members to dial it
+/// again, even after a dial that timed out, and to say so.
+const LISTEN_BEFORE_READY: Duration = Duration::from_secs(3);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// However many pages are open, a server makes no more than 200 requests a second for them.
 const SURVEY_REST_PER_SERVER: Duration = Duration::from_millis(5);
@@ -45,6 +49,7 @@ type Response = hyper::Response<Full<Bytes>>;
 pub(crate) struct Port {
     server: Server,
     groups_at_start: Vec<Name>,
+    started_at: Instant,
     /// The runtime that the server runs on.
     home: Handle,
     reloader: Mutex<Reloader>,
@@ -61,6 +66,7 @@ impl Port {
     pub(crate) fn new(server: Server, home: Handle, reloader: Reloader) -> Port {
         Port {
             groups_at_start: server.groups(),
+            started_at: Instant::now(),
             server,
             home,
             reloader: Mutex::new(reloader),
@@ -179,8 +185,16 @@ impl Port {
             parts.retain(|part| !part.is_new(&self.groups_at_start));
         }
         let mut problems: Vec<_> = parts.into_iter().filter_map(problem).collect();
+        if !status.missed_by.is_empty() {
+            problems.push(format!(
+                "missed by {}: an agreed roster lists this server, and its file and notes do not",
+                few(&status.missed_by, 8)
+            ));
+        }
         if self.leaving.load(Ordering::Relaxed) {
             problems.push("shutting down".into());
+        } else if problems.is_empty() && self.started_at.elapsed() < LISTEN_BEFORE_READY {
+            problems.push("starting".into());
         }
         problems
     }

@@ -74,7 +74,8 @@ impl Outreach {
                 wish.iter().flat_map(|wish| &wish.roster).filter(|it| !roster.lists(it));
             for server in roster.roster.iter().chain(newcomers) {
                 if view.rank_of_server(server).is_none() {
-                    let claim = Claim { epoch, outlived: None };
+                    let misses_for = roster.lists(server).then(|| cx.timing().missed_for());
+                    let claim = Claim { epoch, outlived: None, misses_for };
                     cx.send_recovery(server, Recovery::Claim(claim));
                 }
             }
@@ -85,7 +86,7 @@ impl Outreach {
                 let servers = [cx.server().clone(), server.clone()];
                 return Some(Split { epochs: [epoch, rival.epoch], servers });
             } else {
-                let claim = Claim { epoch, outlived: Some(rival.epoch) };
+                let claim = Claim { epoch, outlived: Some(rival.epoch), misses_for: None };
                 cx.send_recovery(server, Recovery::Claim(claim));
             }
         }

@@ -1,10 +1,11 @@
 //! Every server is restarted in turn while all of them send as fast as they can.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
-use crate::cluster::{Cluster, NO_EVICTION, SECURED, eventually, group};
+use crate::cluster::{Cluster, NO_EVICTION, SECURED, TOLD_TO_START, channel, eventually, group};
 use crate::load::{App, Sent, wait_for_progress};
 
 const SERVERS: &str = "abcde";
@@ -59,4 +60,32 @@ fn a_rolling_restart_under_load_loses_no_send_and_refuses_none_at_a_server_that_
     assert!(!logs.contains("crashed"));
     replicas.iter().for_each(|(_, replica)| replica.server_is_leaving.store(true, Relaxed));
     println!("{} sends were stable", sent.iter().map(|(.., sent)| sent.stable).sum::<u64>());
+}
+
+#[test]
+fn a_rebuilt_server_is_not_ready_while_a_roster_that_its_file_has_dropped_still_lists_it() {
+    let (old, new) = (channel("g", "abc"), channel("g", "def"));
+    let mut cluster = Cluster::formed("abcdef", &[TOLD_TO_START, NO_EVICTION, &old]);
+    cluster.stop('a', Signal::TERM);
+    cluster.wipe('a');
+    cluster.write_fleet("abcdef", &[TOLD_TO_START, NO_EVICTION, &new]);
+    cluster.start('a');
+    eventually("it says why", || {
+        cluster.get('a', "/readyz").filter(|(_, why)| why.starts_with("missed by b, c:"))
+    });
+    assert_eq!(cluster.get('a', "/readyz").unwrap().0, 503);
+
+    // With the file that the group runs with, it is soon back.
+    cluster.write_fleet("abcdef", &[TOLD_TO_START, NO_EVICTION, &old]);
+    cluster.run("reload").expect(0, &[]);
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn a_server_is_not_ready_before_the_members_have_had_time_to_call_it() {
+    let mut cluster = Cluster::new("ab", &[&channel("g", "b")]);
+    let began = Instant::now();
+    cluster.start('a');
+    eventually("it is ready", || cluster.get('a', "/readyz").filter(|it| it.0 == 200));
+    assert!(began.elapsed() >= Duration::from_secs(3));
 }

@@ -91,6 +91,10 @@ pub struct ServerStatus {
     /// The servers that have lately called it, and were not let in.
     #[serde(default)]
     pub turned_away: Vec<Name>,
+    /// The servers that say that it is on the agreed roster of a group, although neither its fleet nor
+    /// its notes do. It takes no part in that group.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missed_by: Vec<Name>,
     /// The [`Fleet::layout_digest`] of its fleet.
     #[serde(default)]
     pub layout_digest: u32,
@@ -267,10 +271,15 @@ impl Server {
             unwritten_notes,
             notes,
             turned_away: self.turned_away(),
+            missed_by: self.missed_by(),
             layout_digest: fleet.layout_digest(),
             former_groups: self.0.past_files.dropped(),
             apps_digest: self.0.past_files.digest(),
         }
+    }
+
+    fn missed_by(&self) -> Vec<Name> {
+        self.0.hold.lock().map_or_else(Vec::new, |state| state.node.missed_by(self.0.hold.now()))
     }
 
     fn turned_away(&self) -> Vec<Name> {
