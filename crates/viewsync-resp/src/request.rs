@@ -228,6 +228,8 @@ fn split_inline(line: &[u8]) -> Result<Vec<Bytes>, ProtocolError> {
 
 fn unescape(bytes: &mut impl Iterator<Item = u8>) -> Option<u8> {
     Some(match bytes.next()? {
+        b'a' => 0x07,
+        b'b' => 0x08,
         b'n' => b'\n',
         b'r' => b'\r',
         b't' => b'\t',

@@ -22,9 +22,11 @@ fn command(words: &[&'static str]) -> Request {
 
 #[test]
 fn commands_parse_however_they_are_split() {
-    let wire = b"*3\r\n$3\r\nSET\r\n$0\r\n\r\n$2\r\n\r\n\r\n\r\n*0\r\nsay  \"a b\\n\\x41\" 'c\\'\n";
+    let wire =
+        b"*3\r\n$3\r\nSET\r\n$0\r\n\r\n$2\r\n\r\n\r\n\r\n*0\r\nsay  \"a b\\n\\x41\\a\\b\" 'c\\'\n";
     for piece in 1..=wire.len() {
-        let expected = vec![command(&["SET", "", "\r\n"]), command(&["say", "a b\nA", "c\\"])];
+        let expected =
+            vec![command(&["SET", "", "\r\n"]), command(&["say", "a b\nA\x07\x08", "c\\"])];
         assert_eq!(parse(wire, piece), Ok(expected));
     }
 }
