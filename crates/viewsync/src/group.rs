@@ -26,6 +26,8 @@ pub struct Group(pub(crate) Arc<Inner>);
 pub(crate) struct Inner {
     pub server: Hold,
     pub id: GroupId,
+    /// Unlike `id`, this differs between the servers of one process.
+    pub serial: u64,
     pub signals: Arc<Signals>,
     name: Name,
     /// Sends that have had to wait pass through here one by one, in the order that they came.
@@ -38,15 +40,26 @@ pub(crate) struct Inner {
 /// Marks never fall, but neighbouring events may share one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark {
-    pub(crate) group: GroupId,
+    pub(crate) serial: u64,
     /// How many of the node's events end at or before this place.
     pub(crate) events: u64,
 }
 
 impl Group {
     pub(crate) fn new(server: Hold, id: GroupId, name: Name, signals: Arc<Signals>) -> Group {
+        static JOINS: AtomicU64 = AtomicU64::new(0);
+        let serial = JOINS.fetch_add(1, Relaxed);
         let (turnstile, queued, acknowledged) = Default::default();
-        Group(Arc::new(Inner { server, id, signals, name, turnstile, queued, acknowledged }))
+        Group(Arc::new(Inner {
+            server,
+            id,
+            serial,
+            signals,
+            name,
+            turnstile,
+            queued,
+            acknowledged,
+        }))
     }
 
     /// The group's name.
@@ -122,7 +135,7 @@ impl Group {
     /// then do they count as delivered. A mark from another [`Events`](crate::Events) is ignored.
     #[inline]
     pub fn acknowledge(&self, mark: Mark) {
-        if mark.group != self.0.id || mark.events <= self.0.acknowledged.load(Relaxed) {
+        if mark.serial != self.0.serial || mark.events <= self.0.acknowledged.load(Relaxed) {
             return;
         }
         self.0.signals.unread_view.pass(mark.events);

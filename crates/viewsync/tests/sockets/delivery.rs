@@ -85,6 +85,27 @@ async fn a_message_is_stable_only_once_every_application_has_acknowledged_it() {
 }
 
 #[tokio::test]
+async fn a_mark_from_another_server_in_the_same_process_acknowledges_nothing() {
+    let mut cluster = Cluster::of(&["a", "b"]).with_settings(NO_EVICTION_MS, 64);
+    let a = cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
+    let b = cluster.boot("b", cluster.fleet_of("b")).await.unwrap();
+    let [(at_a, mut from_a), (at_b, mut from_b)] = [&a, &b].map(|it| it.join(GROUP).unwrap());
+    let take_a_view = async |events: &mut viewsync::Events| {
+        while !matches!(soon(events.next()).await.unwrap(), Event::View { .. }) {}
+        assert!(events.try_next().is_none());
+    };
+    tokio::join!(take_a_view(&mut from_a), take_a_view(&mut from_b));
+
+    let mut sent = at_a.try_send(b"sold").unwrap();
+    let (mark_of_a, _) = soon(from_a.read_ahead()).await.unwrap();
+    let (mark_of_b, _) = soon(from_b.read_ahead()).await.unwrap();
+    [&at_a, &at_b].into_iter().for_each(|group| group.acknowledge(mark_of_a));
+    assert!(still_pending(&mut sent).await);
+    at_b.acknowledge(mark_of_b);
+    assert_eq!(soon(sent).await, Outcome::Stable);
+}
+
+#[tokio::test]
 async fn a_full_queue_keeps_the_order_of_calls_and_a_cancelled_send_sends_nothing() {
     let mut cluster = Cluster::of(&["a", "b"]).with_settings(NO_EVICTION_MS, 1);
     let [a, b] = cluster.form().await;
