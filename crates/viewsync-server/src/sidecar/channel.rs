@@ -87,11 +87,12 @@ impl Channels {
         self.running.lock().unwrap().get(group).is_some_and(Channel::is_open)
     }
 
-    /// A cursor at the oldest event of the backlog, if the group is a channel.
-    pub fn cursor(&self, group: &Name) -> Option<Cursor> {
+    /// A cursor at the oldest event of the backlog, if the group is a channel. A connection that has read
+    /// this channel before is told of those that have been forgotten.
+    pub fn cursor(&self, group: &Name, has_read: bool) -> Option<Cursor> {
         let running = self.running.lock().unwrap();
         let backlog = running.get(group).filter(|it| it.is_open())?.backlog.clone();
-        let seen = backlog.borrow().forgotten;
+        let seen = if has_read { 0 } else { backlog.borrow().forgotten };
         Some(Cursor { backlog, seen: Arc::new(seen.into()) })
     }
 }

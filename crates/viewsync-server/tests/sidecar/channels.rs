@@ -177,3 +177,24 @@ fn off_the_roster_a_channel_is_read_to_its_end_and_no_further() {
     assert_error(reader.call("NEXT chat"), "NOGROUP");
     assert_error(talker.call("NEXT chat"), "NOGROUP");
 }
+
+#[test]
+fn a_reader_is_told_what_it_missed_after_its_server_was_put_back_on_the_roster() {
+    let cluster = Cluster::start(3, NO_EVICTION);
+    let (mut other, mut reader) = (talker(&cluster, 2, "chat"), cluster.connect(2));
+    reader.read_until("chat", "message");
+    cluster.edit("\"s1\", \"s2\"]\napp.channel", "\"s1\"]\napp.channel");
+    (0..3).for_each(|index| cluster.signal(index, Signal::HUP));
+    eventually("the sidecar to leave", || match other.call("JOIN chat") {
+        Value::Error(text) if text.starts_with("NOGROUP") => Some(()),
+        _ => None,
+    });
+    eventually("the end", || matches!(reader.call("NEXT chat"), Value::Error(_)).then_some(()));
+
+    cluster.configure(NO_EVICTION);
+    (0..3).for_each(|index| cluster.signal(index, Signal::HUP));
+    let mut talker = talker(&cluster, 2, "chat");
+    (0..1500).for_each(|number| talker.start(&format!("SEND chat {number}")));
+    (0..1500).for_each(|_| assert_eq!(talker.reply(), Some(STABLE)));
+    assert_eq!(reader.events("NEXT chat COUNT 1")[0][0], "missed");
+}
