@@ -185,12 +185,19 @@ Buyers who ask again after a second then add to the load until their connections
 | 112 servers on three cores, 675 buyers a second for 24 s: median and longest wait | 0.16 s and 12 s | 15 s and 49 s |
 | the same at 900 a second | 7.7 s and 52 s | 21 s and 64 s |
 
+An independent tester of the cache's fixes found two more faults in the turns, both at an outsider with a round trip of 450 ms and 60 modest clients. Neither lost data, and neither script shows its fault since the turns were undone.
+
+- **The operator got `LOADING` for healthy groups,** for 3 or 4 of 6 writes. A search for a route waited for a turn whoever needed it, and gave up its place each second.
+- **A healthy owner's writes got `INDOUBT`,** 13 times in two runs, and all had been applied. A write could get its turn just before it was given up on. The rule behind that was older than the turns, and [has been mended](2027-01-06-n-write-waits-twice.md).
+
 The tests and the judge `known-errors` are again as they were before the attempt.
 
 ## `CLUSTERDOWN` at an overloaded server
 
 Such a server used not to test a silent group at all, since that meant dials. It now asks five members that have answered it in the last four seconds, or all of a smaller view, and dials nobody. They get three round trips, and at least 1.25 s.
 The script's case of 450 ms gives 1.8 s. `a_group_that_stops_is_soon_found_to_be_out_of_reach_by_an_overloaded_server_too` is the test.
+It was written while no modest connection was refused. Once the turns were undone, it failed whenever its read met two questions under way and got `BUSY`, which is the known issue above.
+It now asks again, as the script does, and still demands `CLUSTERDOWN` within six seconds of the group's stop. It passed 24 times of 24 in 1.6 to 3.3 s, and fails without the fix.
 
 **Cost.** If all those members take that long in an overload, their group gets `CLUSTERDOWN`, and writes under way `INDOUBT`, although it is up.
 

@@ -180,7 +180,13 @@ fn stop_a_group_after(spell: State) {
     }
     (0..3).for_each(|server| fleet.signal(server, "STOP"));
     let began = Instant::now();
-    outsider.transcript("GET 0 => CLUSTERDOWN...");
+    // An overloaded server refuses while it has two questions under way. That time counts too.
+    let mut reply = String::new();
+    eventually("an answer other than BUSY", || {
+        reply = outsider.say("GET 0");
+        spell != State::Slow || !reply.starts_with("BUSY")
+    });
+    assert!(reply.starts_with("CLUSTERDOWN"), "{reply}");
     assert!(began.elapsed() < Duration::from_secs(6), "{:?}", began.elapsed());
 }
 
