@@ -10,7 +10,8 @@ AT_ONCE_S = 0.001
 @dataclass
 class Losses:
     crashed: set[str] = field(default_factory=set)  # they lost what they held in memory
-    deserted: set[str] = field(default_factory=set)  # their applications were ended, and they ran on
+    # The servers of each had their applications ended by one fault, and ran on.
+    desertions: list[set[str]] = field(default_factory=list)
     replaced: set[str] = field(default_factory=set)  # they restarted on another disk than their own
     mended: bool = False  # some fault has been undone
     # A crash came after that, perhaps while the survivors were still taking the state from its victim.
@@ -24,7 +25,7 @@ class Losses:
 
     def note_fault(self, kind: str, servers: list[str], took: float) -> None:
         if kind in ("leave", "kill-client"):
-            self.deserted.update(servers)
+            self.desertions.append(set(servers))
         if kind == "kill" and (len(servers) == 1 or took < AT_ONCE_S):
             self.strokes.append(set(servers))
         elif kind != "slow":
@@ -45,7 +46,9 @@ class Losses:
         roster. What `status` advises is believed only where the driver cannot know who held what.
         """
         crashed = self.crashed & (before | wanted)
-        if before <= crashed or wanted <= crashed or wanted <= self.deserted:
+        # Applications that end one after another can pass the state on, and so can an earlier roster.
+        is_deserted = any(before | wanted <= servers for servers in self.desertions)
+        if before <= crashed or wanted <= crashed or is_deserted:
             return True
         is_note_gone = bool(noteless & (self.replaced | (before ^ wanted)))
         if self.crashed_while_mending or before != wanted:

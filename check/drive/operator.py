@@ -4,6 +4,7 @@ import re
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import redis
@@ -160,20 +161,22 @@ class Operator:
     def _astray(self, deadline: float = 0) -> list[str]:
         """The servers on a roster whose view of that group has another size than the roster.
 
-        Each is asked again until the deadline, before the next is: one round of all may take longer than that.
+        All are asked at once, so none gains time by another's delay, and none is asked again after the deadline.
         """
+        places = [(server, group) for group in self._fleet.groups.values() for server in group.roster]
+        with ThreadPoolExecutor(len(places)) as pool:
+            sizes = list(pool.map(lambda place: self._await_whole_view(*place, deadline), places))
         return [
             f"{server} in {group.name}: {size}"
-            for group in self._fleet.groups.values()
-            for server in group.roster
-            if (size := self._await_whole_view(server, group, deadline)) != len(group.roster)
+            for (server, group), size in zip(places, sizes, strict=True)
+            if size != len(group.roster)
         ]
 
     def _await_whole_view(self, server: str, group: Group, deadline: float) -> int:
-        size = self._fleet.view_size(server, group)
-        while size != len(group.roster) and time.monotonic() < deadline:
+        while (size := self._fleet.view_size(server, group)) != len(group.roster):
             time.sleep(0.02)
-            size = self._fleet.view_size(server, group)
+            if time.monotonic() >= deadline:
+                break
         return size
 
     def _only_halted(self, server: str) -> bool:

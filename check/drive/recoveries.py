@@ -155,6 +155,10 @@ class Recoveries(Operations):
         self.fleet.disks.fill()
         self.operator.edit(self.group)
         early = self.operator.run("reload", *BRIEFLY, expect=UNFINISHED, why="no note can be written")
+        # An order has to name whomever a note names, and an earlier move may have left one at a retired server.
+        # No note has been written since this move began, so nothing that it leaves behind is an excuse.
+        retired = set(self.fleet.plan.servers) - {*self.group.roster, *old}
+        noted = [server for server in old if self.fleet.disks.any_names(retired, self.group.name, server)]
         if not early:
             self.fleet.disks.free()
             self.operator.run("reload", expect=OK, why="the disks have room again")
@@ -163,9 +167,6 @@ class Recoveries(Operations):
         if early:
             self.fleet.disks.free()
         self.undo(new, "kept")
-        # An order has to name whomever a note names, and an earlier move may have left one at a retired server.
-        retired = set(self.fleet.plan.servers) - {*self.group.roster, *old}
-        noted = [server for server in old if self.fleet.disks.any_names(retired, self.group.name, server)]
         self._await_view(self.group.roster, "keeps-the-new-roster", aided=True, gone=noted)
 
     def _wait_for_the_dead(self, dead: str, *culprits: str) -> None:

@@ -38,6 +38,13 @@ class Forces(unittest.TestCase):
             losses.note_fault(kind, list(servers), 0)
             self.assertEqual(losses.may_need_force({"a", "b"}, {"a", "b"}, set(), set(), EMPTY), due)
 
+    def test_applications_that_end_in_turn_or_beside_an_earlier_roster_get_none(self):
+        for faults, before in ((["a", "b"], "ab"), (["ab"], "abc")):
+            losses = Losses()
+            for servers in faults:
+                losses.note_fault("leave", list(servers), 0)
+            self.assertFalse(losses.may_need_force(set(before), {"a", "b"}, set(), set(), EMPTY))
+
     def test_a_majority_that_restarts_beside_a_survivor_gets_none(self):
         self.assertFalse(forces("ab"))
         self.assertFalse(forces("ab", advice=EMPTY))  # the survivor had no cause to lose its state
