@@ -772,6 +772,35 @@ fn a_flush_waits_for_a_member_whose_relay_has_just_failed() {
     }
 }
 
+/// Nothing refuses a dial, so the relay is given up only for its silence.
+#[test]
+fn a_flush_waits_for_a_more_distant_member_whose_relay_has_just_vanished() {
+    for later in (0..5).map(|it| it * 61 * MS) {
+        let (mut stage, ranks @ [.., far, relay]) = Stage::of::<5>();
+        stage.set_load(Some(STEADY));
+        stage.set_paths(&[far], &ranks[..3], Path::Slow(150 * MS));
+        stage.wait(2 * SECOND + later);
+        stage.vanish(relay);
+        stage.until(|stage| stage.views().len() > 1);
+        assert_eq!(stage.views()[1], ranks[..4], "{later} µs later");
+    }
+}
+
+/// The simulator has no TLS, whose handshake brings real servers to this at a round trip of 300 ms.
+#[test]
+#[should_panic(expected = "the distant member was dropped")]
+fn known_issue_a_flush_waits_for_a_member_on_another_continent_whose_relay_has_just_failed() {
+    for later in (0..20).map(|it| it * 61 * MS) {
+        let (mut stage, ranks @ [.., far, relay]) = Stage::of::<5>();
+        stage.set_load(Some(STEADY));
+        stage.set_paths(&[far], &ranks[..3], Path::Slow(250 * MS));
+        stage.wait(2 * SECOND + later);
+        stage.crash(relay);
+        stage.until(|stage| stage.views().len() > 1);
+        assert_eq!(stage.views()[1], ranks[..4], "the distant member was dropped");
+    }
+}
+
 #[test]
 fn a_relay_that_has_failed_once_is_soon_taken_again() {
     let mut layout = Layout::plain(3, Delivery::OnReceipt);
