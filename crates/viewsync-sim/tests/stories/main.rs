@@ -4,6 +4,7 @@
 //! `STORY_TRACE=1 cargo test -p viewsync-sim --test stories NAME -- --nocapture` narrates one.
 
 mod acceptors;
+mod black_holes;
 mod broadcast;
 mod calls;
 mod committed;
