@@ -12,3 +12,8 @@
 **Tests.** `a_group_with_no_note_waits_for_a_successor_on_servers_that_only_an_earlier_file_lists` and `a_successor_that_is_still_in_the_file_is_remembered_with_the_servers_that_the_file_has_lost`. Without the fix both fail, and with it the tester's script no longer shows the bug.
 
 **Cost.** The `init` of a successor must name, with `--absent`, any server that its predecessor was ever on and that does not answer, even if it has long been deleted. A server's status is longer by each group that has had such a server.
+
+## Attempts to break it
+
+A second independent tester gave the successor the same name as the group before it, or moved a group to new servers and rebuilt the old ones empty. With the earlier file put back, `init` and `force` again started a second seller, since a group's own past was left out.
+That is right only if it has notes, which name its rosters. With none, its own earlier servers must now answer or be named too. `a_group_with_no_note_waits_for_the_servers_that_an_earlier_file_gave_to_its_own_name` fails without that, and neither of that tester's scripts shows the bug any more.

@@ -487,6 +487,15 @@ fn a_group_with_no_note_waits_for_a_successor_on_servers_that_only_an_earlier_fi
 }
 
 #[test]
+fn a_group_with_no_note_waits_for_the_servers_that_an_earlier_file_gave_to_its_own_name() {
+    let fleet = with_a_successor_on_a_deleted_server(&group("h", 0, "x:"));
+    for order in [force(), Order::Init { absent: [].into() }] {
+        assert_says(fleet.veto(&order, &["h"]), "s1 did not answer");
+    }
+    assert_eq!(fleet.veto_without(&["s1"], &force(), &["h"]), None);
+}
+
+#[test]
 fn a_successor_that_is_still_in_the_file_is_remembered_with_the_servers_that_the_file_has_lost() {
     let fleet = with_a_successor_on_a_deleted_server(&group("h", 0, "x:"));
     let status = fleet.get(0, "/status");

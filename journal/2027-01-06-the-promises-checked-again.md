@@ -1,0 +1,62 @@
+# The promises at 49c2317
+
+Release builds of commit 49c2317 were run as separate processes, under load and faults, and what their clients recorded was judged against the list of promises that was frozen at 20d61ca.
+Within what the promises assume, no run lost a confirmed write unannounced or sold a seat twice. The machine was busy with other work throughout, and each run had three to six cores.
+
+## The runs
+
+| what was run | seed | operations | faults | verdict |
+| --- | --- | --- | --- | --- |
+| The promise check | 868113849 | 2,688,611 | 236 | It failed. 112 promises held, and L18 and S10 were marked broken, by 3 cases. |
+| The promise check | 686393384 | 3,240,500 | 247 | It failed in the same way, by 1 case. |
+| The promise check | 973132786 | 2,987,408 | 244 | It failed in the same way, by 5 cases. |
+| Its scene `unequal-survivors` | 917034180 | 70,148 | 7 | It failed in the same way, by 2 cases. |
+| That scene's control, with equal survivors | 455951557 | 67,011 | 7 | It held. |
+| Its scene for P16 | 334895982 | 186,663 | 18 | It held. |
+| A second checker, for the cache | 396193166 | 204,622 | 28 | It failed by its own mistake: it blamed a server for connections that its own rolling restart had closed. |
+| The same, corrected | 60562761 | 733,555 | 154 | It held. |
+| A second checker, for the sidecar | 606353924 | 78,009 | 32 | It held. |
+| The same | 953954825 | 325,443 | 138 | It held. |
+| Short scenes for promises that the check does not see | none | | | Twenty of 22 held. Those for O18 and O25 were written wrongly, and held once they had been corrected. |
+
+The second checker sends every command for keys, pipelined in RESP3, and searches each key's history for a linearization. Under that load it turns TLS on, replaces the authority, edits a roster, and harms one server at a time.
+For the sidecar it reads a channel and a safe group, with `READ` and `ACK` and binary payloads of the largest size.
+
+## The verdict for each promise
+
+**L18 is broken as the list words it.** The list says that nothing is replayed to a founder unless the epoch says "nothing lost". All eleven cases above were founders that were given replays in an epoch that said "may have lost".
+That is the fix for W4, which keeps what another survivor holds (`bound`, in `recovery/remains.rs`), and the documents now describe it. The rest of L18 held: no refused send was replayed, and replays kept their order.
+**S10** is marked only because the same judge holds it. Events came in the documented order.
+
+**L33 and O8 hold only as the decision on W7 narrowed them.** In the three full runs a group waited for `force` 45 times with no survivor, and once with a note gone. The check allows that, and the list's words do not.
+
+**C19 is still broken when the cache is starved of CPU,** as Known issues says. The script `a-starved-sale-leaves-buyers-unanswered.py` left 785 buyers unanswered in its one run. C19 held in the promise check.
+
+**A member can still forge the sender of a message (P15),** against X9 as the list words it. That too is a known issue. X9's rules for certificates held.
+
+**These held in all three full runs,** as far as the check sees them: B1 to B13; L1 to L17, L19 to L30, L34, L37 and L40; S1 to S9, S11 to S17, S19, S20 and S22; C1 to C13, C15 to C18, C20 to C26, C28 and C29;
+O1, O2, O4 to O7, O9, O10, O12 to O16 and O21; and X3 to X7.
+
+**These held under the second checker or in the short scenes,** which is lighter evidence: L31, L32, L38, L39, S18, S21, C14, C27, O3, O11, O17 to O20, O22, O23, O25, X1, X2, X8, X10 and X13.
+For L36, a sidecar's memory, descriptors and disk stayed level for three minutes, and so did a cache server's descriptors. That is too short to show a slow creep.
+L35 and X12 were tried only by the reproductions of S6 and S7, which did not show.
+
+**B14, O24 and X11 were not checked.** Nor were the other known issues, whose tests are in Rust, played again.
+
+## The reproductions of the known bugs
+
+All 98 were run, and the 34 of table W were run again with `ANSWER_AT=stable`. Of the 98, 91 did not show, two showed, and five could not be played as they stand.
+
+| bug | what happened |
+| --- | --- |
+| P15 | It shows. |
+| H15 | It is reported as showing, but only because its group never starts now that `auto_init` is off by default. With that set, the longest freeze in eight runs was 31 to 234 ms, and one run exceeded the test's limit of 200 ms. The freezes of seconds are gone. A member was excluded in seven runs, which the test allows at that load. |
+| H5 | It could not be played in three tries, since the machine could not carry its ordinary rate on 200 servers. That proves nothing either way. Of its two remainders under Known issues, the starved sale showed, and the late errors did not. |
+| W6, `auto-init-gives-two-groups-the-same-keys.py` | It could not be played, since `init` now refuses while servers are silent. With those servers up for the first start, it does not show. |
+| W9, `force-starts-a-group-on-another-groups-keys.py` | It could not be played, for the same reason. With `--absent d`, it does not show. |
+| W16 | It could not be played, since no request passed through its proxy. With the outsider restarted first, it does not show at either `answer_at`. |
+| P12, `offered-chunks-outgrow-the-budget.patch` | Its test did not run in a build without a network. Run by itself, it passes. |
+| W4, `sales-lost-although-a-survivor-has-them.py` | It does not show at `committed`. At `stable` it cannot be played, since it needs a sale that is confirmed while a member lacks it. |
+
+At `stable`, nothing in table W showed, and the same scripts for W6, W9 and W16 could not be played.
+One script for W10 counts as not shown because `status` now says `contested` and exits with 3. After that false `force` both sides still sell, as the manual warns.
