@@ -71,7 +71,7 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
 - **Found later, with no id:** [abandoned refill](2027-01-06-n-abandoned-refill.md), [clients resend pipelines](2027-01-06-n-clients-resend-pipelines.md), [write waits twice](2027-01-06-n-write-waits-twice.md), [carry on against a note](2027-01-05-n-carry-on-against-a-note.md), [early terms freeze a member](2027-01-05-n-early-terms-freeze-a-member.md), [founder that a survivor does not name](2027-01-05-n-founder-that-a-survivor-does-not-name.md),
   [hasty group evicts from others](2027-01-05-n-hasty-group-evicts-from-others.md), [hung donor](2027-01-05-n-hung-donor.md), [init fails although the group starts](2027-01-05-n-init-fails-although-the-group-starts.md),
   [long leave ends like a crash](2027-01-05-n-long-leave-ends-like-a-crash.md), [made up names](2027-01-05-n-made-up-names.md), [outsider hides a split](2027-01-05-n-outsider-hides-a-split.md),
-  [predictable relay passes](2027-01-05-n-predictable-relay-passes.md), [relay that loses large packets](2027-01-05-n-relay-that-loses-large-packets.md), [retiring drops sends](2027-01-05-n-retiring-drops-sends.md),
+  [predictable relay passes](2027-01-05-n-predictable-relay-passes.md), [refill of a shared prefix](2027-01-06-n-refill-of-a-shared-prefix.md), [relay that loses large packets](2027-01-05-n-relay-that-loses-large-packets.md), [retiring drops sends](2027-01-05-n-retiring-drops-sends.md),
   [roll call outlives a run](2027-01-05-n-roll-call-outlives-a-run.md), [share in a snapshot](2027-01-05-n-share-in-a-snapshot.md), [small windows keep a learner out](2027-01-05-n-small-windows-keep-a-learner-out.md),
   [snapshot of another epoch](2027-01-05-n-snapshot-of-another-epoch.md), [snapshot without logs](2027-01-05-n-snapshot-without-logs.md), [throttled large group recovers late](2027-01-05-n-throttled-large-group-recovers-late.md),
   [two rolls start two primaries](2027-01-05-n-two-rolls-start-two-primaries.md)

@@ -31,6 +31,13 @@ pub struct EraAge {
     age: Duration,
 }
 
+impl EraAge {
+    /// A group's first era begins with neither a halt nor a `RESUME`, and does not count.
+    pub fn began_after(self, opened: Instant) -> bool {
+        self.id != EraId::default() && Era::heard(self).began >= opened
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Era {
     pub id: EraId,

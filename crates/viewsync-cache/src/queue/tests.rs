@@ -56,7 +56,7 @@ fn in_epoch(now: &Assignment, round: u64, owner: &str) -> Route {
 }
 
 fn add(key: &'static str, by: i64) -> Request {
-    Request { key: key.into(), op: Op::Incr { by }, by_operator: false }
+    Request { key: key.into(), op: Op::Incr { by }, by_operator: false, only_if_halted: false }
 }
 
 fn account() -> Arc<Account> {

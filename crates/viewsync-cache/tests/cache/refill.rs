@@ -164,3 +164,82 @@ fn a_refill_of_an_earlier_halt_is_refused_and_the_connection_that_resumes_may_go
     let commands = [advised_resume(&fleet), "SET seat eve GET".into()];
     assert_eq!(second.pipeline(commands), ["OK", "bob"]);
 }
+
+/// Groups `g` and `h` divide the seats by hash, and `s6` is in neither.
+const SIBLING: &str = "groups.h.roster = ['s3', 's4', 's5']";
+
+fn start_siblings() -> Fleet {
+    let fleet = Fleet::start(7, &format!("{FLEET}\n{SIBLING}"));
+    fleet.until(0..6, "members=3");
+    assert_eq!(fleet.sell(3, "ann"), ["nil"]);
+    fleet
+}
+
+/// The first word of each reply to a file that gives all forty seats to ann.
+fn refill(operator: &mut Client) -> Vec<String> {
+    let replies = operator.pipeline((0..40).map(|seat| format!("SET seat:{seat} ann")));
+    replies.iter().map(|reply| reply.split(' ').next().unwrap().to_owned()).collect()
+}
+
+/// Sells again to bob each seat whose group is open. Returns what a refill must then be answered.
+fn resell(fleet: &Fleet, server: usize) -> Vec<&'static str> {
+    let replies = fleet.client(server).pipeline((0..40).map(|seat| format!("SET seat:{seat} bob")));
+    let due = Vec::from_iter(replies.iter().map(|it| if it == "OK" { "NOTHALTED" } else { "OK" }));
+    assert!(due.contains(&"OK") && due.contains(&"NOTHALTED"), "{replies:?}");
+    due
+}
+
+#[track_caller]
+fn assert_every_sale_is_kept(fleet: &Fleet, due: &[&str]) {
+    let owners = fleet.client(6).pipeline((0..40).map(|seat| format!("GET seat:{seat}")));
+    assert_eq!(
+        owners,
+        Vec::from_iter(due.iter().map(|it| if *it == "OK" { "ann" } else { "bob" }))
+    );
+}
+
+#[test]
+fn a_refill_overwrites_no_sale_of_an_open_group_with_the_same_prefix() {
+    let mut fleet = start_siblings();
+    cut_power(&mut fleet);
+    let due = resell(&fleet, 0);
+    let open_seat = due.iter().position(|it| *it == "NOTHALTED").unwrap();
+    let write = format!("SET seat:{open_seat} ann");
+    let mut abandoned = [0, 3, 6].map(|server| operator(&fleet, server));
+    for server in [0, 3, 6] {
+        operator(&fleet, server).transcript(&format!("{write} => NOTHALTED group h..."));
+        assert_eq!(refill(&mut operator(&fleet, server)), due);
+    }
+    operator(&fleet, 0).transcript(&format!("{} => OK", advised_resume(&fleet)));
+    abandoned.iter_mut().for_each(|late| late.transcript(&format!("{write} => NOTHALTED...")));
+    assert_every_sale_is_kept(&fleet, &due);
+    eventually("an ordinary write", || operator(&fleet, 6).say(&write) == "OK");
+}
+
+#[test]
+fn two_halted_groups_with_the_same_prefix_are_refilled_one_after_the_other() {
+    let mut fleet = start_siblings();
+    (3..6).for_each(|server| fleet.signal(server, "STOP"));
+    (3..6).for_each(|server| fleet.kill(server));
+    (3..6).for_each(|server| fleet.restart(server));
+    fleet.until(3..6, "halted,");
+    cut_power(&mut fleet);
+    fleet.until(3..6, "members=3");
+    assert_eq!(refill(&mut operator(&fleet, 0)), ["OK"; 40]);
+    operator(&fleet, 0).transcript(&format!("{} => OK", advised_resume(&fleet)));
+
+    let due = resell(&fleet, 3);
+    assert_eq!(refill(&mut operator(&fleet, 3)), due);
+    operator(&fleet, 3).transcript("RESUME h => OK");
+    assert_every_sale_is_kept(&fleet, &due);
+}
+
+#[test]
+fn a_refill_stays_out_of_an_open_group_when_the_halted_one_has_failed_again() {
+    let mut fleet = start_siblings();
+    cut_power(&mut fleet);
+    let seat = resell(&fleet, 0).iter().position(|it| *it == "NOTHALTED").unwrap();
+    (0..3).for_each(|server| fleet.kill(server));
+    operator(&fleet, 3)
+        .transcript(&format!("SET seat:{seat} ann => NOTHALTED... \n GET seat:{seat} => bob"));
+}

@@ -1,0 +1,20 @@
+# A refill overwrote sales in a healthy group with the same prefix
+
+**How it showed.** An independent tester of the operator's tools rebooted one of two groups that divide a prefix by hash, and refilled it as the manual says. The file had the seats of both, since nothing tells them apart.
+Twenty seats that the healthy group had resold since the export went back to their old owner, with no error.
+
+**Cause.** The operator may write to an open group, and nothing told such a write from a refill's. [Eras](2027-01-06-n-abandoned-refill.md) did not help, since the healthy group's had not changed.
+
+**Fix.** Before the operator's write, the client's server asks each other group whose prefix the key begins with (`siblings.rs`). If one is halted, is silent, or has begun an era since the connection was opened,
+the write is marked, and an open group refuses it with `NOTHALTED`. The owner decides that, so a halted group takes it as before, and two halted groups can be refilled together or in turn.
+A member answers only once a marker is stable, so one that its group has left behind cannot say that all is well.
+
+Two smaller cures were considered and not built. To confine a connection from its first write to a halted group misses the keys that come before that one. To go by the server's own groups misses a refill through any other server.
+
+**Tests.** `a_refill_overwrites_no_sale_of_an_open_group_with_the_same_prefix`, `two_halted_groups_with_the_same_prefix_are_refilled_one_after_the_other` and `a_refill_stays_out_of_an_open_group_when_the_halted_one_has_failed_again`.
+The tester's script demands `errors: 0`, which a refusal cannot give. With that line changed to the manual's new step 2, it finds every sale kept. Nobody else has yet tried to break the fix.
+
+**Cost.** Where groups share a prefix, the operator's writes cost a question and a marker in each of them, at most every 100 ms for a connection. While one is halted or silent, the operator must write to the others as an ordinary client,
+and a silent one delays a connection's first write by two seconds. A refill's count of errors is no longer zero there. Requests between cache servers have a new field, and there is a new question.
+
+**What it does not cover.** Keys that do not begin with the halted group's prefix are ordinary writes, and so is a file that is sent on a new connection after the last `RESUME`. The manual says both.
