@@ -18,3 +18,4 @@ mod relay;
 mod resending;
 mod stalls;
 mod turning_tls_on;
+mod two_primaries;

@@ -89,19 +89,23 @@ impl Remedy {
     pub(super) fn choose_a_side(group: &Name, sides: &[Side], survey: &Survey) -> Remedy {
         let side = |it: &Side| format!("epoch {} on {}", it.epoch, few(&it.servers, usize::MAX));
         let mut advice = format!(
-            "It has had TWO PRIMARIES, which may have given conflicting answers: {}. Choose the \
-             side to keep, and leave it running. Restart the servers of the other side one at a \
-             time. While each is stopped, delete only {group}.note from its data directory. Before \
-             the next, wait until `viewsync status` shows it back in all its other groups.",
+            "It has had TWO PRIMARIES, which may have given conflicting answers: {}.",
             sides.iter().map(side).collect::<Vec<_>>().join("; ")
         );
-        advice.extend(sides.iter().filter_map(|side| other_groups(group, side, survey)));
         if !survey.primaries(group).is_empty() {
             advice += &format!(
-                " If that side is still serving, its servers would rejoin it, so leave {group} out \
-                 of their files until all of them have restarted."
+                " Discard nothing yet: a side is STILL SERVING, and would go on with no word of \
+                 the loss. First let the sides meet, which stops both. Mend the links between them. \
+                 If that is not enough, give them all a file whose roster for {group} has a server \
+                 of each side, and run `viewsync reload --no-wait`. Go on once this warning has gone."
             );
         }
+        advice += &format!(
+            " Choose the side to keep, and leave it running. Restart the servers of the other side \
+             one at a time. While each is stopped, delete only {group}.note from its data directory. \
+             Before the next, wait until `viewsync status` shows it back in all its other groups."
+        );
+        advice.extend(sides.iter().filter_map(|side| other_groups(group, side, survey)));
         advice += " Then run `viewsync status` again, which may ask for `force`.";
         let mut risk = "All that only the discarded side holds is lost. Epochs are numbered by a \
                         clock, so the higher may be the older."

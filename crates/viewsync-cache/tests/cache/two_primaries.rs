@@ -1,0 +1,83 @@
+//! After a false `force`, the side that is kept must halt, so that the other's sales can be put back.
+
+use viewsync_ops::Health;
+
+use crate::fleet::{Fleet, eventually};
+
+const KEPT: &str = "['s0', 's1', 's2']";
+const STILL_SERVING: &str = "STILL SERVING";
+
+fn on(roster: &str) -> String {
+    format!("auto_init = false\nsettings.evict_after_ms = 2000\ngroups.g.roster = {roster}")
+}
+
+fn advice(fleet: &Fleet) -> Option<String> {
+    let group = fleet.status().groups.remove(0);
+    Some(group.remedy.filter(|_| group.health == Health::TwoPrimaries)?.advice)
+}
+
+/// Two sides with no server in common, which never meet by themselves. The second has sold to ann.
+fn split() -> Fleet {
+    let mut fleet = Fleet::stopped(6, 0, &on(KEPT));
+    (0..3).for_each(|server| fleet.restart(server));
+    fleet.init();
+    fleet.until(0..3, "members=3");
+    (0..3).for_each(|server| fleet.signal(server, "STOP"));
+    fleet.configure(&on("['s3', 's4', 's5']"));
+    (3..6).for_each(|server| fleet.restart(server));
+    fleet.until(3..6, "group_g:state=loading");
+    fleet.force("g", &["s0", "s1", "s2"]);
+    fleet.until(3..6, "members=3");
+    eventually("the group to resume", || fleet.client(3).say("RESUME g") == "OK");
+    assert_eq!(fleet.sell(3, "ann"), ["nil"]);
+    (0..3).for_each(|server| fleet.signal(server, "CONT"));
+    eventually("status to warn", || advice(&fleet).is_some_and(|it| it.contains(STILL_SERVING)));
+    fleet
+}
+
+fn discard_the_second_side(fleet: &mut Fleet) {
+    for server in 3..6 {
+        fleet.kill(server);
+        std::fs::remove_file(fleet.dir.path().join(format!("data/s{server}/g.note"))).unwrap();
+        fleet.restart(server);
+        fleet.client(server);
+    }
+}
+
+#[track_caller]
+fn assert_halted(fleet: &Fleet) {
+    let replies = fleet.sell(0, "bob");
+    assert!(!replies.contains(&"nil".into()), "a seat was sold twice");
+    assert!(replies.iter().all(|reply| reply.starts_with("HALTED")), "{replies:?}");
+}
+
+#[test]
+fn sides_that_are_made_to_meet_as_status_says_end_in_a_halt() {
+    let mut fleet = split();
+    fleet.reload(0..6, &on("['s0', 's1', 's2', 's3']"));
+    eventually("both to stop", || advice(&fleet).is_some_and(|it| !it.contains(STILL_SERVING)));
+    fleet.reload(0..6, &on(KEPT));
+    discard_the_second_side(&mut fleet);
+    eventually("the kept side to halt", || {
+        let group = fleet.status().groups.remove(0);
+        if group.remedy.is_some_and(|it| it.command.as_deref() == Some("viewsync force g")) {
+            fleet.force("g", &[]);
+        }
+        group.health == Health::Halted
+    });
+    fleet.until(0..3, "members=3");
+    assert_halted(&fleet);
+}
+
+#[test]
+#[should_panic(expected = "a seat was sold twice")]
+fn known_issue_a_side_halts_although_the_other_ended_before_they_met() {
+    let mut fleet = split();
+    fleet.configure(&on(KEPT));
+    discard_the_second_side(&mut fleet);
+    eventually("the kept side to answer", || {
+        let reply = fleet.client(0).say("GET seat:0");
+        reply == "nil" || reply.starts_with("HALTED")
+    });
+    assert_halted(&fleet);
+}
