@@ -197,22 +197,25 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
 }
 
 /// A power loss now would bring back whatever the disks say, so a move is done only when they say it.
+/// That goes for the servers that have left too: their notes are what keeps them from forming the group anew.
 fn saving(group: &GroupOverview, survey: &Survey) -> Progress {
-    let failing = group.servers.iter().filter(|it| it.on_roster);
-    let failing = failing.filter_map(|it| Some((&it.server, it.disk_problem.as_ref()?)));
+    let failing = survey.answers.iter();
+    let failing =
+        failing.filter_map(|(server, it)| Some((server, it.disk_problems.get(&group.group)?)));
     let failing = few(failing.map(|(server, problem)| format!("{server} ({problem})")), 8);
     if !failing.is_empty() {
         return Progress::Blocked(format!("its note cannot be written to disk at {failing}"));
     }
-    let is_saved = |server: &Name| {
-        let has_heard = survey.status(server, &group.group).map(|it| &it.configuration);
-        has_heard == Some(&group.agreed)
-            && !survey.answers[server].unwritten_notes.contains(&group.group)
+    let has_heard = |server: &Name| {
+        survey.status(server, &group.group).is_some_and(|it| it.configuration == group.agreed)
     };
     let members = group.servers.iter().filter(|it| it.in_view).map(|it| &it.server);
     let (asked, silent): (Vec<_>, Vec<_>) =
         members.partition(|it| survey.answers.contains_key(*it));
-    let unsaved: Vec<Name> = asked.into_iter().filter(|it| !is_saved(it)).cloned().collect();
+    let unsaved = survey.answers.iter().filter(|(server, it)| {
+        it.unwritten_notes.contains(&group.group) || asked.contains(server) && !has_heard(server)
+    });
+    let unsaved: Vec<Name> = unsaved.map(|(server, _)| server.clone()).collect();
     match few(silent, 8) {
         _ if !unsaved.is_empty() => Progress::Moving(unsaved),
         silent if silent.is_empty() => Progress::Done,

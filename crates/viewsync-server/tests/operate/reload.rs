@@ -203,6 +203,27 @@ fn reload_succeeds_only_once_the_new_roster_is_on_every_members_disk() {
 }
 
 #[test]
+fn reload_succeeds_only_once_a_server_that_has_left_has_that_on_its_disk() {
+    let cluster = Cluster::formed("abcd", &[NO_EVICTION, &channel("g", "abcd")]);
+    fs::rename(cluster.path("data-d"), cluster.path("disk")).unwrap();
+    fs::write(cluster.path("data-d"), "a file where the directory should be").unwrap();
+    cluster.write_fleet("abcd", &[NO_EVICTION, &channel("g", "abc")]);
+    cluster.run("reload --no-wait").expect(0, &[]);
+    cluster.wait_for("g", |g| members(g) == "abc");
+    eventually("d has tried to write its note", || {
+        let status: ServerStatus = serde_json::from_str(&cluster.get('d', "/status")?.1).ok()?;
+        status.disk_problems.contains_key("g").then_some(())
+    });
+    cluster.run("reload").expect(3, &["g: its note cannot be written to disk at d"]);
+
+    fs::remove_file(cluster.path("data-d")).unwrap();
+    fs::rename(cluster.path("disk"), cluster.path("data-d")).unwrap();
+    eventually("reload succeeds", || (cluster.run("reload").code == 0).then_some(()));
+    let note = fs::read_to_string(cluster.path("data-d/g.note")).unwrap();
+    assert!(note.contains(r#""roster":["a","b","c"]"#), "{note}");
+}
+
+#[test]
 fn reload_fails_if_a_server_has_missed_a_change_to_who_may_use_its_ports() {
     let mut cluster = Cluster::new("ab", &[NO_EVICTION, &channel("g", "ab")]);
     fs::write(cluster.path("some.token"), "secret").unwrap();
