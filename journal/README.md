@@ -76,6 +76,8 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [snapshot of another epoch](2027-01-05-n-snapshot-of-another-epoch.md), [snapshot without logs](2027-01-05-n-snapshot-without-logs.md), [throttled large group recovers late](2027-01-05-n-throttled-large-group-recovers-late.md),
   [two rolls start two primaries](2027-01-05-n-two-rolls-start-two-primaries.md)
 - **Found with the operator's tools:** [a retired server drops the cut](2027-01-06-n-retired-server-drops-the-cut.md), [ready though out of its group](2027-01-06-n-ready-though-out-of-its-group.md),
+  [two learners with 489 keys, which was no bug](2027-01-06-n-learners-with-equal-counts.md),
+  [needless halts during a move](2027-01-06-n-needless-halts-in-a-move.md),
   [`reload` and the notes of servers that leave](2027-01-06-n-reload-and-departing-notes.md),
   [discarding a side that has not met the other](2027-01-06-n-discarding-an-unmet-side.md)
 - **Looking again, and suspicions traced:** [second look at the cache](2027-01-05-second-look-at-the-cache.md), [second look at the core](2027-01-05-second-look-at-the-core.md), [tracing detection](2027-01-05-tracing-detection.md),

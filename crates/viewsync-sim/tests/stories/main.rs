@@ -22,6 +22,7 @@ mod leftovers;
 mod long_cuts;
 mod memory;
 mod minority;
+mod needless_halts;
 mod orders;
 mod paths;
 mod quick_views;
