@@ -79,7 +79,8 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [two learners with 489 keys, which was no bug](2027-01-06-n-learners-with-equal-counts.md),
   [needless halts during a move](2027-01-06-n-needless-halts-in-a-move.md),
   [`reload` and the notes of servers that leave](2027-01-06-n-reload-and-departing-notes.md),
-  [discarding a side that has not met the other](2027-01-06-n-discarding-an-unmet-side.md)
+  [discarding a side that has not met the other](2027-01-06-n-discarding-an-unmet-side.md),
+  [former groups outgrow the dry run](2027-01-06-n-former-groups-outgrow-the-dry-run.md), [true forces look like two primaries](2027-01-06-n-true-forces-look-like-two-primaries.md)
 - **Looking again, and suspicions traced:** [second look at the cache](2027-01-05-second-look-at-the-cache.md), [second look at the core](2027-01-05-second-look-at-the-core.md), [tracing detection](2027-01-05-tracing-detection.md),
   [tracing links](2027-01-05-tracing-links.md), [tracing security](2027-01-05-tracing-security.md), [tracing the cache](2027-01-05-tracing-the-cache.md),
   [judges and chance](2027-01-05-judges-and-chance.md), [the remainders together](2027-01-05-the-remainders-together.md)

@@ -11,6 +11,9 @@ use viewsync::{Configuration, Name, Order, ServerStatus};
 
 use crate::survey::Survey;
 
+/// A quarter of the most that a request may hold. The fleet file needs room too.
+const MOST_FORMER_BYTES: usize = 1 << 20;
+
 /// The groups that are known to have started, and the servers that could not be asked.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Census {
@@ -19,7 +22,8 @@ pub struct Census {
     pub started: Vec<(Name, Arc<Configuration>)>,
     /// The groups that some server's earlier file had and its present one lacks, once for each way in which
     /// they were described. The file may have been put back, so they may still be running on a server that did
-    /// not answer. Those with no such server are left out.
+    /// not answer. Those with no such server are left out. A dry run has them only if it is for an order, and
+    /// a long list is spread over several, so each must be a reason for a veto by itself or not at all.
     #[serde(default)]
     pub former: Vec<(Name, Configuration)>,
     /// The servers that did not answer, and so may be running any group.
@@ -52,6 +56,21 @@ impl Census {
             .map(|(group, it)| (group.clone(), it.clone()))
             .collect();
         Census { silent, answered, former, ..Census::of_answers(survey.answers.values()) }
+    }
+
+    /// What to send in each dry run. Servers never forget a former group, so those may not fit in one.
+    pub(crate) fn in_parts(&self) -> Vec<Census> {
+        let empty = Census { former: Vec::new(), ..self.clone() };
+        let (mut parts, mut bytes) = (vec![empty.clone()], 0);
+        for group in self.former.iter().filter(|_| self.order.is_some()) {
+            if bytes > MOST_FORMER_BYTES {
+                parts.push(empty.clone());
+                bytes = 0;
+            }
+            bytes += serde_json::to_vec(group).expect("a configuration has no maps").len();
+            parts.last_mut().expect("there is always one").former.push(group.clone());
+        }
+        parts
     }
 
     /// Only the groups that a survey found to have a primary.

@@ -220,8 +220,22 @@ impl Client {
         servers: impl IntoIterator<Item = &Name>,
         census: &Census,
     ) -> BTreeMap<Name, Result<Preview, RequestError>> {
-        let body = to_body(&DryRun { fleet: self.fleet.to_toml(), census: Some(census.clone()) });
-        self.ask_each(servers, Method::POST, "/check", body).await
+        let servers = Vec::from_iter(servers);
+        let mut previews = BTreeMap::<Name, Result<Preview, RequestError>>::new();
+        for part in census.in_parts() {
+            let body = to_body(&DryRun { fleet: self.fleet.to_toml(), census: Some(part) });
+            let unfailed =
+                servers.iter().copied().filter(|it| !matches!(previews.get(*it), Some(Err(_))));
+            let unfailed = Vec::from_iter(unfailed);
+            let replies = self.ask_each::<Preview>(unfailed, Method::POST, "/check", body).await;
+            for (server, mut reply) in replies {
+                if let (Ok(preview), Some(Ok(earlier))) = (&mut reply, previews.remove(&server)) {
+                    preview.start_vetoes.extend(earlier.start_vetoes);
+                }
+                previews.insert(server, reply);
+            }
+        }
+        previews
     }
 
     /// Gives each group's plan to its founder, which answers once it is in the new primary or has

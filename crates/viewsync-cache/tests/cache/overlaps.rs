@@ -502,6 +502,40 @@ fn a_successor_that_is_still_in_the_file_is_remembered_with_the_servers_that_the
     assert!(status.contains(r#""former_groups":{"h":[{"roster":["s0","s1"]"#), "{status}");
 }
 
+/// Gives s0 a memory of so many more groups, with 4 KiB of settings each, on a server that is gone.
+/// Their names put half of them before h, and half after.
+fn remember_more_groups(fleet: &mut Fleet, count: usize) {
+    fleet.kill(0);
+    let path = fleet.dir.path().join("data/s0/known-groups.json");
+    let known = std::fs::read_to_string(&path).unwrap();
+    let (_, like_h) = known.split_once(r#""h":"#).unwrap();
+    // The settings are a list of bytes. These have the prefix `y:`, and a long comment.
+    let padded = format!(r#""app":[{}10,"#, "35,".repeat(4000));
+    let description = like_h.strip_suffix('}').unwrap().replace("120,58", "121,58");
+    let description = description.replace(r#""app":["#, &padded).replace("s1", "gone");
+    let more = (0..count).map(|it| format!(r#""{}{it}":{description},"#, ["a", "z"][it % 2]));
+    std::fs::write(path, format!("{{{}{}", String::from_iter(more), &known[1..])).unwrap();
+    fleet.restart(0);
+    fleet.client(0);
+}
+
+#[test]
+fn an_order_heeds_every_former_group_although_they_are_more_than_one_request_holds() {
+    let mut fleet = with_a_successor_on_a_deleted_server(&group("g", 0, "x:"));
+    remember_more_groups(&mut fleet, 360);
+    assert!(fleet.get(0, "/status").len() > 4 << 20);
+    assert_says(fleet.veto(&force(), &["g"]), "gave some keys of g to h, and s1 did not answer");
+    assert_eq!(fleet.veto_without(&["s1"], &force(), &["g"]), None);
+}
+
+#[test]
+#[should_panic(expected = "a running server is taken for silent")]
+fn known_issue_a_server_answers_however_many_former_groups_it_remembers() {
+    let mut fleet = with_a_successor_on_a_deleted_server(&group("g", 0, "x:"));
+    remember_more_groups(&mut fleet, 1400);
+    assert!(fleet.status().unreachable.is_empty(), "a running server is taken for silent");
+}
+
 /// It may have moved since that file was written.
 #[test]
 fn force_waits_for_any_silent_server_if_a_file_gives_its_keys_to_another_group() {

@@ -202,3 +202,31 @@ fn a_server_that_was_called_gone_stops_a_forced_side_of_servers_that_it_never_kn
     assert_both_sides_wait(&mut stage, &[x, y, a]);
     assert!(stage.has(a, sale));
 }
+
+/// Only views carry orders, so a reboot forgets the first. The sleeper's view still has it.
+#[test]
+#[should_panic(expected = "true orders are taken for two primaries")]
+fn known_issue_a_sleeper_from_between_two_truthful_orders_is_no_second_history() {
+    let (mut stage, [a, b, c, d], []) = Stage::with_spares();
+    [c, d].into_iter().for_each(|server| stage.crash(server));
+    stage.wait(SECOND);
+    assert!(stage.force(0, &[c, d]));
+    stage.until_view_of(&[a, b]);
+    stage.start(d, Disk::Kept);
+    stage.until_view_of(&[a, b, d]);
+    stage.pause(a, true);
+    stage.until_view_of(&[b, d]);
+    stage.start(c, Disk::Kept);
+    [b, c, d].into_iter().for_each(|server| stage.set_roster(server, 0, &[b, c, d]));
+    stage.until_view_of(&[b, c, d]);
+    stage.wait(SECOND);
+    [b, c, d].into_iter().for_each(|server| stage.crash(server));
+    [b, c, d].into_iter().for_each(|server| stage.start(server, Disk::Kept));
+    stage.force_as_asked();
+    stage.until_view_of(&[b, c, d]);
+
+    stage.resume(a);
+    stage.wait_despite_the_operator(5 * SECOND);
+    let needs = stage.status(a, 0).unwrap().needs;
+    assert_ne!(needs, Some(Need::Choice), "true orders are taken for two primaries");
+}
