@@ -374,6 +374,12 @@ impl Timing {
         self.long_wait_at(distance)
     }
 
+    /// How long even a ballot that follows another waits for every promise (100 ms, or 50 ms more than twice
+    /// the `distance` of a majority). A promise follows its author's chunks, which may cost it a round trip.
+    pub fn promise_due_after(self, distance: Duration) -> Duration {
+        (2 * distance + self.beat / 2).clamp(self.beat, self.phase_timeout(distance))
+    }
+
     /// The longest round trip that a flush waits out for a member whom no majority needs (750 ms).
     /// Its first stable send takes some four more.
     pub fn farthest_straggler(self) -> Duration {
@@ -395,6 +401,12 @@ impl Timing {
     /// a relay (1.3 s). That is as long as any straggler has if the last in line leads.
     pub fn relayed_grace(self) -> Duration {
         self.turn_to_coordinate(MAX_MEMBERS) + self.long_wait()
+    }
+
+    /// For how long after a return to the direct path a member still has that grace (4 s). A path that has
+    /// clogged again may go untested for a second, and the grace must not lapse during the flush.
+    pub fn return_on_trial_for(self) -> Duration {
+        4 * self.relayed_patience()
     }
 
     /// How long a member waits that lets all the others coordinate first (1.4 s).

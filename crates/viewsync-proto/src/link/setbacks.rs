@@ -81,6 +81,8 @@ impl Links {
     /// The open connection to this server, if there is one, is about to be lost or replaced.
     pub(super) fn note_end_of_connection(&mut self, now: Time, server: &Name) {
         let is_overdue = self.is_overdue(server);
+        let leg_to = |relay: &Name| self.distance(relay).max(self.steady_round_trip(relay));
+        let first_leg = self.relay_of(server).map_or(Duration::ZERO, leg_to);
         let Some(peer) = self.peers.get_mut(server).filter(|it| it.current.is_some()) else {
             return;
         };
@@ -91,8 +93,10 @@ impl Links {
         (setbacks.has_answered, setbacks.moved_at) = Default::default();
         let Some(relay) = peer.via.clone() else { return };
         peer.left_relay_at = Some(now);
+        // No pong can come sooner than the way round allows. Until one has, the two legs are taken to be alike.
+        let way_round = peer.fastest.unwrap_or(2 * first_leg);
         // Earned patience is left out, so that both ends come to the same opinion of the relay.
-        if peer.owed_for(now) >= self.timing.overdue_after(self.timing.evict_after) {
+        if peer.owed_for(now) >= way_round + self.timing.overdue_after(self.timing.evict_after) {
             peer.search.offer.take_if(|(_, offer)| offer.server == relay);
             debug!(%server, %relay, "a relayed connection ended with a ping overdue");
             peer.setbacks.shun(now, relay);

@@ -670,6 +670,62 @@ fn a_path_that_fails_just_before_a_flush_costs_nobody_a_place() {
     }
 }
 
+/// Five servers are all `one_way` apart, and the path between the two oldest drops their large sends.
+/// The youngest leaves or joins every two or three seconds.
+fn change_views_beside_a_narrow_path(one_way: Micros, changes: u64) -> (Stage, [usize; 2]) {
+    let mut layout = Layout::plain(5, Delivery::OnReceipt);
+    layout.wiring.latency = one_way;
+    let (mut stage, [a, b, .., youngest]) = Stage::from::<5>(layout);
+    stage.set_paths(&[a], &[b], Path::Narrow);
+    for change in 0..changes {
+        for _ in 0..40 + change % 17 {
+            [a, b].into_iter().for_each(|it| _ = stage.send_bytes(it, 3000, false));
+            stage.wait(50 * MS + change * 7);
+        }
+        if change % 2 == 0 {
+            stage.leave_without_waiting(youngest, 0);
+        } else {
+            stage.restart(youngest, Disk::Kept);
+            if stage.app(youngest, 0).is_none() {
+                stage.join(youngest, 0);
+            }
+        }
+    }
+    (stage, [a, b])
+}
+
+fn assert_a_narrow_path_costs_nobody_a_place(one_way: Micros, changes: u64) {
+    let (stage, pair) = change_views_beside_a_narrow_path(one_way, changes);
+    let views = stage.views();
+    assert!(views.len() as u64 >= changes, "there were only {} views", views.len());
+    let have_stayed = views.iter().all(|view| pair.iter().all(|it| view.contains(it)));
+    assert!(have_stayed, "a healthy member was dropped, {one_way} µs from the others");
+}
+
+/// The two keep returning to their path, often with a ping on its way through the relay.
+#[test]
+fn a_healthy_relay_is_not_shunned_for_its_distance() {
+    let (stage, _) = change_views_beside_a_narrow_path(30 * MS, 30);
+    assert!(stage.count("returned to the direct path") > 30);
+    assert_eq!(stage.count("a relayed connection ended with a ping overdue"), 0);
+}
+
+/// Many of the flushes begin on a connection that has just clogged.
+#[test]
+fn a_path_that_loses_large_packets_costs_nobody_a_place_at_a_flush() {
+    for one_way in [30, 40, 50] {
+        assert_a_narrow_path_costs_nobody_a_place(one_way * MS, 200);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a healthy member was dropped")]
+fn known_issue_a_path_that_loses_large_packets_between_regions_costs_nobody_a_place_at_a_flush() {
+    for one_way in [100, 80, 60] {
+        assert_a_narrow_path_costs_nobody_a_place(one_way * MS, 300);
+    }
+}
+
 /// Both of the sender's connections clog at once, and it must reach the slow path before it is evicted.
 #[test]
 fn a_relay_that_loses_large_packets_is_given_up_for_a_slow_path() {
