@@ -81,6 +81,7 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [`reload` and the notes of servers that leave](2027-01-06-n-reload-and-departing-notes.md),
   [discarding a side that has not met the other](2027-01-06-n-discarding-an-unmet-side.md),
   [former groups outgrow the dry run](2027-01-06-n-former-groups-outgrow-the-dry-run.md), [true forces look like two primaries](2027-01-06-n-true-forces-look-like-two-primaries.md)
+- **Found by a tester of the links:** [a clogged path at a flush](2027-01-06-n-clogged-path-at-a-flush.md), [distant from the start](2027-01-06-n-distant-from-the-start.md)
 - **Looking again, and suspicions traced:** [second look at the cache](2027-01-05-second-look-at-the-cache.md), [second look at the core](2027-01-05-second-look-at-the-core.md), [tracing detection](2027-01-05-tracing-detection.md),
   [tracing links](2027-01-05-tracing-links.md), [tracing security](2027-01-05-tracing-security.md), [tracing the cache](2027-01-05-tracing-the-cache.md),
   [judges and chance](2027-01-05-judges-and-chance.md), [the remainders together](2027-01-05-the-remainders-together.md)

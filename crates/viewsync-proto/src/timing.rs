@@ -380,7 +380,7 @@ impl Timing {
         (2 * distance + self.beat / 2).clamp(self.beat, self.phase_timeout(distance))
     }
 
-    /// The longest round trip that a flush waits out for a member whom no majority needs (750 ms).
+    /// The longest round trip that is waited out for a member whom no majority needs (750 ms).
     /// Its first stable send takes some four more.
     pub fn farthest_straggler(self) -> Duration {
         3 * self.long_wait() / 2

@@ -630,6 +630,61 @@ fn known_issue_two_sites_that_become_over_a_second_apart_set_off_no_storm_of_vie
     assert_no_storm_of_views_between_two_sites(600 * MS);
 }
 
+/// The last `distant` of five servers are `one_way` from the others before any connection opens.
+fn on_two_sites_for_a_minute(distant: usize, one_way: Micros) -> Stage {
+    let mut stage = Stage::boot(Layout::plain(5, Delivery::OnReceipt));
+    let (near, far) = [0, 1, 2, 3, 4].split_at(5 - distant);
+    stage.set_paths(near, far, Path::Slow(one_way));
+    stage.set_load(Some(STEADY));
+    stage.wait(60 * SECOND);
+    stage
+}
+
+fn assert_distant_members_keep_their_places(distant: usize, one_way: Micros) {
+    let views = on_two_sites_for_a_minute(distant, one_way).views();
+    assert!(views.len() <= 5, "there is a storm of views, with {distant} at {one_way} µs");
+    assert_eq!(views.last().map(Vec::len), Some(5));
+}
+
+#[test]
+fn members_that_are_distant_from_the_start_keep_their_places() {
+    for one_way in [110, 150, 260, 370] {
+        (1..=2).for_each(|distant| assert_distant_members_keep_their_places(distant, one_way * MS));
+    }
+}
+
+/// The others have grown more patient on their account, and the view starts at their pace.
+#[test]
+fn a_failure_beside_distant_members_is_got_over_within_five_seconds() {
+    for (distant, one_way) in [1, 2].into_iter().flat_map(|it| [110, 240, 370].map(|ms| (it, ms))) {
+        for (victim, crashes) in [(0, true), (0, false), (4, true), (4, false)] {
+            let mut stage = on_two_sites_for_a_minute(distant, one_way * MS);
+            let failed_at = stage.now();
+            if crashes {
+                stage.crash(victim)
+            } else {
+                stage.isolate(victim)
+            }
+            stage.until(|stage| stage.views().last().is_some_and(|it| !it.contains(&victim)));
+            let took = stage.now() - failed_at;
+            assert!(took <= 5 * SECOND, "{took} µs, with {distant} at {one_way} ms");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "there is a storm of views")]
+fn known_issue_a_member_that_is_very_distant_from_the_start_keeps_its_place() {
+    assert_distant_members_keep_their_places(1, 400 * MS);
+}
+
+#[test]
+#[should_panic(expected = "the group has not started")]
+fn known_issue_a_group_starts_though_one_server_is_a_second_away() {
+    let views = on_two_sites_for_a_minute(1, 500 * MS).views();
+    assert!(!views.is_empty(), "the group has not started");
+}
+
 /// A view of two can evict neither, so only a third member ends the wait.
 #[test]
 fn a_learner_turns_from_a_hung_donor_that_cannot_be_evicted() {
