@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use viewsync_proto::{
-    Answers, Cause, Configuration, Delivery, GroupStatus, Name, Need, Order, Phase, Why,
+    Answers, Cause, Configuration, Delivery, GroupStatus, Name, Need, Order, Phase, Plan, Why,
 };
 
 use crate::agenda::{Micros, SECOND};
@@ -258,7 +258,16 @@ impl Operator {
             let silent = self.silent(world);
             answers.judge(Some(&Order::Force { gone: world.names(&silent).into_iter().collect() }))
         });
-        if let Some(plan) = plan.ok().filter(|it| !answers.strangers_to(&it.founder).is_empty()) {
+        let is_needed = |plan: &Plan| {
+            let founder = world.server_named(&plan.founder);
+            // It checks this, since a needless file would hide a vote that is wrongly withheld.
+            let is_stranger = |(server, it): &(usize, GroupStatus)| {
+                it.state_as_of.is_some()
+                    && !self.leads_to(world, *server, statuses).contains(&founder)
+            };
+            !answers.strangers_to(&plan.founder).is_empty() && statuses.iter().any(is_stranger)
+        };
+        if let Some(plan) = plan.ok().filter(is_needed) {
             self.introduced.push(plan.founder);
             let file =
                 self.plan.with_roster(self.plan.roster.iter().chain(&self.introduced).cloned());
@@ -311,7 +320,51 @@ impl Operator {
         };
         let is_noting =
             own.wanted.as_ref() == Some(&agreed) && own.configuration.as_ref() != Some(&agreed);
-        (has_plan || is_noting).then(|| (*agreed).clone())
+        // It checks this too, since a needless file would hide a server that wrongly stays out.
+        let known = self.leads_to(world, server, statuses);
+        let own_name = world.names(&[server]).remove(0);
+        let is_real = if view.is_some() {
+            let is_noted = own.configuration.as_ref().is_some_and(|it| it.lists(&own_name));
+            (own.state_as_of.is_some() || is_noted)
+                && !statuses.iter().any(|(it, status)| known.contains(it) && is_member(status))
+        } else {
+            !known.iter().any(|it| self.rosters_at(world, *it, statuses).contains(&agreed))
+        };
+        (has_plan && is_real || is_noting).then(|| (*agreed).clone())
+    }
+
+    /// This server, the servers on its rosters, those on theirs, and so on.
+    fn leads_to(
+        &self,
+        world: &World,
+        server: usize,
+        statuses: &[(usize, GroupStatus)],
+    ) -> Vec<usize> {
+        let (mut found, mut next) = (vec![server], 0);
+        while let Some(&near) = found.get(next) {
+            for roster in self.rosters_at(world, near, statuses) {
+                let new = world.servers_on(&roster).into_iter().filter(|it| !found.contains(it));
+                found.extend(Vec::from_iter(new));
+            }
+            next += 1;
+        }
+        found
+    }
+
+    /// What a server has in its file and its note, if it is running and so can tell others.
+    fn rosters_at(
+        &self,
+        world: &World,
+        server: usize,
+        statuses: &[(usize, GroupStatus)],
+    ) -> Vec<Configuration> {
+        let in_memory = statuses.iter().find(|(it, _)| *it == server);
+        let noted = match in_memory {
+            Some((_, status)) => status.configuration.as_deref(),
+            None => world.note(server, self.group).legible().map(|note| &*note.configuration),
+        };
+        let rosters = noted.into_iter().chain(world.file(server, self.group));
+        rosters.filter(|_| world.is_running(server)).cloned().collect()
     }
 }
 
@@ -328,7 +381,7 @@ fn is_new_member(status: &GroupStatus) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Disk, Layout, NEVER, Verbosity};
+    use crate::{Disk, Layout, NEVER, Path, Verbosity};
 
     #[test]
     fn it_does_not_vouch_for_a_paused_founder_whose_application_has_yet_to_take_the_view() {
@@ -346,5 +399,28 @@ mod tests {
         world.set_file(1, 0, Some(elsewhere));
         world.run_for(SECOND).unwrap();
         assert_eq!(Operator::new(&world, 0).order(&mut world), None);
+    }
+
+    #[test]
+    fn it_lends_a_file_only_to_a_server_whose_rosters_lead_to_no_member() {
+        let mut layout = Layout::plain(5, Delivery::OnReceipt);
+        (layout.groups[0].0, layout.starts_by_itself) = (vec![0, 1, 2], false);
+        let mut world = World::new(layout, 1, Verbosity::Quiet);
+        world.servers().for_each(|server| world.start(server, Disk::Empty));
+        assert!(world.init(0, &[]));
+        world.run_for(5 * SECOND).unwrap();
+        world.set_paths(&[0], &[1, 2, 3, 4], Path::Cut);
+        (1..5).for_each(|server| world.set_roster(server, 0, &[0, 3, 4]));
+        world.run_for(10 * SECOND).unwrap();
+
+        let operator = Operator::new(&world, 0);
+        let gets_a_file = |world: &mut World| {
+            let mut statuses = operator.statuses(world);
+            statuses[0].1.needs = Some(Need::File);
+            operator.file_that_it_needs(world, 0, &statuses).is_some()
+        };
+        assert!(!gets_a_file(&mut world));
+        [1, 2].into_iter().for_each(|server| world.vanish(server));
+        assert!(gets_a_file(&mut world));
     }
 }

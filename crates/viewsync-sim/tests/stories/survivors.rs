@@ -890,6 +890,33 @@ fn a_founder_fetches_from_a_survivor_whose_rosters_do_not_name_it() {
     stage.until(|stage| stage.has(newcomer, sale));
 }
 
+/// The survivor's application has never taken a view, so it votes for a founder that it does not name.
+#[test]
+fn a_founder_fetches_from_a_survivor_with_no_state_whose_rosters_do_not_name_it() {
+    let (old @ [seller, slow, crashed], newcomer) = ([0, 1, 2], 3);
+    let mut layout = Layout::plain(4, Delivery::OnReceipt);
+    (layout.groups[0].0, layout.starts_by_itself) = (old.into(), false);
+    let mut stage = Stage::boot(layout);
+    stage.set_pace(slow, 0, NEVER);
+    assert!(stage.init(0, &[]));
+    stage.until(|stage| stage.number_at(seller).is_some());
+    stage.crash(crashed);
+    stage.until_it(slow, "installed a view");
+    stage.edit(&[slow, seller, crashed, newcomer]);
+    stage.until_it(newcomer, "a learner is ready to be admitted");
+    stage.isolate(newcomer);
+    let sale = sell(&mut stage, seller, seller);
+    old.into_iter().for_each(|server| stage.set_roster(server, 0, &old));
+    lose(&mut stage, &[seller]);
+    stage.start(crashed, Disk::Kept);
+    stage.sever(newcomer, slow);
+    stage.heal();
+    stage.wait(SECOND);
+    assert_eq!(stage.status(slow, 0).unwrap().state_as_of, None);
+    assert!(stage.force(0, &[]));
+    stage.until(|stage| stage.has(newcomer, sale));
+}
+
 /// Here it is the founder that must take chunks from the newcomer.
 #[test]
 fn a_founder_fetches_from_a_learner_that_its_rosters_do_not_name() {
