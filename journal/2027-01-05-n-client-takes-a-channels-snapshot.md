@@ -19,4 +19,5 @@ An independent tester of that fix had the client read the end of the snapshot on
 The sidecar asked what was agreed when the client read, and not what the snapshot was.
 
 A sidecar's snapshot now has one part, which says that it is no state, and a client reads `left off-roster` in place of that part. `a_client_that_is_slow_to_read_a_channels_snapshot_does_not_take_it_once_the_edit_is_undone` fails without that, and the tester's script no longer shows the bug.
-The cost is that a member which uses the Rust API in a channel is given that part too, and that no client can use those same 34 bytes as a part of its own.
+The cost is that a member which uses the Rust API in a channel is given that part too, and that no client can use those same bytes as a part of its own.
+Another tester gave such a part in an ordinary group, whose joiner then read a false `left off-roster`. The part now gets `ERR`, and the manual says so.

@@ -17,7 +17,7 @@ use super::request::Batch;
 use super::seat::Seats;
 
 /// The only part of a sidecar's snapshot, which no client must take for a state.
-pub const NO_STATE: &[u8] = b"\0viewsync: a channel has no state\0";
+pub const NO_STATE: &[u8] = b"\0viewsync-channel-has-no-state\0";
 
 const BACKLOG_EVENTS: usize = 1024;
 const BACKLOG_BYTES: usize = 1 << 20;

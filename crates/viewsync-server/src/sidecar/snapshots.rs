@@ -8,6 +8,7 @@ use bytes::Bytes;
 use viewsync::{MAX_MEMBERS, SnapshotError, SnapshotWriter};
 use viewsync_resp::Value;
 
+use super::channel::NO_STATE;
 use super::replies;
 use super::request::SnapshotStep;
 
@@ -73,6 +74,9 @@ impl Progress {
 
     /// The snapshot goes on if the part is too large, or if its connection closes while it waits.
     async fn add(&mut self, part: Bytes) -> Result<(), Value> {
+        if part == NO_STATE {
+            return Err(Value::error("ERR this part is reserved for channels"));
+        }
         match self.writer.as_mut().ok_or_else(cancelled)?.write(part).await {
             Ok(()) => self.parts += 1,
             Err(SnapshotError::TooLarge) => return Err(replies::too_large()),

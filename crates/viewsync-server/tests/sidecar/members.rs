@@ -251,6 +251,7 @@ fn a_snapshot_with_a_part_missing_never_becomes_state() {
     let largest = "y".repeat(viewsync::MAX_MESSAGE_BYTES);
     // The refusal of a part that is only just too large does not end the snapshot either.
     assert_error(give([&format!("{largest}y"), "torn"]), "CANCELLED 1 parts arrived");
+    assert_error(give(["\0viewsync-channel-has-no-state\0", "torn"]), "CANCELLED 1 parts arrived");
     assert_eq!(give(["whole", &largest]), Value::OK);
     let _donors = donors.map(Replica::resume);
     joiner.view_of(3);
