@@ -16,4 +16,7 @@
 ## Attempts to break it
 
 A second independent tester gave the successor the same name as the group before it, or moved a group to new servers and rebuilt the old ones empty. With the earlier file put back, `init` and `force` again started a second seller, since a group's own past was left out.
-That is right only if it has notes, which name its rosters. With none, its own earlier servers must now answer or be named too. `a_group_with_no_note_waits_for_the_servers_that_an_earlier_file_gave_to_its_own_name` fails without that, and neither of that tester's scripts shows the bug any more.
+Its own earlier servers must now answer or be named too. `a_group_with_no_note_waits_for_the_servers_that_an_earlier_file_gave_to_its_own_name` fails without that, and neither of that tester's scripts shows the bug any more.
+
+That change first kept the exception for a group that has a note. A third tester showed that a server which had missed the removal brings back a note that knows nothing of the successor, so the exception is gone.
+`a_note_does_not_hide_the_servers_that_an_earlier_file_gave_to_the_same_name` is the test. The cost is that, once a server of a cache group has been deleted from the file, every `force` of that group must name it, and any other silent server that the group was ever on. `status` prints that command.

@@ -150,17 +150,14 @@ impl<'a> Plan<'a> {
             } else if self.held.iter().any(|(it, held)| *it == group && held == share) {
                 // It takes no key that it did not have, but it may have been given up since.
                 return doubt(&self.successors(&silent, &rivals, share), group, share)
-                    // Its notes say where it has been itself.
-                    .or_else(|| {
-                        self.rollback(former.iter().filter(|it| it.0 != group), group, share)
-                    })
+                    .or_else(|| self.rollback(&former, group, share))
                     // A successor need not be on the roster that this server's file gives it.
                     .or_else(|| overlapping(&rivals, group, share).and(unheard.clone()));
             }
             doubt(&silent, group, share)
                 .or_else(|| rivalry(&rivals, group, share))
                 .or(unheard.clone())
-                .or_else(|| self.rollback(former.iter(), group, share))
+                .or_else(|| self.rollback(&former, group, share))
         };
         let vetoes = shares.into_iter().map(|(group, share)| (group, veto(group, share)));
         Ok(vetoes.filter_map(|(group, why)| Some((group.clone(), why?))).collect())
@@ -229,16 +226,14 @@ impl<'a> Plan<'a> {
     }
 
     /// Files have no order, so one that gave these keys to another group may have been the later.
-    fn rollback<'f>(
+    /// That goes for a group of the same name too, which a note from before a removal does not tell of.
+    fn rollback(
         &self,
-        former: impl Iterator<Item = &'f (&'a Name, Share, &'a [Name])>,
+        former: &[(&Name, Share, &'a [Name])],
         group: &Name,
         share: &Share,
-    ) -> Option<String>
-    where
-        'a: 'f,
-    {
-        let mut rivals = former.filter(|(_, theirs, _)| theirs.overlaps(share));
+    ) -> Option<String> {
+        let mut rivals = former.iter().filter(|(_, theirs, _)| theirs.overlaps(share));
         rivals.find_map(|(other, _, roster)| {
             let unheard = self.unheard_among(roster.iter())?;
             Some(format!(

@@ -496,6 +496,20 @@ fn a_group_with_no_note_waits_for_the_servers_that_an_earlier_file_gave_to_its_o
 }
 
 #[test]
+fn a_note_does_not_hide_the_servers_that_an_earlier_file_gave_to_the_same_name() {
+    let mut fleet = with_a_successor_on_a_deleted_server(&group("h", 0, "x:"));
+    let has_joined = |fleet: &Fleet| fleet.get(0, "/status").contains(r#""group":"h""#);
+    eventually("h to be joined", || has_joined(&fleet));
+    fleet.force("h", &[]);
+    eventually("the note", || fleet.dir.path().join("data/s0/h.note").exists());
+    fleet.restart(0);
+    fleet.client(0);
+    eventually("h to be joined again", || has_joined(&fleet));
+    assert_says(fleet.veto(&force(), &["h"]), "s1 did not answer");
+    assert_eq!(fleet.veto_without(&["s1"], &force(), &["h"]), None);
+}
+
+#[test]
 fn a_successor_that_is_still_in_the_file_is_remembered_with_the_servers_that_the_file_has_lost() {
     let fleet = with_a_successor_on_a_deleted_server(&group("h", 0, "x:"));
     let status = fleet.get(0, "/status");
