@@ -22,3 +22,10 @@ Batches, snapshots and the cache's messages have changed, so cache servers of th
 
 **What it does not cover.** A tool that sends its data without waiting for any answer, to a server that accepts the connection only after the `RESUME`, looks exactly like an operator who writes to an open group.
 The same goes for a server whose monotonic clock stands still from before a connection's first write is answered until after the `RESUME`. The manual says both.
+
+## Attempts to break it
+
+An independent tester brought an era's id back. Under `carry_on`, a group that was rebooted as a whole began again in the era of an empty state, which a server outside it still knew, so an old connection's write took a seat.
+Every epoch that may have lost data now begins an era, whether it halts or not. `a_loss_with_no_halt_does_not_bring_back_the_era_of_an_abandoned_refill` is the test.
+
+The same tester found that between servers 300 ms apart, a refill that begins the moment that `force` returns is refused as abandoned. That is the safe side, and a new connection cures it.

@@ -1,7 +1,7 @@
 //! Keeps what is left of an abandoned refill from overwriting later sales.
 //!
 //! A broken connection can deliver its commands minutes later, and nothing in them says which halt they were
-//! for. So a group's life is divided into eras, each of which begins with a halt for a loss or with a `RESUME`,
+//! for. So a group's life is divided into eras, each of which begins with a loss or with a `RESUME`,
 //! and the operator may write only on a connection that was opened in the present one.
 //!
 //! The client's server judges the connection's age, and its batch names the era that it judged by. An owner
@@ -18,8 +18,8 @@ use crate::op::{Reply, error};
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct EraId {
-    /// The latest epoch that began with a halt.
-    halted_in: Option<Epoch>,
+    /// The latest epoch that may have lost data.
+    lost_in: Option<Epoch>,
     resumes: u64,
 }
 
@@ -51,8 +51,8 @@ impl Default for Era {
 }
 
 impl Era {
-    pub fn of_halt(epoch: Epoch) -> Era {
-        Era { id: EraId { halted_in: Some(epoch), resumes: 0 }, began: Instant::now() }
+    pub fn of_loss(epoch: Epoch) -> Era {
+        Era { id: EraId { lost_in: Some(epoch), resumes: 0 }, began: Instant::now() }
     }
 
     pub fn next(self) -> Era {

@@ -76,8 +76,10 @@ impl State {
         // An old note may say to carry on although every file has since been changed to halt.
         let halts =
             settings.is_none_or(|it| it.on_loss == OnLoss::Halt) || view.app_settings_in_doubt;
-        if formed_anew && view.origin == Origin::MayHaveLost && halts {
-            (self.halted, self.era) = (true, Era::of_halt(view.id.epoch));
+        if formed_anew && view.origin == Origin::MayHaveLost {
+            self.halted |= halts;
+            // Also with no halt, or a state that is empty again would be back in its first era.
+            self.era = Era::of_loss(view.id.epoch);
         }
         if formed_anew && view.origin != Origin::NothingLost {
             self.ledger = Ledger::default();

@@ -243,3 +243,19 @@ fn a_refill_stays_out_of_an_open_group_when_the_halted_one_has_failed_again() {
     operator(&fleet, 3)
         .transcript(&format!("SET seat:{seat} ann => NOTHALTED... \n GET seat:{seat} => bob"));
 }
+
+#[test]
+fn a_loss_with_no_halt_does_not_bring_back_the_era_of_an_abandoned_refill() {
+    let mut fleet = Fleet::start(4, &format!("{FLEET}\ngroups.g.app.on_loss = 'carry_on'"));
+    fleet.until(0..3, "members=3");
+    let mut abandoned = operator(&fleet, 3);
+    eventually("the outsider to serve", || abandoned.say("SET seat ann") == "OK");
+    operator(&fleet, 0).transcript("RESUME g => OK");
+    (0..3).for_each(|server| fleet.signal(server, "STOP"));
+    (0..3).for_each(|server| fleet.kill(server));
+    (0..3).for_each(|server| fleet.restart(server));
+    let mut buyer = fleet.client(3);
+    eventually("the seat to be free", || buyer.say("GET seat") == "nil");
+    buyer.transcript("SET seat bob NX => OK");
+    abandoned.transcript(&format!("SET seat ann => {OUTDATED}"));
+}
