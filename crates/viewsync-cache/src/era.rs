@@ -123,7 +123,7 @@ impl Opened {
 
 pub fn outdated_error(group: &Name) -> Reply {
     error(format!(
-        "ERR group {group} has halted or been sent RESUME since this connection was opened, so the \
+        "ERR group {group} has had a loss or a RESUME since this connection was opened, so the \
          command may belong to an abandoned refill: see `viewsync status {group}`, and connect again"
     ))
 }

@@ -124,7 +124,7 @@ fn an_outsider_that_was_idle_through_the_loss_resumes_the_group_at_the_first_try
     fleet.client(3).transcript("SET seat ann NX => OK");
 }
 
-const OUTDATED: &str = "ERR group g has halted or been sent RESUME...";
+const OUTDATED: &str = "ERR group g has had a loss or a RESUME...";
 
 /// A server cannot tell commands that the network has held back from those that are sent late.
 #[test]
