@@ -64,7 +64,8 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [P12 two views overshoot](2027-01-05-p12-two-views-overshoot.md), [P13 path fails at a flush](2027-01-05-p13-path-fails-at-a-flush.md), [P14 leave refuses sends](2027-01-05-p14-leave-refuses-sends.md),
   [P14 second sigterm waits for dns](2027-01-05-p14-second-sigterm-waits-for-dns.md), [P15 forged sender](2027-01-05-p15-forged-sender.md), [P16 slow path after congestion](2027-01-05-p16-slow-path-after-congestion.md)
 - **Found in failure detection:** [tests that had been loosened](2027-01-06-n-tests-that-had-been-loosened.md),
-  [several partial black holes](2027-01-06-n-several-partial-black-holes.md)
+  [several partial black holes](2027-01-06-n-several-partial-black-holes.md),
+  [slow applications under churn](2027-01-06-n-slow-applications-under-churn.md)
 - **Across them:** [what the fixes cost, and how they were checked together](2027-01-05-the-fixes-together.md), [the check of every promise](2027-01-05-promise-check.md),
   [mending the outside check](2027-01-05-mending-the-outside-check.md), [two protocols under one version number](2027-01-05-one-version-for-two-protocols.md),
   [the `force` that `status` prints](2027-01-05-o2-force-as-printed.md), [small faults in recovery](2027-01-05-small-faults-in-recovery.md), [hoarders and other readers](2027-01-05-hoarders-harm-other-readers.md), [old answers after a suspension](2027-01-05-old-answers-after-a-suspension.md)

@@ -328,7 +328,8 @@ impl Timing {
     }
 
     /// How much longer it may stay behind if the others are busy too, but do catch up (2 s). A member
-    /// that is blamed for chunks that do not get through has as long.
+    /// that is blamed for chunks that do not get through has as long. One that has been behind does not
+    /// count as keeping up for as long.
     pub fn streak_borne(self) -> Duration {
         20 * self.beat
     }

@@ -40,7 +40,7 @@ fn come_and_go(stage: &mut Stage, ranks: [usize; 9], gap: Micros, span: Micros) 
     }
 }
 
-fn let_the_next_leave(stage: &mut Stage, restless: &mut [usize; 4]) {
+fn let_the_next_leave<const N: usize>(stage: &mut Stage, restless: &mut [usize; N]) {
     restless.rotate_left(1);
     restless.iter().for_each(|&server| stage.join(server, 0));
     if stage.views().last().unwrap().contains(&restless[0]) {
@@ -94,7 +94,7 @@ fn a_wait_at_the_gate_of_a_view_does_not_pardon_an_application_that_is_far_behin
 fn equal_applications_with_no_time_to_spare_keep_their_places_while_others_come_and_go() {
     for (pace, send_gap, gap) in [(60, 100, 500), (40, 80, 100), (90, 150, 500), (20, 33, 100)] {
         let (mut stage, ranks) = Stage::of::<9>();
-        let mut restless = *ranks.last_chunk().unwrap();
+        let mut restless = *ranks.last_chunk::<4>().unwrap();
         ranks.into_iter().for_each(|server| stage.set_pace(server, 0, pace * MS));
         for millis in 0..12_000 {
             if millis % send_gap == 0 {
@@ -110,11 +110,83 @@ fn equal_applications_with_no_time_to_spare_keep_their_places_while_others_come_
     }
 }
 
+/// A donor has one event more to work off than the rest, and that takes longer than a brief strain lasts.
+#[test]
+fn equal_applications_keep_their_places_though_some_clear_a_backlog_sooner() {
+    for gap in [100, 300, 1000] {
+        let (mut stage, ranks) = Stage::of::<9>();
+        let mut restless: [usize; 2] = *ranks.last_chunk().unwrap();
+        ranks.into_iter().for_each(|server| stage.set_pace(server, 0, 300 * MS));
+        for millis in (0..12_000).step_by(10) {
+            if millis % 1000 == 0 {
+                stage.send(ranks[0]);
+            }
+            if millis % gap == 10 {
+                let_the_next_leave(&mut stage, &mut restless);
+            }
+            stage.wait(10 * MS);
+        }
+        let has_stayers = |view: &Vec<usize>| ranks[..7].iter().all(|it| view.contains(it));
+        assert!(stage.views().iter().all(has_stayers), "with a leave each {gap} ms");
+    }
+}
+
+/// Seven applications take `pace` over each event, while two quick ones leave and join in turn. Returns the
+/// longest that a send was not stable although all seven had applied it.
+fn longest_wait_for_stable(pace: Micros, send_gap: Micros, gap: Micros) -> Micros {
+    let (mut stage, ranks) = Stage::of::<9>();
+    let (stayers, mut restless) = (&ranks[..7], *ranks.last_chunk::<2>().unwrap());
+    stayers.iter().for_each(|&server| stage.set_pace(server, 0, pace));
+    let (mut sent, mut longest) = (Vec::new(), 0);
+    for since in (0..20 * SECOND).step_by(10 * MS as usize) {
+        if since % send_gap == 0 {
+            sent.push((stage.send(ranks[0]), None));
+        }
+        if since % gap == 10 * MS {
+            let_the_next_leave(&mut stage, &mut restless);
+        }
+        stage.wait(10 * MS);
+        sent.retain(|&(message, _)| !stage.is_stable(message));
+        for (message, applied_at) in &mut sent {
+            if stayers.iter().all(|&server| stage.has(server, *message)) {
+                longest = longest.max(stage.now() - *applied_at.get_or_insert(stage.now()));
+            }
+        }
+    }
+    assert!(stage.views().len() > 10, "nobody comes back");
+    longest
+}
+
+/// The views keep the applications behind, so each would end before they had taken it.
+#[test]
+fn sends_become_stable_beside_busy_applications_while_others_come_and_go() {
+    for (pace, send_gap, gap) in [(100, 200, 100), (150, 200, 300), (60, 100, 100)] {
+        let waited = longest_wait_for_stable(pace * MS, send_gap * MS, gap * MS);
+        assert!(waited <= 5 * SECOND, "{waited} µs, at {pace} ms for each event");
+    }
+}
+
+/// Neither of two can be evicted, so the joiner must not wait for the laggard.
+#[test]
+fn a_pair_admits_a_joiner_though_one_application_is_views_behind() {
+    let (mut stage, [slow, quick, third, fourth]) = Stage::of();
+    stage.set_pace(slow, 0, 300 * MS);
+    (0..100).for_each(|_| _ = (stage.send(quick), stage.wait(MS)));
+    for leaver in [third, fourth] {
+        stage.leave_without_waiting(leaver, 0);
+        stage.wait(50 * MS);
+    }
+    stage.wait(SECOND);
+    assert_eq!(stage.status(quick, 0).unwrap().view.unwrap().members.len(), 2);
+    stage.join(third, 0);
+    stage.until(|stage| stage.views().len() > 3 && stage.views().last().unwrap().contains(&third));
+}
+
 /// It keeps rejoining, and sooner or later it leads a flush whose cut only it holds.
 #[test]
 fn sends_go_on_beside_a_member_whose_own_large_packets_are_lost_while_others_come_and_go() {
     let (mut stage, ranks @ [_, _, sender, _, narrow, ..]) = Stage::of::<9>();
-    let (mut restless, mut sent) = (*ranks.last_chunk().unwrap(), Vec::new());
+    let (mut restless, mut sent) = (*ranks.last_chunk::<4>().unwrap(), Vec::new());
     let others = ranks.into_iter().filter(|&it| it != narrow);
     others.for_each(|other| stage.set_path(narrow, other, Path::Narrow));
     for millis in (0..10_000).step_by(10) {
