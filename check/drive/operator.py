@@ -161,7 +161,7 @@ class Operator:
     def _astray(self, deadline: float = 0) -> list[str]:
         """The servers on a roster whose view of that group has another size than the roster.
 
-        All are asked at once, so none gains time by another's delay, and none is asked again after the deadline.
+        All are asked at once, so none gains time by another's delay, nor is asked again after the deadline.
         """
         places = [(server, group) for group in self._fleet.groups.values() for server in group.roster]
         with ThreadPoolExecutor(len(places)) as pool:
