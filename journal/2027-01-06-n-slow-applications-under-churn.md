@@ -11,6 +11,7 @@ An independent tester of the fixes to links found both on real servers, whose cl
 **The fix.** A member whose application has been behind does not count as keeping up for two seconds (`failure/pace.rs`). Meanwhile only the rule for busy majorities applies.
 
 **Test.** `equal_applications_keep_their_places_though_some_clear_a_backlog_sooner` fails without the fix. Of 224 simulated runs at several paces, loads and rates of leaving, 21 lost a member before, and none does now.
+The tester's script evicted somebody in 4 of 10 runs on real servers before, and in none of 10 with both fixes.
 
 **The cost.** If an application hangs within two seconds after a majority was 100 ms behind, it goes up to two seconds later. In one such run that took 1.8 s, and 0.5 s before.
 
@@ -24,6 +25,7 @@ An independent tester of the fixes to links found both on real servers, whose cl
 Leaves and evictions are not put off, but there can be only so many without a join. A view of two is excepted, since only a joiner lets it evict its laggard. No format changed.
 
 **Tests.** `sends_become_stable_beside_busy_applications_while_others_come_and_go` waits 17.7 s without the fix, and 3 s at most with it. `a_pair_admits_a_joiner_though_one_application_is_views_behind` fails without the exception.
+In ten runs of the tester's script on real servers, the longest wait for a stable send was 4.7 to 9.1 s before, and 2.4 to 4.0 s now.
 
 **The cost.** After two quick views in an overloaded group, a joiner waits until the applications have worked off their backlog. Under a load of three times their capacity, a first version without the conditions above had 10 views in a minute.
 Sends that were not stable at a view change still wait for that whole backlog, which was 48 s in that run. That is overload, and [is not promised](../docs/promises.md#what-is-not-promised) against.
