@@ -26,6 +26,8 @@ const BACKLOG_BYTES: usize = 1 << 20;
 pub struct Channels {
     seats: Arc<Seats>,
     running: Mutex<HashMap<Name, Channel>>,
+    /// How many events each channel had had when this server last left it.
+    ended_at: Mutex<HashMap<Name, u64>>,
 }
 
 struct Channel {
@@ -38,6 +40,8 @@ struct Channel {
 struct Backlog {
     events: VecDeque<(Value, usize)>,
     bytes: usize,
+    /// The events of this server's earlier times in the channel, which count as forgotten too.
+    earlier: u64,
     forgotten: u64,
 }
 
@@ -49,7 +53,7 @@ pub struct Cursor {
 
 impl Channels {
     pub fn new(seats: Arc<Seats>) -> Channels {
-        Channels { seats, running: Mutex::default() }
+        Channels { seats, running: Mutex::default(), ended_at: Mutex::default() }
     }
 
     /// Follows the fleet file and the groups' agreed settings. Never returns.
@@ -71,12 +75,16 @@ impl Channels {
     fn follow(&self) {
         let server = &self.seats.server;
         let mut running = self.running.lock().unwrap();
-        running.retain(|name, channel| channel.is_open() && is_channel(server, name));
+        let mut ended_at = self.ended_at.lock().unwrap();
+        let ended = running.extract_if(|name, it| !it.is_open() || !is_channel(server, name));
+        ended_at.extend(ended.map(|(name, channel)| (name, channel.backlog.borrow().end())));
         let mut wanted = server.groups();
         wanted.retain(|name| is_channel(server, name));
         for name in wanted {
             running.entry(name.clone()).or_insert_with(|| {
-                let (record, backlog) = watch::channel(Backlog::default());
+                let earlier = ended_at.remove(&name).unwrap_or(0);
+                let (record, backlog) =
+                    watch::channel(Backlog { earlier, forgotten: earlier, ..Backlog::default() });
                 let task = tokio::spawn(host(self.seats.clone(), name.clone(), record));
                 Channel { backlog, task: task.abort_handle() }
             });
@@ -88,11 +96,13 @@ impl Channels {
     }
 
     /// A cursor at the oldest event of the backlog, if the group is a channel. A connection that has read
-    /// this channel before is told of those that have been forgotten.
-    pub fn cursor(&self, group: &Name, has_read: bool) -> Option<Cursor> {
+    /// this channel before goes on from its spent cursor, so that it is told of what has been forgotten since.
+    pub fn cursor(&self, group: &Name, spent: Option<&Cursor>) -> Option<Cursor> {
         let running = self.running.lock().unwrap();
         let backlog = running.get(group).filter(|it| it.is_open())?.backlog.clone();
-        let seen = if has_read { 0 } else { backlog.borrow().forgotten };
+        let read = spent.map(|it| it.backlog.borrow().end());
+        let Backlog { earlier, forgotten, .. } = *backlog.borrow();
+        let seen = read.map_or(forgotten, |read| read.min(earlier));
         Some(Cursor { backlog, seen: Arc::new(seen.into()) })
     }
 }
@@ -175,8 +185,12 @@ impl Backlog {
         }
     }
 
+    fn end(&self) -> u64 {
+        self.forgotten + self.events.len() as u64
+    }
+
     fn has_more_than(&self, seen: u64) -> bool {
-        self.forgotten + self.events.len() as u64 > seen
+        self.end() > seen
     }
 
     fn read(&self, seen: &mut u64, batch: Batch) -> Value {

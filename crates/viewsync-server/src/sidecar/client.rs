@@ -105,7 +105,7 @@ impl Client {
             if let Some(cursor) = self.cursors.get(&group).filter(|cursor| !cursor.is_spent()) {
                 return Ok(cursor.next(batch));
             }
-            if let Some(cursor) = self.channels.cursor(&group, self.cursors.contains_key(&group)) {
+            if let Some(cursor) = self.channels.cursor(&group, self.cursors.get(&group)) {
                 return Ok(self.cursors.entry(group).insert_entry(cursor).get().next(batch));
             }
         }

@@ -198,3 +198,23 @@ fn a_reader_is_told_what_it_missed_after_its_server_was_put_back_on_the_roster()
     (0..1500).for_each(|_| assert_eq!(talker.reply(), Some(STABLE)));
     assert_eq!(reader.events("NEXT chat COUNT 1")[0][0], "missed");
 }
+
+#[test]
+fn a_reader_is_told_what_it_missed_of_a_whole_stay_between_two_others() {
+    let cluster = Cluster::start(3, NO_EVICTION);
+    let (mut other, mut reader) = (talker(&cluster, 2, "chat"), cluster.connect(2));
+    reader.read_until("chat", "message");
+    for _ in 0..2 {
+        cluster.edit("\"s1\", \"s2\"]\napp.channel", "\"s1\"]\napp.channel");
+        (0..3).for_each(|index| cluster.signal(index, Signal::HUP));
+        eventually("the sidecar to leave", || match other.call("JOIN chat") {
+            Value::Error(text) if text.starts_with("NOGROUP") => Some(()),
+            _ => None,
+        });
+        cluster.configure(NO_EVICTION);
+        (0..3).for_each(|index| cluster.signal(index, Signal::HUP));
+        talker(&cluster, 2, "chat");
+    }
+    let events = reader.read_until("chat", "message");
+    assert!(events.iter().any(|event| event[0] == "missed"), "{events:?}");
+}
