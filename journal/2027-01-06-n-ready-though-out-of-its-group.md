@@ -11,3 +11,6 @@
 **Tests.** `a_rebuilt_server_is_not_ready_while_a_roster_that_its_file_has_dropped_still_lists_it`, `a_server_is_not_ready_before_the_members_have_had_time_to_call_it`, and `a_server_believes_that_a_group_misses_it_only_from_two_callers_or_one_on_its_files_roster`.
 
 **Cost.** Each step of a rolling restart takes at least 3 s. Two servers that lie together can keep a third unready. A claim has one more field, which is part of protocol version 4.
+
+**Attempts to break it.** An independent tester raised `evict_after_ms` to 5,000 and 30,000, and had the machine drop packets while it was down. The first claim then came after up to 5.9 s, and five runs of six lost their sales. With the default, none of 104 rebuilds was ready too soon.
+A server now listens for 3 s and its file's longest `evict_after_ms`, up to 7 s in all (`a_server_listens_for_longer_if_any_group_is_patient`). That is still a wait and no proof, so the known issue says that members who cannot reach it in that time go unheard.

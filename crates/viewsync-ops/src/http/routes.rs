@@ -37,6 +37,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// A server may be on a roster that it knows nothing of. This is time for the members to dial it
 /// again, even after a dial that timed out, and to say so.
 const LISTEN_BEFORE_READY: Duration = Duration::from_secs(3);
+/// Patient members keep a dead connection for longer, and call less often, up to this much.
+const LISTEN_FOR_THE_PATIENT: Duration = Duration::from_secs(4);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// However many pages are open, a server makes no more than 200 requests a second for them.
 const SURVEY_REST_PER_SERVER: Duration = Duration::from_millis(5);
@@ -193,7 +195,9 @@ impl Port {
         }
         if self.leaving.load(Ordering::Relaxed) {
             problems.push("shutting down".into());
-        } else if problems.is_empty() && self.started_at.elapsed() < LISTEN_BEFORE_READY {
+        } else if problems.is_empty()
+            && self.started_at.elapsed() < time_to_listen(&self.server.fleet())
+        {
             problems.push("starting".into());
         }
         problems
@@ -317,4 +321,25 @@ fn reply(status: StatusCode, kind: &'static str, body: impl Into<Bytes>) -> Resp
         response.headers_mut().insert(name, HeaderValue::from_static(value));
     }
     response
+}
+
+fn time_to_listen(fleet: &viewsync::Fleet) -> Duration {
+    let of_groups = fleet.groups().iter().filter_map(|it| it.evict_after_ms);
+    let evict_after =
+        Duration::from_millis(of_groups.fold(fleet.settings().evict_after_ms, u64::max));
+    LISTEN_BEFORE_READY + evict_after.min(LISTEN_FOR_THE_PATIENT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Their first claim was seen to take up to 5.9 s.
+    #[test]
+    fn a_server_listens_for_longer_if_any_group_is_patient() {
+        let fleet = viewsync::Fleet::builder("test").server("a", "127.0.0.1:1").group("g", ["a"]);
+        let listens_for =
+            |ms| time_to_listen(&fleet.clone().evict_after_ms("g", ms).build().unwrap());
+        assert_eq!([200, 30_000].map(listens_for), [3200, 7000].map(Duration::from_millis));
+    }
 }
