@@ -202,4 +202,4 @@ It now asks again, as the script does, and still demands `CLUSTERDOWN` within si
 **Cost.** If all those members take that long in an overload, their group gets `CLUSTERDOWN`, and writes under way `INDOUBT`, although it is up.
 
 **Still open.** An overloaded server that has lately heard from fewer members takes up to 10 s. Dials are what kept the fleet down, and with round trips of half a second a dial and a question take the whole two seconds anyway.
-`errors-come-late-after-a-slow-spell.py` keeps its cases and its limit, and has gained that case, which gives 8.2 s.
+`errors-come-late-after-a-slow-spell.py` keeps its cases and its limit, no longer restarts its clock after a `BUSY`, and has gained that case, which gives 8.2 s.

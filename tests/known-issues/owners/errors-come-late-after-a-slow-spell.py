@@ -19,8 +19,8 @@ def error_takes(round_trip, keys=30, spell=3):
     for it in "abc":
         fleet.pause(it)
     began, reply = time.time(), buyer("GET", "0")
-    while reply.startswith("BUSY") and round_trip > 0.4:
-        began, reply = time.time(), buyer("GET", "0")
+    while reply.startswith("BUSY") and round_trip > 0.4 and time.time() < began + 30:
+        reply = buyer("GET", "0")
     took = time.time() - began
     fleet.kill("abcx")
     assert reply.startswith("CLUSTERDOWN"), reply
