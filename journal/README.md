@@ -69,7 +69,7 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
 - **Across them:** [what the fixes cost, and how they were checked together](2027-01-05-the-fixes-together.md), [the check of every promise](2027-01-05-promise-check.md),
   [mending the outside check](2027-01-05-mending-the-outside-check.md), [two protocols under one version number](2027-01-05-one-version-for-two-protocols.md),
   [the `force` that `status` prints](2027-01-05-o2-force-as-printed.md), [small faults in recovery](2027-01-05-small-faults-in-recovery.md), [hoarders and other readers](2027-01-05-hoarders-harm-other-readers.md), [old answers after a suspension](2027-01-05-old-answers-after-a-suspension.md)
-- **Found later, with no id:** [abandoned refill](2027-01-06-n-abandoned-refill.md), [clients resend pipelines](2027-01-06-n-clients-resend-pipelines.md), [write waits twice](2027-01-06-n-write-waits-twice.md), [carry on against a note](2027-01-05-n-carry-on-against-a-note.md), [early terms freeze a member](2027-01-05-n-early-terms-freeze-a-member.md), [founder that a survivor does not name](2027-01-05-n-founder-that-a-survivor-does-not-name.md),
+- **Found later, with no id:** [abandoned refill](2027-01-06-n-abandoned-refill.md), [clients resend pipelines](2027-01-06-n-clients-resend-pipelines.md), [doubtful write behind a read](2027-01-06-n-doubtful-write-behind-a-read.md), [write waits twice](2027-01-06-n-write-waits-twice.md), [carry on against a note](2027-01-05-n-carry-on-against-a-note.md), [early terms freeze a member](2027-01-05-n-early-terms-freeze-a-member.md), [founder that a survivor does not name](2027-01-05-n-founder-that-a-survivor-does-not-name.md),
   [hasty group evicts from others](2027-01-05-n-hasty-group-evicts-from-others.md), [hung donor](2027-01-05-n-hung-donor.md), [init fails although the group starts](2027-01-05-n-init-fails-although-the-group-starts.md),
   [long leave ends like a crash](2027-01-05-n-long-leave-ends-like-a-crash.md), [made up names](2027-01-05-n-made-up-names.md), [outsider hides a split](2027-01-05-n-outsider-hides-a-split.md),
   [predictable relay passes](2027-01-05-n-predictable-relay-passes.md), [refill of a shared prefix](2027-01-06-n-refill-of-a-shared-prefix.md), [relay that loses large packets](2027-01-05-n-relay-that-loses-large-packets.md), [retiring drops sends](2027-01-05-n-retiring-drops-sends.md),

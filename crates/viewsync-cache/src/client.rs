@@ -106,8 +106,8 @@ impl Client {
         };
         let replies = keys.iter().map(submit).collect();
         Reply::later(async move {
-            let _places = places;
             let value = gather(name, replies).await;
+            places.finish(&value);
             metrics.observe_latency(name, began.elapsed());
             unanswered.answer(value)
         })

@@ -6,12 +6,13 @@ use std::task::Poll;
 
 use futures_util::FutureExt;
 use viewsync::{Fleet, Server, View};
-use viewsync_resp::Unread;
+use viewsync_resp::{Unread, Value};
 
 use super::*;
 use crate::contact::PROOF_LASTS;
 use crate::op::Op;
 use crate::peers::{self, Peers};
+use crate::pipeline::{Pipeline, Traffic};
 use crate::replica::{Replica, at_once};
 use crate::state::encode;
 use crate::wire::{Answer, Question};
@@ -135,6 +136,28 @@ async fn a_write_that_was_given_up_on_never_lands_after_the_next_write_of_its_ke
         assert!(matches!(late, Answer::Retry), "the earlier write took effect after the later");
         assert!(queue.given_up.is_empty());
     }
+}
+
+/// A read that is far enough behind in a pipeline starts only when the write has been answered.
+#[tokio::test]
+async fn a_write_that_was_given_up_on_never_lands_after_a_read_that_starts_behind_its_answer() {
+    let (shard, _silent) = serving_alone().await;
+    let (mut reads, mut mixed) = (Queue::new(&shard), Queue::new(&shard));
+    let (mut pipeline, keys) = (Pipeline::new(), ["other", "seat"].map(Bytes::from));
+    let (_, places) = pipeline.admit(&keys, false).await;
+    let (write, reply) = mixed.hold_up(add("seat", 10));
+    mixed.resolve(write.id.unwrap(), None);
+    let Ok(Reply::Error(text)) = reply.await else { panic!("the write was answered") };
+    places.finish(&Value::error(text));
+
+    let (traffic, _places) = pipeline.admit(&keys[1..], true).await;
+    let queue = if traffic == Traffic::Reads { &mut reads } else { &mut mixed };
+    let read = queue.submit(Request { op: Op::Get, ..add("seat", 0) });
+    assert_eq!(queue.run_until(read).await, Reply::Nil);
+    let term = shard.assignment().await.unwrap().term_of(b"seat");
+    let late = shard.answer(Question::Execute(term, write)).await;
+    assert!(matches!(late, Answer::Retry), "the write took effect after the read");
+    assert!(pipeline.admit(&["unrelated".into()], true).await.0 == Traffic::Reads);
 }
 
 #[tokio::test]
