@@ -18,3 +18,5 @@ The tester's script demands `errors: 0`, which a refusal cannot give. With that 
 and a silent one delays a connection's first write by two seconds. A refill's count of errors is no longer zero there. Requests between cache servers have a new field, and there is a new question.
 
 **What it does not cover.** Keys that do not begin with the halted group's prefix are ordinary writes, and so is a file that is sent on a new connection after the last `RESUME`. The manual says both.
+
+**Later.** The operator may now [write to no open group at all](2027-01-06-n-abandoned-refill.md#an-open-group-takes-no-refill). That covers those two cases as well, so `siblings.rs`, its question, its field and their costs have gone. The tests remain.

@@ -15,7 +15,6 @@ use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::pipeline::Pipeline;
 use crate::queue::BUSY;
 use crate::resume;
-use crate::siblings::Siblings;
 use crate::wire::Request;
 
 const MAX_MGET_BYTES: usize = 128 * MAX_VALUE_BYTES;
@@ -27,7 +26,6 @@ pub struct Client {
     account: Arc<Account>,
     slow_lookup: SlowLookup,
     opened: Opened,
-    siblings: Siblings,
     neighbours: Arc<Neighbours>,
 }
 
@@ -65,8 +63,8 @@ impl Client {
     pub fn new(cache: Arc<Cache>) -> Client {
         cache.metrics.connections.inc();
         let (account, pipeline) = (cache.unread.open(), Pipeline::new());
-        let (opened, siblings, neighbours) = (Opened::now(), Siblings::default(), Arc::default());
-        Client { cache, pipeline, account, slow_lookup: None, opened, siblings, neighbours }
+        let (opened, neighbours) = (Opened::now(), Arc::default());
+        Client { cache, pipeline, account, slow_lookup: None, opened, neighbours }
     }
 
     /// Replies leave in order. So on a connection that is held up, an overloaded fleet would spend what
@@ -89,19 +87,12 @@ impl Client {
         let (metrics, began) = (self.cache.metrics.clone(), Instant::now());
         let unanswered = self.neighbours.start(!op.is_read());
         let directory = self.cache.directory_for(keys, &mut self.slow_lookup).await;
-        let mut only_if_halted = false;
-        if by_operator && !op.is_read() {
-            self.opened.has_written = true;
-            for key in keys {
-                only_if_halted |=
-                    self.siblings.may_be_refilled(key, &directory, &self.opened).await;
-            }
-        }
         let (traffic, places) = self.pipeline.admit(keys, op.is_read()).await;
         // An operator's commands are a bulk load, which is meant to wait in the socket.
         let waited = if by_operator { Duration::ZERO } else { waited + began.elapsed() };
+        self.opened.has_written |= by_operator && !op.is_read();
         let submit = |key: &Bytes| {
-            let request = Request { key: key.clone(), op: op.clone(), by_operator, only_if_halted };
+            let request = Request { key: key.clone(), op: op.clone(), by_operator };
             directory.submit(request, traffic, self.account.clone(), waited, &self.opened)
         };
         let replies = keys.iter().map(submit).collect();

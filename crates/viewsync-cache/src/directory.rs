@@ -86,17 +86,6 @@ impl Directory {
         self.places.iter().find(|place| place.share.contains(key))
     }
 
-    /// The other groups whose prefix this key begins with. One that the file leaves out may have been
-    /// removed, so it counts only while this server is in it.
-    pub fn siblings(&self, key: &[u8]) -> impl Iterator<Item = &Shard> {
-        let own = self.place(key).map(|place| &place.shard.name);
-        let places = self.places.iter().filter(|it| key.starts_with(it.share.prefix.as_bytes()));
-        places.map(|place| &*place.shard).filter(move |shard| {
-            Some(&shard.name) != own
-                && (self.filed_share(&shard.name).is_some() || !shard.is_outside())
-        })
-    }
-
     /// The group that the file gives this key to.
     pub fn filed_under(&self, key: &[u8]) -> Option<Arc<Shard>> {
         self.filed.iter().find(|(share, _)| share.contains(key)).map(|(_, shard)| shard.clone())

@@ -1,4 +1,4 @@
-//! Keeps what is left of an abandoned refill from overwriting later sales.
+//! Keeps what is left of an abandoned refill out of a later halt. An open group takes no refill at all.
 //!
 //! A broken connection can deliver its commands minutes later, and nothing in them says which halt they were
 //! for. So a group's life is divided into eras, each of which begins with a loss or with a `RESUME`,
@@ -29,13 +29,6 @@ pub struct EraId {
 pub struct EraAge {
     id: EraId,
     age: Duration,
-}
-
-impl EraAge {
-    /// A group's first era begins with neither a halt nor a `RESUME`, and does not count.
-    pub fn began_after(self, opened: Instant) -> bool {
-        self.id != EraId::default() && Era::heard(self).began >= opened
-    }
 }
 
 #[derive(Clone, Copy)]

@@ -38,8 +38,6 @@ pub struct Request {
     pub op: Op,
     /// A halted group serves only these.
     pub by_operator: bool,
-    /// It may belong to the refill of [another group](crate::siblings), so an open group refuses it.
-    pub only_if_halted: bool,
 }
 
 impl Request {
@@ -80,8 +78,6 @@ pub enum Question {
     PassOn(Name, Bytes),
     /// Refuse the writes of every connection that the operator has open, if this view is still current.
     EndEra(ViewId),
-    /// Whether the group is halted, and which era it is in.
-    Standing,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,10 +94,6 @@ pub enum Answer {
     Lost,
     /// Nothing was done, because the group is in this era and the batch was for another.
     OtherEra(EraAge),
-    Standing {
-        halted: bool,
-        era: EraAge,
-    },
 }
 
 /// Where a server sends a group's requests.

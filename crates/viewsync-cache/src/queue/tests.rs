@@ -57,7 +57,7 @@ fn in_epoch(now: &Assignment, round: u64, owner: &str) -> Route {
 }
 
 fn add(key: &'static str, by: i64) -> Request {
-    Request { key: key.into(), op: Op::Incr { by }, by_operator: false, only_if_halted: false }
+    Request { key: key.into(), op: Op::Incr { by }, by_operator: false }
 }
 
 fn account() -> Arc<Account> {
@@ -106,8 +106,10 @@ async fn an_operators_write_that_was_on_its_way_during_a_resume_is_refused() {
     assert_eq!(queue.lanes[0].sent.len(), 1);
     assert!(matches!(shard.resume(None).await, Reply::Ok));
     assert!(matches!(queue.run_until(late).await, Reply::Error(text) if text.starts_with("ERR")));
-    let new = queue.submit(Request { by_operator: true, ..add("k", 10) });
-    assert!(matches!(queue.run_until(new).await, Reply::Integer(10)));
+    let new = queue.submit(Request { by_operator: true, ..add("k", 100) });
+    assert!(matches!(queue.run_until(new).await, Reply::Error(it) if it.starts_with("NOTHALTED")));
+    let ordinary = queue.submit(add("k", 10));
+    assert!(matches!(queue.run_until(ordinary).await, Reply::Integer(10)));
 }
 
 fn is_in_doubt(reply: Reply) -> bool {

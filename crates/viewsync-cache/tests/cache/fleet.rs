@@ -92,7 +92,7 @@ impl Fleet {
         }
     }
 
-    fn port(&self, server: usize) -> u16 {
+    pub fn port(&self, server: usize) -> u16 {
         self.first_port + 4 * server as u16
     }
 

@@ -1,6 +1,9 @@
 //! After a loss, the operator puts the sales back before any buyer is served.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use crate::failures::StopOnDrop;
 use crate::fleet::{Client, Fleet, eventually};
@@ -148,11 +151,58 @@ fn what_is_left_of_an_abandoned_refill_overwrites_no_later_sale() {
         late.transcript(&format!("DEL seat:0 => {OUTDATED} \n GET seat:0 => bob"));
     }
     assert_eq!(fleet.sell(0, "eve"), ["bob"]);
-    (0..4).for_each(|server| operator(&fleet, server).transcript("SET comp ann => OK"));
+    for server in 0..4 {
+        operator(&fleet, server).transcript(
+            "SET comp ann => NOTHALTED... \n AUTH client-secret => OK \n SET comp ann => OK",
+        );
+    }
+}
+
+/// Starts a refill that gives the seat to ann, through an outsider that is paused and so has yet to accept
+/// the connection. Another refill replaces it, and the seat is then sold again to bob.
+fn resell_beside_a_refill_that_waits_to_be_accepted() -> (Fleet, TcpStream) {
+    let mut fleet = Fleet::start(4, FLEET);
+    fleet.until(0..3, "members=3");
+    cut_power(&mut fleet);
+    let resume = advised_resume(&fleet);
+    fleet.client(3);
+    fleet.signal(3, "STOP");
+    let mut late = TcpStream::connect(("127.0.0.1", fleet.port(3))).unwrap();
+    late.write_all(b"AUTH operator operator-secret\r\nSET seat ann\r\n").unwrap();
+    operator(&fleet, 0).transcript(&format!("SET seat ann => OK \n {resume} => OK"));
+    fleet.client(0).transcript("DEL seat => :1 \n SET seat bob NX => OK");
+    (fleet, late)
+}
+
+/// Wakes the outsider, and returns its answer to that refill's write.
+fn deliver(fleet: &Fleet, late: TcpStream) -> String {
+    fleet.signal(3, "CONT");
+    late.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    BufReader::new(late).lines().nth(1).unwrap().unwrap()
 }
 
 #[test]
-fn a_refill_of_an_earlier_halt_is_refused_and_the_connection_that_resumes_may_go_on() {
+fn a_refill_that_is_accepted_only_after_the_resume_overwrites_no_sale() {
+    let (fleet, late) = resell_beside_a_refill_that_waits_to_be_accepted();
+    let answer = deliver(&fleet, late);
+    assert_eq!(fleet.client(0).say("GET seat"), "bob", "{answer}");
+}
+
+/// Its bytes are those of a refill for the second halt, and so is all that a server can know of its age.
+#[test]
+#[should_panic(expected = "a late refill overwrites no sale")]
+fn known_issue_a_refill_that_is_accepted_only_in_the_next_halt_overwrites_no_sale() {
+    let (mut fleet, late) = resell_beside_a_refill_that_waits_to_be_accepted();
+    cut_power_and(&mut fleet, |fleet| fleet.force_as_advised("g"));
+    let resume = advised_resume(&fleet);
+    operator(&fleet, 0).transcript("SET seat bob => OK");
+    deliver(&fleet, late);
+    operator(&fleet, 0).transcript(&format!("{resume} => OK"));
+    assert_eq!(fleet.client(0).say("GET seat"), "bob", "a late refill overwrites no sale");
+}
+
+#[test]
+fn a_refill_of_an_earlier_halt_is_refused_and_so_is_a_write_behind_the_resume() {
     let mut fleet = Fleet::start(4, FLEET);
     fleet.until(0..3, "members=3");
     cut_power(&mut fleet);
@@ -161,8 +211,10 @@ fn a_refill_of_an_earlier_halt_is_refused_and_the_connection_that_resumes_may_go
     let mut second = operator(&fleet, 0);
     second.transcript("SET seat bob => OK");
     abandoned.transcript(&format!("SET seat ann => {OUTDATED} \n RESUME g => {OUTDATED}"));
-    let commands = [advised_resume(&fleet), "SET seat eve GET".into()];
-    assert_eq!(second.pipeline(commands), ["OK", "bob"]);
+    let commands = [advised_resume(&fleet), "SET seat eve".into(), "GET seat".into()];
+    let replies = second.pipeline(commands);
+    assert!(replies[1].starts_with("NOTHALTED"), "{replies:?}");
+    assert_eq!([&replies[0], &replies[2]], ["OK", "bob"]);
 }
 
 /// Groups `g` and `h` divide the seats by hash, and `s6` is in neither.
@@ -213,7 +265,8 @@ fn a_refill_overwrites_no_sale_of_an_open_group_with_the_same_prefix() {
     operator(&fleet, 0).transcript(&format!("{} => OK", advised_resume(&fleet)));
     abandoned.iter_mut().for_each(|late| late.transcript(&format!("{write} => NOTHALTED...")));
     assert_every_sale_is_kept(&fleet, &due);
-    eventually("an ordinary write", || operator(&fleet, 6).say(&write) == "OK");
+    operator(&fleet, 6).transcript(&format!("{write} => NOTHALTED..."));
+    fleet.client(6).transcript(&format!("{write} => OK"));
 }
 
 #[test]
@@ -249,7 +302,8 @@ fn a_loss_with_no_halt_does_not_bring_back_the_era_of_an_abandoned_refill() {
     let mut fleet = Fleet::start(4, &format!("{FLEET}\ngroups.g.app.on_loss = 'carry_on'"));
     fleet.until(0..3, "members=3");
     let mut abandoned = operator(&fleet, 3);
-    eventually("the outsider to serve", || abandoned.say("SET seat ann") == "OK");
+    eventually("the outsider to serve", || abandoned.say("SET seat ann").starts_with("NOTHALTED"));
+    fleet.client(3).transcript("SET seat ann => OK");
     operator(&fleet, 0).transcript("RESUME g => OK");
     (0..3).for_each(|server| fleet.signal(server, "STOP"));
     (0..3).for_each(|server| fleet.kill(server));
