@@ -32,7 +32,8 @@ pub struct Overview {
     /// For each server, the peers that are up, but that its application's messages do not reach.
     #[serde(default)]
     pub failing_paths: BTreeMap<Name, BTreeSet<Name>>,
-    /// For each server that is less protected than `[tls]` suggests, what it allows.
+    /// For each server that is less protected than `[tls]` suggests, what it allows, and for each that
+    /// cannot write its list of known groups, why not.
     pub warnings: BTreeMap<Name, String>,
     /// The names under which some server has seen two processes running at once.
     pub duplicated: BTreeSet<Name>,
@@ -87,7 +88,9 @@ impl Overview {
             };
             let problems: BTreeMap<_, _> = status.peers.iter().filter_map(problem_of).collect();
             peer_problems.extend((!problems.is_empty()).then(|| (server.clone(), problems)));
-            warnings.extend(tls_warning(fleet, status).map(|it| (server.clone(), it.into())));
+            let own = [tls_warning(fleet, status), status.known_groups_problem.as_deref()];
+            let own = Vec::from_iter(own.into_iter().flatten());
+            warnings.extend((!own.is_empty()).then(|| (server.clone(), own.join("; "))));
         }
         let peers = survey.answers.values().flat_map(|status| &status.peers);
         Overview {

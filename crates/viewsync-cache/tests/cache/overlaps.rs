@@ -440,6 +440,20 @@ fn force_waits_for_a_silent_successor_although_every_file_has_been_put_back() {
     assert_eq!(fleet.veto_without(&["s1"], &force(), &["g"]), None);
 }
 
+#[test]
+fn a_list_of_groups_that_cannot_be_written_shows_in_status_and_is_tried_until_it_can() {
+    let mut fleet = Fleet::stopped(1, 0, &format!("{TOLD}{}", group("h", 0, "x:")));
+    let list = fleet.dir.path().join("data/s0/known-groups.json");
+    std::fs::create_dir_all(&list).unwrap();
+    fleet.restart(0);
+    let warns =
+        || fleet.status().warnings.values().any(|it| it.contains("cannot write known-groups.json"));
+    eventually("the warning", warns);
+    std::fs::remove_dir(&list).unwrap();
+    eventually("the list", || list.is_file() && !warns());
+    assert!(std::fs::read_to_string(list).unwrap().contains(r#""h":"#));
+}
+
 /// The files are put back one edit at a time, and the last to have h is not the one that it ran with.
 fn assert_h_is_remembered_after(earlier: &str, last: &str) {
     let (mut fleet, new) = with_a_silent_successor();

@@ -103,6 +103,9 @@ pub struct ServerStatus {
     /// had, with all the servers that were ever on its roster. They are kept in the data directory.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub former_groups: BTreeMap<Name, Vec<Configuration>>,
+    /// Why its list of the groups that its fleets have had cannot be written there, if it cannot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub known_groups_problem: Option<String>,
     /// It differs between servers that have other `app` tables for groups which are their own rivals.
     #[serde(default)]
     pub apps_digest: u32,
@@ -274,6 +277,7 @@ impl Server {
             missed_by: self.missed_by(),
             layout_digest: fleet.layout_digest(),
             former_groups: self.0.past_files.dropped(),
+            known_groups_problem: self.0.past_files.problem(),
             apps_digest: self.0.past_files.digest(),
         }
     }

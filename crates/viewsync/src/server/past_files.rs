@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use tracing::warn;
 use viewsync_proto::{Configuration, Name};
@@ -16,6 +17,7 @@ use super::roll_call::AreRivals;
 use crate::config::Fleet;
 
 const FILE_NAME: &str = "known-groups.json";
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Each `app` table that a group has had, with every server that was ever on its roster under that table.
 /// Files are put back one edit at a time, so the last description need not be the one that it runs with.
@@ -29,6 +31,8 @@ pub(super) struct PastFiles {
     summary: Mutex<(Groups, u32)>,
     /// Held while the disk is written, so that an older list never lands on top of a newer one.
     writing: Mutex<()>,
+    /// Why the last attempt to write it failed, if it did.
+    problem: Mutex<Option<String>>,
 }
 
 impl PastFiles {
@@ -41,8 +45,8 @@ impl PastFiles {
             read => read.ok(),
         });
         let (dir, known) = (dir.map(Path::to_owned), Mutex::new(known.unwrap_or_default()));
-        let (summary, writing) = Default::default();
-        Arc::new(PastFiles { are_rivals, dir, known, summary, writing })
+        let (summary, writing, problem) = Default::default();
+        Arc::new(PastFiles { are_rivals, dir, known, summary, writing, problem })
     }
 
     /// It does not wait for the disk, since one that hangs must not hold up a reload.
@@ -60,8 +64,9 @@ impl PastFiles {
         *lock(&self.summary) = (self.lacking_in(fleet, &present, known.clone()), hash.finalize());
         if has_news {
             let files = self.clone();
-            let save = move || files.save().unwrap_or_else(warn_unsaved);
-            std::thread::Builder::new().spawn(save).map(drop).unwrap_or_else(warn_unsaved);
+            if let Err(error) = std::thread::Builder::new().spawn(move || files.keep_saving()) {
+                self.note_problem(&error);
+            }
         }
     }
 
@@ -96,9 +101,37 @@ impl PastFiles {
         lock(&self.summary).1
     }
 
+    pub fn problem(&self) -> Option<String> {
+        lock(&self.problem).clone()
+    }
+
+    fn note_problem(&self, error: &io::Error) {
+        if lock(&self.problem).replace(format!("cannot write {FILE_NAME}: {error}")).is_none() {
+            warn!(%error, "cannot write {FILE_NAME}");
+        }
+    }
+
+    /// Tries until it succeeds, or the server has gone.
+    fn keep_saving(self: Arc<Self>) {
+        let (later, mut next) = (Arc::downgrade(&self), Some(self));
+        while next.is_some_and(|files| !files.try_saving()) {
+            std::thread::sleep(RETRY_AFTER);
+            next = later.upgrade();
+        }
+    }
+
+    fn try_saving(&self) -> bool {
+        let _writing = lock(&self.writing);
+        let saved = self.save();
+        match &saved {
+            Ok(()) => *lock(&self.problem) = None,
+            Err(error) => self.note_problem(error),
+        }
+        saved.is_ok()
+    }
+
     fn save(&self) -> io::Result<()> {
         let Some(dir) = &self.dir else { return Ok(()) };
-        let _writing = lock(&self.writing);
         let json = serde_json::to_vec(&*lock(&self.known))?;
         std::fs::create_dir_all(dir)?;
         let mut file = tempfile::NamedTempFile::new_in(dir)?;
@@ -121,10 +154,6 @@ fn merge(known: &mut Vec<Configuration>, new: &Configuration) -> bool {
 
 fn read(dir: &Path) -> io::Result<Groups> {
     Ok(serde_json::from_slice(&std::fs::read(dir.join(FILE_NAME))?)?)
-}
-
-fn warn_unsaved(error: io::Error) {
-    warn!(%error, "cannot write {FILE_NAME}; it is tried again at the next start or change of a group");
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
