@@ -78,7 +78,7 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [two rolls start two primaries](2027-01-05-n-two-rolls-start-two-primaries.md)
 - **Found with the operator's tools:** [a retired server drops the cut](2027-01-06-n-retired-server-drops-the-cut.md), [ready though out of its group](2027-01-06-n-ready-though-out-of-its-group.md), [known groups unwritten](2027-01-06-n-known-groups-unwritten.md),
   [two learners with 489 keys, which was no bug](2027-01-06-n-learners-with-equal-counts.md),
-  [needless halts during a move](2027-01-06-n-needless-halts-in-a-move.md),
+  [leavers kept ahead of a laggard](2027-01-06-n-leavers-kept-ahead-of-a-laggard.md), [needless halts during a move](2027-01-06-n-needless-halts-in-a-move.md),
   [`reload` and the notes of servers that leave](2027-01-06-n-reload-and-departing-notes.md),
   [discarding a side that has not met the other](2027-01-06-n-discarding-an-unmet-side.md),
   [former groups outgrow the dry run](2027-01-06-n-former-groups-outgrow-the-dry-run.md), [true forces look like two primaries](2027-01-06-n-true-forces-look-like-two-primaries.md)

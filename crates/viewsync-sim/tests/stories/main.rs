@@ -16,6 +16,7 @@ mod flush;
 mod forming_anew;
 mod grid;
 mod joining;
+mod last_to_stay;
 mod lasting_faults;
 mod learner_storms;
 mod leftovers;
