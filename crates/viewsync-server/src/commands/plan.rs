@@ -1,9 +1,9 @@
 //! What a fleet file would change in the running fleet. `check` shows it, and `reload` sees it through.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use viewsync::{Configuration, Fleet, Name};
-use viewsync_ops::{Census, Client, GroupOverview, Overview, RequestError, differences};
+use viewsync_ops::{Census, Client, GroupOverview, Overview, RequestError, Survey, differences};
 
 use super::text::{few, say_problems};
 
@@ -27,6 +27,8 @@ pub struct Target {
     pub configuration: Configuration,
     /// The old roster and the new.
     pub concerns: Vec<Name>,
+    /// The servers that have been seen to remember the group, and so have a note of it to keep up to date.
+    pub note_keepers: BTreeSet<Name>,
     /// Whether the group is new, or had agreed on something else at the time of the dry run.
     pub is_change: bool,
 }
@@ -52,13 +54,19 @@ impl Plan {
             for group in Overview::of(fleet, &survey).groups {
                 let wanted =
                     prepared.remove(&group.group).or_else(|| fleet.configuration(&group.group));
-                plan.add(fleet, &group, wanted);
+                plan.add(fleet, &survey, &group, wanted);
             }
         }
         plan
     }
 
-    fn add(&mut self, fleet: &Fleet, group: &GroupOverview, wanted: Option<Configuration>) {
+    fn add(
+        &mut self,
+        fleet: &Fleet,
+        survey: &Survey,
+        group: &GroupOverview,
+        wanted: Option<Configuration>,
+    ) {
         let name = group.group.clone();
         let Some(wanted) = wanted else {
             let state = if group.has_primary { "is still running" } else { "is not removed" };
@@ -69,8 +77,9 @@ impl Plan {
         };
         let concerns = [&group.roster[..], &wanted.roster].concat();
         let is_change = group.agreed.as_deref() != Some(&wanted);
-        self.targets
-            .insert(name.clone(), Target { configuration: wanted.clone(), concerns, is_change });
+        let note_keepers = survey.remembering(&name).into_iter().cloned().collect();
+        let target = Target { configuration: wanted.clone(), concerns, note_keepers, is_change };
+        self.targets.insert(name.clone(), target);
         let mut change = match group.agreed.as_deref() {
             Some(_) if !is_change => return,
             Some(agreed) => format!("will {}", differences(agreed, &wanted).join("; ")),

@@ -1,6 +1,6 @@
 //! `viewsync reload`: has servers read their files again, and waits for the groups to follow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -117,6 +117,7 @@ async fn follow(client: &Client, mut targets: BTreeMap<Name, Target>, wait: Dura
         let survey = client.survey().await;
         unfinished.clear();
         targets.retain(|name, target| {
+            target.note_keepers.extend(survey.remembering(name).into_iter().cloned());
             let why = match progress(client, &survey, name, target) {
                 Progress::Done => {
                     done.extend(target.is_change.then(|| name.clone()));
@@ -149,6 +150,7 @@ async fn follow(client: &Client, mut targets: BTreeMap<Name, Target>, wait: Dura
 
 fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> Progress {
     let group = GroupOverview::merge(name, client.fleet(), survey);
+    let keepers = &target.note_keepers;
     let (is_change, target) = (target.is_change, &target.configuration);
     let is_agreed = group.agreed.as_deref() == Some(target);
     let Some(view) = group.view.as_ref().filter(|_| group.has_primary) else {
@@ -165,7 +167,11 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
         // A view change that began before the reloads may yet install what the old files asked for.
         let mut members = view.members.iter().filter_map(|server| survey.status(server, name));
         let is_flushing = members.any(|it| it.phase == Phase::Flushing);
-        return if is_flushing { Progress::Moving(Vec::new()) } else { saving(&group, survey) };
+        return if is_flushing {
+            Progress::Moving(Vec::new())
+        } else {
+            saving(&group, keepers, survey)
+        };
     }
     let wanting = |server: &Name| {
         survey.status(server, name).filter(|status| status.wanted.as_deref() == Some(target))
@@ -198,7 +204,7 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
 
 /// A power loss now would bring back whatever the disks say, so a move is done only when they say it.
 /// That goes for the servers that have left too: their notes are what keeps them from forming the group anew.
-fn saving(group: &GroupOverview, survey: &Survey) -> Progress {
+fn saving(group: &GroupOverview, keepers: &BTreeSet<Name>, survey: &Survey) -> Progress {
     let failing = survey.answers.iter();
     let failing =
         failing.filter_map(|(server, it)| Some((server, it.disk_problems.get(&group.group)?)));
@@ -210,15 +216,40 @@ fn saving(group: &GroupOverview, survey: &Survey) -> Progress {
         survey.status(server, &group.group).is_some_and(|it| it.configuration == group.agreed)
     };
     let members = group.servers.iter().filter(|it| it.in_view).map(|it| &it.server);
-    let (asked, silent): (Vec<_>, Vec<_>) =
+    let (asked, mut silent): (BTreeSet<_>, BTreeSet<_>) =
         members.partition(|it| survey.answers.contains_key(*it));
+    silent.extend(keepers.iter().filter(|it| !survey.answers.contains_key(*it)));
     let unsaved = survey.answers.iter().filter(|(server, it)| {
         it.unwritten_notes.contains(&group.group) || asked.contains(server) && !has_heard(server)
     });
     let unsaved: Vec<Name> = unsaved.map(|(server, _)| server.clone()).collect();
-    match few(silent, 8) {
-        _ if !unsaved.is_empty() => Progress::Moving(unsaved),
-        silent if silent.is_empty() => Progress::Done,
-        silent => Progress::Blocked(format!("there is no word that {silent} has saved its note")),
+    let (silent, outdated) = (few(silent, 8), few(outdated_majorities(group, survey), 8));
+    if !unsaved.is_empty() {
+        Progress::Moving(unsaved)
+    } else if !silent.is_empty() {
+        Progress::Blocked(format!("there is no word that {silent} has saved its note"))
+    } else if !outdated.is_empty() {
+        Progress::Blocked(format!(
+            "the notes at {outdated} are from before the move, so they could form it anew: \
+             stop each in turn, and delete its {}.note",
+            group.group
+        ))
+    } else {
+        Progress::Done
     }
+}
+
+/// The servers whose notes still have an earlier roster, where they are a majority of it.
+/// One that lost power before its disk had the move comes back with nothing left to write.
+fn outdated_majorities<'a>(group: &GroupOverview, survey: &'a Survey) -> Vec<&'a Name> {
+    let mut believers = BTreeMap::<&[Name], Vec<&Name>>::new();
+    for (server, answer) in &survey.answers {
+        let note = answer.notes.get(&group.group).and_then(|it| it.legible());
+        let Some(noted) = note.map(|it| &it.configuration) else { continue };
+        if noted.lists(server) && noted.roster != group.roster {
+            believers.entry(&noted.roster).or_default().push(server);
+        }
+    }
+    believers.retain(|roster, servers| 2 * servers.len() > roster.len());
+    believers.into_values().flatten().collect()
 }

@@ -1,4 +1,6 @@
 use std::fs;
+use std::io::Write;
+use std::process::Command;
 
 use rustix::process::Signal;
 use viewsync::{Origin, ServerStatus};
@@ -221,6 +223,57 @@ fn reload_succeeds_only_once_a_server_that_has_left_has_that_on_its_disk() {
     eventually("reload succeeds", || (cluster.run("reload").code == 0).then_some(()));
     let note = fs::read_to_string(cluster.path("data-d/g.note")).unwrap();
     assert!(note.contains(r#""roster":["a","b","c"]"#), "{note}");
+}
+
+#[test]
+fn reload_fails_if_a_server_that_has_left_falls_silent_with_its_note_unwritten() {
+    let mut cluster = Cluster::new("abcd", &[NO_EVICTION, &channel("g", "abcd")]);
+    cluster.copy_fleet_to('a');
+    cluster.start_all("abcd");
+    cluster.wait_until_whole();
+    fs::rename(cluster.path("data-d"), cluster.path("disk")).unwrap();
+    fs::write(cluster.path("data-d"), "a file where the directory should be").unwrap();
+    cluster.write_fleet("abcd", &[NO_EVICTION, &channel("g", "abc")]);
+    cluster.copy_fleet_to('a');
+    cluster.run("reload --no-wait").expect(0, &[]);
+    cluster.wait_for("g", |g| members(g) == "abc");
+
+    // A pipe holds the command up after its dry run.
+    let path = cluster.path("a.toml");
+    fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    std::thread::scope(|scope| {
+        let reload = scope.spawn(|| cluster.run("reload a"));
+        let mut pipe = fs::File::options().write(true).open(&path).unwrap();
+        cluster.signal('d', Signal::KILL);
+        pipe.write_all(&fs::read(cluster.path("fleet.toml")).unwrap()).unwrap();
+        drop(pipe);
+        reload.join().unwrap().expect(3, &["there is no word that d has saved its note"]);
+    });
+}
+
+#[test]
+fn reload_fails_while_most_of_the_old_roster_has_notes_from_before_the_move() {
+    let mut cluster = Cluster::formed("abcd", &[NO_EVICTION, &channel("g", "abc")]);
+    cluster.run("reload").expect(0, &[]);
+    let notes = ['a', 'b'].map(|server| cluster.path(&format!("data-{server}/g.note")));
+    let before = notes.each_ref().map(|path| fs::read(path).unwrap());
+    cluster.write_fleet("abcd", &[NO_EVICTION, &channel("g", "d")]);
+    cluster.run("reload").expect(0, &[]);
+
+    // They come back as if their disks had never had the move, and know of nobody who could tell them.
+    cluster.kill_together("ab");
+    notes.iter().zip(before).for_each(|(path, note)| fs::write(path, note).unwrap());
+    cluster.write_fleet("ab", &[NO_EVICTION]);
+    "ab".chars().for_each(|server| cluster.copy_fleet_to(server));
+    cluster.write_fleet("abcd", &[NO_EVICTION, &channel("g", "d")]);
+    cluster.start_all("ab");
+    cluster.run("reload d").expect(3, &["the notes at a, b are from before the move"]);
+
+    cluster.kill_together("ab");
+    notes.iter().for_each(|path| fs::remove_file(path).unwrap());
+    cluster.start_all("ab");
+    cluster.run("reload d").expect(0, &[]);
 }
 
 #[test]
