@@ -9,9 +9,13 @@ The other side never stopped, and sold the 40 seats again. The manual had promis
 Both then stop, the warning goes, and the old steps end in a halt. No command or rule is new.
 
 **Test.** `sides_that_are_made_to_meet_as_status_says_end_in_a_halt`, with sides that have no server in common. It fails without the warning. The tester's script discards without reading `status`, and so still shows the bug.
-With the new first step added, it ends in `HALTED`. Nobody else has yet tried to break the routine.
+With the new first step added, it ends in `HALTED`.
 
-**Cost.** The side that is kept stops too, until the other has been discarded and the group refilled.
+**An independent tester then tried the routine.** All of 27 random runs ended halted. One story broke it, in 5 runs of 5: only a, of the side a, b and c, met the other side, while b and c went on serving out of the operator's reach.
+`status` gave no warning, since it saw no primary. The operator discarded the other side, a crashed and so forgot the split, and 40 seats were sold again. Without the crash, or with b and c in reach, the group halted.
+Now `status` also warns while any server in the view or on the roster of a side is silent. The test is `status_warns_for_as_long_as_servers_of_a_side_are_silent`, and the tester's script now gets the warning. Once its operator restores the way to b and c, as the warning says, it ends in a halt. Nobody else has tried to break this second fix.
+
+**Cost.** The side that is kept stops too, until the other has been discarded and the group refilled. While a server of either side is down, the warning stays, and the operator must stop the clients by hand.
 
 **Still open.** A side that ends before the two have met tells nobody. To the other side that is exactly an evicted member which comes back with an empty disk, so no rule of the protocol can tell.
 Only the operator knows, and there is no command to halt a running group. `known_issue_a_side_halts_although_the_other_ended_before_they_met` is the expected failure.

@@ -69,6 +69,19 @@ fn sides_that_are_made_to_meet_as_status_says_end_in_a_halt() {
     assert_halted(&fleet);
 }
 
+/// The operator cannot tell servers that are down from servers that are selling out of reach.
+#[test]
+fn status_warns_for_as_long_as_servers_of_a_side_are_silent() {
+    let fleet = split();
+    fleet.reload(0..6, &on("['s0', 's1', 's2', 's3']"));
+    eventually("both to stop", || advice(&fleet).is_some_and(|it| !it.contains(STILL_SERVING)));
+    (1..3).for_each(|server| fleet.signal(server, "STOP"));
+    let warning = "s1, s2, where a side may be STILL SERVING";
+    eventually("status to warn", || advice(&fleet).is_some_and(|it| it.contains(warning)));
+    (1..3).for_each(|server| fleet.signal(server, "CONT"));
+    eventually("it to go", || advice(&fleet).is_some_and(|it| !it.contains(STILL_SERVING)));
+}
+
 #[test]
 #[should_panic(expected = "a seat was sold twice")]
 fn known_issue_a_side_halts_although_the_other_ended_before_they_met() {

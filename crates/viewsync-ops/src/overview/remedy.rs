@@ -100,6 +100,7 @@ impl Remedy {
                  of each side, and run `viewsync reload --no-wait`. Go on once this warning has gone."
             );
         }
+        advice.extend(unseen_members(group, survey));
         advice += &format!(
             " Choose the side to keep, and leave it running. Restart the servers of the other side \
              one at a time. While each is stopped, delete only {group}.note from its data directory. \
@@ -190,6 +191,23 @@ impl Remedy {
 
 fn as_argument<'a>(servers: impl Iterator<Item = &'a Name>) -> String {
     servers.map(|server| &**server).collect::<Vec<_>>().join(",")
+}
+
+/// A warning of the silent servers that may belong to a side. Those that answer and have stopped cannot speak for
+/// them: the others may have gone on alone, and what a server knows of a split does not outlive its process.
+fn unseen_members(group: &Name, survey: &Survey) -> Option<String> {
+    let holders = survey.statuses(group).filter(|(_, it)| it.state_as_of.is_some());
+    let known = holders.flat_map(|(_, it)| {
+        let members = it.view.iter().flat_map(|view| &view.members).map(|member| &member.server);
+        members.chain(it.roster())
+    });
+    let silent: BTreeSet<_> = known.filter(|it| !survey.answers.contains_key(*it)).collect();
+    let silent = Some(few(silent, usize::MAX)).filter(|it| !it.is_empty())?;
+    Some(format!(
+        " There is no status from {silent}, where a side may be STILL SERVING. Discard nothing \
+         until they answer here. If they never will, switch them off, and keep the group's clients \
+         stopped until you have put back what the discarded side confirmed, since it may not halt."
+    ))
 }
 
 /// The groups besides this one in which a server holds state.
