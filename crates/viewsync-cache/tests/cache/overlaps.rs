@@ -524,6 +524,23 @@ fn a_note_does_not_hide_the_servers_that_an_earlier_file_gave_to_the_same_name()
 }
 
 #[test]
+#[should_panic(expected = "s1 may be running g")]
+fn known_issue_force_overlooks_a_silent_roster_of_a_file_that_was_put_back() {
+    let on = |server| format!("{TOLD}{}", group("g", server, "x:"));
+    let mut fleet = Fleet::stopped(3, 0, "");
+    start(&mut fleet, 0, &on(0), "g");
+    fleet.force("g", &[]);
+    eventually("the note", || fleet.dir.path().join("data/s0/g.note").exists());
+    fleet.kill(0);
+    fleet.restart(2);
+    fleet.client(2);
+    fleet.reload([2], &on(1));
+    fleet.reload([2], &on(0));
+    start(&mut fleet, 0, &on(0), "g");
+    assert!(fleet.veto(&force(), &["g"]).is_some(), "s1 may be running g");
+}
+
+#[test]
 fn a_successor_that_is_still_in_the_file_is_remembered_with_the_servers_that_the_file_has_lost() {
     let fleet = with_a_successor_on_a_deleted_server(&group("h", 0, "x:"));
     let status = fleet.get(0, "/status");
