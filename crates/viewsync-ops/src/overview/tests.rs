@@ -263,7 +263,7 @@ fn remedy_beside_other_groups() -> Remedy {
 fn the_cure_for_two_primaries_spares_and_names_the_other_groups_on_their_servers() {
     let Remedy { advice, risk, .. } = remedy_beside_other_groups();
     assert!(!advice.contains("empty their data directories"), "{advice}");
-    for phrase in ["one at a time", "delete only g.note", "c, d are also in h, i", "still serving"]
+    for phrase in ["one at a time", "delete only g.note", "c, d are also in h, i", "STILL SERVING"]
     {
         assert!(advice.contains(phrase), "no {phrase:?} in: {advice}");
     }
