@@ -78,6 +78,8 @@ spec:
     metadata:
       labels: { app: seats }
     spec:
+      # A leave can wait for the other members for about 50 s. Add the time that your application takes to stop.
+      terminationGracePeriodSeconds: 90
       automountServiceAccountToken: false
       securityContext:
         runAsNonRoot: true

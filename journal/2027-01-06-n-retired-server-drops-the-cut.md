@@ -15,3 +15,12 @@ The same tester noticed that the 20 s for which a leaver waits for other applica
 **Tests.** The stories in `retiring.rs`. Four fail without the fix, and `known_issue_a_leaver_keeps_the_cut_for_a_member_that_is_paused` shows the remainder.
 
 **Cost.** A retired server keeps its state in memory for as long as its group is stopped or out of its reach. If the others all reboot meanwhile, `force` founds the group from that state. SIGTERM can take 20 s longer beside a slow member. If a group loses its majority just as a server is retired, and that server is dead too, the group waits for `force --gone` where it used to go on and say that data may have been lost. A standing has one more field, which is part of protocol version 4.
+
+**Who tried to break it.** A second independent tester stopped a server beside a member on a thinner path, and found that [the leave can evict that member](2027-01-06-n-leave-evicts-the-third.md).
+
+**What the models have of it.** No model was changed. `spec/check quick` was run afterwards, and every search gave the result that `checks.txt` expects. That says little about this fix:
+
+- `handover` has the rule that a leaver stays until a majority has installed the next view (`leaver_waits`), and fails without it. It has no time, so it has no deadline for a leave, and it has no forming anew.
+- `reconfiguration` has the rule that a record names nobody once a later one is known, without the two exceptions that were added here. It has neither `HeldState::leavers` nor `Answers::unended_views`, and no chunks, so it can show neither the loss nor its cure. That the exceptions keep its properties is argued, since they only add to those who are waited for, and is not checked.
+- `forming` has one roster, and `salvage` has one view, so neither has a retired server that holds the cut of the view before.
+- No model shows that the added wait ends. Only the stories and the simulator's seeds exercise it.

@@ -76,7 +76,7 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [roll call outlives a run](2027-01-05-n-roll-call-outlives-a-run.md), [share in a snapshot](2027-01-05-n-share-in-a-snapshot.md), [small windows keep a learner out](2027-01-05-n-small-windows-keep-a-learner-out.md),
   [snapshot of another epoch](2027-01-05-n-snapshot-of-another-epoch.md), [snapshot without logs](2027-01-05-n-snapshot-without-logs.md), [throttled large group recovers late](2027-01-05-n-throttled-large-group-recovers-late.md),
   [two rolls start two primaries](2027-01-05-n-two-rolls-start-two-primaries.md)
-- **Found with the operator's tools:** [a retired server drops the cut](2027-01-06-n-retired-server-drops-the-cut.md), [ready though out of its group](2027-01-06-n-ready-though-out-of-its-group.md), [known groups unwritten](2027-01-06-n-known-groups-unwritten.md),
+- **Found with the operator's tools:** [a retired server drops the cut](2027-01-06-n-retired-server-drops-the-cut.md), [a leave evicts the third member](2027-01-06-n-leave-evicts-the-third.md), [ready though out of its group](2027-01-06-n-ready-though-out-of-its-group.md), [known groups unwritten](2027-01-06-n-known-groups-unwritten.md),
   [two learners with 489 keys, which was no bug](2027-01-06-n-learners-with-equal-counts.md),
   [leavers kept ahead of a laggard](2027-01-06-n-leavers-kept-ahead-of-a-laggard.md), [needless halts during a move](2027-01-06-n-needless-halts-in-a-move.md),
   [`reload` and the notes of servers that leave](2027-01-06-n-reload-and-departing-notes.md),

@@ -161,8 +161,9 @@ impl Group {
     /// It stops waiting for its sends once none has become stable for a second, and those that
     /// have not gone out are then refused. After each of a few view changes, that second begins when
     /// the applications have caught up, though it waits at most 20 s for those of other members. It
-    /// then stays, for at most 20 s more, while the next view is fetching messages from it. If the
-    /// others cannot be told, or stop fetching, it gives up after at most 5 s, which counts as a crash.
+    /// then stays, for at most 20 s more, while the next view is fetching messages from it, or while a
+    /// member whose eviction has left it in a view of two is rejoining. If the others cannot be told,
+    /// or stop fetching, it gives up after at most 5 s, which counts as a crash.
     /// The second grows with `evict_after_ms`, up to those 5 s. Once it has been polled, the leave
     /// goes on even if this future is dropped.
     pub async fn leave(&self) {

@@ -1,7 +1,7 @@
 //! A server that leaves a view may have the last copy of committed sends.
 
 use viewsync_proto::{Delivery, Origin};
-use viewsync_sim::{Disk, Layout, MS, MessageId, Path, SECOND};
+use viewsync_sim::{Disk, Layout, MS, MessageId, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -16,11 +16,11 @@ fn crash_beside_a_leaver(is_asked_to_leave: bool) -> (Stage, [usize; 3], Vec<Mes
     (stage, ranks, sales)
 }
 
-fn leave_one_behind(is_asked_to_leave: bool) -> (Stage, [usize; 3], Vec<MessageId>) {
+fn sell_ahead_of_the_third() -> (Stage, [usize; 3], Vec<MessageId>) {
     let mut layout = Layout::plain(3, Delivery::OnReceipt);
     layout.servers.iter_mut().for_each(|server| server.group_budget_bytes = 256 << 20);
     (layout.wiring.buffer_bytes, layout.starts_by_itself) = (64 << 10, false);
-    let (mut stage, ranks @ [a, b, c]) = Stage::from(layout);
+    let (mut stage, ranks @ [_, b, c]) = Stage::from(layout);
     stage.set_paths(&ranks, &[c], Path::Slow(40 * MS));
     let mut sales = Vec::new();
     for _ in 0..200 {
@@ -28,6 +28,11 @@ fn leave_one_behind(is_asked_to_leave: bool) -> (Stage, [usize; 3], Vec<MessageI
         stage.wait(2 * MS);
     }
     stage.until(|stage| stage.is_committed(0, sales[199]));
+    (stage, ranks, sales)
+}
+
+fn leave_one_behind(is_asked_to_leave: bool) -> (Stage, [usize; 3], Vec<MessageId>) {
+    let (mut stage, ranks @ [a, b, c], sales) = sell_ahead_of_the_third();
     if is_asked_to_leave {
         stage.leave(a, 0);
     } else {
@@ -116,6 +121,93 @@ fn known_issue_a_leaver_keeps_the_cut_for_a_member_that_is_paused() {
     stage.wait(SECOND);
     stage.join(a, 0);
     stage.start(b, Disk::Kept);
+    stage.until(|stage| stage.epochs() == 2);
+    stage.until_view_of(&[a, b, c]);
+    assert!(sales.iter().all(|&sale| stage.has(c, sale)), "{SALES_ARE_KEPT}");
+}
+
+/// The third member is behind, and the first one's leave evicts it, since its promise comes too late.
+fn evict_by_leaving() -> (Stage, [usize; 3], Vec<MessageId>) {
+    let (mut stage, ranks @ [a, b, c], sales) = sell_ahead_of_the_third();
+    stage.leave(a, 0);
+    stage.until_it(a, "began a ballot");
+    stage.pause(c, false);
+    stage.until_it(a, "kept a member only to make up a majority");
+    stage.wait(100 * MS);
+    assert_eq!(stage.status(b, 0).unwrap().view.unwrap().members.len(), 2);
+    assert!(!stage.has(c, sales[100]));
+    (stage, ranks, sales)
+}
+
+#[test]
+fn a_leaver_whose_flush_evicts_the_third_member_stays_until_that_is_back() {
+    let (mut stage, [a, b, c], sales) = evict_by_leaving();
+    stage.resume(c);
+    stage.until(|stage| stage.app(a, 0).is_none());
+    assert!(sales.iter().all(|&sale| stage.has(c, sale)), "{SALES_ARE_KEPT}");
+    stage.until_view_of(&[b, c]);
+    assert_eq!(stage.epochs(), 1);
+}
+
+#[test]
+fn two_leavers_hand_the_state_to_the_member_that_their_flush_evicted() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    [a, b].into_iter().for_each(|server| stage.leave(server, 0));
+    stage.until_it(a, "began a ballot");
+    stage.pause(c, false);
+    stage.until_it(a, "kept a member only to make up a majority");
+    stage.wait(100 * MS);
+    assert_eq!(stage.status(b, 0).unwrap().view.unwrap().members.len(), 2);
+    stage.resume(c);
+    stage.until_it(c, "a learner was admitted");
+    stage.wait(5 * SECOND);
+    assert!(stage.app(a, 0).is_none() && stage.app(b, 0).is_none());
+}
+
+#[test]
+fn a_leaver_stays_for_an_evicted_member_that_is_heard_but_not_for_ever() {
+    let (mut stage, [a, _, c], _) = evict_by_leaving();
+    stage.set_pace(c, 0, NEVER);
+    stage.resume(c);
+    stage.wait(15 * SECOND);
+    assert!(stage.app(a, 0).is_some());
+    stage.wait(9 * SECOND);
+    assert!(stage.app(a, 0).is_none());
+}
+
+#[test]
+fn a_leaver_gives_an_evicted_member_that_is_silent_three_seconds() {
+    let (mut stage, [a, _, _], _) = evict_by_leaving();
+    stage.wait(3500 * MS);
+    assert!(stage.app(a, 0).is_none());
+}
+
+/// The evicted member can learn only from a primary, and a leaver founds none.
+#[test]
+#[should_panic(expected = "committed sends outlive one crash")]
+fn known_issue_a_leaver_outlasts_a_crash_before_the_evicted_member_is_back() {
+    let (mut stage, [a, b, c], sales) = evict_by_leaving();
+    stage.crash(b);
+    stage.resume(c);
+    stage.heal();
+    stage.until(|stage| stage.app(a, 0).is_none());
+    stage.join(a, 0);
+    stage.start(b, Disk::Kept);
+    stage.until(|stage| stage.epochs() == 2);
+    stage.until_view_of(&[a, b, c]);
+    assert!(sales.iter().all(|&sale| stage.has(c, sale)), "{SALES_ARE_KEPT}");
+}
+
+#[test]
+#[should_panic(expected = "committed sends outlive one crash")]
+fn known_issue_a_leaver_waits_for_an_evicted_member_that_is_slow_to_rejoin() {
+    let (mut stage, [a, b, c], sales) = evict_by_leaving();
+    stage.wait(25 * SECOND);
+    stage.resume(c);
+    stage.heal();
+    stage.wait(5 * SECOND);
+    stage.restart(b, Disk::Kept);
+    stage.join(a, 0);
     stage.until(|stage| stage.epochs() == 2);
     stage.until_view_of(&[a, b, c]);
     assert!(sales.iter().all(|&sale| stage.has(c, sale)), "{SALES_ARE_KEPT}");
