@@ -15,6 +15,10 @@ With the new first step added, it ends in `HALTED`.
 `status` gave no warning, since it saw no primary. The operator discarded the other side, a crashed and so forgot the split, and 40 seats were sold again. Without the crash, or with b and c in reach, the group halted.
 Now `status` also warns while any server in the view or on the roster of a side is silent. The test is `status_warns_for_as_long_as_servers_of_a_side_are_silent`, and the tester's script now gets the warning. Once its operator restores the way to b and c, as the warning says, it ends in a halt. Nobody else has tried to break this second fix.
 
+The tester also put a lost side's sales back with the manual's only command for that, the refill's, while another group with the same prefix was halted. The open group refused every line with `NOTHALTED`, the manual's `grep` hid that,
+and all 22 seats were sold twice, in 3 runs of 3. With a healthy sibling they were not. The manual now gives this case its own steps, as an ordinary client and with no reply hidden, and no code has changed.
+`sales_are_put_back_into_an_open_group_by_an_ordinary_client_while_its_sibling_is_halted` holds them. The tester's script has the old command built in, and so still shows the bug. With the new steps, no seat is sold twice.
+
 **Cost.** The side that is kept stops too, until the other has been discarded and the group refilled. While a server of either side is down, the warning stays, and the operator must stop the clients by hand.
 
 **Still open.** A side that ends before the two have met tells nobody. To the other side that is exactly an evicted member which comes back with an empty disk, so no rule of the protocol can tell.

@@ -313,3 +313,21 @@ fn a_loss_with_no_halt_does_not_bring_back_the_era_of_an_abandoned_refill() {
     buyer.transcript("SET seat bob NX => OK");
     abandoned.transcript(&format!("SET seat ann => {OUTDATED}"));
 }
+
+/// What the manual says to do for the kept side of a split, if it never halted.
+#[test]
+fn sales_are_put_back_into_an_open_group_by_an_ordinary_client_while_its_sibling_is_halted() {
+    let mut fleet = start_siblings();
+    cut_power(&mut fleet);
+    let due = resell(&fleet, 0);
+    let open = Vec::from_iter((0..40).filter(|seat| due[*seat] == "NOTHALTED"));
+    let (sold_twice, lost) = open.split_first().unwrap();
+    let mut client = fleet.client(3);
+    for seat in lost {
+        client.transcript(&format!("DEL seat:{seat} => :1"));
+        operator(&fleet, 3).transcript(&format!("SET seat:{seat} ann => NOTHALTED..."));
+        client.transcript(&format!("SET seat:{seat} ann NX GET => nil"));
+        fleet.client(6).transcript(&format!("SET seat:{seat} eve NX GET => ann"));
+    }
+    client.transcript(&format!("SET seat:{sold_twice} ann NX GET => bob"));
+}
