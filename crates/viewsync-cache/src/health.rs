@@ -20,8 +20,8 @@ pub fn of(group: &Name, epoch: Epoch, state: &State, settings: &GroupSettings) -
     } else if state.halted {
         AppState::Halted(format!(
             "data may have been lost, so only the operator is served. \
-             1. Put back the keys with its prefix: redis-cli --user operator --pipe <FILE. \
-             2. See that it reports no error but NOTHALTED, which is for keys of open groups. \
+             1. With no other refill running, export a new FILE: SET or DEL for every key with its \
+             prefix. 2. redis-cli --user operator --pipe <FILE must report no error but NOTHALTED. \
              3. Let clients in: redis-cli --user operator RESUME {group} EPOCH {epoch}"
         ))
     } else if state.store.bytes() + LARGEST_COST > limit_mib.saturating_mul(1 << 20) {

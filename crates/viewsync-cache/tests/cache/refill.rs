@@ -331,3 +331,51 @@ fn sales_are_put_back_into_an_open_group_by_an_ordinary_client_while_its_sibling
     }
     client.transcript(&format!("SET seat:{sold_twice} ann NX GET => bob"));
 }
+
+/// Group `h` halts, and a file is exported for it. Then `g` cancels one seat, resells another, and halts too,
+/// before that file is sent. Returns those two seats.
+fn send_a_file_from_before_the_halt(fleet: &mut Fleet) -> [usize; 2] {
+    (3..6).for_each(|server| fleet.signal(server, "STOP"));
+    (3..6).for_each(|server| fleet.kill(server));
+    (3..6).for_each(|server| fleet.restart(server));
+    fleet.until(3..6, "halted,");
+    fleet.until(3..6, "members=3");
+    let mut buyer = fleet.client(0);
+    let mut open = (0..40).filter(|seat| buyer.say(&format!("GET seat:{seat}")) == "ann");
+    let [cancelled, resold] = [(); 2].map(|()| open.next().unwrap());
+    buyer.transcript(&format!("DEL seat:{cancelled} => :1 \n SET seat:{resold} bob => OK"));
+    cut_power(fleet);
+    refill(&mut operator(fleet, 3));
+    operator(fleet, 3).transcript("RESUME h => OK");
+    [cancelled, resold]
+}
+
+#[test]
+fn a_file_that_is_made_as_status_says_undoes_one_from_before_the_halt() {
+    let mut fleet = start_siblings();
+    let [cancelled, resold] = send_a_file_from_before_the_halt(&mut fleet);
+    let resume = advised_resume(&fleet);
+    let steps = fleet.status().groups[0].app_trouble().unwrap_or_default().to_owned();
+    assert!(steps.contains("export a new FILE: SET or DEL for every key"), "{steps}");
+    let owners = Vec::from_iter((0..40).map(|seat| match seat {
+        _ if seat == cancelled => "nil",
+        _ if seat == resold => "bob",
+        _ => "ann",
+    }));
+    operator(&fleet, 0).pipeline(owners.iter().enumerate().map(|(seat, owner)| match *owner {
+        "nil" => format!("DEL seat:{seat}"),
+        owner => format!("SET seat:{seat} {owner}"),
+    }));
+    operator(&fleet, 0).transcript(&format!("{resume} => OK"));
+    assert_eq!(fleet.client(3).pipeline((0..40).map(|seat| format!("GET seat:{seat}"))), owners);
+}
+
+#[test]
+#[should_panic(expected = "a cancellation was undone")]
+fn known_issue_a_group_refuses_a_file_that_was_exported_before_it_halted() {
+    let mut fleet = start_siblings();
+    let [cancelled, _] = send_a_file_from_before_the_halt(&mut fleet);
+    operator(&fleet, 0).transcript(&format!("{} => OK", advised_resume(&fleet)));
+    let owner = fleet.client(0).say(&format!("GET seat:{cancelled}"));
+    assert!(owner != "ann", "a cancellation was undone");
+}
