@@ -21,16 +21,16 @@ The tester's script evicted somebody in 4 of 10 runs on real servers before, and
 
 **The cause.** A send of an earlier view is stable only once every application has taken the present view. If applications are further behind than a view lasts, that never happens, and the views are themselves what keeps them behind.
 
-**The fix.** A donor asks for no view on a learner's account while some application is behind and has yet to take the present view, if the view before also ended before all had taken it (`membership.rs`).
-Leaves and evictions are not put off, but there can be only so many without a join. A view of two is excepted, since only a joiner lets it evict its laggard. No format changed.
+**An attempt that was undone.** A donor asked for no view on a learner's account while some application was behind and had yet to take the present view, if the view before had also ended before all had taken it. A view of two was excepted.
+That cut the simulator's wait from 17.7 s to 3 s, and the wait on real servers from between 4.7 and 9.1 s to between 2.4 and 4.0 s.
+But an independent tester showed that it did nothing for applications that take over 0.4 s for a reply, and that it caused a worse hang. In a view with a slow minority, it kept out the very joiners that would have let the rest evict it, and nothing was stable for 82 s.
 
-**Tests.** `sends_become_stable_beside_busy_applications_while_others_come_and_go` waits 17.7 s without the fix, and 3 s at most with it. `a_pair_admits_a_joiner_though_one_application_is_views_behind` fails without the exception.
-In ten runs of the tester's script on real servers, the longest wait for a stable send was 4.7 to 9.1 s before, and 2.4 to 4.0 s now.
+**It is still open.** `known_issue_sends_become_stable_beside_busy_applications_while_others_come_and_go` is the expected failure. The wait ends when the views stop coming.
 
-**The cost.** After two quick views in an overloaded group, a joiner waits until the applications have worked off their backlog. Under a load of three times their capacity, a first version without the conditions above had 10 views in a minute.
-Sends that were not stable at a view change still wait for that whole backlog, which was 48 s in that run. That is overload, and [is not promised](../docs/promises.md#what-is-not-promised) against.
+## Attempts to break the first fix
 
-Nobody else has tried to break either fix yet.
+That tester made 25 runs beside stalling members, and every hung application went within 3 s. Five runs with equal applications evicted nobody.
+Beside members that were stalled for three quarters of the time, with others coming and going, an application that took 0.6 s for a reply was still in after 50 s, where it had gone after about 10. That run was of both changes, and was not traced.
 
 ## Leads that broke no promise
 
