@@ -5,7 +5,7 @@ Each bug has [a file of its own](README.md#bugs), and [the check of the promises
 
 ## What they cost
 
-- **Formats.** Feeds have two new kinds of item, standings have a new number and two new kinds of testimony, and there are two new messages about lagging. So this build cannot share a group with 78766f6 either, and [the version number has yet to be raised](2027-01-05-one-version-for-two-protocols.md).
+- **Formats.** Feeds have two new kinds of item, standings have a new number and two new kinds of testimony, and there are two new messages about lagging. So this build cannot share a group with 78766f6 either, and [the version number had yet to be raised](2027-01-05-one-version-for-two-protocols.md).
 - **Rejoining.** An evicted member [holds its whole snapshot first](2027-01-05-w3-survivor-wipes-its-state.md). With 900 MiB it is back in 1 to 2 s, where it took 0.7.
 - **Orders.** `force` [needs `--absent`](2027-01-05-w9-two-groups-one-key.md) if half of the fleet is silent, and a new cache group must be in most files. Under `auto_init`, a rebooted group waits for `force` while any server is silent.
 - **Minorities.** One ends a round trip later, and [on long paths](2027-01-05-h12-majority-on-a-slow-path.md) it may end on an answer that is up to 1.5 s old.

@@ -60,3 +60,32 @@ All 98 were run, and the 34 of table W were run again with `ANSWER_AT=stable`. O
 
 At `stable`, nothing in table W showed, and the same scripts for W6, W9 and W16 could not be played.
 One script for W10 counts as not shown because `status` now says `contested` and exits with 3. After that false `force` both sides still sell, as the manual warns.
+
+## The promises at 0716a3c
+
+The check of the promises was repeated on release builds of commit 0716a3c. It failed: C20 is broken, as well as L18 and S10. No judge found a confirmed write lost unannounced, or a seat sold twice.
+The runs had six cores of a busy machine. The first had them to itself, and the later ones overlapped.
+
+| what was run | seed | verdict |
+| --- | --- | --- |
+| The promise check, with 2,824,521 operations and 165 faults | 718862200 | It failed. 110 promises held, O13 met no case, L18 and S10 were marked by 3 cases, and C20 by 120. |
+| Its scene `overload`, for the cache | 227543761 | It failed. C20 was broken in 59 cases. |
+| The same scene at 49c2317 | 227543761 | It held. |
+| The 21 earlier findings about recovery | none | It failed. Seventeen did not show, three showed, and one could not be played. |
+| 600 idle cache servers, twice | none | It failed both times, with 3.2 cores against a limit of 3. All 150 groups sold, after 13 s and 19 s. |
+| The same at 49c2317 | none | It failed, with 4.6 cores. All groups sold after 12 s. |
+| `tests/security/run` | none | It failed. Fourteen scripts held, and `revoked-key.py` could not be played. |
+
+**C20 held at 49c2317 and is broken now.** While the whole fleet is overloaded, a server outside a group answers `BUSY` even on a connection with little unanswered. Such a command has no effect.
+Commit a49b501 brought this back on purpose, because the cure kept 600 servers from recovering, and it is listed under Known issues.
+
+**L18 and S10 are marked as they were before.** In all three cases a founder was given replays in an epoch that said "may have lost", which is the fix for W4.
+
+**The four findings about recovery come from deliberate changes.** `rack_lost` and routine 9 showed, and `false_split` could not be played, because `force` and `init` refuse while servers that may hold the same keys are silent.
+Routine 9 did the same at 49c2317. The other two did the same in a second run at 0716a3c and in one at 49c2317, and so did routine 9 in a second run at 0716a3c. With the silent servers named by `--absent`, none of the three showed, in one run each.
+Routine 6 showed, twice, because it asks `/readyz` within the three seconds for which a new server now stays unready (70f7b73). It did not show at 49c2317 or d2c15ee, and did at b1f2a47.
+When it first waited for the servers to be ready, which took 3.2 s, they stayed ready while a group was added.
+
+**`revoked-key.py` was out of date.** It encodes a batch by hand, and 5abaa2f added a field to batches. With that field added, and the thief writing as a buyer, the promise held in one run.
+
+The refusals and the wait are held by the tests of [W9](2027-01-05-w9-two-groups-one-key.md) and of [readiness](2027-01-06-n-ready-though-out-of-its-group.md). `a_group_that_waits_for_init_leaves_servers_ready_but_a_lost_disk_does_not` demands what routine 6 does.

@@ -63,26 +63,32 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [P10 replaced note holds up recovery](2027-01-05-p10-replaced-note-holds-up-recovery.md), [P11 changing the authority](2027-01-05-p11-changing-the-authority.md), [P12 offered chunks](2027-01-05-p12-offered-chunks.md),
   [P12 two views overshoot](2027-01-05-p12-two-views-overshoot.md), [P13 path fails at a flush](2027-01-05-p13-path-fails-at-a-flush.md), [P14 leave refuses sends](2027-01-05-p14-leave-refuses-sends.md),
   [P14 second sigterm waits for dns](2027-01-05-p14-second-sigterm-waits-for-dns.md), [P15 forged sender](2027-01-05-p15-forged-sender.md), [P16 slow path after congestion](2027-01-05-p16-slow-path-after-congestion.md)
-- **Found in failure detection:** [tests that had been loosened](2027-01-06-n-tests-that-had-been-loosened.md),
-  [several partial black holes](2027-01-06-n-several-partial-black-holes.md),
-  [slow applications under churn](2027-01-06-n-slow-applications-under-churn.md)
 - **Across them:** [what the fixes cost, and how they were checked together](2027-01-05-the-fixes-together.md), [the check of every promise](2027-01-05-promise-check.md),
   [mending the outside check](2027-01-05-mending-the-outside-check.md), [two protocols under one version number](2027-01-05-one-version-for-two-protocols.md),
   [the `force` that `status` prints](2027-01-05-o2-force-as-printed.md), [small faults in recovery](2027-01-05-small-faults-in-recovery.md), [hoarders and other readers](2027-01-05-hoarders-harm-other-readers.md), [old answers after a suspension](2027-01-05-old-answers-after-a-suspension.md)
-- **Found later, with no id:** [abandoned refill](2027-01-06-n-abandoned-refill.md), [clients resend pipelines](2027-01-06-n-clients-resend-pipelines.md), [doubtful write behind a read](2027-01-06-n-doubtful-write-behind-a-read.md), [write waits twice](2027-01-06-n-write-waits-twice.md), [carry on against a note](2027-01-05-n-carry-on-against-a-note.md), [early terms freeze a member](2027-01-05-n-early-terms-freeze-a-member.md), [founder that a survivor does not name](2027-01-05-n-founder-that-a-survivor-does-not-name.md),
-  [hasty group evicts from others](2027-01-05-n-hasty-group-evicts-from-others.md), [hung donor](2027-01-05-n-hung-donor.md), [init fails although the group starts](2027-01-05-n-init-fails-although-the-group-starts.md),
-  [long leave ends like a crash](2027-01-05-n-long-leave-ends-like-a-crash.md), [made up names](2027-01-05-n-made-up-names.md), [outsider hides a split](2027-01-05-n-outsider-hides-a-split.md),
-  [predictable relay passes](2027-01-05-n-predictable-relay-passes.md), [refill of a shared prefix](2027-01-06-n-refill-of-a-shared-prefix.md), [relay that loses large packets](2027-01-05-n-relay-that-loses-large-packets.md), [retiring drops sends](2027-01-05-n-retiring-drops-sends.md),
-  [roll call outlives a run](2027-01-05-n-roll-call-outlives-a-run.md), [share in a snapshot](2027-01-05-n-share-in-a-snapshot.md), [small windows keep a learner out](2027-01-05-n-small-windows-keep-a-learner-out.md),
-  [snapshot of another epoch](2027-01-05-n-snapshot-of-another-epoch.md), [snapshot without logs](2027-01-05-n-snapshot-without-logs.md), [throttled large group recovers late](2027-01-05-n-throttled-large-group-recovers-late.md),
+- **Found later, with no id:** [carry on against a note](2027-01-05-n-carry-on-against-a-note.md), [client takes a channels snapshot](2027-01-05-n-client-takes-a-channels-snapshot.md), [coordinator behind lossy paths](2027-01-05-n-coordinator-behind-lossy-paths.md),
+  [decision from a joiner ignored](2027-01-05-n-decision-from-a-joiner-ignored.md), [early terms freeze a member](2027-01-05-n-early-terms-freeze-a-member.md), [founder a view behind](2027-01-05-n-founder-a-view-behind.md),
+  [founder over its budget](2027-01-05-n-founder-over-its-budget.md), [founder that a survivor does not name](2027-01-05-n-founder-that-a-survivor-does-not-name.md), [hasty group evicts from others](2027-01-05-n-hasty-group-evicts-from-others.md),
+  [hung donor](2027-01-05-n-hung-donor.md), [init fails although the group starts](2027-01-05-n-init-fails-although-the-group-starts.md), [long leave ends like a crash](2027-01-05-n-long-leave-ends-like-a-crash.md),
+  [made up names](2027-01-05-n-made-up-names.md), [new epoch stops a load halfway](2027-01-05-n-new-epoch-stops-a-load-halfway.md), [one state taken for two histories](2027-01-05-n-one-state-taken-for-two-histories.md),
+  [oracle missed a short stop of the clock](2027-01-05-n-oracle-missed-a-short-stop-of-the-clock.md), [outsider hides a split](2027-01-05-n-outsider-hides-a-split.md), [predictable relay passes](2027-01-05-n-predictable-relay-passes.md),
+  [relay that loses large packets](2027-01-05-n-relay-that-loses-large-packets.md), [retiring drops sends](2027-01-05-n-retiring-drops-sends.md), [roll call outlives a run](2027-01-05-n-roll-call-outlives-a-run.md),
+  [server dials itself](2027-01-05-n-server-dials-itself.md), [share in a snapshot](2027-01-05-n-share-in-a-snapshot.md), [slow disk drops the only state](2027-01-05-n-slow-disk-drops-the-only-state.md),
+  [small windows keep a learner out](2027-01-05-n-small-windows-keep-a-learner-out.md), [snapshot of another epoch](2027-01-05-n-snapshot-of-another-epoch.md), [snapshot without logs](2027-01-05-n-snapshot-without-logs.md),
+  [starved group gets no view](2027-01-05-n-starved-group-gets-no-view.md), [starved sale](2027-01-05-n-starved-sale.md), [throttled large group recovers late](2027-01-05-n-throttled-large-group-recovers-late.md),
   [two rolls start two primaries](2027-01-05-n-two-rolls-start-two-primaries.md)
-- **Found with the operator's tools:** [a retired server drops the cut](2027-01-06-n-retired-server-drops-the-cut.md), [a leave evicts the third member](2027-01-06-n-leave-evicts-the-third.md), [ready though out of its group](2027-01-06-n-ready-though-out-of-its-group.md), [known groups unwritten](2027-01-06-n-known-groups-unwritten.md),
-  [two learners with 489 keys, which was no bug](2027-01-06-n-learners-with-equal-counts.md),
-  [leavers kept ahead of a laggard](2027-01-06-n-leavers-kept-ahead-of-a-laggard.md), [needless halts during a move](2027-01-06-n-needless-halts-in-a-move.md),
-  [`reload` and the notes of servers that leave](2027-01-06-n-reload-and-departing-notes.md),
-  [discarding a side that has not met the other](2027-01-06-n-discarding-an-unmet-side.md),
-  [former groups outgrow the dry run](2027-01-06-n-former-groups-outgrow-the-dry-run.md), [true forces look like two primaries](2027-01-06-n-true-forces-look-like-two-primaries.md)
-- **Found by a tester of the links:** [a clogged path at a flush](2027-01-06-n-clogged-path-at-a-flush.md), [distant from the start](2027-01-06-n-distant-from-the-start.md)
+- **Found by independent testers of the real programs, or while mending those:** [abandoned refill](2027-01-06-n-abandoned-refill.md), [backlog takes the snapshots room](2027-01-06-n-backlog-takes-the-snapshots-room.md), [channel gap with no word](2027-01-06-n-channel-gap-with-no-word.md),
+  [clients resend pipelines](2027-01-06-n-clients-resend-pipelines.md), [clogged path at a flush](2027-01-06-n-clogged-path-at-a-flush.md), [discarding an unmet side](2027-01-06-n-discarding-an-unmet-side.md),
+  [distant from the start](2027-01-06-n-distant-from-the-start.md), [doubtful write behind a read](2027-01-06-n-doubtful-write-behind-a-read.md), [force passes over a loading learner](2027-01-06-n-force-passes-over-a-loading-learner.md),
+  [former groups outgrow the dry run](2027-01-06-n-former-groups-outgrow-the-dry-run.md), [inline escapes](2027-01-06-n-inline-escapes.md), [known groups unwritten](2027-01-06-n-known-groups-unwritten.md),
+  [learners with equal counts](2027-01-06-n-learners-with-equal-counts.md), [leave evicts the third](2027-01-06-n-leave-evicts-the-third.md), [leavers kept ahead of a laggard](2027-01-06-n-leavers-kept-ahead-of-a-laggard.md),
+  [mark of another server](2027-01-06-n-mark-of-another-server.md), [needless halts in a move](2027-01-06-n-needless-halts-in-a-move.md), [one loading group locks clients out](2027-01-06-n-one-loading-group-locks-clients-out.md),
+  [orders ignore earlier files](2027-01-06-n-orders-ignore-earlier-files.md), [ready though out of its group](2027-01-06-n-ready-though-out-of-its-group.md), [refill of a shared prefix](2027-01-06-n-refill-of-a-shared-prefix.md),
+  [refused part ends a snapshot](2027-01-06-n-refused-part-ends-a-snapshot.md), [reload and departing notes](2027-01-06-n-reload-and-departing-notes.md), [retired server drops the cut](2027-01-06-n-retired-server-drops-the-cut.md),
+  [several partial black holes](2027-01-06-n-several-partial-black-holes.md), [slow applications under churn](2027-01-06-n-slow-applications-under-churn.md), [spill has no checksum](2027-01-06-n-spill-has-no-checksum.md),
+  [tests that had been loosened](2027-01-06-n-tests-that-had-been-loosened.md), [true forces look like two primaries](2027-01-06-n-true-forces-look-like-two-primaries.md), [write waits twice](2027-01-06-n-write-waits-twice.md)
+- **Later checks:** [second look at the library](2027-01-05-second-look-at-the-library.md), [the full check after the fixes](2027-01-05-the-full-check-after-the-fixes.md), [the promises then and now](2027-01-05-the-promises-then-and-now.md),
+  [testers](2027-01-06-testers.md), [the promises checked again](2027-01-06-the-promises-checked-again.md)
 - **Looking again, and suspicions traced:** [second look at the cache](2027-01-05-second-look-at-the-cache.md), [second look at the core](2027-01-05-second-look-at-the-core.md), [tracing detection](2027-01-05-tracing-detection.md),
   [tracing links](2027-01-05-tracing-links.md), [tracing security](2027-01-05-tracing-security.md), [tracing the cache](2027-01-05-tracing-the-cache.md),
   [judges and chance](2027-01-05-judges-and-chance.md), [the remainders together](2027-01-05-the-remainders-together.md)

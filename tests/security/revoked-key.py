@@ -34,14 +34,14 @@ def hang_on(trick, stop):
 
 
 def execute(thief, key, op):
-    """Carries out one request as the operator, at whichever member owns the key."""
+    """Carries out one request as a buyer, at whichever member owns the key."""
     answer = thief.ask(route("seats"))
     assert answer.numbers(2) == [2, 3]
     view = answer.view()
     answer.number()
     for partition, term in enumerate(answer.numbers(answer.number())):
         owner = view["members"][(partition + term % 2) % len(view["members"])][0]
-        request = about("seats", number(0, *view["id"], partition, term, 0, 1), blob(key), op, number(1))
+        request = about("seats", number(0, *view["id"], partition, term, 0, 0, 1), blob(key), op, number(0))
         answer = thief.ask(pass_on("seats", owner, request))
         if answer.number() == 0:
             return answer.blob().decode() if answer.numbers(3)[2] == 3 else "OK"
