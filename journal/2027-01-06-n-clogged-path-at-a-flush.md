@@ -23,4 +23,6 @@ A first version had a later ballot wait one round trip and 50 ms, and went by th
 
 **What is left.** The ends still return to the bad path, so sends can wait for 1.6 s. With longer round trips a member is still dropped now and then, as `known_issue_a_path_that_loses_large_packets_between_regions_costs_nobody_a_place_at_a_flush` shows.
 
-**Attempts to break it.** Nobody but its author has tried yet.
+**Attempts to break it.** An independent tester of this fix (d0457c0) saw nobody dropped in 100 joins and leaves beside a thin or MTU-limited path at 80 to 100 ms, nor in 29 failures of a relay.
+That tester's 126 random faults and about 500 scripted view changes ran with this fix too. They are recorded in [the entry on distant members](2027-01-06-n-distant-from-the-start.md), with two open bugs and three untraced leads.
+One lead may belong here: a member with one path of 30% loss was dropped once, among twelve servers with eight bad paths.

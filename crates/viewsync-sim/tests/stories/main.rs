@@ -8,6 +8,7 @@ mod black_holes;
 mod broadcast;
 mod calls;
 mod committed;
+mod distant_members;
 mod eviction;
 mod evidence;
 mod false_orders;

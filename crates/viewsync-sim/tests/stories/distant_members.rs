@@ -1,0 +1,66 @@
+//! What a member on another continent costs when a near one fails.
+
+use viewsync_proto::Delivery;
+use viewsync_sim::{Layout, Load, MS, Micros, Path, SECOND};
+
+use crate::stage::Stage;
+
+/// Five servers, of which the last are at these round trips from all before them.
+fn with_distant_members(round_trips: &[Micros], load: Option<Load>) -> Stage {
+    let mut stage = Stage::boot(Layout::plain(5, Delivery::OnReceipt));
+    for (far, round_trip) in (5 - round_trips.len()..).zip(round_trips) {
+        stage.set_paths(&Vec::from_iter(0..far), &[far], Path::Slow(round_trip / 2));
+    }
+    stage.set_load(load);
+    stage.wait(30 * SECOND);
+    assert_eq!(stage.view().members.len(), 5);
+    stage
+}
+
+/// The members of the first view without the near server that crashes.
+fn view_after_a_crash_beside_a_member_at(round_trip: Micros) -> Vec<usize> {
+    let light = Load { gap: 10 * MS, burst: 1, bytes: 16 };
+    let mut stage = with_distant_members(&[round_trip], Some(light));
+    stage.crash(1);
+    stage.until(|stage| stage.view().members.len() < 5);
+    stage.servers_of(&stage.view())
+}
+
+#[test]
+fn a_member_within_half_a_second_keeps_its_place_when_another_crashes() {
+    assert!(view_after_a_crash_beside_a_member_at(450 * MS).contains(&4));
+}
+
+/// Once anyone is out, a ballot waits only for as long as the majority's distance demands.
+#[test]
+#[should_panic(expected = "the distant member is dropped")]
+fn known_issue_a_member_beyond_half_a_second_keeps_its_place_when_another_crashes() {
+    let members = view_after_a_crash_beside_a_member_at(530 * MS);
+    assert!(members.contains(&4), "the distant member is dropped");
+}
+
+/// For a moment during the flush, what the nearer of two distant members says is `late`, as if it were paced.
+fn time_for_an_idle_group_to_drop_a_paused_member(late: Micros) -> Micros {
+    let (near, paused, distant, round_trip) = (0..3, 1, 3, 480 * MS);
+    let mut stage = with_distant_members(&[round_trip, 740 * MS], None);
+    let since = stage.now();
+    stage.pause(paused, false);
+    for (after, delay) in [(3200 * MS, round_trip / 2 + late), (300 * MS, round_trip / 2)] {
+        stage.wait(after);
+        near.clone().for_each(|to| stage.set_path(distant, to, Path::Slow(delay)));
+    }
+    stage.until(|stage| !stage.servers_of(&stage.view()).contains(&paused));
+    stage.now() - since
+}
+
+#[test]
+fn an_idle_group_with_punctual_distant_members_drops_a_paused_one_in_time() {
+    assert!(time_for_an_idle_group_to_drop_a_paused_member(0) <= 5 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "there is no view in time")]
+fn known_issue_an_idle_group_with_distant_members_drops_a_paused_one_in_time() {
+    let took = time_for_an_idle_group_to_drop_a_paused_member(250 * MS);
+    assert!(took <= 5 * SECOND, "there is no view in time");
+}
