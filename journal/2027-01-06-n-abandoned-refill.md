@@ -38,7 +38,8 @@ The author of the fix above listed those two ways, and another developer showed 
 That also replaces the questions to [groups with the same prefix](2027-01-06-n-refill-of-a-shared-prefix.md), whose code has gone. Eras remain, to keep a refill out of a later halt.
 
 **Tests.** `a_refill_that_is_accepted_only_after_the_resume_overwrites_no_sale` fails without the fix. A stopped clock is not played, since the refusal reads none.
-Four tests ended by asserting that the operator can write to an open group, and now assert that it cannot: the first three under "Tests" above, and `a_refill_overwrites_no_sale_of_an_open_group_with_the_same_prefix`. The test of a loss with no halt began with such a write, which an ordinary client now makes. Nobody else has yet tried to break the fix.
+Four tests ended by asserting that the operator can write to an open group, and now assert that it cannot: the first three under "Tests" above, and `a_refill_overwrites_no_sale_of_an_open_group_with_the_same_prefix`. The test of a loss with no halt began with such a write, which an ordinary client now makes.
+An independent tester tried every kind of write through a member and through an outsider, a member that slept through a halt, and an old connection. The fix held, and the tester found the five changed tests as strict as before.
 
 **Cost.** A write to an open group must come from an ordinary client, which can be refused with `BUSY` and needs a free place. That includes a bulk load, and the refill of a group that carries on after a loss.
 

@@ -9,6 +9,7 @@ Later *writes* were never at risk. They take the same queue wherever they stand 
 
 **Fix.** A connection remembers every key of a command that got `INDOUBT`, in 2,048 bits, and its reads of those keys go with the writes (`Doubts` in `pipeline.rs`).
 
-**Test.** `a_write_that_was_given_up_on_never_lands_after_a_read_that_starts_behind_its_answer` fails without the fix. It joins a pipeline to two queues in one process. The fault was not played with real processes, and nobody else has yet tried to break the fix.
+**Test.** `a_write_that_was_given_up_on_never_lands_after_a_read_that_starts_behind_its_answer` fails without the fix. It joins a pipeline to two queues in one process.
+An independent tester tried 5 one-way cuts and 240 writes with real processes, and saw nothing wrong. Only 16 of the writes got `INDOUBT`, so that is weak evidence.
 
 **Cost.** For the rest of that connection's life, its reads of those keys, and of any that share a bit with them, can wait behind writes. Each connection takes 256 bytes more, and each write one small allocation. No format changes.

@@ -5,7 +5,7 @@ A server that was then restarted with an older file had forgotten the newer grou
 
 **Fix.** The write is tried every second until it succeeds. Meanwhile the server's status has `known_groups_problem`, which `viewsync status` and the status page show as a warning.
 
-**Test.** `a_list_of_groups_that_cannot_be_written_shows_in_status_and_is_tried_until_it_can` fails without the fix. Nobody else has yet tried to break it.
+**Test.** `a_list_of_groups_that_cannot_be_written_shows_in_status_and_is_tried_until_it_can` fails without the fix. An independent tester tried one run on a full disk, and the fix held.
 
 **Cost.** A server's status has one more field, which is left out while all is well.
 

@@ -8,7 +8,7 @@ For about 5 ms, the flush knew of both leaves and still made a view of the two l
 **Fix.** If no other member that has promised is staying, the coordinator waits for laggards as for any straggler, and does not drop them. Reordering the reserves would not have been enough, since the laggard's promise was often not among them.
 The rules of safety are as they were: only reporters are kept, and a majority of them.
 
-**Test.** `a_laggard_is_kept_if_all_the_others_are_leaving` fails without the fix. Nobody else has yet tried to break it.
+**Test.** `a_laggard_is_kept_if_all_the_others_are_leaving` fails without the fix. An independent tester tried to break it with 74 moves or double SIGTERMs around a laggard's eviction, and all ended with their state.
 
 **Cost.** Such a flush can wait half a second longer. If a move leaves a group with only members that lag, the group waits for them, where the retiring servers used to go on without them. No format changes.
 

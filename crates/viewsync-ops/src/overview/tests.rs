@@ -123,6 +123,24 @@ fn an_earlier_groups_state_beside_a_primary_is_a_leftover_and_not_a_second_prima
 }
 
 #[test]
+#[should_panic(expected = "a false force passes for a group that is well")]
+fn known_issue_a_state_that_a_force_called_gone_is_no_leftover() {
+    let holder = GroupStatus {
+        identity: serde_json::from_value(json!(2)).unwrap(),
+        needs: Some(Need::Choice),
+        ..status(Phase::Seeking, 1, "f", &[('f', Why::Diverged)])
+    };
+    let mut forced = status(Phase::Primary, 5, "abcde", &[]);
+    let mut view = json!(forced.view);
+    view["forced"] = json!({ "sole_survivor": false, "orders": [[id(5)["epoch"], ["f"]]] });
+    forced.view = serde_json::from_value(view).unwrap();
+    assert!(forced.view.as_ref().unwrap().called_gone().eq([&name('f')]));
+
+    let health = merge(&[("abcde", forced), ("f", holder)]).health;
+    assert_eq!(health, Health::TwoPrimaries, "a false force passes for a group that is well");
+}
+
+#[test]
 fn a_server_that_names_no_member_is_said_to_need_the_new_file() {
     let sleeper = GroupStatus { needs: Some(Need::File), ..status(Phase::Seeking, 1, "e", &[]) };
     let group = merge(&[("abcd", status(Phase::Primary, 5, "abcd", &[])), ("e", sleeper)]);

@@ -253,3 +253,68 @@ fn outdated_majorities<'a>(group: &GroupOverview, survey: &'a Survey) -> Vec<&'a
     believers.retain(|roster, servers| 2 * servers.len() > roster.len());
     believers.into_values().flatten().collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use viewsync::{Configuration, GroupStatus, ServerStatus};
+
+    use super::*;
+
+    fn name(text: impl ToString) -> Name {
+        text.to_string().parse().unwrap()
+    }
+
+    /// What each server of a primary with its whole roster says. Servers have one-letter names.
+    fn primary(round: u64, roster: &str) -> impl Iterator<Item = (Name, ServerStatus)> {
+        let member = |server| json!({ "server": server, "process": 1, "stay": 1 });
+        let id = json!({ "epoch": { "round": round, "nonce": 7 }, "number": 2 });
+        let configuration = Configuration::new(roster.chars().map(name));
+        let view = json!({
+            "id": id, "members": roster.chars().map(member).collect::<Vec<_>>(),
+            "origin": "first_start", "window_bytes": 1, "identity": round,
+            "configuration": configuration, "app_settings_in_doubt": false,
+        });
+        let status = GroupStatus {
+            group: name("g"),
+            identity: serde_json::from_value(json!(round)).unwrap(),
+            configuration: Some(configuration.into()),
+            wanted: None,
+            needs: None,
+            is_missed: false,
+            move_waits_for: Vec::new(),
+            phase: Phase::Primary,
+            me: None,
+            view: serde_json::from_value(view).unwrap(),
+            state_as_of: serde_json::from_value(id).unwrap(),
+            waiting_for: Vec::new(),
+            lag_ms: 0,
+            oldest_unstable_ms: 0,
+            memory_bytes: 0,
+            counters: Default::default(),
+            recent_views: Vec::new(),
+        };
+        roster.chars().map(move |at| {
+            let answer = json!({ "cluster": "c", "server": at, "groups": [status], "peers": [] });
+            (name(at), serde_json::from_value(answer).unwrap())
+        })
+    }
+
+    /// A server that has a view shows no note, and only notes are searched for an old roster.
+    #[test]
+    #[should_panic(expected = "the move counts as done")]
+    fn known_issue_reload_fails_while_the_old_roster_is_still_serving() {
+        let answers = primary(1, "abc").chain(primary(2, "xyz")).collect();
+        let survey = Survey { answers, ..Survey::default() };
+        let keepers: BTreeSet<_> = survey.answers.keys().cloned().collect();
+        let fleet =
+            keepers.iter().fold(Fleet::builder("c"), |it, at| it.server(at, format!("{at}:1")));
+        let fleet = fleet.group("g", ["x", "y", "z"]).build().unwrap();
+        let group = GroupOverview::merge(&name("g"), &fleet, &survey);
+        assert_eq!(survey.primaries(&group.group).len(), 2);
+        assert_eq!(group.roster.concat(), "xyz");
+
+        let is_done = matches!(saving(&group, &keepers, &survey), Progress::Done);
+        assert!(!is_done, "the move counts as done");
+    }
+}

@@ -230,3 +230,34 @@ fn known_issue_a_sleeper_from_between_two_truthful_orders_is_no_second_history()
     let needs = stage.status(a, 0).unwrap().needs;
     assert_ne!(needs, Some(Need::Choice), "true orders are taken for two primaries");
 }
+
+/// A server with no majority reports a split only if the primary's roster lists it.
+#[test]
+#[should_panic(expected = "the forced side sells beside a server that has the other's sales")]
+fn known_issue_a_replaced_server_with_no_majority_stops_the_forced_side() {
+    let (mut stage, [a, b, c], [d, e]) = Stage::with_spares();
+    stage.set_paths(&[a, b], &[c, d, e], Path::Cut);
+    // No connection outlasts the cut, to bring word of a view whose roster still had them.
+    for server in [c, d, e] {
+        stage.sever(a, server);
+        stage.sever(b, server);
+    }
+    let sale = force_without(&mut stage, &[a, b], &[c]);
+    [c, d, e].into_iter().for_each(|server| stage.set_roster(server, 0, &[c, d, e]));
+    stage.wait_despite_the_operator(10 * SECOND);
+    assert_eq!(stage.status(d, 0).unwrap().view.unwrap().configuration.roster.len(), 3);
+    stage.crash(b);
+    stage.wait_despite_the_operator(4 * SECOND);
+    stage.heal();
+    stage.wait_despite_the_operator(10 * SECOND);
+    // The manual's way to make two sides meet.
+    stage.edit(&[a, c, d, e]);
+    stage.wait_despite_the_operator(30 * SECOND);
+
+    assert!(stage.has(a, sale) && !stage.has(c, sale));
+    assert_eq!(
+        stage.status(c, 0).unwrap().needs,
+        Some(Need::Choice),
+        "the forced side sells beside a server that has the other's sales"
+    );
+}

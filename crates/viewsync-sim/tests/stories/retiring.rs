@@ -212,3 +212,41 @@ fn known_issue_a_leaver_waits_for_an_evicted_member_that_is_slow_to_rejoin() {
     stage.until_view_of(&[a, b, c]);
     assert!(sales.iter().all(|&sale| stage.has(c, sale)), "{SALES_ARE_KEPT}");
 }
+
+/// The keys of a member of a view of two stay with it, so it must either decide for them or go.
+#[test]
+#[should_panic(expected = "a member that can send nothing keeps its place")]
+fn known_issue_a_leaver_that_waits_holds_no_keys_up() {
+    let (mut stage, [a, b, c], _) = evict_by_leaving();
+    stage.set_pace(c, 0, NEVER);
+    stage.resume(c);
+    stage.wait(6 * SECOND);
+    let view = stage.status(b, 0).unwrap().view.unwrap();
+    let is_member = stage.app(a, 0).is_some() && stage.servers_of(&view).contains(&a);
+    assert!(
+        !is_member || stage.try_send(a, false).is_ok(),
+        "a member that can send nothing keeps its place"
+    );
+}
+
+/// The second leaver resigns before the third's application has reached the view that admits it.
+#[test]
+#[should_panic(expected = "the halt is needless")]
+fn known_issue_two_leavers_that_waited_for_the_third_lose_nothing() {
+    let (mut stage, [a, b, c]) = Stage::of();
+    let sale = stage.send_until_stable(a);
+    [a, b].into_iter().for_each(|server| stage.leave(server, 0));
+    stage.until_it(a, "began a ballot");
+    stage.pause(c, false);
+    stage.until_it(a, "kept a member only to make up a majority");
+    stage.wait(100 * MS);
+    stage.set_pace(c, 0, 50 * MS);
+    stage.resume(c);
+    stage.until_it(c, "a learner was admitted");
+    stage.wait(5 * SECOND);
+    [a, b].into_iter().for_each(|server| stage.join(server, 0));
+    stage.until(|stage| stage.epochs() == 2);
+    stage.until_view_of(&[a, b, c]);
+    assert!(stage.has(c, sale));
+    assert_eq!(stage.view().origin, Origin::NothingLost, "the halt is needless");
+}
