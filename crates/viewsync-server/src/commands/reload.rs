@@ -100,7 +100,7 @@ fn expected_tokens(
 
 enum Progress {
     Done,
-    /// No server that answers remembers it, and it does not start by itself.
+    /// No server has been seen to remember it, and it does not start by itself.
     NotStarted,
     /// These servers have yet to catch up, if any.
     Moving(Vec<Name>),
@@ -157,7 +157,7 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
         if is_agreed && !is_change {
             return Progress::Done;
         }
-        if survey.remembering(name).is_empty() && !client.fleet().auto_init() {
+        if keepers.is_empty() && !client.fleet().auto_init() {
             return Progress::NotStarted;
         }
         let why = "it has no primary: `viewsync status` says what it waits for";

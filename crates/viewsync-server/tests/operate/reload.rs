@@ -5,7 +5,9 @@ use std::process::Command;
 use rustix::process::Signal;
 use viewsync::{Origin, ServerStatus};
 
-use crate::cluster::{Cluster, NO_EVICTION, SECURED, channel, eventually, http, members};
+use crate::cluster::{
+    Cluster, NO_EVICTION, SECURED, TOLD_TO_START, channel, eventually, http, members,
+};
 
 fn roster_at(cluster: &Cluster, server: char) -> String {
     let status = cluster.get(server, "/status").unwrap().1;
@@ -249,6 +251,28 @@ fn reload_fails_if_a_server_that_has_left_falls_silent_with_its_note_unwritten()
         pipe.write_all(&fs::read(cluster.path("fleet.toml")).unwrap()).unwrap();
         drop(pipe);
         reload.join().unwrap().expect(3, &["there is no word that d has saved its note"]);
+    });
+}
+
+#[test]
+fn reload_fails_if_every_server_that_remembers_a_group_falls_silent_before_its_move() {
+    let mut cluster = Cluster::new("ab", &[TOLD_TO_START, NO_EVICTION, &channel("g", "b")]);
+    cluster.copy_fleet_to('a');
+    cluster.start_all("ab");
+    cluster.run("init g").expect(0, &[]);
+    cluster.write_fleet("ab", &[TOLD_TO_START, NO_EVICTION, &channel("g", "a")]);
+
+    // A pipe holds the command up after its dry run.
+    let path = cluster.path("a.toml");
+    fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    std::thread::scope(|scope| {
+        let reload = scope.spawn(|| cluster.run("reload a"));
+        let mut pipe = fs::File::options().write(true).open(&path).unwrap();
+        cluster.signal('b', Signal::KILL);
+        pipe.write_all(&fs::read(cluster.path("fleet.toml")).unwrap()).unwrap();
+        drop(pipe);
+        reload.join().unwrap().expect(3, &["it has no primary"]);
     });
 }
 
