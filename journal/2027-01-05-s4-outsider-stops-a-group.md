@@ -77,6 +77,26 @@ The simulator's operator gives the agreed roster to a server that has the planne
 `a_split_on_disjoint_rosters_waits_for_an_operator` demanded that a healthy group stop at the word of a server that none of its rosters or files named, which is this bug. It now demands that the side
 which names the other stops within five seconds, then names that server in one file of the other side, and from there demands all that it did before.
 
+## The simulator's operator was too ready with a file
+
+Before 79b9267 the operator gave no file for these reasons, so a server that wrongly stayed out, or wrongly withheld its vote, failed its seed. 34b0fb8 had it check that the file is needed.
+An independent tester of that change judged it still less strict than before, in four ways. Each is now tightened.
+
+- A note is no stake while every server that it leads to is running and has no state. `a_note_is_no_stake_while_all_that_it_leads_to_are_up_and_empty` holds the operator to that.
+- The operator follows a server's file and the note on its disk, and also its view, its splits and its leavers.
+- While there is no view, a server gets a file only if it has a stake or is the founder.
+- The founder is added to the files only if one and the same server is a stranger to it both by the protocol's word and by the operator's check.
+
+No random draw, limit or deadline changed. The 10,000 seeds from 9800000000 pass, with the same count of steps and of every branch as before, so the looser checks had hidden nothing in them.
+The last three points have no test of their own, no mistake was planted to try any of the four, and nobody but the author has checked this change.
+
+**What stays looser.**
+
+- A server that the rules really do keep out still gets a file, where before 79b9267 it had to find its own way. That is the cost of the fix.
+- Files, disks and who is running come from the simulator's own records. A server's view, splits and leavers, and whether it has a state or is a member, are its own word, and the founder is the one that `Answers::judge` picks. A server that forgot a leaver, say, would still get its file.
+- The note that makes a stake is the one on the disk, which may for a moment be older than the one in memory.
+- A file is judged when it is lent. It stays until the server has noted it, and an introduced founder stays in the files until there is a member, even if the need has ended sooner.
+
 ## Attempts to break it
 
 An independent reviewer reran the review's reproduction, which no longer shows, and reviewed the decision on `Claim` together with W10's fix.

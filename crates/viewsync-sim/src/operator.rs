@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use viewsync_proto::{
-    Answers, Cause, Configuration, Delivery, GroupStatus, Name, Need, Order, Phase, Plan, Why,
+    Answers, Cause, Configuration, Delivery, GroupStatus, Name, Need, Order, Phase, Plan, Standing,
+    Why,
 };
 
 use crate::agenda::{Micros, SECOND};
@@ -260,12 +261,12 @@ impl Operator {
         });
         let is_needed = |plan: &Plan| {
             let founder = world.server_named(&plan.founder);
+            let strangers = answers.strangers_to(&plan.founder);
             // It checks this, since a needless file would hide a vote that is wrongly withheld.
-            let is_stranger = |(server, it): &(usize, GroupStatus)| {
-                it.state_as_of.is_some()
-                    && !self.leads_to(world, *server, statuses).contains(&founder)
-            };
-            !answers.strangers_to(&plan.founder).is_empty() && statuses.iter().any(is_stranger)
+            strangers.iter().map(|it| world.server_named(it)).any(|stranger| {
+                has_state(stranger, statuses)
+                    && !self.leads_to(world, stranger, &survey).contains(&founder)
+            })
         };
         if let Some(plan) = plan.ok().filter(is_needed) {
             self.introduced.push(plan.founder);
@@ -312,60 +313,81 @@ impl Operator {
         if has_plan && own.needs != Some(Need::File) {
             return None;
         }
+        let survey = world.survey(self.group);
+        let answers = Answers::gather(&survey);
         let members = statuses.iter().filter(|(_, it)| is_member(it));
         let view = members.filter_map(|(_, it)| it.view.as_ref()).max_by_key(|view| view.id);
         let agreed = match view {
             Some(view) => view.configuration.clone(),
-            None => Answers::gather(&world.survey(self.group)).newest_note()?.configuration,
+            None => answers.newest_note()?.configuration,
         };
         let is_noting =
             own.wanted.as_ref() == Some(&agreed) && own.configuration.as_ref() != Some(&agreed);
         // It checks this too, since a needless file would hide a server that wrongly stays out.
-        let known = self.leads_to(world, server, statuses);
-        let own_name = world.names(&[server]).remove(0);
+        let known = self.leads_to(world, server, &survey);
+        let has_a_stake = self.has_a_stake(world, server, &known, statuses);
         let is_real = if view.is_some() {
-            let is_noted = own.configuration.as_ref().is_some_and(|it| it.lists(&own_name));
-            (own.state_as_of.is_some() || is_noted)
+            has_a_stake
                 && !statuses.iter().any(|(it, status)| known.contains(it) && is_member(status))
         } else {
-            !known.iter().any(|it| self.rosters_at(world, *it, statuses).contains(&agreed))
+            let founds =
+                answers.judge(None).is_ok_and(|it| world.server_named(&it.founder) == server);
+            (has_a_stake || founds)
+                && !known.iter().any(|it| self.rosters_at(world, *it, &survey).contains(&agreed))
         };
         (has_plan && is_real || is_noting).then(|| (*agreed).clone())
     }
 
-    /// This server, the servers on its rosters, those on theirs, and so on.
-    fn leads_to(
+    /// Whether it has a state, or is on the roster of its note while a server that it knows may have one.
+    fn has_a_stake(
         &self,
         world: &World,
         server: usize,
+        known: &[usize],
         statuses: &[(usize, GroupStatus)],
-    ) -> Vec<usize> {
+    ) -> bool {
+        let note = world.note(server, self.group).legible();
+        let is_noted = note.is_some_and(|it| world.servers_on(&it.configuration).contains(&server));
+        let is_up_and_empty = |it: &usize| world.is_running(*it) && !has_state(*it, statuses);
+        has_state(server, statuses) || is_noted && !known.iter().all(is_up_and_empty)
+    }
+
+    /// This server, the servers that it names, those that they name, and so on.
+    fn leads_to(&self, world: &World, server: usize, survey: &[Standing]) -> Vec<usize> {
+        let names = world.names(&Vec::from_iter(world.servers()));
         let (mut found, mut next) = (vec![server], 0);
         while let Some(&near) = found.get(next) {
-            for roster in self.rosters_at(world, near, statuses) {
-                let new = world.servers_on(&roster).into_iter().filter(|it| !found.contains(it));
-                found.extend(Vec::from_iter(new));
+            let rosters = self.rosters_at(world, near, survey);
+            let standing = survey.iter().find(|it| *it.server() == names[near]);
+            for (other, name) in names.iter().enumerate() {
+                // Only the server itself knows of its splits and leavers. Its word can but add to the rosters.
+                let is_named = rosters.iter().any(|it| it.lists(name))
+                    || standing.is_some_and(|it| it.names(name));
+                if is_named && !found.contains(&other) {
+                    found.push(other);
+                }
             }
             next += 1;
         }
         found
     }
 
-    /// What a server has in its file and its note, if it is running and so can tell others.
-    fn rosters_at(
-        &self,
-        world: &World,
-        server: usize,
-        statuses: &[(usize, GroupStatus)],
-    ) -> Vec<Configuration> {
-        let in_memory = statuses.iter().find(|(it, _)| *it == server);
-        let noted = match in_memory {
-            Some((_, status)) => status.configuration.as_deref(),
-            None => world.note(server, self.group).legible().map(|note| &*note.configuration),
+    /// What a server has in its file, on its disk, in its note and in its view, if it is running and
+    /// so can tell others.
+    fn rosters_at(&self, world: &World, server: usize, survey: &[Standing]) -> Vec<Configuration> {
+        let Some(standing) = survey.iter().find(|it| world.server_named(it.server()) == server)
+        else {
+            return Vec::new();
         };
-        let rosters = noted.into_iter().chain(world.file(server, self.group));
-        rosters.filter(|_| world.is_running(server)).cloned().collect()
+        let notes =
+            world.note(server, self.group).legible().cloned().into_iter().chain(standing.notes());
+        let noted = notes.map(|it| Configuration::clone(&it.configuration));
+        noted.chain(world.file(server, self.group).cloned()).collect()
     }
+}
+
+fn has_state(server: usize, statuses: &[(usize, GroupStatus)]) -> bool {
+    statuses.iter().any(|(it, status)| *it == server && status.state_as_of.is_some())
 }
 
 fn is_member(status: &GroupStatus) -> bool {
@@ -422,5 +444,26 @@ mod tests {
         assert!(!gets_a_file(&mut world));
         [1, 2].into_iter().for_each(|server| world.vanish(server));
         assert!(gets_a_file(&mut world));
+    }
+
+    #[test]
+    fn a_note_is_no_stake_while_all_that_it_leads_to_are_up_and_empty() {
+        let mut layout = Layout::plain(3, Delivery::OnReceipt);
+        layout.starts_by_itself = false;
+        let mut world = World::new(layout, 1, Verbosity::Quiet);
+        world.servers().for_each(|server| world.start(server, Disk::Empty));
+        assert!(world.init(0, &[]));
+        world.run_for(5 * SECOND).unwrap();
+        world.servers().for_each(|server| world.crash(server));
+        [0, 1].into_iter().for_each(|server| world.start(server, Disk::Kept));
+
+        let operator = Operator::new(&world, 0);
+        let has_a_stake = |world: &mut World| {
+            let statuses = operator.statuses(world);
+            operator.has_a_stake(world, 0, &[0, 1, 2], &statuses)
+        };
+        assert!(has_a_stake(&mut world));
+        world.start(2, Disk::Kept);
+        assert!(!has_a_stake(&mut world));
     }
 }
