@@ -89,3 +89,23 @@ When it first waited for the servers to be ready, which took 3.2 s, they stayed 
 **`revoked-key.py` was out of date.** It encodes a batch by hand, and 5abaa2f added a field to batches. With that field added, and the thief writing as a buyer, the promise held in one run.
 
 The refusals and the wait are held by the tests of [W9](2027-01-05-w9-two-groups-one-key.md) and of [readiness](2027-01-06-n-ready-though-out-of-its-group.md). `a_group_that_waits_for_init_leaves_servers_ready_but_a_lost_disk_does_not` demands what routine 6 does.
+
+## The promises at 7d59187
+
+**The check of the promises** ran once, with seed 380738223, for 6.4 minutes: 3,216,375 operations, 188 faults and 74 edits. It caught all 124 doctored histories. It failed: 111 promises held, O13 was not seen, and L18 and S10 were broken.
+Both broke on one case of the judge `replays`, in which a founder was given 33 replays in a view that says `may-have-lost`. That is a known issue. C20, which is also known to break, held in this run.
+
+**The fix to `reload` held in the cases that it is for.** While the command waited for a move, an independent tester dropped the operator's link, killed all the old servers, or dropped the link while two old disks were stalled. It exited with 3 in each case, three times of three.
+A `reload` of a group that has never started still exits with 0, three times of three: at first, with a new roster, after restarts, as an added group, with one server named, and beside another group's move.
+
+**`reload` can still exit with 0 too early, in two other ways.** Both break O10, and both are in lines that the fix did not change.
+
+- If no server answers the dry run, and all answer the order to reload, the command follows no group. With the operator's link down for the first 2.5 s, it printed only "6 of 6 servers reloaded" and exited with 0 although the group had not moved, five times of five. Once the old servers were stopped, a new one could not find the group.
+  It exited with 3 with no outage (three runs), and with outages of 1, 3.5 and 4.5 s (one run each). `Plan::make` makes no targets from an empty survey, and the exit code ignores who missed the dry run.
+- A repeated `reload` takes a group that has agreed on the file and has no primary for done, and does not look at the notes. With two of three old disks stalled and still holding the old roster, the first `reload` exited with 3. The second exited with 0 when two of the three new servers were killed while it waited, five times of five.
+  It did the same when the new servers were cut apart, and when the two stalled servers were killed as well, twice each. With no such fault it exited with 3, three times of three. The tester did not go on to form a second primary from those notes.
+
+**The simulator's operator at 5cba7db** was read, and not run. It is at least as strict as before, with one exception, which its author notes. A server's stake is now judged by the note on its disk and not by the one in its memory, so a server without a state whose older, written note still lists it could get a file that it was refused before.
+Every other change can only withhold a file, and no random draw, limit or deadline changed.
+
+Both faults of `reload` [have since been fixed](2027-01-06-n-reload-succeeds-when-all-fall-silent.md#two-more-ways).

@@ -67,17 +67,30 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     say_problems("refused by", refused.iter().copied());
     say_problems("no answer from", unreachable.iter().copied());
 
+    let unseen = few(unseen(&plan, servers.iter().filter(|it| replies[*it].is_ok())), 8);
+    if !unseen.is_empty() {
+        say(format_args!(
+            "{unseen} missed the dry run, so a group may have been overlooked: reload again"
+        ));
+    }
     let mut targets = plan.targets;
     targets.retain(|_, target| target.concerns.iter().any(|server| servers.contains(server)));
     let is_finished =
         args.no_wait || follow(&client, targets, Duration::from_secs(args.wait.into())).await;
     Ok(if failed > 0 {
         ExitCode::FAILURE
-    } else if !unreachable.is_empty() || !is_finished {
+    } else if !unreachable.is_empty() || !unseen.is_empty() || !is_finished {
         TROUBLE.into()
     } else {
         ExitCode::SUCCESS
     })
+}
+
+/// Those of these servers that missed the dry run, if it may have taken a running group for a new one.
+fn unseen<'a>(plan: &Plan, reloaded: impl Iterator<Item = &'a Name>) -> Vec<&'a Name> {
+    let knows_all =
+        !plan.targets.is_empty() && plan.targets.values().all(|it| !it.note_keepers.is_empty());
+    reloaded.filter(|it| !knows_all && plan.unreachable.contains_key(*it)).collect()
 }
 
 /// The checksums of the operator's own tokens. An operator need not have that of the clients, and then
@@ -154,7 +167,7 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
     let (is_change, target) = (target.is_change, &target.configuration);
     let is_agreed = group.agreed.as_deref() == Some(target);
     let Some(view) = group.view.as_ref().filter(|_| group.has_primary) else {
-        if is_agreed && !is_change {
+        if is_agreed && !is_change && have_saved(keepers, name, survey) {
             return Progress::Done;
         }
         if keepers.is_empty() && !client.fleet().auto_init() {
@@ -200,6 +213,12 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
             Progress::Blocked(format!("it goes on working, and its move waits for {servers}"))
         }
     }
+}
+
+fn have_saved(keepers: &BTreeSet<Name>, group: &Name, survey: &Survey) -> bool {
+    let has_saved =
+        |it| survey.answers.get(it).is_some_and(|it| !it.unwritten_notes.contains(group));
+    keepers.iter().all(has_saved)
 }
 
 /// A power loss now would bring back whatever the disks say, so a move is done only when they say it.
@@ -298,6 +317,50 @@ mod tests {
             let answer = json!({ "cluster": "c", "server": at, "groups": [status], "peers": [] });
             (name(at), serde_json::from_value(answer).unwrap())
         })
+    }
+
+    fn target(note_keepers: &str) -> Target {
+        let configuration = Configuration::new("abc".chars().map(name));
+        let note_keepers = note_keepers.chars().map(name).collect();
+        Target { configuration, concerns: Vec::new(), note_keepers, is_change: false }
+    }
+
+    #[test]
+    fn a_server_that_missed_the_dry_run_counts_unless_others_knew_every_group() {
+        let (mut plan, reloaded) = (Plan::default(), [name("a"), name("b")]);
+        plan.unreachable.insert(name("a"), "timed out".into());
+        assert_eq!(unseen(&plan, reloaded.iter()), [&name("a")]);
+        plan.targets.insert(name("g"), target("b"));
+        assert!(unseen(&plan, reloaded.iter()).is_empty());
+        plan.targets.insert(name("h"), target(""));
+        assert_eq!(unseen(&plan, reloaded.iter()), [&name("a")]);
+    }
+
+    #[tokio::test]
+    async fn a_group_that_has_moved_and_stopped_is_done_only_once_its_notes_are_saved() {
+        let fleet = ["a", "b", "c"]
+            .iter()
+            .fold(Fleet::builder("c"), |it, at| it.server(at, format!("{at}:1")));
+        let fleet = fleet.group("g", ["a", "b", "c"]).insecure(true).build().unwrap();
+        let client = Client::new(fleet, Duration::from_secs(1)).unwrap();
+        let mut survey =
+            Survey { answers: primary(1, "abc").take(1).collect(), ..Survey::default() };
+        survey.answers.get_mut("a").unwrap().groups[0].phase = Phase::Minority;
+        let as_of = json!({ "epoch": { "round": 1, "nonce": 7 }, "number": 2 });
+        let note =
+            json!({ "identity": 1, "as_of": as_of, "configuration": target("").configuration });
+        let standing = json!({
+            "server": "a", "process": 1, "has_joined": true, "note": { "legible": note },
+            "place": { "hearsay": false, "primary": false }, "is_moving": false,
+            "starts_by_itself": false, "turned_away": [], "highest_round": 1, "window_bytes": 1,
+        });
+        survey.standings.insert(name("g"), vec![serde_json::from_value(standing).unwrap()]);
+        let is_done = |survey: &Survey, keepers| {
+            matches!(progress(&client, survey, &name("g"), &target(keepers)), Progress::Done)
+        };
+        assert!(is_done(&survey, "a") && !is_done(&survey, "ab"));
+        survey.answers.get_mut("a").unwrap().unwritten_notes = [name("g")].into();
+        assert!(!is_done(&survey, "a"));
     }
 
     /// A server that has a view shows no note, and only notes are searched for an old roster.
