@@ -173,13 +173,13 @@ The fix above breaks the promise (C20) that a connection with under 16 KiB unans
 **The attempt.** The client port noted whether a connection had ever had 16 KiB unanswered, and only such a one was refused. In an overloaded server, the other connections' batches for other groups, and all searches for a route, waited for one of two turns.
 Three orders of turns were tried: as they came, newest first, and newest first with a spare turn for old requests only now and then. With the last, the review's check held its judge of `BUSY` through 9 overloads.
 
-**Why it was undone.** It brought H5 back, which is the worse bug. Replies leave in order, so when more arrives than can be served and nothing may be refused, commands wait until their time runs out.
+**Why it was undone.** It made H5 worse, which is the worse bug, and it had faults of its own. Replies leave in order, so when more arrives than can be served and nothing may be refused, commands wait until their time runs out.
 Buyers who ask again after a second then add to the load until their connections reach 16 KiB. Each row is one run of a release build, except those on 112 servers, which were made on a busy machine. No run sold a seat twice or lost a sale.
 
 | | with refusals | with turns |
 | --- | --- | --- |
-| 600 servers, 8,000 buyers a second and then 1,000: buyers never answered | none | **68,866** |
-| the same: service 40 to 50 s after the overload | prompt | a median wait of 17 s, with every core still busy |
+| 600 servers, 8,000 buyers a second and then 1,000: buyers never answered | 32,532 at 273bfce, and 45,256 at 7d59187 | **68,866** |
+| the same: service 40 to 50 s after the overload | a median wait of 10 s, and of 13 s | a median wait of 17 s |
 | the reproduction: last error after the burst's end | within 15 s | within 20 s, and 30 s |
 | its errors, of 22,000 requests | 6,929 `BUSY`, 22 `INDOUBT` and 15 others | 132 `INDOUBT` and 3,800 others, mostly after 8 s |
 | 112 servers on three cores, 675 buyers a second for 24 s: median and longest wait | 0.16 s and 12 s | 15 s and 49 s |
@@ -189,6 +189,8 @@ An independent tester of the cache's fixes found two more faults in the turns, b
 
 - **The operator got `LOADING` for healthy groups,** for 3 or 4 of 6 writes. A search for a route waited for a turn whoever needed it, and gave up its place each second.
 - **A healthy owner's writes got `INDOUBT`,** 13 times in two runs, and all had been applied. A write could get its turn just before it was given up on. The rule behind that was older than the turns, and [has been mended](2027-01-06-n-write-waits-twice.md).
+
+The turns were undone on the strength of their run on 600 servers, before its controls had been run. Those failed too, [as below](#on-a-slower-machine-600-servers-still-collapse), so that run shows less than it seemed to. The case rests on the other rows as well.
 
 The tests and the judge `known-errors` are again as they were before the attempt.
 
@@ -203,3 +205,16 @@ It now asks again, as the script does, and still demands `CLUSTERDOWN` within si
 
 **Still open.** An overloaded server that has lately heard from fewer members takes up to 10 s. Dials are what kept the fleet down, and with round trips of half a second a dial and a question take the whole two seconds anyway.
 `errors-come-late-after-a-slow-spell.py` keeps its cases and its limit, no longer restarts its clock after a `BUSY`, and has gained that case, which gives 8.2 s.
+
+## On a slower machine, 600 servers still collapse
+
+The review's runs were repeated on another quiet machine of 32 cores, on which the idle fleet takes 3.3 to 4.8 cores, where it had taken about 2. Each row is one run of a release build. All failed, and none sold a seat twice or lost a sale.
+
+| build | load, with buyers who ask any server | never answered |
+| --- | --- | --- |
+| 273bfce, which had held on the faster machine | 8,000 a second for 24 s, and then 1,000 for 50 s | 32,532 |
+| 7d59187 | the same | 45,256 |
+| 7d59187 | 4,000 a second, with 15 faults and an edit | 89,437 |
+
+Every core was busy from the warm-up to the end, and ten attempts timed out for each `BUSY` once the rate had fallen. So the fix cures a burst of about twice what a fleet can carry, and not a larger one.
+This is still open, as part of the known issue of starved caches. One run each cannot tell whether the later build is worse.

@@ -1,6 +1,6 @@
 # What independent testers tried, and what the fixes since 273bfce cost
 
-Four testers each took a part of the system at 49c2317 for about an hour, and ten more each took some recent fixes. They had the code, the promises and the known bugs, and none had written what it tested.
+Four testers each took a part of the system at 49c2317 for about an hour, and ten more each took some recent fixes. Two more repeated the check of the promises. They had the code, the promises and the known bugs, and none had written what it tested.
 A find counted only if it repeated on the unchanged programs, as separate processes, and went away without its trigger. Each has [a file of its own](README.md#bugs). **Every tester found something**, so more is there to be found.
 
 ## The parts
@@ -53,6 +53,13 @@ None of these fixes has been timed against 20d61ca.
 - **Restarts.** No server is ready in its first 3 to 7 s. A leave beside a slow member can take about 50 s, and a retired server keeps its state until the next view has the cut.
 - **Errors.** In a pipeline, `LOADING` mostly becomes `CLUSTERDOWN`, and the first error has no message.
 - **Distance.** A member up to 750 ms away keeps its place, so stable sends go at its pace, and an eviction beside it can take 1.5 s.
+
+## Checks of the merged fixes
+
+- The final protocol passed 200,000 seeds from 9330000000, of which 7 were excused. Builds on the way to it passed 190,000 others. All 118 planted mistakes were caught.
+- At 7d59187, no reproduction of table W showed its bug, and one each of W6, W9 and W16 could not be played, as before. Those of table S speak version 3, so they were last played at 49c2317, where none showed.
+- The quick searches of the models hold, but no model has the wait for a retired server, or a leave's deadlines.
+- [The runs on 600 servers failed](2027-01-05-h5-fleet-never-recovers.md#on-a-slower-machine-600-servers-still-collapse), as did one of 273bfce on the same machine.
 
 ## Leads that were not traced
 
