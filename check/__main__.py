@@ -38,7 +38,11 @@ def _arguments() -> argparse.Namespace:
     add("--only", nargs="+", metavar="FLEET", help="run only these fleets")
     add("--bouts", nargs="+", default=[], metavar="BOUT", help="play only these bouts")
     add("--out", type=Path, help="where to keep the record; default: under target/check, if anything fails")
+    # Gains: a kept record is judged without being driven again; the time saved was not measured. Off because it tests
+    # no build. Turn it on after a change to a judge. See journal/outside-check.md.
     add("--judge", action="store_true", help="run nothing, and judge the record in --out again")
+    # Gains: the documents show this run. There is no figure to measure. Off because it rewrites them. Turn it on for a
+    # full run that is to be the recorded one. See journal/outside-check.md.
     add("--publish", action="store_true", help=f"put the figures in {report.PROMISES}, whatever they are")
     return parser.parse_args()
 

@@ -13,6 +13,8 @@ ap.add_argument("--jvm", default="-Xms128m -Xmx1g -XX:+UseG1GC -XX:ActiveProcess
 ap.add_argument("--history", help="run one crash trial and record it in this folder")
 ap.add_argument("--busy", type=int, default=10000, help="messages a second from the sender that a crash trial kills")
 ap.add_argument("--seed", type=int, default=1)
+# Changes only what is printed, and is off since scripts read the JSON. Turn it on to read a run by eye. Nothing was
+# measured, and it has no journal entry.
 ap.add_argument("--brief", action="store_true", help="one short line for each phase but the warm-up, in place of JSON")
 args = ap.parse_args()
 work = os.environ["WORK"]
