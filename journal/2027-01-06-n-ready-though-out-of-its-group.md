@@ -6,7 +6,7 @@
 
 **Fix.** A claim now says whether the agreed roster lists its recipient, so that a server which is only wanted stays ready. A server that does not expect to join remembers such claims (`Bystander::missed_by`), and fails `/readyz` while it believes them. It believes two servers for one group, or one that its file has on that roster, so no single outsider can keep it unready. No server is ready in its first 3 s, since an orchestrator would otherwise ask before the first claim had come.
 
-**What is left.** A lone member that the new file has dropped too cannot be told from an outsider. That is a known issue. Nor can a server know of a group whose members do not reach it in those 3 s, or have no majority. It turns unready once they claim it.
+**What is left.** A lone member that the new file has dropped too cannot be told from an outsider. That was [fixed later](2027-01-06-o-ready-though-one-member-misses-it.md). Nor can a server know of a group whose members do not reach it in those 3 s, or have no majority. It turns unready once they claim it.
 
 **Tests.** `a_rebuilt_server_is_not_ready_while_a_roster_that_its_file_has_dropped_still_lists_it`, `a_server_is_not_ready_before_the_members_have_had_time_to_call_it`, and `a_server_believes_that_a_group_misses_it_only_from_two_callers_or_one_on_its_files_roster`.
 

@@ -11,19 +11,9 @@ Then a and b were killed, and all three got their old file back. They formed the
 
 **An independent tester broke the first fix**, in 4 runs of 4, by killing a and b while `reload` waited for them. It looked only at the servers that answered, so it exited with 0, and the second primary followed. With a and b left running, the fix held.
 Now any server that the command has seen to remember the group must still answer at the end. Such servers could also come back before a second `reload`, with old notes and nothing left to write, so it refuses too while a majority of an earlier roster has notes with that roster.
-The tests are `reload_fails_if_a_server_that_has_left_falls_silent_with_its_note_unwritten` and `reload_fails_while_most_of_the_old_roster_has_notes_from_before_the_move`. The tester's script now gets exit code 3. Another independent tester saw 25 plain moves exit with 0, and found two holes: `reload` exited with 0 if every server that remembers the group fell silent, and it does in the case of the last section.
+The tests are `reload_fails_if_a_server_that_has_left_falls_silent_with_its_note_unwritten` and `reload_fails_while_most_of_the_old_roster_has_notes_from_before_the_move`. The tester's script now gets exit code 3. Another independent tester saw 25 plain moves exit with 0, and found two holes: `reload` exited with 0 if every server that remembers the group fell silent, and [while the whole old roster was serving](2027-01-06-o-reload-beside-a-second-primary.md).
 
 **Cost.** `reload` exits with 3 for as long as a retired server runs with a disk that will not take the note. It also does if a retired server is stopped while the command runs, and until such outdated notes are deleted.
 
 **Still open.** The move itself does not wait for any disk, so an operator who goes on regardless can still get the second primary. The old servers are then exactly as if they had been restored from before the move,
 which is `known_issue_a_sleeper_beside_servers_restored_from_before_a_move_founds_nothing`.
-
-## `reload` exits with 0 while the whole old roster is serving (open)
-
-**How it showed.** An independent tester, who was trying to break the second fix, forced a group onto x, y and z by mistake while a, b and c went on serving, and gave all six the new file. `reload` exited with 0, in 4 runs of 4.
-`status` did say `two_primaries`. If a, b and c were restarted first, `reload` exited with 3.
-
-**Cause.** `outdated_majorities` in `commands/reload.rs` reads only the notes in the servers' answers, and a server shows no note of a group for which it has a view.
-
-**Not yet tried.** It could read the rosters of those views too, or fail whenever the group has two primaries. It must not then advise deleting the notes of a side that is serving.
-`known_issue_reload_fails_while_the_old_roster_is_still_serving` is the expected failure.

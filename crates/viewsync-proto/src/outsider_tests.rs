@@ -323,9 +323,10 @@ fn a_server_believes_that_a_group_misses_it_only_from_two_callers_or_one_on_its_
     assert_eq!(a.node.missed_by(a.now), []);
 }
 
-/// It cannot tell that member from an outsider.
 #[test]
-#[should_panic(expected = "it would say that it is ready")]
-fn known_issue_a_rebuilt_server_believes_the_only_member_of_a_group_that_misses_it() {
-    assert_eq!(missed_by("xy", "b").1, names("b"), "it would say that it is ready");
+fn a_lone_callers_word_that_a_group_misses_this_server_is_reported_apart() {
+    let (mut a, believed) = missed_by("xy", "b");
+    assert_eq!((believed, a.node.claimed_by(a.now)), (Vec::new(), names("b")));
+    a.wait(Duration::from_secs(31));
+    assert_eq!(a.node.claimed_by(a.now), []);
 }

@@ -58,6 +58,7 @@ pub(crate) struct Port {
     waited: Mutex<Waited>,
     app_metrics: Mutex<Registry>,
     leaving: AtomicBool,
+    has_been_ready: AtomicBool,
     /// Whether the server is ready. Finding out takes the lock that the groups work under.
     readiness: Glance,
     /// The latest overview as JSON, and when it goes stale. Locked while a new one is gathered.
@@ -75,6 +76,7 @@ impl Port {
             waited: Mutex::default(),
             app_metrics: Mutex::default(),
             leaving: AtomicBool::new(false),
+            has_been_ready: AtomicBool::new(false),
             readiness: Glance::default(),
             survey: tokio::sync::Mutex::default(),
         }
@@ -187,10 +189,15 @@ impl Port {
             parts.retain(|part| !part.is_new(&self.groups_at_start));
         }
         let mut problems: Vec<_> = parts.into_iter().filter_map(problem).collect();
-        if !status.missed_by.is_empty() {
+        // One caller's word holds up a rolling restart, but takes no running server out of service.
+        let missed_by = match self.has_been_ready.load(Ordering::Relaxed) {
+            true => &status.missed_by,
+            false => &status.claimed_by,
+        };
+        if !missed_by.is_empty() {
             problems.push(format!(
                 "missed by {}: an agreed roster lists this server, and its file and notes do not",
-                few(&status.missed_by, 8)
+                few(missed_by, 8)
             ));
         }
         if self.leaving.load(Ordering::Relaxed) {
@@ -200,6 +207,7 @@ impl Port {
         {
             problems.push("starting".into());
         }
+        self.has_been_ready.fetch_or(problems.is_empty(), Ordering::Relaxed);
         problems
     }
 

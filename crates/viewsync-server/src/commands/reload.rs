@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use viewsync::{Fleet, Name, Phase};
-use viewsync_ops::{Client, GroupOverview, Reloaded, RequestError, Survey};
+use viewsync_ops::{Client, GroupOverview, Health, Reloaded, RequestError, Survey};
 
 use super::plan::{Plan, Target};
 use super::target::{self, LOOK_EVERY, RunningFleet, TROUBLE};
@@ -165,6 +165,9 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
     let group = GroupOverview::merge(name, client.fleet(), survey);
     let keepers = &target.note_keepers;
     let (is_change, target) = (target.is_change, &target.configuration);
+    if group.health == Health::TwoPrimaries {
+        return Progress::Blocked("it has had two primaries: see `viewsync status`".into());
+    }
     let is_agreed = group.agreed.as_deref() == Some(target);
     let Some(view) = group.view.as_ref().filter(|_| group.has_primary) else {
         if is_agreed && !is_change && have_saved(keepers, name, survey) {
@@ -242,11 +245,21 @@ fn saving(group: &GroupOverview, keepers: &BTreeSet<Name>, survey: &Survey) -> P
         it.unwritten_notes.contains(&group.group) || asked.contains(server) && !has_heard(server)
     });
     let unsaved: Vec<Name> = unsaved.map(|(server, _)| server.clone()).collect();
-    let (silent, outdated) = (few(silent, 8), few(outdated_majorities(group, survey), 8));
+    let outdated = outdated_majorities(group, survey);
+    let has_view =
+        |it: &&&Name| survey.status(it, &group.group).is_some_and(|it| it.view.is_some());
+    let in_old_view = few(outdated.iter().filter(has_view), 8);
+    let (silent, outdated) = (few(silent, 8), few(outdated, 8));
     if !unsaved.is_empty() {
         Progress::Moving(unsaved)
     } else if !silent.is_empty() {
         Progress::Blocked(format!("there is no word that {silent} has saved its note"))
+    } else if !in_old_view.is_empty() {
+        // Their state may be the only record of some sends, so nothing is to be deleted yet.
+        Progress::Blocked(format!(
+            "the views at {in_old_view} are from before the move, so it could go on there too: \
+             let them reach the members, and see `viewsync status`"
+        ))
     } else if !outdated.is_empty() {
         Progress::Blocked(format!(
             "the notes at {outdated} are from before the move, so they could form it anew: \
@@ -258,13 +271,15 @@ fn saving(group: &GroupOverview, keepers: &BTreeSet<Name>, survey: &Survey) -> P
     }
 }
 
-/// The servers whose notes still have an earlier roster, where they are a majority of it.
+/// The servers whose notes or views still have an earlier roster, where they are a majority of it.
 /// One that lost power before its disk had the move comes back with nothing left to write.
 fn outdated_majorities<'a>(group: &GroupOverview, survey: &'a Survey) -> Vec<&'a Name> {
     let mut believers = BTreeMap::<&[Name], Vec<&Name>>::new();
     for (server, answer) in &survey.answers {
         let note = answer.notes.get(&group.group).and_then(|it| it.legible());
-        let Some(noted) = note.map(|it| &it.configuration) else { continue };
+        // A server that has a view shows no note.
+        let joined = || survey.status(server, &group.group)?.configuration.as_ref();
+        let Some(noted) = note.map(|it| &it.configuration).or_else(joined) else { continue };
         if noted.lists(server) && noted.roster != group.roster {
             believers.entry(&noted.roster).or_default().push(server);
         }
@@ -363,10 +378,8 @@ mod tests {
         assert!(!is_done(&survey, "a"));
     }
 
-    /// A server that has a view shows no note, and only notes are searched for an old roster.
     #[test]
-    #[should_panic(expected = "the move counts as done")]
-    fn known_issue_reload_fails_while_the_old_roster_is_still_serving() {
+    fn reload_fails_while_the_old_roster_is_still_serving() {
         let answers = primary(1, "abc").chain(primary(2, "xyz")).collect();
         let survey = Survey { answers, ..Survey::default() };
         let keepers: BTreeSet<_> = survey.answers.keys().cloned().collect();
@@ -379,5 +392,21 @@ mod tests {
 
         let is_done = matches!(saving(&group, &keepers, &survey), Progress::Done);
         assert!(!is_done, "the move counts as done");
+    }
+
+    /// The view of x and y has shrunk from a roster of five.
+    #[tokio::test]
+    async fn reload_fails_beside_a_second_primary_that_is_no_majority_of_its_roster() {
+        let mut old: Vec<_> = primary(1, "xy").collect();
+        let wide = Configuration::new("vwxyz".chars().map(name));
+        old.iter_mut().for_each(|(_, it)| it.groups[0].configuration = Some(wide.clone().into()));
+        let survey =
+            Survey { answers: primary(2, "abc").chain(old).collect(), ..Survey::default() };
+        let servers = survey.answers.keys();
+        let fleet = servers.fold(Fleet::builder("c"), |it, at| it.server(at, format!("{at}:1")));
+        let fleet = fleet.group("g", ["a", "b", "c"]).insecure(true).build().unwrap();
+        let client = Client::new(fleet, Duration::from_secs(1)).unwrap();
+        let progress = progress(&client, &survey, &name("g"), &target("abc"));
+        assert!(matches!(progress, Progress::Blocked(why) if why.contains("two primaries")));
     }
 }

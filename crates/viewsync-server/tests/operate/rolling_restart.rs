@@ -81,6 +81,49 @@ fn a_rebuilt_server_is_not_ready_while_a_roster_that_its_file_has_dropped_still_
     cluster.wait_until_whole();
 }
 
+/// Rebuilds a, of a group of two, with a file that moves the group. Meanwhile b is sent this signal.
+fn with_one_of_two_rebuilt(signal: Signal) -> Cluster {
+    let mut cluster = Cluster::formed("abcd", &[TOLD_TO_START, &channel("g", "ab")]);
+    cluster.stop('a', Signal::KILL);
+    cluster.wipe('a');
+    cluster.write_fleet("abcd", &[TOLD_TO_START, &channel("g", "cd")]);
+    cluster.signal('b', signal);
+    cluster.start('a');
+    cluster
+}
+
+fn wait_until_claimed(cluster: &Cluster) {
+    let is_claimed = |(_, status): &(u16, String)| status.contains(r#""claimed_by":["b"]"#);
+    eventually("b's word", || cluster.get('a', "/status").filter(is_claimed));
+}
+
+#[test]
+fn a_rebuilt_server_believes_the_only_member_of_a_group_that_misses_it() {
+    let cluster = with_one_of_two_rebuilt(Signal::CONT);
+    wait_until_claimed(&cluster);
+    let (code, why) = cluster.get('a', "/readyz").unwrap();
+    assert!(code == 503 && why.starts_with("missed by b:"), "{code} {why}");
+}
+
+#[test]
+fn one_callers_word_does_not_make_a_server_unready_once_it_has_been_ready() {
+    let cluster = with_one_of_two_rebuilt(Signal::STOP);
+    eventually("it is ready", || cluster.get('a', "/readyz").filter(|it| it.0 == 200));
+    cluster.signal('b', Signal::CONT);
+    wait_until_claimed(&cluster);
+    assert_eq!(cluster.get('a', "/readyz").unwrap().0, 200);
+}
+
+/// This is just what a spare server sees while an unrelated one is down.
+#[test]
+#[should_panic(expected = "the next restart would lose the data")]
+fn known_issue_a_rebuilt_server_waits_for_a_silent_member_of_a_group_that_misses_it() {
+    let cluster = with_one_of_two_rebuilt(Signal::STOP);
+    let has_listened = |(_, why): &(u16, String)| !why.starts_with("starting");
+    let (code, _) = eventually("its verdict", || cluster.get('a', "/readyz").filter(has_listened));
+    assert_eq!(code, 503, "the next restart would lose the data");
+}
+
 #[test]
 fn a_server_is_not_ready_before_the_members_have_had_time_to_call_it() {
     let mut cluster = Cluster::new("ab", &[&channel("g", "b")]);

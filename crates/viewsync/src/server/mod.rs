@@ -95,6 +95,9 @@ pub struct ServerStatus {
     /// its notes do. It takes no part in that group.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missed_by: Vec<Name>,
+    /// Those, and any that says so with nothing to bear it out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub claimed_by: Vec<Name>,
     /// The [`Fleet::layout_digest`] of its fleet.
     #[serde(default)]
     pub layout_digest: u32,
@@ -275,6 +278,7 @@ impl Server {
             notes,
             turned_away: self.turned_away(),
             missed_by: self.missed_by(),
+            claimed_by: self.claimed_by(),
             layout_digest: fleet.layout_digest(),
             former_groups: self.0.past_files.dropped(),
             known_groups_problem: self.0.past_files.problem(),
@@ -284,6 +288,10 @@ impl Server {
 
     fn missed_by(&self) -> Vec<Name> {
         self.0.hold.lock().map_or_else(Vec::new, |state| state.node.missed_by(self.0.hold.now()))
+    }
+
+    fn claimed_by(&self) -> Vec<Name> {
+        self.0.hold.lock().map_or_else(Vec::new, |state| state.node.claimed_by(self.0.hold.now()))
     }
 
     fn turned_away(&self) -> Vec<Name> {
