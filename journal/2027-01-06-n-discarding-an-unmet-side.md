@@ -24,7 +24,7 @@ and all 22 seats were sold twice, in 3 runs of 3. With a healthy sibling they we
 **Still open.** A side that ends before the two have met tells nobody. To the other side that is exactly an evicted member which comes back with an empty disk, so no rule of the protocol can tell.
 Only the operator knows, and there is no command to halt a running group. `known_issue_a_side_halts_although_the_other_ended_before_they_met` is the expected failure.
 
-## A side with no majority that is off the roster cannot meet the other (open)
+## A side with no majority that is off the roster could not meet the other
 
 **How it showed.** An independent tester, who was trying to break the second fix, forced c by mistake and replaced a and b with x and y, as `force` advises. a and b sold 40 seats, b crashed, and the links healed.
 a was up with its state and talked to the forced side, which never stopped, and sold the 40 seats again, in 6 runs of 6. `status` said `STILL SERVING`, but a roster with a server of each side did not help, since that move waits for a, which will not learn.
@@ -34,5 +34,4 @@ Both sides did stop if nobody crashed, if a was left on the roster, or if b was 
 **Cause.** `split_with` in `group/recovery/mod.rs` wants the primary's agreed roster to list the server. To be among those that its view called gone does not count, and nor does a file's wish.
 `GroupOverview::merge` takes any such state of another identity for a leftover, without looking at whom the view called gone.
 
-**Not yet tried.** Both could count a server in the view's `called_gone()` as they count one on the roster. That must not let [a server on no roster](../docs/security.md#servers-on-no-roster) stop a group that was truthfully forced. No fix has been attempted.
-The expected failures are `known_issue_a_replaced_server_with_no_majority_stops_the_forced_side` and `known_issue_a_state_that_a_force_called_gone_is_no_leftover`.
+**Fix.** It has [its own entry](2027-01-06-o-side-with-no-majority.md).

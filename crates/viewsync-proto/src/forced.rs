@@ -69,9 +69,14 @@ impl View {
 
     /// Whether an order behind this view called that server gone, and is not behind the server's own
     /// view too. Any state that it has is then one that this side has gone on without.
-    pub(crate) fn has_left_behind(&self, server: &Name, theirs: Option<&View>) -> bool {
+    pub fn has_left_behind(&self, server: &Name, theirs: Option<&View>) -> bool {
         let is_shared = |order| theirs.into_iter().flat_map(View::orders).any(|it| it.0 == order);
         self.orders().any(|(order, gone)| gone.contains(server) && !is_shared(*order))
+    }
+
+    /// Whether that is so of any member of the other view.
+    pub fn has_left_behind_members_of(&self, other: &View) -> bool {
+        other.members.iter().any(|it| self.has_left_behind(&it.server, Some(other)))
     }
 
     pub(crate) fn has_sole_survivor(&self) -> bool {

@@ -188,7 +188,10 @@ impl GroupOverview {
         });
         let is_split = live.len() > 1
             || obstacle.as_ref().is_some_and(|it| it.cause == Cause::TwoHistories)
-            || !stopped.is_empty();
+            || !stopped.is_empty()
+            || live.iter().any(|view| {
+                survey.statuses(group).any(|(server, it)| is_other_side(server, it, view))
+            });
         let hung_founder = survey.statuses(group).find(|(_, it)| is_hung_founder(it, newest));
 
         let mut overview = GroupOverview {
@@ -298,6 +301,17 @@ fn with_what_holds_up_force(
 /// The view that a server is a member of, as opposed to one that it follows or has left.
 fn own_view(status: &GroupStatus) -> Option<&View> {
     status.view.as_ref().filter(|_| in_primary(status.phase) || status.phase == Phase::Minority)
+}
+
+/// Whether a false `force` lies between this server's state and a primary, of which it may not have heard.
+fn is_other_side(server: &Name, status: &GroupStatus, primary: &View) -> bool {
+    let view = status.view.as_ref();
+    // A seeker shows no view, and its state could be one that it has learnt from this very primary.
+    let is_known = view.is_some() || status.identity != Some(primary.identity);
+    // A later epoch may have admitted them, and then forgotten the order.
+    let has_replaced_it = |it: &View| it.id > primary.id && it.has_left_behind_members_of(primary);
+    status.state_as_of.is_some()
+        && (is_known && primary.has_left_behind(server, view) || view.is_some_and(has_replaced_it))
 }
 
 /// A founder begins alone in its view, so nobody can evict it. It shows as a learner until its

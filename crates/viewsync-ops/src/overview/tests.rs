@@ -123,8 +123,7 @@ fn an_earlier_groups_state_beside_a_primary_is_a_leftover_and_not_a_second_prima
 }
 
 #[test]
-#[should_panic(expected = "a false force passes for a group that is well")]
-fn known_issue_a_state_that_a_force_called_gone_is_no_leftover() {
+fn a_state_that_a_force_called_gone_is_no_leftover() {
     let holder = GroupStatus {
         identity: serde_json::from_value(json!(2)).unwrap(),
         needs: Some(Need::Choice),
@@ -138,6 +137,40 @@ fn known_issue_a_state_that_a_force_called_gone_is_no_leftover() {
 
     let health = merge(&[("abcde", forced), ("f", holder)]).health;
     assert_eq!(health, Health::TwoPrimaries, "a false force passes for a group that is well");
+}
+
+/// This status, in a later epoch that an order began by calling that server gone.
+fn forced_without(gone: char, mut status: GroupStatus) -> GroupStatus {
+    let mut view = json!(status.view);
+    view["id"]["epoch"]["round"] = json!(2);
+    view["forced"] = json!({ "sole_survivor": false, "orders": [[view["id"]["epoch"], [gone]]] });
+    status.view = serde_json::from_value(view).unwrap();
+    GroupStatus { state_as_of: status.view.as_ref().map(|it| it.id), ..status }
+}
+
+#[test]
+fn a_side_with_no_majority_is_shown_before_it_has_heard_of_the_other() {
+    let serving = status(Phase::Primary, 5, "abcde", &[]);
+    let survivor = status(Phase::Minority, 3, "fg", &[]);
+    for (serving, survivor) in [
+        (forced_without('f', serving.clone()), survivor.clone()),
+        (serving, forced_without('a', survivor)),
+    ] {
+        let group = merge(&[("abcde", serving), ("f", survivor)]);
+        assert_eq!(group.health, Health::TwoPrimaries);
+        assert!(group.remedy.unwrap().advice.contains("STILL SERVING"));
+    }
+}
+
+#[test]
+fn a_server_that_was_gone_and_has_no_state_but_the_primarys_is_no_side() {
+    let forced = forced_without('f', status(Phase::Primary, 5, "abcde", &[]));
+    let learner = GroupStatus { phase: Phase::Learning, ..forced.clone() };
+    let seeker = GroupStatus { phase: Phase::Seeking, view: None, ..forced.clone() };
+    let rebuilt = GroupStatus { identity: None, state_as_of: None, ..seeker.clone() };
+    for returned in [learner, seeker, rebuilt] {
+        assert_eq!(merge(&[("abcde", forced.clone()), ("f", returned)]).health, Health::Ok);
+    }
 }
 
 #[test]

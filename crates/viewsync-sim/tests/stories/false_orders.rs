@@ -204,9 +204,7 @@ fn a_server_that_was_called_gone_stops_a_forced_side_of_servers_that_it_never_kn
 }
 
 /// Only views carry orders, so a reboot forgets the first. The sleeper's view still has it.
-#[test]
-#[should_panic(expected = "true orders are taken for two primaries")]
-fn known_issue_a_sleeper_from_between_two_truthful_orders_is_no_second_history() {
+fn with_a_sleeper_from_between_two_orders() -> (Stage, [usize; 4]) {
     let (mut stage, [a, b, c, d], []) = Stage::with_spares();
     [c, d].into_iter().for_each(|server| stage.crash(server));
     stage.wait(SECOND);
@@ -227,14 +225,28 @@ fn known_issue_a_sleeper_from_between_two_truthful_orders_is_no_second_history()
 
     stage.resume(a);
     stage.wait_despite_the_operator(5 * SECOND);
+    (stage, [a, b, c, d])
+}
+
+#[test]
+#[should_panic(expected = "true orders are taken for two primaries")]
+fn known_issue_a_sleeper_from_between_two_truthful_orders_is_no_second_history() {
+    let (mut stage, [a, ..]) = with_a_sleeper_from_between_two_orders();
     let needs = stage.status(a, 0).unwrap().needs;
     assert_ne!(needs, Some(Need::Choice), "true orders are taken for two primaries");
 }
 
-/// A server with no majority reports a split only if the primary's roster lists it.
 #[test]
-#[should_panic(expected = "the forced side sells beside a server that has the other's sales")]
-fn known_issue_a_replaced_server_with_no_majority_stops_the_forced_side() {
+fn a_sleeper_from_between_two_truthful_orders_stops_nothing_when_the_files_want_it_back() {
+    let (mut stage, everyone @ [_, b, _, _]) = with_a_sleeper_from_between_two_orders();
+    stage.edit(&everyone);
+    stage.wait_despite_the_operator(10 * SECOND);
+    assert_eq!((stage.status(b, 0).unwrap().needs, stage.epochs()), (None, 3));
+}
+
+/// It is off the primary's roster, and can pass no barrier.
+#[test]
+fn a_replaced_server_with_no_majority_stops_the_forced_side() {
     let (mut stage, [a, b, c], [d, e]) = Stage::with_spares();
     stage.set_paths(&[a, b], &[c, d, e], Path::Cut);
     // No connection outlasts the cut, to bring word of a view whose roster still had them.
@@ -260,4 +272,68 @@ fn known_issue_a_replaced_server_with_no_majority_stops_the_forced_side() {
         Some(Need::Choice),
         "the forced side sells beside a server that has the other's sales"
     );
+}
+
+/// Cuts the paths, and lets no connection outlast that to bring word of an earlier view.
+fn part(stage: &mut Stage, one: &[usize], other: &[usize]) {
+    stage.set_paths(one, other, Path::Cut);
+    one.iter().for_each(|one| other.iter().for_each(|other| stage.sever(*one, *other)));
+}
+
+/// To the side that was called gone, it is an outsider until a file names it.
+/// That side also forms anew meanwhile, so its epoch is the later of the two.
+#[test]
+fn a_replaced_survivor_of_the_forced_side_stops_the_other_once_a_file_names_it() {
+    let (mut stage, [a, b, c, d, e], []) = Stage::with_spares();
+    part(&mut stage, &[a, b, c], &[d, e]);
+    force_without(&mut stage, &[a, b, c], &[d, e]);
+    [a, b, c].into_iter().for_each(|server| stage.set_roster(server, 0, &[a, b, c]));
+    stage.crash(e);
+    stage.wait_despite_the_operator(10 * SECOND);
+    assert_eq!(stage.status(a, 0).unwrap().view.unwrap().configuration.roster.len(), 3);
+    assert_eq!(stage.epochs(), 3);
+    stage.heal();
+    stage.wait_despite_the_operator(10 * SECOND);
+    assert_eq!(stage.status(a, 0).unwrap().needs, None);
+
+    stage.edit(&[a, b, c, d]);
+    stage.wait_despite_the_operator(10 * SECOND);
+    assert!(
+        [a, b, c, d].iter().all(|it| stage.status(*it, 0).unwrap().needs == Some(Need::Choice))
+    );
+}
+
+#[test]
+fn a_survivor_of_another_identity_stops_the_side_that_called_it_gone() {
+    let (mut stage, old @ [a, b, c], new @ [x, y]) = Stage::with_spares();
+    let sale = stage.send_until_stable(a);
+    stage.pause(a, true);
+    [b, c].into_iter().for_each(|server| stage.vanish(server));
+    new.into_iter().for_each(|server| stage.set_roster(server, 0, &new));
+    stage.wait(SECOND);
+    assert!(stage.force(0, &old));
+    stage.wait_despite_the_operator(5 * SECOND);
+    stage.resume(a);
+    stage.set_roster(a, 0, &new);
+
+    assert_both_sides_wait(&mut stage, &[x, y, a]);
+    assert!(stage.has(a, sale));
+}
+
+#[test]
+fn replaced_servers_that_were_gone_and_return_stop_nothing() {
+    for disk in [Disk::Kept, Disk::Old, Disk::Empty] {
+        let (mut stage, [a, b, c], [d, e]) = Stage::with_spares();
+        [a, b].into_iter().for_each(|server| stage.crash(server));
+        stage.wait(SECOND);
+        assert!(stage.force(0, &[a, b]));
+        stage.until_view_of(&[c]);
+        [c, d, e].into_iter().for_each(|server| stage.set_roster(server, 0, &[c, d, e]));
+        stage.until_view_of(&[c, d, e]);
+        [a, b].into_iter().for_each(|server| stage.start(server, disk));
+        stage.wait(5 * SECOND);
+        stage.edit(&[a, c, d, e]);
+        stage.until_view_of(&[a, c, d, e]);
+        assert_eq!(stage.epochs(), 2);
+    }
 }
