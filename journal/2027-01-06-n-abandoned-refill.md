@@ -45,8 +45,8 @@ An independent tester tried every kind of write through a member and through an 
 
 **What stays.** Each needs a tool that does not wait for `AUTH`, or a clock that stands still, as before.
 
-- The late refill arrives in a *later halt*, after that halt's own refill of the key: `known_issue_a_refill_that_is_accepted_only_in_the_next_halt_overwrites_no_sale`. No server can tell it from a refill for that halt, since it has the same bytes on a connection of the same age.
-  Refusing commands that arrive together with `AUTH` would not do, as the network can part them. A cure needs the refill itself to name its epoch, which is a new command and a new procedure for every tool, and was not built.
+- The late refill arrives in a *later halt*, after that halt's own refill of the key. No server can tell it from a refill for that halt, since it has the same bytes on a connection of the same age.
+  Refusing commands that arrive together with `AUTH` would not do, as the network can part them. A cure needs the refill itself to name its epoch, which is a new command and a new procedure for every tool. It [was built later](2027-01-06-o-refill-names-its-halt.md).
 - By reading, and not shown: at `"committed"`, while a `RESUME` is under way, keys might move from a member that has applied it and sold to one that has yet to apply it, which would take a refill that was accepted in just that moment.
 
 Another tester brought the first era back by starting the group as new after every disk had been lost. Such a group is open, so it now takes no write of the operator's at all.

@@ -24,9 +24,9 @@ and a silent one delays a connection's first write by two seconds. A refill's co
 **An independent tester tried to break the first fix**, with `siblings.rs`. It held with 150 groups on one prefix across 15 servers, and live buyers: 22 refills and about 107,000 confirmed writes gave no wrong answer. With one group down, a refill slowed to about 300 keys a second.
 The tester also found that the refusal [defeated the manual's steps after two primaries](2027-01-06-n-discarding-an-unmet-side.md), and the following.
 
-**Still open.** A sibling that halts after the export, and before the file is sent, takes the file. In 3 runs of 3 that undid ten cancellations, which the sibling's own file did not mention. With an operator for each group, ten sales were undone too.
+**Left open at the time.** A sibling that halts after the export, and before the file is sent, takes the file. In 3 runs of 3 that undid ten cancellations, which the sibling's own file did not mention. With an operator for each group, ten sales were undone too.
 A sibling that halted after the file had been sent was unharmed. No server can tell when a file was exported, or for which group. A command that binds a connection to the epochs that it refills would tell it, but that has not been tried.
-`known_issue_a_group_refuses_a_file_that_was_exported_before_it_halted` is the expected failure.
+It [has been built since](2027-01-06-o-refill-names-its-halt.md), and replaces the routine below.
 
 `status` and the manual now give a routine that avoids it: one refill at a time for a prefix, with a file that is exported after the epoch was taken and that also deletes the free seats. The cost is a longer file.
 `a_file_that_is_made_as_status_says_undoes_one_from_before_the_halt` holds it. The tester's script has the old routine built in, and so still shows the bug. With the free seats deleted, its one operator loses nothing. Its two operators break the new rule, and still lose sales.

@@ -31,7 +31,6 @@ start() {
   until_true "viewsync status 2>&1 | grep -Eq 'seats +$1 +[0-9]+ +3/3'"
 }
 
-seq 50000 | sed 's/.*/SET seat:& ann/' >FILE
 start ok init
 redis-cli -p $port SET seat:50000 ann | grep -qx OK
 { kill -STOP "${servers[@]}" && kill -KILL "${servers[@]}" && wait "${servers[@]}"; } 2>/dev/null || true
@@ -41,8 +40,9 @@ redis-cli --no-raw -p $((port + 1)) -r -1 -i 0.001 SET seat:50000 bob NX GET >bu
 until_true "grep -q HALTED buyer.log"
 steps=$(viewsync status | grep '^halted seats' || true)
 echo "$steps"
+{ grep -Eo 'REFILL seats [0-9a-f-]+' <<<"$steps" | head -1 && seq 50000 | sed 's/.*/SET seat:& ann/'; } >FILE
 redis-cli() { REDISCLI_AUTH=operator-secret command redis-cli -p $port "$@"; }
-eval "$(grep -o 'redis-cli[^:]*<FILE' <<<"$steps")" | grep 'errors: 0, replies: 50000'
+eval "$(grep -o 'redis-cli[^:]*<FILE' <<<"$steps")" | grep 'errors: 0, replies: 50001'
 if grep -v HALTED buyer.log | grep -E 'nil|ann'; then echo "FAILED: a buyer was served too soon" >&2 && exit 1; fi
 eval "$(grep -o 'redis-cli[^:]*RESUME.*' <<<"$steps")" | grep -x OK
 until_true "grep -q ann buyer.log"

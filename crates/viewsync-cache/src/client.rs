@@ -14,6 +14,7 @@ use crate::neighbours::Neighbours;
 use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::pipeline::Pipeline;
 use crate::queue::BUSY;
+use crate::refill::Refill;
 use crate::resume;
 use crate::wire::Request;
 
@@ -26,6 +27,7 @@ pub struct Client {
     account: Arc<Account>,
     slow_lookup: SlowLookup,
     opened: Opened,
+    refill: Refill,
     neighbours: Arc<Neighbours>,
 }
 
@@ -36,11 +38,17 @@ impl Session for Client {
         Some(self.account.clone())
     }
 
-    async fn call(&mut self, Command { name, args, by_operator, waited }: Command) -> Reply {
+    async fn call(&mut self, command: Command) -> Reply {
+        let Command { name, args, by_operator, is_hasty, waited } = command;
         self.cache.metrics.count_command(name);
+        // The connection's age then says nothing of the file's.
+        if is_hasty {
+            self.refill.confine();
+        }
         match (name, &args[..]) {
             ("info", _) => Value::bulk(self.cache.info()).into(),
             ("config", [verb, names @ ..]) => config(verb, names).into(),
+            ("refill", args) => value_of(self.refill.run(&self.cache, args, by_operator)).into(),
             ("resume", args) => self.resume(args, by_operator).await.into(),
             _ => match command::parse(name, &args) {
                 Ok((keys, _)) if !by_operator && self.is_futile(keys, waited) => {
@@ -63,8 +71,8 @@ impl Client {
     pub fn new(cache: Arc<Cache>) -> Client {
         cache.metrics.connections.inc();
         let (account, pipeline) = (cache.unread.open(), Pipeline::new());
-        let (opened, neighbours) = (Opened::now(), Arc::default());
-        Client { cache, pipeline, account, slow_lookup: None, opened, neighbours }
+        let (opened, refill, neighbours) = (Opened::now(), Refill::default(), Arc::default());
+        Client { cache, pipeline, account, slow_lookup: None, opened, refill, neighbours }
     }
 
     /// Replies leave in order. So on a connection that is held up, an overloaded fleet would spend what
@@ -92,8 +100,9 @@ impl Client {
         let waited = if by_operator { Duration::ZERO } else { waited + began.elapsed() };
         self.opened.has_written |= by_operator && !op.is_read();
         let submit = |key: &Bytes| {
-            let request = Request { key: key.clone(), op: op.clone(), by_operator };
-            directory.submit(request, traffic, self.account.clone(), waited, &self.opened)
+            let request = Request { by_operator, ..Request::new(key.clone(), op.clone()) };
+            let account = self.account.clone();
+            directory.submit(request, traffic, account, waited, &self.opened, &self.refill)
         };
         let replies = keys.iter().map(submit).collect();
         Reply::later(async move {
@@ -108,7 +117,8 @@ impl Client {
     async fn resume(&mut self, args: &[Bytes], by_operator: bool) -> Value {
         let unanswered = self.neighbours.start(true);
         self.pipeline.drained().await;
-        let reply = resume::run(&self.cache, args, by_operator, &mut self.opened).await;
+        let reply =
+            resume::run(&self.cache, args, by_operator, &mut self.opened, &self.refill).await;
         unanswered.answer(value_of(reply))
     }
 }

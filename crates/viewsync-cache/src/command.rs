@@ -39,6 +39,7 @@ pub const COMMANDS: &[CommandSpec] = &[
     writes("pexpire", 3, "key milliseconds", "Sets a key's expiry"),
     CommandSpec::new("info", -1, "", "Describes this server and its groups"),
     CommandSpec::new("config", -3, "GET name [name ...]", "Says that nothing is saved to disk"),
+    CommandSpec::new("refill", -1, "group epoch", "Says which halt the writes that follow are for"),
     CommandSpec::new(
         "resume",
         -2,

@@ -14,6 +14,7 @@ use crate::layout::{GroupSettings, Share};
 use crate::op::{Reply, error};
 use crate::pipeline::Traffic;
 use crate::queue::{self, Job};
+use crate::refill::Refill;
 use crate::shard::Shard;
 use crate::wire::Request;
 
@@ -114,15 +115,17 @@ impl Directory {
 
     pub fn submit(
         &self,
-        request: Request,
+        mut request: Request,
         traffic: Traffic,
         account: Arc<Account>,
         waited: Duration,
         opened: &Opened,
+        refill: &Refill,
     ) -> oneshot::Receiver<Reply> {
         let (client, reply) = oneshot::channel();
         match self.place(&request.key) {
             Some(place) => {
+                request.meant_for = refill.meant_for(&place.shard.name);
                 let job = Job::new(request, account, client, opened.for_group(&place.shard.name))
                     .having_waited(waited)
                     .taking_turns(traffic == Traffic::Reads);

@@ -1,8 +1,8 @@
 //! Keeps what is left of an abandoned refill out of a later halt. An open group takes no refill at all.
 //!
-//! A broken connection can deliver its commands minutes later, and nothing in them says which halt they were
-//! for. So a group's life is divided into eras, each of which begins with a loss or with a `RESUME`,
-//! and the operator may write only on a connection that was opened in the present one.
+//! A broken connection can deliver its commands minutes later, and with no [`REFILL`](crate::refill) nothing says
+//! which halt they were for. So a group's life is divided into eras, each of which begins with a loss or
+//! with a `RESUME`, and the operator may write only on a connection that was opened in the present one.
 //!
 //! The client's server judges the connection's age, and its batch names the era that it judged by. An owner
 //! that is in another turns the batch back, so it does not matter how long a batch is on its way.

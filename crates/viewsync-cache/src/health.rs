@@ -18,12 +18,7 @@ pub fn of(group: &Name, epoch: Epoch, state: &State, settings: &GroupSettings) -
                 .into(),
         )
     } else if state.halted {
-        AppState::Halted(format!(
-            "data may have been lost, so only the operator is served. \
-             1. With no other refill running, export a new FILE: SET or DEL for every key with its \
-             prefix. 2. redis-cli --user operator --pipe <FILE must report no error but NOTHALTED. \
-             3. Let clients in: redis-cli --user operator RESUME {group} EPOCH {epoch}"
-        ))
+        AppState::Halted(steps_of_a_refill(group, epoch))
     } else if state.store.bytes() + LARGEST_COST > limit_mib.saturating_mul(1 << 20) {
         AppState::Failing(format!(
             "it is full, so writes get OOM. Delete keys, or raise max_memory_mib from {limit_mib} \
@@ -38,10 +33,31 @@ pub fn of(group: &Name, epoch: Epoch, state: &State, settings: &GroupSettings) -
     }
 }
 
+fn steps_of_a_refill(group: &Name, epoch: Epoch) -> String {
+    format!(
+        "data may have been lost. 1. Now export a new FILE: `REFILL {group} {epoch}`, then SET or DEL \
+         for every key. 2. redis-cli --user operator --pipe <FILE. \
+         3. If it takes all: redis-cli --user operator RESUME {group} EPOCH {epoch}"
+    )
+}
+
 /// What a halted group tells everyone but the operator.
 pub fn halted_error(group: &Name) -> Reply {
     error(format!(
         "HALTED group {group} may have lost data: an operator must first put it back, as the user \
          `operator`, and then send RESUME. `viewsync status {group}` gives the commands"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The library cuts a reason there, and the last step would lose its epoch.
+    #[test]
+    fn the_steps_fit_in_400_characters_with_the_longest_name() {
+        let group = (1..).map_while(|length| "g".repeat(length).parse().ok()).last().unwrap();
+        let epoch = Epoch { round: 9_999_999_999_999, nonce: u64::MAX };
+        assert!(steps_of_a_refill(&group, epoch).len() <= 400);
+    }
 }

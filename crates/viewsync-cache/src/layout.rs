@@ -130,6 +130,10 @@ impl Share {
         self.prefix.starts_with(prefix) || prefix.starts_with(&self.prefix)
     }
 
+    pub fn divides_its_prefix(&self) -> bool {
+        self.parts() > 1
+    }
+
     fn parts(&self) -> usize {
         self.before + 1 + self.after
     }

@@ -12,6 +12,7 @@ use crate::era::{EraAge, EraId};
 use crate::ledger::{BatchId, Fate};
 use crate::lookup::Lead;
 use crate::op::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Op, Replies};
+use crate::refill::MeantFor;
 
 /// How long a request is held before it gets an error: twice what a view change may take.
 pub const PATIENCE: Duration = Duration::from_secs(10);
@@ -38,9 +39,16 @@ pub struct Request {
     pub op: Op,
     /// A halted group serves only these.
     pub by_operator: bool,
+    /// It matters only in a write of the operator's.
+    pub meant_for: MeantFor,
 }
 
 impl Request {
+    /// An ordinary client's.
+    pub fn new(key: Bytes, op: Op) -> Request {
+        Request { key, op, by_operator: false, meant_for: MeantFor::Unsaid }
+    }
+
     pub fn is_operators_write(&self) -> bool {
         self.by_operator && !self.op.is_read()
     }

@@ -15,6 +15,9 @@ pub struct Command {
     pub args: Vec<Bytes>,
     /// Whether the connection has authenticated as the [operator](crate::Operator).
     pub by_operator: bool,
+    /// Whether the connection sent more before it could have had the answer to the operator's `AUTH`. All
+    /// of that may have been sent long before the server accepted the connection.
+    pub is_hasty: bool,
     /// The longest that it may have waited, unread or behind the connection's earlier commands.
     pub waited: Duration,
 }
@@ -103,7 +106,13 @@ impl Table {
         let name = words.remove(0);
         let spec = self.find(&name).ok_or_else(|| unknown("command", &name))?;
         if count == spec.arity || (spec.arity < 0 && count >= -spec.arity) {
-            Ok(Command { name: spec.name, args: words, by_operator: false, waited: Duration::ZERO })
+            Ok(Command {
+                name: spec.name,
+                args: words,
+                by_operator: false,
+                is_hasty: false,
+                waited: Duration::ZERO,
+            })
         } else {
             Err(wrong_arity(spec.name))
         }

@@ -57,7 +57,7 @@ fn in_epoch(now: &Assignment, round: u64, owner: &str) -> Route {
 }
 
 fn add(key: &'static str, by: i64) -> Request {
-    Request { key: key.into(), op: Op::Incr { by }, by_operator: false }
+    Request::new(key.into(), Op::Incr { by })
 }
 
 fn account() -> Arc<Account> {

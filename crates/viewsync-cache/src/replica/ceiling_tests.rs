@@ -25,7 +25,7 @@ async fn decide(member: &mut Member, keys: usize, op: &Op) {
     let term = member.own_key().0;
     let all = (0..).map(|key| Bytes::from(format!("{key}")));
     for key in Vec::from_iter(all.filter(|key| member.0.term_of(key) == Some(term)).take(keys)) {
-        let request = Request { key, op: op.clone(), by_operator: false };
+        let request = Request::new(key, op.clone());
         let ask = || {
             Question::Execute(term, Batch { id: None, era: None, requests: vec![request.clone()] })
         };

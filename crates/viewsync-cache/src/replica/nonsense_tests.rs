@@ -56,7 +56,7 @@ async fn a_snapshot_with_an_impossible_share_halts_the_group_and_not_the_server(
     let mut replica = serving().await;
     let share = ("", Vec::<String>::new(), u64::MAX, 0_u64);
     replica.handle(Update::SnapshotPart(encode(&(0_u8, Some(share), None::<u8>, false)).into()));
-    let requests = vec![Request { key: "k".into(), op: Op::Get, by_operator: true }];
+    let requests = vec![Request { by_operator: true, ..Request::new("k".into(), Op::Get) }];
     let term = replica.term_of(b"k").unwrap();
     drop(replica.answer(Question::Execute(term, Batch { id: None, era: None, requests })));
     assert!(replica.state.halted);
@@ -166,7 +166,7 @@ fn any_question(dice: &mut fastrand::Rng, term: Term, id: BatchId) -> Question {
     let set = Op::Set { value, only_if_exists: None, ttl_ms, return_old: true };
     let (ttl, expire) = (Op::Ttl { in_seconds: dice.bool() }, Op::Expire { ttl_ms: 1 });
     let op = dice.choice([set, ttl, expire, Op::Get, Op::Del, Op::Incr { by: 1 }]).unwrap();
-    let request = Request { key: Bytes::from_static(b"k"), op, by_operator: true };
+    let request = Request { by_operator: true, ..Request::new(Bytes::from_static(b"k"), op) };
     match dice.u8(..8) {
         0 => Question::Fate(term, id),
         1 => Question::Overdue(term),

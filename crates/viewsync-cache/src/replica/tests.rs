@@ -74,7 +74,7 @@ fn at_stable_a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_i
         // From here on b applies nothing.
         let (old_term, key) = c.own_key();
         let id = BatchId { origin: 7, partition: old_term.partition, number: 1 };
-        let requests = vec![Request { key, op: Op::Incr { by: 1 }, by_operator: false }];
+        let requests = vec![Request::new(key, Op::Incr { by: 1 })];
         drop(c.0.answer(Question::Execute(old_term, Batch { id: Some(id), era: None, requests })));
         a.run_until(|member| member.delivered() == 1).await;
         doomed.shutdown_background();
@@ -82,7 +82,7 @@ fn at_stable_a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_i
         assert_eq!(a.0.state.store.keys(), 1);
 
         let (term, key) = a.own_key();
-        let requests = vec![Request { key, op: Op::Get, by_operator: false }];
+        let requests = vec![Request::new(key, Op::Get)];
         let mut read = a.0.answer(Question::Execute(term, Batch { id: None, era: None, requests }));
         let mut fate = a.0.answer(Question::Fate(old_term, id));
         tokio::select! {
@@ -115,12 +115,11 @@ async fn full_group() -> ([Member; 3], Term, Batch) {
     let keys = (0..).map(|key| Bytes::from(format!("{key}")));
     let keys = Vec::from_iter(keys.filter(|key| members[0].0.term_of(key) == Some(term)).take(25));
     for key in keys {
-        let requests =
-            vec![Request { key: key.clone(), op: set(MAX_VALUE_BYTES), by_operator: false }];
+        let requests = vec![Request::new(key.clone(), set(MAX_VALUE_BYTES))];
         let written =
             members[0].0.answer(Question::Execute(term, Batch { id: None, era: None, requests }));
         assert!(matches!(answer_among(&mut members, written).await, Answer::Replies(_)));
-        deletes.push(Request { key, op: Op::Del, by_operator: false });
+        deletes.push(Request::new(key, Op::Del));
     }
     // The others apply a decision when the next says that it is settled.
     let read = members[0]
@@ -194,7 +193,7 @@ async fn at_committed_oom_does_not_overlook_a_delete_that_was_answered_beside_a_
     let on_own_key = |member: &mut Member, number, op| {
         let (term, key) = member.own_key();
         let id = Some(BatchId { origin: 8, partition: term.partition, number });
-        let requests = vec![Request { key, op, by_operator: false }];
+        let requests = vec![Request::new(key, op)];
         member.0.answer(Question::Execute(term, Batch { id, era: None, requests }))
     };
     let written = on_own_key(&mut members[1], 1, set(50_000));
@@ -227,17 +226,13 @@ async fn a_refusal_that_may_be_withdrawn_is_neither_overtaken_nor_recorded() {
     let key = requests[0].key.clone();
     let shrink = members[0].0.answer(Question::Execute(
         term,
-        Batch {
-            era: None,
-            id: None,
-            requests: vec![Request { key: key.clone(), op: set(1), by_operator: false }],
-        },
+        Batch { era: None, id: None, requests: vec![Request::new(key.clone(), set(1))] },
     ));
     answer_among(&mut members, shrink).await;
     members[0].0.settings.max_memory_mib = 1;
 
     let ops = [set(0), set(1000), Op::Exists, Op::Del];
-    let requests = ops.map(|op| Request { key: key.clone(), op, by_operator: false }).into();
+    let requests = ops.map(|op| Request::new(key.clone(), op)).into();
     let written = members[0].0.answer(Question::Execute(term, Batch { id, era: None, requests }));
     let Answer::Replies(replies) = answer_among(&mut members, written).await else {
         panic!("the batch was not carried out");

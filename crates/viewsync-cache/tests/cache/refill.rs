@@ -34,11 +34,23 @@ fn operator(fleet: &Fleet, server: usize) -> Client {
 
 /// The last of the steps that `status` gives.
 fn advised_resume(fleet: &Fleet) -> String {
+    advised(fleet, "RESUME g")
+}
+
+/// An operator who has sent the line that `status` gives for the head of this group's file.
+fn refiller(fleet: &Fleet, server: usize, group: &str) -> Client {
+    let mut client = operator(fleet, server);
+    client.transcript(&format!("{} => OK", advised(fleet, &format!("REFILL {group}"))));
+    client
+}
+
+fn advised(fleet: &Fleet, start: &str) -> String {
     let mut command = None;
     eventually("status to give the steps", || {
-        let status = fleet.status();
-        let steps = status.groups[0].app_trouble().unwrap_or_default();
-        command = steps.find("RESUME").map(|at| steps[at..].to_owned());
+        command = fleet.status().groups.iter().find_map(|group| {
+            let steps = group.app_trouble()?;
+            Some(steps[steps.find(start)?..].split('`').next()?.to_owned())
+        });
         command.is_some()
     });
     command.unwrap()
@@ -188,10 +200,8 @@ fn a_refill_that_is_accepted_only_after_the_resume_overwrites_no_sale() {
     assert_eq!(fleet.client(0).say("GET seat"), "bob", "{answer}");
 }
 
-/// Its bytes are those of a refill for the second halt, and so is all that a server can know of its age.
 #[test]
-#[should_panic(expected = "a late refill overwrites no sale")]
-fn known_issue_a_refill_that_is_accepted_only_in_the_next_halt_overwrites_no_sale() {
+fn a_refill_that_is_accepted_only_in_the_next_halt_overwrites_no_sale() {
     let (mut fleet, late) = resell_beside_a_refill_that_waits_to_be_accepted();
     cut_power_and(&mut fleet, |fleet| fleet.force_as_advised("g"));
     let resume = advised_resume(&fleet);
@@ -199,6 +209,66 @@ fn known_issue_a_refill_that_is_accepted_only_in_the_next_halt_overwrites_no_sal
     deliver(&fleet, late);
     operator(&fleet, 0).transcript(&format!("{resume} => OK"));
     assert_eq!(fleet.client(0).say("GET seat"), "bob", "a late refill overwrites no sale");
+}
+
+/// A file gives the seat to ann. It is resold to bob, the group halts again and is refilled, and only then does
+/// that file arrive, on a new connection. Returns who has the seat.
+fn send_a_file_in_the_next_halt(names_its_halt: bool) -> String {
+    let mut fleet = Fleet::start(4, FLEET);
+    fleet.until(0..3, "members=3");
+    cut_power(&mut fleet);
+    let head = names_its_halt.then(|| advised(&fleet, "REFILL g"));
+    let file = Vec::from_iter(head.into_iter().chain(["SET seat ann".into()]));
+    assert!(operator(&fleet, 0).pipeline(&file).iter().all(|reply| reply == "OK"));
+    operator(&fleet, 0).transcript("RESUME g => OK");
+    fleet.client(0).transcript("SET seat bob => OK");
+    cut_power(&mut fleet);
+    refiller(&fleet, 0, "g").transcript("SET seat bob => OK");
+    for server in [1, 3] {
+        operator(&fleet, server).pipeline(&file);
+    }
+    operator(&fleet, 0).transcript("RESUME g => OK");
+    fleet.client(0).say("GET seat")
+}
+
+#[test]
+fn a_file_that_names_an_earlier_halt_overwrites_no_sale() {
+    assert_eq!(send_a_file_in_the_next_halt(true), "bob");
+}
+
+/// Its bytes are those of a refill for the second halt, and so is all that a server can know of its age.
+#[test]
+#[should_panic(expected = "a late refill overwrites no sale")]
+fn known_issue_a_file_that_names_no_halt_overwrites_no_sale_in_the_next() {
+    assert_eq!(send_a_file_in_the_next_halt(false), "bob", "a late refill overwrites no sale");
+}
+
+const UNNAMED: &str = "ERR group g was not named...";
+
+#[test]
+fn a_file_with_a_mistaken_first_line_neither_writes_nor_resumes() {
+    let mut fleet = Fleet::start(3, FLEET);
+    fleet.until(0..3, "members=3");
+    cut_power(&mut fleet);
+    let (head, resume) = (advised(&fleet, "REFILL g"), advised_resume(&fleet));
+    fleet.client(0).transcript(&format!("{head} => NOPERM..."));
+    for mistake in ["REFILL", "REFILL g", "REFILL g soon", "REFILL nobody 1-1"] {
+        operator(&fleet, 0).transcript(&format!(
+            "{mistake} => ERR... \n SET seat eve => {UNNAMED} \n {resume} => {UNNAMED}"
+        ));
+    }
+    operator(&fleet, 0).transcript(&format!(
+        "REFILL g 1-1 => OK \n SET seat eve => ERR group g is in another epoch...
+         RESUME g => ERR the group is in another epoch... \n {resume} => ERR this connection's..."
+    ));
+
+    // A tool that waits for no answer is served if it names the halt.
+    let mut hasty = TcpStream::connect(("127.0.0.1", fleet.port(0))).unwrap();
+    let file = format!("AUTH operator operator-secret\n{head}\nSET seat ann NX\n{resume}\n");
+    hasty.write_all(file.as_bytes()).unwrap();
+    let replies = BufReader::new(hasty).lines().take(4).map(Result::unwrap);
+    assert_eq!(Vec::from_iter(replies), ["+OK"; 4]);
+    fleet.client(1).transcript("GET seat => ann");
 }
 
 #[test]
@@ -225,6 +295,14 @@ fn start_siblings() -> Fleet {
     fleet.until(0..6, "members=3");
     assert_eq!(fleet.sell(3, "ann"), ["nil"]);
     fleet
+}
+
+fn halt_the_sibling(fleet: &mut Fleet) {
+    (3..6).for_each(|server| fleet.signal(server, "STOP"));
+    (3..6).for_each(|server| fleet.kill(server));
+    (3..6).for_each(|server| fleet.restart(server));
+    fleet.until(3..6, "halted,");
+    fleet.until(3..6, "members=3");
 }
 
 /// The first word of each reply to a file that gives all forty seats to ann.
@@ -260,7 +338,7 @@ fn a_refill_overwrites_no_sale_of_an_open_group_with_the_same_prefix() {
     let mut abandoned = [0, 3, 6].map(|server| operator(&fleet, server));
     for server in [0, 3, 6] {
         operator(&fleet, server).transcript(&format!("{write} => NOTHALTED group h..."));
-        assert_eq!(refill(&mut operator(&fleet, server)), due);
+        assert_eq!(refill(&mut refiller(&fleet, server, "g")), due);
     }
     operator(&fleet, 0).transcript(&format!("{} => OK", advised_resume(&fleet)));
     abandoned.iter_mut().for_each(|late| late.transcript(&format!("{write} => NOTHALTED...")));
@@ -278,11 +356,13 @@ fn two_halted_groups_with_the_same_prefix_are_refilled_one_after_the_other() {
     fleet.until(3..6, "halted,");
     cut_power(&mut fleet);
     fleet.until(3..6, "members=3");
-    assert_eq!(refill(&mut operator(&fleet, 0)), ["OK"; 40]);
+    let mut both = refiller(&fleet, 0, "g");
+    both.transcript(&format!("{} => OK", advised(&fleet, "REFILL h")));
+    assert_eq!(refill(&mut both), ["OK"; 40]);
     operator(&fleet, 0).transcript(&format!("{} => OK", advised_resume(&fleet)));
 
     let due = resell(&fleet, 3);
-    assert_eq!(refill(&mut operator(&fleet, 3)), due);
+    assert_eq!(refill(&mut refiller(&fleet, 3, "h")), due);
     operator(&fleet, 3).transcript("RESUME h => OK");
     assert_every_sale_is_kept(&fleet, &due);
 }
@@ -334,18 +414,14 @@ fn sales_are_put_back_into_an_open_group_by_an_ordinary_client_while_its_sibling
 
 /// Group `h` halts, and a file is exported for it. Then `g` cancels one seat, resells another, and halts too,
 /// before that file is sent. Returns those two seats.
-fn send_a_file_from_before_the_halt(fleet: &mut Fleet) -> [usize; 2] {
-    (3..6).for_each(|server| fleet.signal(server, "STOP"));
-    (3..6).for_each(|server| fleet.kill(server));
-    (3..6).for_each(|server| fleet.restart(server));
-    fleet.until(3..6, "halted,");
-    fleet.until(3..6, "members=3");
+fn send_a_file_from_before_the_halt(fleet: &mut Fleet, names_its_halt: bool) -> [usize; 2] {
+    halt_the_sibling(fleet);
     let mut buyer = fleet.client(0);
     let mut open = (0..40).filter(|seat| buyer.say(&format!("GET seat:{seat}")) == "ann");
     let [cancelled, resold] = [(); 2].map(|()| open.next().unwrap());
     buyer.transcript(&format!("DEL seat:{cancelled} => :1 \n SET seat:{resold} bob => OK"));
     cut_power(fleet);
-    refill(&mut operator(fleet, 3));
+    refill(&mut if names_its_halt { refiller(fleet, 3, "h") } else { operator(fleet, 3) });
     operator(fleet, 3).transcript("RESUME h => OK");
     [cancelled, resold]
 }
@@ -353,29 +429,52 @@ fn send_a_file_from_before_the_halt(fleet: &mut Fleet) -> [usize; 2] {
 #[test]
 fn a_file_that_is_made_as_status_says_undoes_one_from_before_the_halt() {
     let mut fleet = start_siblings();
-    let [cancelled, resold] = send_a_file_from_before_the_halt(&mut fleet);
+    let [cancelled, resold] = send_a_file_from_before_the_halt(&mut fleet, true);
     let resume = advised_resume(&fleet);
     let steps = fleet.status().groups[0].app_trouble().unwrap_or_default().to_owned();
-    assert!(steps.contains("export a new FILE: SET or DEL for every key"), "{steps}");
+    assert!(steps.contains("export a new FILE: `REFILL g "), "{steps}");
+    assert!(steps.contains("SET or DEL for every key"), "{steps}");
     let owners = Vec::from_iter((0..40).map(|seat| match seat {
         _ if seat == cancelled => "nil",
         _ if seat == resold => "bob",
         _ => "ann",
     }));
-    operator(&fleet, 0).pipeline(owners.iter().enumerate().map(|(seat, owner)| match *owner {
-        "nil" => format!("DEL seat:{seat}"),
-        owner => format!("SET seat:{seat} {owner}"),
-    }));
+    refiller(&fleet, 0, "g").pipeline(owners.iter().enumerate().map(
+        |(seat, owner)| match *owner {
+            "nil" => format!("DEL seat:{seat}"),
+            owner => format!("SET seat:{seat} {owner}"),
+        },
+    ));
     operator(&fleet, 0).transcript(&format!("{resume} => OK"));
     assert_eq!(fleet.client(3).pipeline((0..40).map(|seat| format!("GET seat:{seat}"))), owners);
 }
 
 #[test]
-#[should_panic(expected = "a cancellation was undone")]
-fn known_issue_a_group_refuses_a_file_that_was_exported_before_it_halted() {
+fn a_group_refuses_a_file_that_was_exported_before_it_halted() {
     let mut fleet = start_siblings();
-    let [cancelled, _] = send_a_file_from_before_the_halt(&mut fleet);
+    let [cancelled, _] = send_a_file_from_before_the_halt(&mut fleet, false);
     operator(&fleet, 0).transcript(&format!("{} => OK", advised_resume(&fleet)));
     let owner = fleet.client(0).say(&format!("GET seat:{cancelled}"));
     assert!(owner != "ann", "a cancellation was undone");
+}
+
+#[test]
+fn a_file_goes_only_into_the_halted_groups_that_it_names() {
+    let mut fleet = start_siblings();
+    cut_power(&mut fleet);
+    let is_in_g = Vec::from_iter(resell(&fleet, 0).iter().map(|due| *due == "OK"));
+    let head = advised(&fleet, "REFILL g");
+    halt_the_sibling(&mut fleet);
+    refiller(&fleet, 3, "h").pipeline((0..40).map(|seat| format!("SET seat:{seat} bob")));
+
+    let due = Vec::from_iter(is_in_g.iter().map(|it| if *it { "OK" } else { "ERR" }));
+    for server in [0, 3, 6] {
+        let mut client = operator(&fleet, server);
+        assert_eq!(refill(&mut client), ["ERR"; 40]);
+        client.transcript(&format!("RESUME g => {UNNAMED} \n {head} => OK"));
+        assert_eq!(refill(&mut client), due);
+        client.transcript("RESUME h => ERR group h was not named...");
+    }
+    operator(&fleet, 0).transcript("RESUME g => OK \n RESUME h => OK");
+    assert_every_sale_is_kept(&fleet, &due);
 }
