@@ -16,7 +16,7 @@ Two tests expected `LOADING` for every command of a pipeline of forty, in `movin
 **Cost.** A connection that has written never sees the code `LOADING`, and `errors_total` counts those as `CLUSTERDOWN`. A pipeline's first error does not say why. The cure for go-redis depends on how that client matches errors.
 
 **Still open.** Nothing on the wire marks the end of a pipeline. If its rest arrives after the error has left, the server sees a client that has read the error and gone on.
-To close the connection after each such error would end that, but would leave every other command on it in doubt. `known_issue_a_pipeline_whose_end_arrives_after_its_first_error_is_not_resent` is the expected failure.
+To close the connection after each such error would end that, but would leave every other command on it in doubt. It was [mended later for libraries that give their names](2027-01-06-o-late-end-of-a-pipeline.md).
 A resend after a timeout or a broken connection is a new command to any server, so only the client's options can prevent it.
 
 **Attempts to break it.** An independent tester ran 32 cases with ioredis, Jedis, Lettuce and redis-py, and found the manual's table right. With go-redis, what is still open needs no delay: a second command of 120 KB was half read when the error left in 8 of 2,100 pipelines. It never showed at 10 KB or less.

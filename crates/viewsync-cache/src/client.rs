@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
-use viewsync_resp::{Account, Command, CommandSpec, Reply, Session, Value};
+use viewsync_resp::{Account, Command, CommandSpec, Library, Reply, Session, Value};
 
 use crate::cache::{Cache, SlowLookup};
 use crate::command::{self, COMMANDS};
@@ -29,6 +29,7 @@ pub struct Client {
     opened: Opened,
     refill: Refill,
     neighbours: Arc<Neighbours>,
+    library: Library,
 }
 
 impl Session for Client {
@@ -39,7 +40,8 @@ impl Session for Client {
     }
 
     async fn call(&mut self, command: Command) -> Reply {
-        let Command { name, args, by_operator, is_hasty, waited } = command;
+        let Command { name, args, by_operator, is_hasty, waited, library } = command;
+        self.library = library;
         self.cache.metrics.count_command(name);
         // The connection's age then says nothing of the file's.
         if is_hasty {
@@ -72,7 +74,16 @@ impl Client {
         cache.metrics.connections.inc();
         let (account, pipeline) = (cache.unread.open(), Pipeline::new());
         let (opened, refill, neighbours) = (Opened::now(), Refill::default(), Arc::default());
-        Client { cache, pipeline, account, slow_lookup: None, opened, refill, neighbours }
+        Client {
+            cache,
+            pipeline,
+            account,
+            slow_lookup: None,
+            opened,
+            refill,
+            neighbours,
+            library: Library::Other,
+        }
     }
 
     /// Replies leave in order. So on a connection that is held up, an overloaded fleet would spend what
@@ -93,7 +104,7 @@ impl Client {
         waited: Duration,
     ) -> Reply {
         let (metrics, began) = (self.cache.metrics.clone(), Instant::now());
-        let unanswered = self.neighbours.start(!op.is_read());
+        let unanswered = self.neighbours.start(!op.is_read(), self.library);
         let directory = self.cache.directory_for(keys, &mut self.slow_lookup).await;
         let (traffic, places) = self.pipeline.admit(keys, op.is_read()).await;
         // An operator's commands are a bulk load, which is meant to wait in the socket.
@@ -115,7 +126,7 @@ impl Client {
 
     /// Waits for the connection's earlier commands, or the end of a refill would race with buyers.
     async fn resume(&mut self, args: &[Bytes], by_operator: bool) -> Value {
-        let unanswered = self.neighbours.start(true);
+        let unanswered = self.neighbours.start(true, self.library);
         self.pipeline.drained().await;
         let reply =
             resume::run(&self.cache, args, by_operator, &mut self.opened, &self.refill).await;

@@ -20,6 +20,30 @@ pub struct Command {
     pub is_hasty: bool,
     /// The longest that it may have waited, unread or behind the connection's earlier commands.
     pub waited: Duration,
+    /// What the client has said that it is, with `CLIENT SETINFO LIB-NAME`.
+    pub library: Library,
+}
+
+/// The client libraries that take some errors as leave to resend a whole pipeline.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Library {
+    /// It does so if any reply is `LOADING`.
+    RedisPy,
+    /// It does so if the first reply is `LOADING` or `CLUSTERDOWN`, with a message.
+    GoRedis,
+    /// Any other, or one that has not said.
+    Other,
+}
+
+impl Library {
+    /// Both add details in brackets, such as the name of a framework.
+    pub(crate) fn named(name: &[u8]) -> Library {
+        match name {
+            _ if name.starts_with(b"redis-py") => Library::RedisPy,
+            _ if name.starts_with(b"go-redis") => Library::GoRedis,
+            _ => Library::Other,
+        }
+    }
 }
 
 /// One entry of a table of commands. Clients read it with `COMMAND`: cluster clients to find the
@@ -112,6 +136,7 @@ impl Table {
                 by_operator: false,
                 is_hasty: false,
                 waited: Duration::ZERO,
+                library: Library::Other,
             })
         } else {
             Err(wrong_arity(spec.name))

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::admission::{Admission, Rights};
-use crate::command::{Command, CommandSpec, Table, unknown, wrong_arity};
+use crate::command::{Command, CommandSpec, Library, Table, unknown, wrong_arity};
 use crate::session::Session;
 use crate::transaction::Transaction;
 use crate::value::{Protocol, Value};
@@ -54,6 +54,7 @@ pub(crate) struct Handshake {
     mode: &'static str,
     id: u64,
     name: Option<Bytes>,
+    library: Library,
     wrong_tokens: u32,
     standing: Standing,
     is_operator: bool,
@@ -74,6 +75,7 @@ impl Handshake {
             mode: S::MODE,
             id,
             name: None,
+            library: Library::Other,
             wrong_tokens: 0,
             standing: Standing::Stranger,
             is_operator: false,
@@ -152,7 +154,10 @@ impl Handshake {
             ("select", _) => Value::error("ERR DB index is out of range"),
             ("client", [verb, args @ ..]) => self.client(verb, args),
             ("command", args) => self.table.describe(args),
-            _ => return Step::Call(Command { by_operator: self.is_operator, ..command }),
+            _ => {
+                let (by_operator, library) = (self.is_operator, self.library);
+                return Step::Call(Command { by_operator, library, ..command });
+            }
         })
     }
 
@@ -215,6 +220,10 @@ impl Handshake {
             (b"id", []) => Value::Integer(self.id as i64),
             (b"getname", []) => self.name.clone().map_or(Value::Null, Value::Bulk),
             (b"setname", [name]) => self.set_name(name).err().unwrap_or(Value::OK),
+            (b"setinfo", [what, name]) if what.eq_ignore_ascii_case(b"lib-name") => {
+                self.library = Library::named(name);
+                Value::OK
+            }
             (b"setinfo", [_, _]) => Value::OK,
             _ => unknown("subcommand", verb),
         }

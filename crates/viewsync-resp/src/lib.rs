@@ -48,7 +48,7 @@ mod value;
 mod wire;
 
 pub use admission::{Gate, Operator, Security, Unprotected};
-pub use command::{Command, CommandSpec};
+pub use command::{Command, CommandSpec, Library};
 pub use limits::Limits;
 pub use listener::{ListenError, Listener};
 pub use request::{Request, RequestParser, encode_command};

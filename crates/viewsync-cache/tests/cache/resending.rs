@@ -53,10 +53,26 @@ fn nor_does_the_error_for_a_group_that_is_out_of_reach() {
     assert_eq!(fleet.client(0).pipeline(["GET s:ann", "DECR left"]), ["CLUSTERDOWN ", ":-1"]);
 }
 
+#[test]
+fn a_pipeline_whose_end_arrives_after_its_first_error_is_not_resent() {
+    let fleet = with_one_group_missing();
+    fleet.client(0).transcript(
+        "CLIENT SETINFO LIB-NAME redis-py => OK
+         CLIENT SETINFO LIB-VER 8.2.1 => OK
+         GET s:ann => CLUSTERDOWN this server...
+         DECR left => :-1",
+    );
+    let mut go_redis = fleet.client(0);
+    go_redis.transcript("client setinfo LIB-NAME go-redis(,go1.24.0) => OK");
+    let replies = ["GET s:ann", "DECR left"].map(|part| go_redis.say(part));
+    assert!(replies[0].starts_with("CLUSTERDOWN") && !is_resent(&replies), "{replies:?}");
+    assert_eq!(replies[1], ":-2");
+}
+
 /// To the server this is no different from a client that has read the error, and has gone on.
 #[test]
 #[should_panic(expected = "a pipeline in which a write has happened is resent")]
-fn known_issue_a_pipeline_whose_end_arrives_after_its_first_error_is_not_resent() {
+fn known_issue_a_late_pipeline_of_a_library_that_hides_its_name_is_not_resent() {
     let fleet = with_one_group_missing();
     let mut client = fleet.client(0);
     let replies = ["GET s:ann", "DECR left"].map(|part| client.say(part));
