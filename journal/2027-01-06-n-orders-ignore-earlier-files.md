@@ -21,6 +21,5 @@ Its own earlier servers must now answer or be named too. `a_group_with_no_note_w
 That change first kept the exception for a group that has a note. A third tester showed that a server which had missed the removal brings back a note that knows nothing of the successor, so the exception is gone.
 `a_note_does_not_hide_the_servers_that_an_earlier_file_gave_to_the_same_name` is the test. The cost is that, once a server of a cache group has been deleted from the file, every `force` of that group must name it, and any other silent server that the group was ever on. `status` prints that command.
 
-**Still open.** A fourth tester played that last case with the successor's servers silent, but listed in every file. A server reports a group's own past only if it has a server that the file lacks, so the bare `force` worked, with only its general warning, and both sides sold.
-`known_issue_force_overlooks_a_silent_roster_of_a_file_that_was_put_back` is the expected failure. To report every earlier roster would close it, but then each `force` would have to name any silent server that the group has ever left.
-A narrower cure has yet to be tried: to keep the rosters in the order in which a server first saw them, and to heed only those that came after the one in the plan.
+A fourth tester played that last case with the successor's servers silent, but listed in every file. A server reports a group's own past only if it has a server that the file lacks, so the bare `force` worked, with only its general warning, and both sides sold.
+That was [fixed later](2027-01-06-o-force-overlooks-a-roster-that-was-put-back.md).

@@ -105,6 +105,7 @@ impl Client {
         let first =
             Inquiry { groups: groups.into_iter().cloned().collect(), only_with_trace: true };
         self.ask_for_other_layouts(&mut survey).await;
+        self.ask_for_past_rosters(&mut survey, &first.groups, me).await;
         let mut inquiries: BTreeMap<_, _> =
             survey.answers.keys().map(|server| (server.clone(), first.clone())).collect();
         let mut asked = BTreeSet::new();
@@ -147,6 +148,29 @@ impl Client {
             survey.unlisted.extend(unlisted.map(|it| (it, server.clone())));
             for (group, roster) in rosters {
                 survey.other_rosters.entry(group).or_default().extend(roster);
+            }
+        }
+    }
+
+    /// Every file may have been put back since a move.
+    async fn ask_for_past_rosters(
+        &self,
+        survey: &mut Survey,
+        groups: &[Name],
+        me: Option<&Server>,
+    ) {
+        let others = survey.answers.keys().filter(|it| me.is_none_or(|me| me.name() != *it));
+        let mut replies = self.ask_each(others, Method::POST, "/rosters", to_body(&groups)).await;
+        replies.extend(me.map(|me| (me.name().clone(), Ok(me.past_rosters(groups)))));
+        for (server, reply) in replies {
+            let by_group = match reply {
+                Ok(by_group) => by_group,
+                // An older build keeps none. Any other refusal meets the next question too.
+                Err(RequestError::Refused(_)) => continue,
+                Err(error) => survey.lose(server, &error),
+            };
+            for (group, rosters) in by_group {
+                survey.past_rosters.entry(group).or_default().push(rosters);
             }
         }
     }
@@ -211,6 +235,25 @@ impl Client {
     /// Tells each of these servers to read its own copy of the fleet file again.
     pub async fn reload(&self, servers: &[Name]) -> BTreeMap<Name, Result<Reloaded, RequestError>> {
         self.ask_each(servers, Method::POST, "/reload", Bytes::new()).await
+    }
+
+    /// Tells the servers that answered this survey which of these groups it found running with no member
+    /// that wants a change. One that does not hear it only stays more careful than it need be.
+    pub async fn settle(&self, survey: &Survey, groups: &[Name]) {
+        let settled = |group: &Name| {
+            let [view] = survey.primaries(group)[..] else { return None };
+            let is_content = |server| {
+                let wanted = survey.status(server, group).and_then(|it| it.wanted.as_ref());
+                wanted.is_some_and(|it| it.roster == view.configuration.roster)
+            };
+            let are_content = view.members.iter().all(|it| is_content(&it.server));
+            are_content.then(|| (group.clone(), &view.configuration.roster))
+        };
+        let running: BTreeMap<_, _> = groups.iter().filter_map(settled).collect();
+        if !running.is_empty() {
+            let body = to_body(&running);
+            self.ask_each::<()>(survey.answers.keys(), Method::POST, "/settled", body).await;
+        }
     }
 
     /// Asks each of these servers what it would make of this client's fleet. Nothing changes. A

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use viewsync::{
-    Answers, Cause, Configuration, Epoch, Fleet, GroupStatus, Name, Obstacle, Order, Phase, Plan,
-    ServerStatus, Standing, View, Wait, Why,
+    Answers, Cause, Configuration, Epoch, Fleet, GroupStatus, Name, Obstacle, Order, Origin,
+    PastRosters, Phase, Plan, ServerStatus, Standing, View, Wait, Why,
 };
 
 use crate::words::few;
@@ -31,6 +31,8 @@ pub struct Survey {
     pub lacking: BTreeMap<Name, BTreeSet<Name>>,
     /// Likewise, for each group, the servers that other files put on its roster.
     pub other_rosters: BTreeMap<Name, BTreeSet<Name>>,
+    /// Likewise, for each group, what each server remembers of its rosters in earlier files.
+    pub past_rosters: BTreeMap<Name, Vec<PastRosters>>,
 }
 
 impl Survey {
@@ -137,7 +139,26 @@ impl Survey {
     /// unseen, although no participant names them.
     pub fn unheard(&self, group: &Name, plan: &Plan) -> BTreeSet<&Name> {
         let on_rosters = self.other_rosters.get(group).into_iter().flatten().collect();
-        plan.unheard(self.answers.len(), self.silent().collect(), &on_rosters)
+        let mut unheard = plan.unheard(self.answers.len(), self.silent().collect(), &on_rosters);
+        if let Some(Order::Force { gone }) = &plan.order
+            && plan.origin != Origin::NothingLost
+        {
+            unheard.extend(self.on_past_rosters(group).filter(|it| !gone.contains(*it)));
+        }
+        unheard
+    }
+
+    /// The servers that have not answered, and that an earlier file may have moved the group to since its
+    /// newest note. No present file need list them.
+    fn on_past_rosters(&self, group: &Name) -> impl Iterator<Item = &Name> {
+        let note = self.participants(group).newest_note();
+        let noted = note.as_ref().map(|it| &it.configuration.roster[..]);
+        let past = self.past_rosters.get(group).into_iter().flatten();
+        let mut servers: BTreeSet<_> = past.flat_map(|it| it.since(noted)).collect();
+        if self.answers.values().any(|it| it.has_unread_list) {
+            servers.extend(self.silent());
+        }
+        servers.into_iter().filter(|it| !self.answers.contains_key(*it))
     }
 
     /// All that `--absent` could have to name: the silent, and those who may run a group of an earlier file.

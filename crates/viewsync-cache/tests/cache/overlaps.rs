@@ -454,6 +454,23 @@ fn a_list_of_groups_that_cannot_be_written_shows_in_status_and_is_tried_until_it
     assert!(std::fs::read_to_string(list).unwrap().contains(r#""h":"#));
 }
 
+#[test]
+fn a_list_that_was_read_and_then_cannot_be_written_is_tried_until_it_can() {
+    let mut fleet = Fleet::stopped(1, 0, &format!("{TOLD}{}", group("h", 0, "x:")));
+    let list = fleet.dir.path().join("data/s0/known-groups.json");
+    fleet.restart(0);
+    fleet.client(0);
+    eventually("the list", || list.is_file());
+    std::fs::remove_file(&list).and_then(|()| std::fs::create_dir(&list)).unwrap();
+    fleet.reload([0], &format!("{TOLD}{}", group("g", 0, "y:")));
+    let warns =
+        || fleet.status().warnings.values().any(|it| it.contains("cannot write known-groups.json"));
+    eventually("the warning", warns);
+    std::fs::remove_dir(&list).unwrap();
+    eventually("the list", || list.is_file() && !warns());
+    assert!(std::fs::read_to_string(list).unwrap().contains(r#""g":"#));
+}
+
 /// The files are put back one edit at a time, and the last to have h is not the one that it ran with.
 fn assert_h_is_remembered_after(earlier: &str, last: &str) {
     let (mut fleet, new) = with_a_silent_successor();
@@ -524,8 +541,7 @@ fn a_note_does_not_hide_the_servers_that_an_earlier_file_gave_to_the_same_name()
 }
 
 #[test]
-#[should_panic(expected = "s1 may be running g")]
-fn known_issue_force_overlooks_a_silent_roster_of_a_file_that_was_put_back() {
+fn force_waits_for_a_silent_roster_of_a_file_that_was_put_back() {
     let on = |server| format!("{TOLD}{}", group("g", server, "x:"));
     let mut fleet = Fleet::stopped(3, 0, "");
     start(&mut fleet, 0, &on(0), "g");
@@ -537,7 +553,52 @@ fn known_issue_force_overlooks_a_silent_roster_of_a_file_that_was_put_back() {
     fleet.reload([2], &on(1));
     fleet.reload([2], &on(0));
     start(&mut fleet, 0, &on(0), "g");
+    assert_says(fleet.veto(&force(), &["g"]), "s1 did not answer");
+    assert_eq!(remedy(&fleet, "g").command.as_deref(), Some("viewsync force g --absent s1"));
+    assert_eq!(fleet.veto_without(&["s1"], &force(), &["g"]), None);
+}
+
+/// s2 is new since the move, so it sees just what it would in an ordinary move from s1 to s0.
+#[test]
+#[should_panic(expected = "s1 may be running g")]
+fn known_issue_force_doubts_a_file_that_was_put_back_at_servers_that_never_had_it() {
+    let on = |server| format!("{TOLD}{}", group("g", server, "x:"));
+    let mut fleet = Fleet::stopped(3, 0, "");
+    start(&mut fleet, 0, &on(0), "g");
+    fleet.force("g", &[]);
+    eventually("the note", || fleet.dir.path().join("data/s0/g.note").exists());
+    fleet.kill(0);
+    fleet.configure(&on(1));
+    fleet.restart(2);
+    fleet.client(2);
+    fleet.reload([2], &on(0));
+    start(&mut fleet, 0, &on(0), "g");
     assert!(fleet.veto(&force(), &["g"]).is_some(), "s1 may be running g");
+}
+
+#[test]
+fn a_damaged_list_of_groups_is_kept_and_has_force_name_every_silent_server_until_it_is_deleted() {
+    let (mut fleet, new) = with_a_silent_successor();
+    let list = fleet.dir.path().join("data/s2/known-groups.json");
+    fleet.configure(&new);
+    fleet.restart(2);
+    eventually("the list", || list.exists());
+    fleet.kill(2);
+    let mut damaged = std::fs::read(&list).unwrap();
+    damaged.pop();
+    std::fs::write(&list, &damaged).unwrap();
+    fleet.configure(&format!("{TOLD}{}", group("g", 0, "x:")));
+    fleet.restart(2);
+    fleet.client(2);
+
+    assert_says(fleet.veto(&force(), &["g"]), "s1 did not answer");
+    assert_eq!(fleet.veto_without(&["s1"], &force(), &["g"]), None);
+    assert_says(fleet.status().warnings.remove("s2"), "it could not be read");
+    assert_eq!(std::fs::read(&list).unwrap(), damaged);
+
+    std::fs::remove_file(&list).unwrap();
+    eventually("a new list", || list.exists());
+    assert_eq!(fleet.veto(&force(), &["g"]), None);
 }
 
 #[test]

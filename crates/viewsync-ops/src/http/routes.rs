@@ -1,5 +1,6 @@
 //! What the operator port answers.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -142,12 +143,16 @@ impl Port {
                 with_body(body, async |it| json(&self.reloader().conflicts(&it))).await
             }
             (("POST", "/standings"), _) => with_body(body, async |it| self.standings(&it)).await,
+            (("POST", "/rosters"), _) => {
+                with_body(body, async |it: Vec<_>| json(&self.server.past_rosters(&it))).await
+            }
+            (("POST", "/settled"), _) => with_body(body, async |it| self.settled(&it)).await,
             (("POST", "/found"), _) => with_body(body, |it| self.found(it)).await,
             (("POST", "/remove"), _) => with_body(body, |it| self.remove(it)).await,
             _ => say(
                 StatusCode::NOT_FOUND,
                 "GET /, /healthz, /readyz, /metrics, /status, /layout or /fleet; \
-                 POST /check, /conflicts, /reload, /standings, /found or /remove",
+                 POST /check, /conflicts, /reload, /standings, /rosters, /settled, /found or /remove",
             ),
         }
     }
@@ -258,6 +263,11 @@ impl Port {
             Ok(standings) => json(&standings),
             Err(error) => say(StatusCode::SERVICE_UNAVAILABLE, error),
         }
+    }
+
+    fn settled(&self, running: &BTreeMap<Name, Vec<Name>>) -> Response {
+        self.server.settle_rosters(running);
+        json(&())
     }
 
     async fn found(&self, Founding { group, plan }: Founding) -> Response {

@@ -129,11 +129,13 @@ async fn follow(client: &Client, mut targets: BTreeMap<Name, Target>, wait: Dura
     while !targets.is_empty() {
         let survey = client.survey().await;
         unfinished.clear();
+        let mut settled = Vec::new();
         targets.retain(|name, target| {
             target.note_keepers.extend(survey.remembering(name).into_iter().cloned());
             let why = match progress(client, &survey, name, target) {
                 Progress::Done => {
                     done.extend(target.is_change.then(|| name.clone()));
+                    settled.push(name.clone());
                     return false;
                 }
                 Progress::NotStarted => return false,
@@ -149,6 +151,7 @@ async fn follow(client: &Client, mut targets: BTreeMap<Name, Target>, wait: Dura
             unfinished.insert(name.clone(), why);
             true
         });
+        client.settle(&survey, &settled).await;
         if targets.is_empty() || began.elapsed() >= wait || last_moved.elapsed() >= GIVE_UP_AFTER {
             break;
         }

@@ -218,3 +218,47 @@ fn force_waits_for_a_silent_server_that_only_an_outsiders_file_puts_in_the_group
     let force = cluster.advised("g", "force g --absent b");
     cluster.run_typing(force, "g\n").expect(0, &["has a primary"]);
 }
+
+/// As above, but every server gets the old file back, and it need not list b.
+#[test]
+fn force_waits_for_a_silent_server_that_only_an_earlier_file_put_in_the_group() {
+    let on = |roster| channel("g", roster);
+    let mut cluster = Cluster::formed("abc", &[TOLD_TO_START, &on("a")]);
+    let note = cluster.path("data-a/g.note");
+    let backup = eventually("the note", || std::fs::read(&note).ok());
+    cluster.write_fleet("abc", &[TOLD_TO_START, &on("b")]);
+    cluster.run("reload").expect(0, &[]);
+    let has_b = |list: &String| list.contains(r#"["b"]"#);
+    let list = cluster.path("data-c/known-rosters.json");
+    eventually("the list", || std::fs::read_to_string(&list).ok().filter(has_b));
+    cluster.signal('b', Signal::STOP);
+    cluster.kill_together("ac");
+    cluster.wipe('a');
+    std::fs::create_dir(cluster.path("data-a")).unwrap();
+    std::fs::write(&note, backup).unwrap();
+
+    for servers in ["abc", "ac"] {
+        cluster.write_fleet(servers, &[TOLD_TO_START, &on("a")]);
+        cluster.start_all("ac");
+        cluster.advised("g", "force g --absent b");
+        cluster.run("force g --yes").expect(1, &["b did not answer"]);
+        cluster.kill_together("ac");
+    }
+}
+
+#[test]
+fn force_need_not_name_a_server_that_reload_has_seen_the_group_come_back_from() {
+    let mut cluster = Cluster::formed("abc", &[TOLD_TO_START, &channel("g", "a")]);
+    for roster in ["b", "a"] {
+        cluster.write_fleet("abc", &[TOLD_TO_START, &channel("g", roster)]);
+        cluster.run("reload").expect(0, &[]);
+    }
+    let lacks_b = |list: &String| {
+        list.matches("roster").count() == 1 && list.contains(r#"["a"],"is_first":false"#)
+    };
+    let list = cluster.path("data-a/known-rosters.json");
+    eventually("the list", || std::fs::read_to_string(&list).ok().filter(lacks_b));
+    cluster.kill_together("ab");
+    cluster.start('a');
+    cluster.force_as_advised("g");
+}

@@ -82,7 +82,8 @@ fn the_note_of_an_earlier_life_is_older_than_the_living_groups() {
     write_roster(&cluster, "def");
     cluster.start_all("ab");
     cluster.run("reload --no-wait").expect(3, &["no answer from c"]);
-    cluster.run_typing(cluster.advised("g", "force g"), "g\n").expect(0, &["Roster: d, e, f"]);
+    let force = cluster.advised("g", "force g --absent c");
+    cluster.run_typing(force, "g\n").expect(0, &["Roster: d, e, f"]);
     cluster.wait_for("g", |g| members(g) == "def");
 
     cluster.kill_together("def");

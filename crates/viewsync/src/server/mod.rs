@@ -1,7 +1,9 @@
 //! One process's part in a fleet.
 
+mod kept;
 mod orders;
 mod past_files;
+mod past_rosters;
 mod reload;
 mod roll_call;
 mod start;
@@ -29,6 +31,7 @@ use crate::net::Network;
 use crate::state::{Hold, State};
 use crate::tls::Credentials;
 use past_files::PastFiles;
+pub use past_rosters::PastRosters;
 pub use start::ServerBuilder;
 
 /// A running server, which takes part in any number of groups over one connection to each peer.
@@ -47,7 +50,7 @@ struct Inner {
     network: Arc<Network>,
     data_dir: Option<DataDir>,
     notes_at_start: NotesAtStart,
-    past_files: Arc<PastFiles>,
+    past_files: PastFiles,
     /// Tells the roll call that a group has been joined, or that the fleet has changed.
     news: Arc<Notify>,
     stopped: Answer<()>,
@@ -106,9 +109,12 @@ pub struct ServerStatus {
     /// had, with all the servers that were ever on its roster. They are kept in the data directory.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub former_groups: BTreeMap<Name, Vec<Configuration>>,
-    /// Why its list of the groups that its fleets have had cannot be written there, if it cannot.
+    /// Why a list of the groups or rosters that its fleets have had cannot be written there, if it cannot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub known_groups_problem: Option<String>,
+    /// Such a list could not be read, so its earlier fleets may have put any group on any server.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unread_list: bool,
     /// It differs between servers that have other `app` tables for groups which are their own rivals.
     #[serde(default)]
     pub apps_digest: u32,
@@ -282,6 +288,7 @@ impl Server {
             layout_digest: fleet.layout_digest(),
             former_groups: self.0.past_files.dropped(),
             known_groups_problem: self.0.past_files.problem(),
+            has_unread_list: self.0.past_files.is_unread(),
             apps_digest: self.0.past_files.digest(),
         }
     }

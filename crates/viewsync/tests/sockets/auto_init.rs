@@ -74,7 +74,7 @@ async fn a_server_with_an_old_file_and_an_emptied_note_or_none_rejoins_the_group
         let epoch = a.view_of(&ALL).await.id.epoch;
         cluster.crash("c");
         a.view_of(&["a", "b"]).await;
-        std::fs::remove_dir_all(cluster.path("c")).unwrap();
+        empty_disk(&cluster.path("c"));
         if is_emptied {
             std::fs::create_dir(cluster.path("c")).unwrap();
             std::fs::write(cluster.path("c").join("g.note"), "").unwrap();
@@ -122,7 +122,7 @@ async fn a_rebuilt_server_does_not_go_by_the_roll_that_first_started_its_group()
     a.view_of(&["a"]).await;
 
     cluster.crash("x");
-    std::fs::remove_dir_all(cluster.path("x")).unwrap();
+    empty_disk(&cluster.path("x"));
     let x = Replica::join(&cluster.boot("x", old_file).await.unwrap(), GROUP);
     assert_waits(&cluster, "x", &x, Need::Init).await;
 }
@@ -191,7 +191,7 @@ async fn assert_a_founds_nothing_after_a_move(mut cluster: Cluster, epoch: Epoch
     x.view_of(&["x"]).await;
     for name in ["b", "c"] {
         cluster.crash(name);
-        std::fs::remove_dir_all(cluster.path(name)).unwrap();
+        empty_disk(&cluster.path(name));
         let unaware = cluster.fleet_of(name).without_groups(&[GROUP.parse().unwrap()]);
         cluster.boot(name, unaware).await.unwrap();
     }
@@ -278,7 +278,7 @@ async fn assert_a_roll_does_not_miss_a_move(asker: &'static str, first_lists_y: 
     let x = Replica::join(cluster.server("x"), GROUP);
     x.view_of(&["x"]).await;
     cluster.crash("y");
-    std::fs::remove_dir_all(cluster.path("y")).unwrap();
+    empty_disk(&cluster.path("y"));
     cluster.boot("y", file(&cluster, "y", "x")).await.unwrap();
     cluster.reset_connections();
     cluster.heal();

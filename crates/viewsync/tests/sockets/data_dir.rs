@@ -39,7 +39,7 @@ async fn a_corrupt_or_unreadable_file_still_shows_that_the_group_has_run() {
 
 #[tokio::test]
 async fn a_group_that_starts_by_itself_takes_a_wiped_directory_for_a_first_start() {
-    let wipe = |file: &std::path::Path| std::fs::remove_dir_all(file.parent().unwrap()).unwrap();
+    let wipe = |file: &std::path::Path| empty_disk(file.parent().unwrap());
     assert_eq!(origin_after(wipe).await, Origin::FirstStart);
 }
 

@@ -130,7 +130,7 @@ async fn a_group_that_has_lost_every_disk_waits_and_is_never_forced_into_a_first
     let _first = cluster.start("a").await;
     carry_out(&cluster, &["a"], init(&[])).await;
     cluster.crash("a");
-    std::fs::remove_dir_all(cluster.path("a")).unwrap();
+    empty_disk(&cluster.path("a"));
 
     let a = cluster.start("a").await;
     assert!(still_pending(a.view_of(&["a"])).await);
@@ -265,7 +265,7 @@ async fn two_primaries_that_meet_both_stop_until_an_operator_discards_one() {
     assert!(still_pending(b.view_of(&ALL)).await);
 
     cluster.crash("a");
-    std::fs::remove_dir_all(cluster.path("a")).unwrap();
+    empty_disk(&cluster.path("a"));
     let a = cluster.start("a").await;
     assert_eq!(a.view_of(&ALL).await.origin, Origin::MayHaveLost);
     a.story().assert_has("b", 10);
@@ -282,7 +282,7 @@ async fn a_group_that_was_started_again_by_mistake_stops_when_it_meets_the_old_s
     cluster.cut_off("c");
     let rebuild = async |cluster: &mut Cluster| {
         ["a", "b"].into_iter().for_each(|name| cluster.crash(name));
-        ["a", "b"].iter().for_each(|name| std::fs::remove_dir_all(cluster.path(name)).unwrap());
+        ["a", "b"].iter().for_each(|name| empty_disk(&cluster.path(name)));
         (cluster.start("a").await, cluster.start("b").await)
     };
     let _mistaken = rebuild(&mut cluster).await;

@@ -235,3 +235,10 @@ impl Cluster {
         self.proxies.values().for_each(|proxy| proxy.set_cut(false));
     }
 }
+
+/// Deletes a crashed server's data directory. A thread of its own may still be writing a list there.
+pub fn empty_disk(dir: &std::path::Path) {
+    while let Err(error) = std::fs::remove_dir_all(dir) {
+        assert_eq!(error.kind(), std::io::ErrorKind::DirectoryNotEmpty);
+    }
+}

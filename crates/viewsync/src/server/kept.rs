@@ -1,0 +1,126 @@
+//! A list that a server keeps in its data directory, beside its notes.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tracing::warn;
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+pub(super) struct Kept<T> {
+    dir: Option<PathBuf>,
+    file_name: &'static str,
+    list: Mutex<T>,
+    /// The file could not be read, and is still there. It is not replaced, since it may know more.
+    is_unread: AtomicBool,
+    /// Held while the disk is written, so that an older list never lands on top of a newer one.
+    writing: Mutex<()>,
+    /// Why the list is not on the disk, if an attempt to put it there has failed.
+    problem: Mutex<Option<String>>,
+}
+
+impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
+    pub fn open(dir: Option<&Path>, file_name: &'static str) -> Arc<Self> {
+        let read = |dir: &Path| -> io::Result<T> {
+            Ok(serde_json::from_slice(&std::fs::read(dir.join(file_name))?)?)
+        };
+        let (list, error) = match dir.map(read) {
+            Some(Ok(list)) => (list, None),
+            Some(Err(error)) if error.kind() != ErrorKind::NotFound => (T::default(), Some(error)),
+            _ => (T::default(), None),
+        };
+        let kept = Arc::new(Kept {
+            dir: dir.map(Path::to_owned),
+            file_name,
+            list: Mutex::new(list),
+            is_unread: AtomicBool::new(error.is_some()),
+            writing: Mutex::default(),
+            problem: Mutex::default(),
+        });
+        if let Some(error) = error {
+            kept.note_problem(format_args!(
+                "it could not be read ({error}), so `force` must name every silent server. Mend it \
+                 and restart this server or, to forget what it held, delete it"
+            ));
+            kept.save_soon();
+        }
+        kept
+    }
+
+    pub fn list(&self) -> MutexGuard<'_, T> {
+        lock(&self.list)
+    }
+
+    pub fn is_unread(&self) -> bool {
+        self.is_unread.load(Ordering::Relaxed)
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        lock(&self.problem).clone()
+    }
+
+    /// It does not wait for the disk, since one that hangs must not hold up a reload.
+    pub fn save_soon(self: &Arc<Self>) {
+        if self.dir.is_some() {
+            let kept = self.clone();
+            if let Err(error) = std::thread::Builder::new().spawn(move || kept.keep_saving()) {
+                self.note_problem(error);
+            }
+        }
+    }
+
+    fn note_problem(&self, why: impl std::fmt::Display) {
+        let problem = format!("cannot write {}: {why}", self.file_name);
+        if lock(&self.problem).replace(problem.clone()).is_none() {
+            warn!("{problem}");
+        }
+    }
+
+    /// Tries until it succeeds, or the server has gone.
+    fn keep_saving(self: Arc<Self>) {
+        let (later, mut next) = (Arc::downgrade(&self), Some(self));
+        while next.is_some_and(|kept| !kept.try_saving()) {
+            std::thread::sleep(RETRY_AFTER);
+            next = later.upgrade();
+        }
+    }
+
+    fn try_saving(&self) -> bool {
+        let Some(dir) = &self.dir else { return true };
+        let _writing = lock(&self.writing);
+        let is_deleted = || {
+            let found = std::fs::symlink_metadata(dir.join(self.file_name));
+            found.is_err_and(|it| it.kind() == ErrorKind::NotFound)
+        };
+        if self.is_unread() && !is_deleted() {
+            return false;
+        }
+        self.is_unread.store(false, Ordering::Relaxed);
+        let saved = self.save(dir);
+        match &saved {
+            Ok(()) => *lock(&self.problem) = None,
+            Err(error) => self.note_problem(error),
+        }
+        saved.is_ok()
+    }
+
+    fn save(&self, dir: &Path) -> io::Result<()> {
+        let json = serde_json::to_vec(&*self.list())?;
+        std::fs::create_dir_all(dir)?;
+        let mut file = tempfile::NamedTempFile::new_in(dir)?;
+        file.write_all(&json)?;
+        file.as_file().sync_all()?;
+        file.persist(dir.join(self.file_name))?;
+        File::open(dir)?.sync_all()
+    }
+}
+
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
