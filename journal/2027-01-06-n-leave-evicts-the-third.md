@@ -27,7 +27,9 @@ A leaver also does not wait for a server that was evicted for lagging, or before
 **Cost.** Such a leave takes 3 s longer if the evicted server is silent, and up to 23 s longer if it is heard and does not get back in. Under systemd, a server that hangs as it stops is killed after 90 s, and not 15 s.
 While the leaver waits, its share of a cache's keys is not served (below). The fix stays, since the lost data that it prevents is worse.
 
-## A leaver that waits keeps its keys and serves none of them (open)
+## A leaver that waits keeps its keys and serves none of them
+
+The cache now [waits before it leaves](2027-01-06-o-leaver-holds-keys-up.md), which mends the case below. The library is as described.
 
 **How it showed.** That tester paused c for 1.2 s as a got SIGTERM, in a cache of 20 MB with a path of 12 Mbit/s to c. a stayed in the view of two for 17 s while c learnt. At b, 22 of 60 requests, reads among them, waited 10 s and got `CLUSTERDOWN`.
 That happened in 3 runs of 3, at `stable` and at `committed`, and in 3 of 3 with 250 MB at a round trip of 40 ms. Nothing was lost.

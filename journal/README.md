@@ -79,7 +79,7 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [two rolls start two primaries](2027-01-05-n-two-rolls-start-two-primaries.md)
 - **Found by independent testers of the real programs, or while mending those:** [reload succeeds when all fall silent](2027-01-06-n-reload-succeeds-when-all-fall-silent.md),
   [abandoned refill](2027-01-06-n-abandoned-refill.md), [backlog takes the snapshots room](2027-01-06-n-backlog-takes-the-snapshots-room.md), [channel gap with no word](2027-01-06-n-channel-gap-with-no-word.md),
-  [clients resend pipelines](2027-01-06-n-clients-resend-pipelines.md), [late end of a pipeline](2027-01-06-o-late-end-of-a-pipeline.md), [refill names its halt](2027-01-06-o-refill-names-its-halt.md), [clogged path at a flush](2027-01-06-n-clogged-path-at-a-flush.md), [discarding an unmet side](2027-01-06-n-discarding-an-unmet-side.md),
+  [clients resend pipelines](2027-01-06-n-clients-resend-pipelines.md), [late end of a pipeline](2027-01-06-o-late-end-of-a-pipeline.md), [leaver holds keys up](2027-01-06-o-leaver-holds-keys-up.md), [refill names its halt](2027-01-06-o-refill-names-its-halt.md), [clogged path at a flush](2027-01-06-n-clogged-path-at-a-flush.md), [discarding an unmet side](2027-01-06-n-discarding-an-unmet-side.md),
   [distant from the start](2027-01-06-n-distant-from-the-start.md), [doubtful write behind a read](2027-01-06-n-doubtful-write-behind-a-read.md), [force passes over a loading learner](2027-01-06-n-force-passes-over-a-loading-learner.md),
   [former groups outgrow the dry run](2027-01-06-n-former-groups-outgrow-the-dry-run.md), [inline escapes](2027-01-06-n-inline-escapes.md), [known groups unwritten](2027-01-06-n-known-groups-unwritten.md),
   [learners with equal counts](2027-01-06-n-learners-with-equal-counts.md), [leave evicts the third](2027-01-06-n-leave-evicts-the-third.md), [leavers kept ahead of a laggard](2027-01-06-n-leavers-kept-ahead-of-a-laggard.md),

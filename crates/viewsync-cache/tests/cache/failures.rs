@@ -63,6 +63,22 @@ fn losing_an_owner_neither_fails_nor_repeats_a_write() {
 }
 
 #[test]
+fn a_server_that_is_stopped_beside_a_paused_member_serves_its_keys_until_that_is_back() {
+    at_each_stage(|stage| {
+        let mut fleet =
+            Fleet::start(3, &format!("{THREE}\n{stage}\nsettings.evict_after_ms = 1500"));
+        fleet.until(0..3, ALL_THREE);
+        fleet.signal(2, "STOP");
+        fleet.signal(0, "TERM");
+        fleet.until([1], "members=2");
+        assert_eq!(fleet.sell(1, "ann"), ["nil"]);
+        fleet.signal(2, "CONT");
+        assert!(fleet.exit_status(0).success());
+        assert_eq!(fleet.sell(1, "bob"), ["ann"]);
+    });
+}
+
+#[test]
 fn a_restarted_server_answers_only_once_it_has_every_key() {
     at_each_stage(|stage| {
         let mut fleet = Fleet::start(3, &format!("{THREE}\n{stage}"));
