@@ -20,7 +20,7 @@ With real servers, and a path of 2 Mbit/s that became fast 4 s after the signal,
 **What remains.** The tester's own case is not cured. There the path stays thin, and the load goes on, until a has exited. Of eight such runs at 2 or 3 Mbit/s, c was evicted in six. In each of those a stayed for about 24 s, c did not get back in for good, and the group stopped. Five lost sales to b's crash.
 `known_issue_a_leaver_waits_for_an_evicted_member_that_is_slow_to_rejoin` shows that ending, with a pause in place of the thin path. A leave with no time limit would prevent it, but could then last for ever.
 If b crashes before c has rejoined, the sales are still lost, since c learns only from a primary and a leaver founds none. `known_issue_a_leaver_outlasts_a_crash_before_the_evicted_member_is_back` shows that.
-A leaver also does not wait for a server that was evicted for lagging, or before the leave began.
+A leaver also does not wait for a server that was evicted for lagging, or before the leave began. [A later change](2027-01-06-o-leavers-go-too-soon.md) lets a leaver that waits found an epoch.
 
 **An independent tester tried to break the fix** with 88 rounds of SIGTERM under load, with 3 or 5 members, pauses, delay, and states of up to 250 MB. Every leave ended, and no sale was lost or doubled. The tester also found the two bugs below.
 
@@ -40,11 +40,11 @@ That happened in 3 runs of 3, at `stable` and at `committed`, and in 3 of 3 with
 **Not yet tried.** A leaver could go on sending while it waits, or give its keys up first. It could also skip the wait where the application confirms only what is stable, since the wait then protects no confirmed sale.
 `known_issue_a_leaver_that_waits_holds_no_keys_up` is the expected failure. It has no cache in it, and shows a member that can send nothing for over 5 s.
 
-## Two leavers that waited for the third still halt a cache (open)
+## Two leavers that waited for the third still halt a cache (since fixed)
 
 **How it showed.** The same tester stopped two servers of three while the third paused for under 2.5 s. It was readmitted with everything, but the next epoch said that data may have been lost in 6 of 14 rounds. No sale was missing.
 Before the fix that happened in 13 of 16, and with no pause in none of 13.
 
 **Cause.** The second leaver resigns as soon as the third is readmitted, before the third's application has reached that view. The third then cannot swear that it is complete (`Membership::testimony`).
 
-**Not yet tried.** The leaver could stay until that application has taken the view. `known_issue_two_leavers_that_waited_for_the_third_lose_nothing` is the expected failure, with an application that takes 50 ms over each event.
+**Fix.** The leaver [now stays](2027-01-06-o-leavers-go-too-soon.md) until that application has taken the view.

@@ -14,4 +14,4 @@ The rules of safety are as they were: only reporters are kept, and a majority of
 
 **What stays.** A member does not count as leaving if it is asked to after it has promised, or while it still waits for its own sends. The laggard is then dropped, and every member of the next view stops.
 Nobody is left who could tell whether that view committed anything, so the group must say that data may have been lost: `known_issue_two_leaves_lose_nothing_while_the_third_is_being_dropped`.
-The same holds, and rightly, for as long as the laggard is out of the view.
+The same holds, and rightly, for as long as the laggard is out of the view. [Two attempts at a fix failed](2027-01-06-o-leavers-go-too-soon.md#two-leaves-as-a-laggard-is-dropped-open).

@@ -12,7 +12,7 @@
 
 The same tester noticed that the 20 s for which a leaver waits for other applications grew with `evict_after_ms`, up to 200 s. It no longer grows.
 
-**Tests.** The stories in `retiring.rs`. Four fail without the fix, and `known_issue_a_leaver_keeps_the_cut_for_a_member_that_is_paused` shows the remainder.
+**Tests.** The stories in `retiring.rs`. Four fail without the fix, and `a_leaver_keeps_the_cut_for_a_member_that_is_paused` showed the remainder, which [has since been narrowed](2027-01-06-o-leavers-go-too-soon.md).
 
 **Cost.** A retired server keeps its state in memory for as long as its group is stopped or out of its reach. If the others all reboot meanwhile, `force` founds the group from that state. SIGTERM can take 20 s longer beside a slow member. If a group loses its majority just as a server is retired, and that server is dead too, the group waits for `force --gone` where it used to go on and say that data may have been lost. A standing has one more field, which is part of protocol version 4.
 

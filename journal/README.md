@@ -82,6 +82,7 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [clients resend pipelines](2027-01-06-n-clients-resend-pipelines.md), [late end of a pipeline](2027-01-06-o-late-end-of-a-pipeline.md), [leaver holds keys up](2027-01-06-o-leaver-holds-keys-up.md), [refill names its halt](2027-01-06-o-refill-names-its-halt.md), [clogged path at a flush](2027-01-06-n-clogged-path-at-a-flush.md), [discarding an unmet side](2027-01-06-n-discarding-an-unmet-side.md),
   [distant from the start](2027-01-06-n-distant-from-the-start.md), [doubtful write behind a read](2027-01-06-n-doubtful-write-behind-a-read.md), [force passes over a loading learner](2027-01-06-n-force-passes-over-a-loading-learner.md),
   [former groups outgrow the dry run](2027-01-06-n-former-groups-outgrow-the-dry-run.md), [inline escapes](2027-01-06-n-inline-escapes.md), [known groups unwritten](2027-01-06-n-known-groups-unwritten.md),
+  [leavers go too soon](2027-01-06-o-leavers-go-too-soon.md),
   [learners with equal counts](2027-01-06-n-learners-with-equal-counts.md), [leave evicts the third](2027-01-06-n-leave-evicts-the-third.md), [leavers kept ahead of a laggard](2027-01-06-n-leavers-kept-ahead-of-a-laggard.md),
   [mark of another server](2027-01-06-n-mark-of-another-server.md), [needless halts in a move](2027-01-06-n-needless-halts-in-a-move.md), [one loading group locks clients out](2027-01-06-n-one-loading-group-locks-clients-out.md),
   [damaged list overwritten](2027-01-06-o-damaged-list-overwritten.md), [force overlooks a roster that was put back](2027-01-06-o-force-overlooks-a-roster-that-was-put-back.md),

@@ -115,10 +115,9 @@ impl Group {
                 leavers: self.leavers_with_the_cut(cx),
                 ..self.recovery.held_state(mark, self.tails.learnt_spans(mark.view))
             }),
-            // One that is leaving will neither found an epoch nor be a member of it.
+            // One that is going will neither found an epoch nor be a member of it.
             // One that is loading a whole snapshot can do neither yet, and is waited for.
-            has_joined: self.has_primary()
-                || self.departure.asked_at().is_none() && loading.is_none(),
+            has_joined: self.has_primary() || !self.departure.is_going() && loading.is_none(),
             is_moving: self.membership().is_some_and(Membership::is_moving),
             highest_round: known.map(|id| id.epoch.round).fold(bare.highest_round, u64::max),
             ..bare
