@@ -10,3 +10,5 @@ When the members were then killed, its 200 stable sends were gone. That is the k
 **Test.** `a_backlog_leaves_two_thirds_of_a_small_disk_to_the_snapshot`. In two runs of the tester's script the survivor was no longer reset, so the rest could not be played. It stayed out, with its state, for the minute that the load lasted.
 
 **Cost.** With under 3 GiB free, a join under heavy load starts over sooner. The test of snapshots that grow side by side now opens its files as snapshots, and is otherwise the same.
+
+**Without the fix.** With a backlog's reserve put back to that of a snapshot, `a_backlog_leaves_two_thirds_of_a_small_disk_to_the_snapshot` was seen to fail.

@@ -12,3 +12,5 @@
 
 **Attempts to break it.** A second independent tester put the server back twice, and the stay in between was skipped with no word. A channel's events are now counted across a server's stays, at the cost of one number for each channel that it has left.
 `a_reader_is_told_what_it_missed_of_a_whole_stay_between_two_others` is the test.
+
+**Without the second fix.** With each stay counted from nothing again, that test was seen to fail.

@@ -14,3 +14,6 @@
 
 **Attempts to break it.** An independent tester raised `evict_after_ms` to 5,000 and 30,000, and had the machine drop packets while it was down. The first claim then came after up to 5.9 s, and five runs of six lost their sales. With the default, none of 104 rebuilds was ready too soon.
 A server now listens for 3 s and its file's longest `evict_after_ms`, up to 7 s in all (`a_server_listens_for_longer_if_any_group_is_patient`). That is still a wait and no proof, so the known issue says that members who cannot reach it in that time go unheard.
+
+**Without the fixes.** Each was undone, and each of the four tests was seen to fail: two when claims were not remembered, one with no wait before readiness, and one when the wait did not grow.
+None showed that `/readyz` uses the longer wait: `a_server_listens_for_longer_if_any_group_is_patient` passed when it did not. `a_server_is_not_ready_before_the_members_have_had_time_to_call_it` now starts a patient server too, and fails then.

@@ -19,3 +19,6 @@ Another independent tester found that the fix held for its own cases, and that `
 - **A second `reload` took a group that had moved and then stopped for done**, whatever the notes said. It now needs word from every server that it has seen to remember the group (`a_group_that_has_moved_and_stopped_is_done_only_once_its_notes_are_saved`).
 
 Neither of that tester's scripts shows its bug any more. The cost is another `reload` in such cases. Nobody has yet tried to break these two changes.
+
+**Without those two changes.** Each was undone, and its test was seen to fail. But the first test passed when only the exit code ignored the servers that had missed the dry run.
+`reload_fails_if_the_only_server_that_remembers_a_group_missed_the_dry_run` now runs the command itself, and fails then.

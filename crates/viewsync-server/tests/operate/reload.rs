@@ -277,6 +277,28 @@ fn reload_fails_if_every_server_that_remembers_a_group_falls_silent_before_its_m
 }
 
 #[test]
+fn reload_fails_if_the_only_server_that_remembers_a_group_missed_the_dry_run() {
+    let mut cluster = Cluster::new("ab", &[TOLD_TO_START, NO_EVICTION, &channel("g", "b")]);
+    cluster.copy_fleet_to('a');
+    cluster.start_all("ab");
+    cluster.run("init g").expect(0, &[]);
+
+    // A pipe shows when the dry run is over.
+    let path = cluster.path("a.toml");
+    fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    cluster.signal('b', Signal::STOP);
+    std::thread::scope(|scope| {
+        let reload = scope.spawn(|| cluster.run("reload"));
+        let mut pipe = fs::File::options().write(true).open(&path).unwrap();
+        cluster.signal('b', Signal::CONT);
+        pipe.write_all(&fs::read(cluster.path("fleet.toml")).unwrap()).unwrap();
+        drop(pipe);
+        reload.join().unwrap().expect(3, &["2 of 2 servers reloaded", "b missed the dry run"]);
+    });
+}
+
+#[test]
 fn reload_fails_while_most_of_the_old_roster_has_notes_from_before_the_move() {
     let mut cluster = Cluster::formed("abcd", &[NO_EVICTION, &channel("g", "abc")]);
     cluster.run("reload").expect(0, &[]);

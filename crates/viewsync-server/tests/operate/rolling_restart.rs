@@ -126,9 +126,11 @@ fn known_issue_a_rebuilt_server_waits_for_a_silent_member_of_a_group_that_misses
 
 #[test]
 fn a_server_is_not_ready_before_the_members_have_had_time_to_call_it() {
-    let mut cluster = Cluster::new("ab", &[&channel("g", "b")]);
-    let began = Instant::now();
-    cluster.start('a');
-    eventually("it is ready", || cluster.get('a', "/readyz").filter(|it| it.0 == 200));
-    assert!(began.elapsed() >= Duration::from_secs(3));
+    for (settings, seconds) in [("", 3), (NO_EVICTION, 7)] {
+        let mut cluster = Cluster::new("ab", &[settings, &channel("g", "b")]);
+        let began = Instant::now();
+        cluster.start('a');
+        eventually("it is ready", || cluster.get('a', "/readyz").filter(|it| it.0 == 200));
+        assert!(began.elapsed() >= Duration::from_secs(seconds));
+    }
 }
