@@ -14,7 +14,7 @@ use crate::neighbours::Neighbours;
 use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::pipeline::Pipeline;
 use crate::queue::BUSY;
-use crate::refill::Refill;
+use crate::refill::{NOT_THE_OPERATOR, Refill};
 use crate::resume;
 use crate::wire::Request;
 
@@ -51,6 +51,7 @@ impl Session for Client {
             ("info", _) => Value::bulk(self.cache.info()).into(),
             ("config", [verb, names @ ..]) => config(verb, names).into(),
             ("refill", args) => value_of(self.refill.run(&self.cache, args, by_operator)).into(),
+            _ if self.refill.bars(by_operator) => Value::error(NOT_THE_OPERATOR).into(),
             ("resume", args) => self.resume(args, by_operator).await.into(),
             _ => match command::parse(name, &args) {
                 Ok((keys, _)) if !by_operator && self.is_futile(keys, waited) => {

@@ -89,15 +89,20 @@ impl Client {
     /// Asks every server of the fleet for its status, and then where it stands in the groups that
     /// are not running. A group may have run on any of them, whatever this fleet says of its roster.
     pub async fn survey(&self) -> Survey {
-        self.survey_knowing(None).await
+        self.survey_knowing(None, None).await
+    }
+
+    /// As [`Client::survey`], and asks about this group even if only servers that it has left remember it.
+    pub async fn survey_with(&self, group: &Name) -> Survey {
+        self.survey_knowing(None, Some(group)).await
     }
 
     /// As [`Client::survey`], for a server that need not ask itself.
-    pub(crate) async fn survey_knowing(&self, me: Option<&Server>) -> Survey {
+    pub(crate) async fn survey_knowing(&self, me: Option<&Server>, also: Option<&Name>) -> Survey {
         let mut survey = self.statuses(me.map(Server::status)).await;
         survey.conflicts = self.conflicts(&survey).await;
         let mut groups = survey.groups();
-        groups.extend(self.fleet.groups().iter().map(|spec| &spec.name));
+        groups.extend(self.fleet.groups().iter().map(|spec| &spec.name).chain(also));
         groups.retain(|group| survey.primaries(group).is_empty());
         if groups.is_empty() {
             return survey;

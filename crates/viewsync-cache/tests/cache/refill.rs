@@ -478,3 +478,15 @@ fn a_file_goes_only_into_the_halted_groups_that_it_names() {
     operator(&fleet, 0).transcript("RESUME g => OK \n RESUME h => OK");
     assert_every_sale_is_kept(&fleet, &due);
 }
+
+/// With no password `redis-cli` ignores `--user`, and sends the file as any client would.
+#[test]
+fn a_file_that_is_not_sent_as_the_operator_overwrites_no_sale_of_an_open_group() {
+    let fleet = Fleet::start(3, FLEET);
+    fleet.until(0..3, "members=3");
+    fleet.client(1).transcript("SET seat bob NX => OK");
+    fleet.client(0).transcript(
+        "REFILL other 1-1 => NOPERM... \n DEL seat => NOPERM... \n SET seat ann => NOPERM...",
+    );
+    fleet.client(2).transcript("GET seat => bob");
+}

@@ -241,7 +241,7 @@ impl Port {
             Ok(client) => client,
             Err(error) => return say(StatusCode::INTERNAL_SERVER_ERROR, error),
         };
-        let overview = Overview::of(&fleet, &client.survey_knowing(Some(&self.server)).await);
+        let overview = Overview::of(&fleet, &client.survey_knowing(Some(&self.server), None).await);
         let rest = (SURVEY_REST_PER_SERVER * overview.servers as u32).max(SURVEY_LEAST_REST);
         let (body, _) = survey.insert((to_json(&overview), Instant::now() + rest));
         reply(StatusCode::OK, JSON, body.clone())

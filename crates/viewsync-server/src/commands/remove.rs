@@ -42,6 +42,10 @@ pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<Exit
 
     let (mut removed, mut refused) = (Vec::new(), Vec::new());
     let mut missed: BTreeSet<_> = group.roster.into_iter().collect();
+    if missed.is_empty() {
+        // Nothing that answers says where it ran, so any silent server may still run it.
+        missed.extend(client.fleet().servers().iter().map(|it| it.name.clone()));
+    }
     missed.retain(|server| !survey.answers.contains_key(server));
     for (server, reply) in client.remove(&holders, &name).await {
         match reply {

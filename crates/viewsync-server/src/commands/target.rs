@@ -61,7 +61,7 @@ pub async fn overview(client: &Client, groups: &[Name]) -> anyhow::Result<Overvi
 
 /// One group, and the answers that it was merged from.
 pub async fn look(client: &Client, group: &Name) -> anyhow::Result<(GroupOverview, Survey)> {
-    let survey = client.survey().await;
+    let survey = client.survey_with(group).await;
     check_known(client.fleet(), &survey, group)?;
     Ok((GroupOverview::merge(group, client.fleet(), &survey), survey))
 }

@@ -44,3 +44,42 @@ fn a_group_that_the_file_omits_keeps_running_until_it_is_removed() {
     cluster.run("init h").expect(0, &["started h"]);
     assert_eq!(cluster.wait_for("h", |_| true).view.unwrap().origin, Origin::FirstStart);
 }
+
+#[test]
+fn remove_fails_while_the_roster_that_a_group_moved_to_is_silent() {
+    let mut cluster = Cluster::formed("ab", &[TOLD_TO_START, NO_EVICTION, &channel("g", "a")]);
+    cluster.write_fleet("ab", &[TOLD_TO_START, NO_EVICTION, &channel("g", "b")]);
+    cluster.run("reload").expect(0, &[]);
+    cluster.write_fleet("ab", &[TOLD_TO_START, NO_EVICTION]);
+    cluster.run("reload").expect(0, &[]);
+    cluster.stop('b', Signal::KILL);
+    cluster.run("remove g --yes").expect(3, &["its roster is b", "no answer from b"]);
+}
+
+#[test]
+fn remove_can_be_repeated_until_the_note_is_gone() {
+    let cluster = Cluster::formed("ab", &[TOLD_TO_START, NO_EVICTION, &channel("g", "ab")]);
+    cluster.write_fleet("ab", &[TOLD_TO_START, NO_EVICTION]);
+    cluster.run("reload").expect(0, &[]);
+    // Not even root can delete a directory as if it were a file.
+    let obstacle = cluster.path("data-b/g.epoch");
+    std::fs::create_dir(&obstacle).unwrap();
+    for _attempt in 0..2 {
+        cluster.run("remove g --yes").expect(1, &["refused by b"]);
+    }
+    std::fs::remove_dir(&obstacle).unwrap();
+    cluster.run("remove g --yes").expect(0, &["removed g at b"]);
+    assert!(!cluster.path("data-b/g.note").exists());
+}
+
+#[test]
+fn a_data_directory_that_cannot_be_listed_is_not_taken_for_an_empty_one() {
+    let mut cluster = Cluster::formed("a", &[TOLD_TO_START, &channel("g", "a")]);
+    cluster.stop('a', Signal::KILL);
+    // Not even root can list a link to itself.
+    let dir = cluster.path("data-a");
+    std::fs::rename(&dir, cluster.path("elsewhere")).unwrap();
+    std::os::unix::fs::symlink(&dir, &dir).unwrap();
+    cluster.start('a');
+    cluster.run("init g").expect(1, &["has run"]);
+}

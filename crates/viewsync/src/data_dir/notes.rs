@@ -35,20 +35,34 @@ impl Notes {
         Notes { dir, unwritten: Mutex::default(), writing: Mutex::default() }
     }
 
-    /// What the directory holds of each group that it has any file of.
-    pub fn all(&self) -> BTreeMap<Name, SavedNote> {
-        let groups = self.files().into_iter().map(|(group, _)| group);
+    /// What the directory holds of each group that it has any file of. One that cannot be listed may have
+    /// a file of each group that is `expected`.
+    pub fn all(&self, expected: &[Name]) -> BTreeMap<Name, SavedNote> {
+        let groups = match self.files() {
+            Ok(files) => files.into_iter().map(|(group, _)| group).collect(),
+            Err(error) => {
+                warn!(dir = %self.dir.display(), %error, "cannot list the data directory");
+                expected.to_vec()
+            }
+        };
+        let groups = groups.into_iter();
         groups.map(|group| (group.clone(), self.recall(&group))).collect()
     }
 
     /// The files that some build has written, by group. Any others are the operator's own.
-    fn files(&self) -> Vec<(Name, PathBuf)> {
-        let entries = std::fs::read_dir(&self.dir).into_iter().flatten().flatten();
+    fn files(&self) -> io::Result<Vec<(Name, PathBuf)>> {
+        let entries: Vec<_> = match std::fs::read_dir(&self.dir) {
+            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                Vec::new()
+            }
+            listing => listing?.collect::<Result<_, _>>()?,
+        };
         let counts = |path: &PathBuf| {
             path.extension().is_some_and(|it| it == EXTENSION || it == OLD_EXTENSION)
         };
-        let paths = entries.map(|it| it.path()).filter(counts);
-        paths.filter_map(|path| Some((path.file_stem()?.to_str()?.parse().ok()?, path))).collect()
+        let paths = entries.iter().map(|it| it.path()).filter(counts);
+        let owned = |path: PathBuf| Some((path.file_stem()?.to_str()?.parse().ok()?, path));
+        Ok(paths.filter_map(owned).collect())
     }
 
     fn recall(&self, group: &Name) -> SavedNote {
@@ -116,7 +130,7 @@ impl Notes {
     ) -> io::Result<()> {
         let _writing = lock(&self.writing);
         lock(&self.unwritten).remove(group);
-        let mut files = self.files().into_iter().filter(|(owner, _)| owner == group);
+        let mut files = self.files()?.into_iter().filter(|(owner, _)| owner == group);
         files.try_for_each(|(_, path)| std::fs::remove_file(path))?;
         if self.dir.is_dir() { sync(&self.dir) } else { Ok(()) }
     }
@@ -175,12 +189,12 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         let (notes, group) =
             (Notes::new(temp.path().join("made/later").into()), "g.h".parse().unwrap());
-        assert!(notes.all().is_empty());
+        assert!(notes.all(&[]).is_empty());
 
         notes.queue(&group, note("a"));
         assert!(notes.write(&group));
         assert_eq!(notes.recall(&group), SavedNote::Legible(note("a")));
-        assert!(notes.all().keys().eq([&group]));
+        assert!(notes.all(&[]).keys().eq([&group]));
 
         let good = encode(&note("a")).into_bytes();
         for at in 0..good.len() {
@@ -198,10 +212,10 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         std::fs::write(temp.path().join("g.epoch"), "1").unwrap();
         let (notes, group) = (Notes::new(temp.path().into()), "g".parse::<Name>().unwrap());
-        assert_eq!(notes.all(), [(group.clone(), SavedNote::Illegible)].into());
+        assert_eq!(notes.all(&[]), [(group.clone(), SavedNote::Illegible)].into());
 
         notes.delete(&group).unwrap();
-        assert!(notes.all().is_empty());
+        assert!(notes.all(&[]).is_empty());
     }
 
     #[test]
@@ -226,7 +240,7 @@ mod tests {
         let own = temp.path().join("seats.csv");
         std::fs::write(&own, "1A").unwrap();
         let notes = Notes::new(temp.path().into());
-        assert!(notes.all().is_empty());
+        assert!(notes.all(&[]).is_empty());
 
         notes.delete(&"seats".parse().unwrap()).unwrap();
         assert!(own.exists());

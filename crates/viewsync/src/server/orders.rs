@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use viewsync_proto::{Epoch, Name, ORDER_LASTS, OrderError, Phase, Plan, Standing, Wait, Why};
+use viewsync_proto::{
+    Epoch, Name, ORDER_LASTS, OrderError, Phase, Plan, SavedNote, Standing, Wait, Why,
+};
 
 use super::Server;
 use crate::error::Error;
@@ -113,8 +115,10 @@ impl Server {
         };
         let name = group.clone();
         let deleted = tokio::task::spawn_blocking(move || notes.delete(&name)).await;
-        deleted
-            .map_err(|_| Error::Stopped)?
-            .map_err(|error| Error::NoteRemains(group.clone(), error))
+        deleted.map_err(|_| Error::Stopped)?.map_err(|error| {
+            // Whatever is left on the disk must stay in sight, so that the removal is repeated.
+            self.notes_at_start().insert(group.clone(), SavedNote::Illegible);
+            Error::NoteRemains(group.clone(), error)
+        })
     }
 }

@@ -116,7 +116,11 @@ impl ServerBuilder {
             data_dir: data_dir.clone(),
             stopped: stopped.clone(),
         };
-        let notes = data_dir.iter().flat_map(|it| it.notes.all()).collect();
+        let own: Vec<_> = (fleet.borrow().groups().iter())
+            .filter(|spec| spec.lists(&name))
+            .map(|spec| spec.name.clone())
+            .collect();
+        let notes = data_dir.iter().flat_map(|it| it.notes.all(&own)).collect();
         let (notes_at_start, news) = (Arc::new(Mutex::new(notes)), Arc::default());
         let past_files = PastFiles::open(data_dir.as_ref().map(DataDir::path), are_rivals.clone());
         past_files.add(&fleet.borrow());
