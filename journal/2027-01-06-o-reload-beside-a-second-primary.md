@@ -11,3 +11,11 @@ For such servers the command does not advise deleting anything.
 **Tests.** `reload_fails_while_the_old_roster_is_still_serving` and `reload_fails_beside_a_second_primary_that_is_no_majority_of_its_roster` each fail without their half of the fix. With real processes the case now exits with 3.
 
 **Cost.** `reload` exits with 3 for as long as any group that it concerns has two primaries, or has stopped for having had them, even if the edit is about another group.
+
+## Two more ways to the same false success
+
+An independent tester of the operator's tools found both with real processes, and in each the old roster then formed a second primary once it had its old file back.
+
+- Most of the old roster was cut off during the move and kept running, so it had views and showed no notes. The fix above covers that.
+- The group had moved and then stopped, and the whole old roster had notes from before the move. For a stopped group the command asked only whether notes were still to be written. It now looks for an outdated majority there too,
+  and `a_group_that_has_moved_and_stopped_is_done_only_once_its_notes_are_saved` fails without that.

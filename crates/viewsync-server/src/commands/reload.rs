@@ -173,7 +173,9 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
     }
     let is_agreed = group.agreed.as_deref() == Some(target);
     let Some(view) = group.view.as_ref().filter(|_| group.has_primary) else {
-        if is_agreed && !is_change && have_saved(keepers, name, survey) {
+        let is_noted =
+            have_saved(keepers, name, survey) && outdated_majorities(&group, survey).is_empty();
+        if is_agreed && !is_change && is_noted {
             return Progress::Done;
         }
         if keepers.is_empty() && !client.fleet().auto_init() {
@@ -377,6 +379,17 @@ mod tests {
             matches!(progress(&client, survey, &name("g"), &target(keepers)), Progress::Done)
         };
         assert!(is_done(&survey, "a") && !is_done(&survey, "ab"));
+
+        // The only server of an earlier roster has not heard of the move.
+        let mut with_old_note = survey.clone();
+        let note = json!({ "legible": {
+            "identity": 1, "configuration": Configuration::new([name("x")]),
+            "as_of": { "epoch": { "round": 1, "nonce": 7 }, "number": 1 },
+        }});
+        let x = json!({ "cluster": "c", "server": "x", "groups": [], "peers": [], "notes": { "g": note } });
+        with_old_note.answers.insert(name("x"), serde_json::from_value(x).unwrap());
+        assert!(!is_done(&with_old_note, "ax"));
+
         survey.answers.get_mut("a").unwrap().unwritten_notes = [name("g")].into();
         assert!(!is_done(&survey, "a"));
     }
