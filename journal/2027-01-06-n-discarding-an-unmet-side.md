@@ -23,6 +23,7 @@ and all 22 seats were sold twice, in 3 runs of 3. With a healthy sibling they we
 
 **Still open.** A side that ends before the two have met tells nobody. To the other side that is exactly an evicted member which comes back with an empty disk, so no rule of the protocol can tell.
 Only the operator knows, and there is no command to halt a running group. `known_issue_a_side_halts_although_the_other_ended_before_they_met` is the expected failure.
+A [later fix](2027-01-06-o-side-that-ended-unmet.md) covers a forced side that has kept a note.
 
 ## A side with no majority that is off the roster could not meet the other
 

@@ -83,6 +83,30 @@ fn status_warns_for_as_long_as_servers_of_a_side_are_silent() {
 }
 
 #[test]
+fn a_side_halts_when_a_server_of_a_forced_side_that_crashed_returns() {
+    let mut fleet = Fleet::stopped(3, 0, &on(KEPT));
+    (0..3).for_each(|server| fleet.restart(server));
+    fleet.init();
+    fleet.until(0..3, "members=3");
+    (0..2).for_each(|server| fleet.signal(server, "STOP"));
+    eventually("s2 to know it", || fleet.client(2).say("GET seat:0").starts_with("CLUSTERDOWN"));
+    fleet.force("g", &["s0", "s1"]);
+    eventually("the group to resume", || fleet.client(2).say("RESUME g") == "OK");
+    assert_eq!(fleet.sell(2, "ann"), ["nil"]);
+    let note = fleet.dir.path().join("data/s2/g.note");
+    let epoch = fleet.status().groups.remove(0).view.unwrap().epoch;
+    let round = epoch.split('-').next().unwrap();
+    eventually("the note", || std::fs::read_to_string(&note).is_ok_and(|it| it.contains(round)));
+    fleet.kill(2);
+    (0..2).for_each(|server| fleet.signal(server, "CONT"));
+    fleet.until(0..2, "members=2");
+
+    fleet.restart(2);
+    fleet.until(0..3, "members=3");
+    assert_halted(&fleet);
+}
+
+#[test]
 #[should_panic(expected = "a seat was sold twice")]
 fn known_issue_a_side_halts_although_the_other_ended_before_they_met() {
     let mut fleet = split();

@@ -337,3 +337,50 @@ fn replaced_servers_that_were_gone_and_return_stop_nothing() {
         assert_eq!(stage.epochs(), 2);
     }
 }
+
+/// Its note is all that is left of the forced side, whose sales the other must not make again.
+#[test]
+fn a_forced_side_that_crashed_before_they_met_has_the_other_say_that_data_may_be_lost() {
+    for is_rebuilt in [false, true] {
+        let (mut stage, everyone @ [a, b, c], []) = Stage::with_spares();
+        part(&mut stage, &[a, b], &[c]);
+        if is_rebuilt {
+            stage.restart(c, Disk::Empty);
+        }
+        let sale = force_without(&mut stage, &[a, b], &[c]);
+        stage.restart(c, Disk::Kept);
+        stage.wait_despite_the_operator(SECOND);
+        stage.heal();
+        stage.wait_despite_the_operator(10 * SECOND);
+
+        for server in everyone {
+            let view = stage.status(server, 0).unwrap().view.unwrap();
+            assert_eq!((view.members.len(), view.origin), (3, Origin::MayHaveLost));
+            assert!(stage.has(server, sale));
+        }
+    }
+}
+
+#[test]
+fn a_note_from_a_wrong_clock_does_not_stop_a_group_that_called_its_server_gone() {
+    let (mut stage, everyone @ [a, b, c], []) = Stage::with_spares();
+    [a, b].into_iter().for_each(|server| stage.crash(server));
+    stage.set_clock_error(c, 600 * SECOND as i64);
+    stage.restart(c, Disk::Kept);
+    stage.wait(SECOND);
+    assert!(stage.force(0, &[a, b]));
+    stage.until_view_of(&[c]);
+    stage.wait(SECOND);
+    stage.crash(c);
+    [a, b].into_iter().for_each(|server| stage.start(server, Disk::Kept));
+    stage.wait(SECOND);
+    assert!(stage.force(0, &[c]));
+    stage.until_view_of(&[a, b]);
+    let sale = stage.send_until_stable(a);
+    let epochs = stage.epochs();
+
+    stage.start(c, Disk::Kept);
+    stage.until_view_of(&everyone);
+    stage.wait(5 * SECOND);
+    assert!(stage.epochs() == epochs && stage.has(c, sale));
+}
