@@ -35,9 +35,9 @@ pub fn of(group: &Name, epoch: Epoch, state: &State, settings: &GroupSettings) -
 
 fn steps_of_a_refill(group: &Name, epoch: Epoch) -> String {
     format!(
-        "data may have been lost. 1. Export a new FILE: `REFILL {group} {epoch}`, then SET or DEL \
-         each key. 2. redis-cli --user operator -a TOKEN --pipe <FILE. \
-         3. If all OK: redis-cli --user operator -a TOKEN RESUME {group} EPOCH {epoch}"
+        "data may have been lost. 1. Now export a new FILE: `REFILL {group} {epoch}`, then SET or DEL \
+         for every key. 2. redis-cli --user operator --pipe <FILE. \
+         3. If it takes all: redis-cli --user operator RESUME {group} EPOCH {epoch}"
     )
 }
 

@@ -61,6 +61,24 @@ fn a_lone_survivor_is_replayed_what_its_application_had_not_taken() {
     }
 }
 
+/// Earlier documents promised this. It cannot hold together with the test above.
+#[test]
+#[should_panic(expected = "nothing is replayed")]
+fn known_issue_only_an_epoch_that_lost_nothing_begins_with_replays() {
+    let (mut stage, everyone @ [a, b, survivor]) = Stage::of::<3>();
+    stage.set_pace(survivor, 0, NEVER);
+    let sale = sell(&mut stage, a, b);
+    stage.wait(20 * MS);
+    lose(&mut stage, &[a, b]);
+    stage.until_it(survivor, "installed a view");
+    assert!(!stage.has(survivor, sale));
+
+    stage.set_pace(survivor, 0, 0);
+    stage.until_view_of(&everyone);
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+    assert!(!stage.has(survivor, sale), "nothing is replayed");
+}
+
 #[test]
 fn a_founder_whose_application_is_views_behind_is_replayed_the_rest_of_the_view_that_it_is_in() {
     for views_behind in [1, 2] {
