@@ -21,5 +21,5 @@ The tester's script, with that line at the head of each file, keeps every sale a
 Requests between cache servers have a new field, so cache servers of this build and of earlier ones cannot serve each other. The steps in `status` are terser, to fit in 400 characters.
 
 **What stays.** A group that is the only one with its prefix still takes a file with no `REFILL`, because existing tools send that. If such a file is sent in a later halt, it has the same bytes and the same timing as a refill for that halt, so no server can refuse one and take the other.
-`known_issue_a_file_that_names_no_halt_overwrites_no_sale_in_the_next` shows it. To demand `REFILL` always would end it, and would break those tools.
+That has [since been narrowed](2027-01-06-o-reconnecting-tool.md) to a later halt that no write has named yet. To demand `REFILL` always would end it, and would break those tools.
 By reading: a group that halts because a member has sent what nobody can read keeps its epoch, so there only the connection's age keeps an earlier file out.

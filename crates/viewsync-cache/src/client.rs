@@ -117,8 +117,10 @@ impl Client {
             directory.submit(request, traffic, account, waited, &self.opened, &self.refill)
         };
         let replies = keys.iter().map(submit).collect();
+        let confinement = by_operator.then(|| self.refill.confinement.clone());
         Reply::later(async move {
             let value = gather(name, replies).await;
+            confinement.inspect(|it| it.note_reply(&value));
             places.finish(&value);
             metrics.observe_latency(name, began.elapsed());
             unanswered.answer(value)

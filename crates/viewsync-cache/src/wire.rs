@@ -53,6 +53,10 @@ impl Request {
         self.by_operator && !self.op.is_read()
     }
 
+    pub fn names_a_halt(&self) -> bool {
+        self.is_operators_write() && matches!(self.meant_for, MeantFor::Epoch(_))
+    }
+
     pub fn size(&self) -> usize {
         let value = if let Op::Set { value, .. } = &self.op { value.len() } else { 0 };
         OVERHEAD_BYTES + self.key.len() + value

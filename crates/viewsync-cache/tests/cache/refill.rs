@@ -213,7 +213,7 @@ fn a_refill_that_is_accepted_only_in_the_next_halt_overwrites_no_sale() {
 
 /// A file gives the seat to ann. It is resold to bob, the group halts again and is refilled, and only then does
 /// that file arrive, on a new connection. Returns who has the seat.
-fn send_a_file_in_the_next_halt(names_its_halt: bool) -> String {
+fn send_a_file_in_the_next_halt(names_its_halt: bool, next_is_named: bool) -> String {
     let mut fleet = Fleet::start(4, FLEET);
     fleet.until(0..3, "members=3");
     cut_power(&mut fleet);
@@ -223,7 +223,8 @@ fn send_a_file_in_the_next_halt(names_its_halt: bool) -> String {
     operator(&fleet, 0).transcript("RESUME g => OK");
     fleet.client(0).transcript("SET seat bob => OK");
     cut_power(&mut fleet);
-    refiller(&fleet, 0, "g").transcript("SET seat bob => OK");
+    let mut next = if next_is_named { refiller(&fleet, 0, "g") } else { operator(&fleet, 0) };
+    next.transcript("SET seat bob => OK");
     for server in [1, 3] {
         operator(&fleet, server).pipeline(&file);
     }
@@ -233,14 +234,58 @@ fn send_a_file_in_the_next_halt(names_its_halt: bool) -> String {
 
 #[test]
 fn a_file_that_names_an_earlier_halt_overwrites_no_sale() {
-    assert_eq!(send_a_file_in_the_next_halt(true), "bob");
+    assert_eq!(send_a_file_in_the_next_halt(true, true), "bob");
+}
+
+#[test]
+fn a_file_that_names_no_halt_overwrites_no_sale_in_the_next() {
+    assert_eq!(send_a_file_in_the_next_halt(false, true), "bob");
 }
 
 /// Its bytes are those of a refill for the second halt, and so is all that a server can know of its age.
 #[test]
 #[should_panic(expected = "a late refill overwrites no sale")]
-fn known_issue_a_file_that_names_no_halt_overwrites_no_sale_in_the_next() {
-    assert_eq!(send_a_file_in_the_next_halt(false), "bob", "a late refill overwrites no sale");
+fn known_issue_a_late_file_overwrites_no_sale_though_no_file_names_its_halt() {
+    assert_eq!(
+        send_a_file_in_the_next_halt(false, false),
+        "bob",
+        "a late refill overwrites no sale"
+    );
+}
+
+const SHED: &str = "ERR group g is being refilled with REFILL...";
+
+/// Its new connection has repeated `AUTH`, and not `REFILL`.
+#[test]
+fn a_tool_that_has_reconnected_neither_writes_nor_resumes_whoever_owns_the_keys() {
+    let mut fleet = Fleet::start(4, FLEET);
+    fleet.until(0..3, "members=3");
+    cut_power(&mut fleet);
+    // These change nothing.
+    let mut named = refiller(&fleet, 0, "g");
+    (0..40).for_each(|seat| named.transcript(&format!("DEL seat:{seat} => :0")));
+    let assert_refused = |fleet: &Fleet| {
+        let resume = advised_resume(fleet);
+        for seat in 0..40 {
+            let mut tool = operator(fleet, seat % 4);
+            let mut reply = String::new();
+            eventually("an owner to answer", || {
+                reply = tool.say(&format!("SET seat:{seat} ann"));
+                reply == "OK" || reply.starts_with("ERR")
+            });
+            assert!(reply.starts_with(SHED.trim_end_matches('.')), "{reply}");
+            tool.transcript(&format!("{resume} => {UNNAMED}"));
+        }
+    };
+    assert_refused(&fleet);
+    // Each then knows only what its snapshot says.
+    for server in 0..3 {
+        fleet.restart(server);
+        fleet.until([server, (server + 1) % 3, (server + 2) % 3], "members=3");
+    }
+    assert_refused(&fleet);
+    operator(&fleet, 0).transcript("RESUME g => OK");
+    assert_eq!(fleet.sell(0, "bob"), ["nil"]);
 }
 
 const UNNAMED: &str = "ERR group g was not named...";
