@@ -244,6 +244,28 @@ fn a_sleeper_from_between_two_truthful_orders_stops_nothing_when_the_files_want_
     assert_eq!((stage.status(b, 0).unwrap().needs, stage.epochs()), (None, 3));
 }
 
+/// A dead founder's last answer, which shows a primary of one, comes after the order against it.
+#[test]
+#[should_panic(expected = "a dead server is taken for a second primary")]
+fn known_issue_a_dead_founders_last_answer_is_no_second_history() {
+    let (mut stage, everyone @ [a, b, c, _, _, _], []) = Stage::with_spares();
+    [a, b, c].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+    let founder = stage.until_anyone("installed a view");
+    stage.mute(founder, &everyone);
+    stage.wait(SECOND * 6 / 10);
+    stage.isolate(founder);
+    stage.crash(founder);
+    assert!(stage.force(0, &[founder]));
+    let successor = stage.until_anyone("installed a view");
+    let holder = everyone.into_iter().rfind(|it| ![founder, successor].contains(it)).unwrap();
+    stage.until_it(holder, "began to learn");
+    stage.unmute(founder, &[holder]);
+    stage.crash(successor);
+    stage.wait(2 * SECOND);
+    let needs = stage.status(holder, 0).unwrap().needs;
+    assert_ne!(needs, Some(Need::Choice), "a dead server is taken for a second primary");
+}
+
 /// It is off the primary's roster, and can pass no barrier.
 #[test]
 fn a_replaced_server_with_no_majority_stops_the_forced_side() {
