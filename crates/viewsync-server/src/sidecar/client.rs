@@ -1,6 +1,6 @@
 //! One connection to the sidecar, and what each of its commands does.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +23,9 @@ pub struct Client {
     account: Arc<Account>,
     streams: HashMap<Name, Stream>,
     cursors: HashMap<Name, Cursor>,
+    /// The groups in which it has read `left`, until a `JOIN` tells it that one has become a channel.
+    /// Before that it would apply the channel's events to the group's state.
+    left: HashSet<Name>,
 }
 
 impl Session for Client {
@@ -50,13 +53,15 @@ impl Session for Client {
 
 impl Client {
     pub fn new(seats: Arc<Seats>, channels: Arc<Channels>, account: Arc<Account>) -> Client {
-        Client { seats, channels, account, streams: HashMap::new(), cursors: HashMap::new() }
+        let (streams, cursors, left) = Default::default();
+        Client { seats, channels, account, streams, cursors, left }
     }
 
     async fn call_on_group(&mut self, command: Command) -> Result<Reply, Value> {
         let (group, request) = request::parse(command)?;
         if self.streams.get(&group).is_some_and(Stream::is_finished) {
             self.streams.remove(&group);
+            self.left.insert(group.clone());
         }
         match request {
             Request::Next(batch) => return self.next(group, batch),
@@ -86,6 +91,9 @@ impl Client {
     }
 
     async fn join(&mut self, group: Name) -> Result<(), Value> {
+        if self.channels.contains(&group) {
+            self.left.remove(&group);
+        }
         self.check_joinable(&group)?;
         if self.streams.get(&group).is_some_and(|stream| !stream.is_leaving()) {
             return Err(Value::error("BUSY this connection has already joined the group"));
@@ -102,6 +110,10 @@ impl Client {
 
     fn next(&mut self, group: Name, batch: Batch) -> Result<Reply, Value> {
         if !self.streams.contains_key(&group) {
+            if self.left.contains(&group) {
+                let exists = self.seats.exists(&group);
+                return Err(if exists { not_joined() } else { no_group(&group) });
+            }
             if let Some(cursor) = self.cursors.get(&group).filter(|cursor| !cursor.is_spent()) {
                 return Ok(cursor.next(batch));
             }

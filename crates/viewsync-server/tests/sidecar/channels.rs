@@ -109,6 +109,27 @@ fn a_group_becomes_a_channel_only_once_its_members_have_agreed() {
     drop((a, b));
 }
 
+/// A channel's events have no `reset` before them, so a member's loop would apply them to its old state.
+#[test]
+fn a_member_that_has_read_left_reads_no_channel_until_it_has_been_told_of_it() {
+    let cluster = Cluster::start(1, NO_EVICTION);
+    let mut member = cluster.connect(0);
+    assert_eq!(member.call("JOIN g"), Value::OK);
+    member.read_until("g", "view");
+    cluster.edit("[groups.g]\n", "[groups.g]\napp.channel = true\n");
+    cluster.signal(0, Signal::HUP);
+    member.read_until("g", "view");
+    assert_eq!(member.call("LEAVE g"), Value::OK);
+    member.read_until("g", "left");
+    eventually("the channel", || {
+        words(member.call("GROUPS")).join(" ").contains("name g kind channel").then_some(())
+    });
+
+    (0..2).for_each(|_| assert_error(member.call("NEXT g TIMEOUT 0"), "NOTJOINED"));
+    assert_error(member.call("JOIN g"), "ERR g is a channel");
+    assert!(matches!(member.call("NEXT g TIMEOUT 0"), Value::Array(_)));
+}
+
 /// Sidecars hold the first two seats of what was an ordinary group. The third server has restarted with the
 /// file from before that edit.
 fn with_a_channel_and_an_old_file() -> Cluster {
