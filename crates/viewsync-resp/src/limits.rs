@@ -23,7 +23,8 @@ pub(crate) const STRANGER_BYTES_PER_TURN: usize = 1 << 10;
 /// Bounds on the memory, time and number of clients.
 ///
 /// Memory is at most `shared_bytes`, plus about 100 KiB for each connection (and TLS's buffers), plus
-/// the [`Reserve`](crate::Reserve)s and the [`Unread`](crate::Unread) that its sessions give it.
+/// the [`Reserve`](crate::Reserve)s and the [`Unread`](crate::Unread) that its sessions give it. With
+/// `spare_command`, add `command_bytes` for each client.
 #[derive(Debug, Clone)]
 pub struct Limits {
     /// Authenticated clients. One more is told so at its first command, and closed.
@@ -40,6 +41,9 @@ pub struct Limits {
     pub pipeline_bytes: usize,
     /// Unanswered commands of all connections together. Small ones may take half of it.
     pub shared_bytes: usize,
+    /// Whether a client may have one large command of its own while the shared memory is used up. Then
+    /// commands that wait for long, and keep their arguments, hold up no other connection's.
+    pub spare_command: bool,
     /// How long a client may take to finish a large command, or to take a buffer of replies.
     /// Also how long the full socket of a client on another machine may be neither read nor written.
     pub stall: Duration,
@@ -54,6 +58,7 @@ impl Default for Limits {
             command_bytes: 320 << 10,
             pipeline_bytes: 4 << 20,
             shared_bytes: 64 << 20,
+            spare_command: false,
             stall: Duration::from_secs(30),
         }
     }

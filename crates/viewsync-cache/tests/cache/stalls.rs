@@ -82,6 +82,37 @@ fn assert_waits_for_every_member(toml: &str) {
 }
 
 #[test]
+fn large_writes_for_a_stuck_group_hold_up_none_for_another() {
+    let other = "groups.other = { roster = ['s3'], app.prefix = 'other:' }";
+    let fleet = Fleet::start(4, &format!("{PATIENT}\ngroups.g.app.prefix = 'g:'\n{other}"));
+    fleet.until(0..3, "members=3");
+    fleet.until([3], "members=1");
+    let (mut bystander, value) = (fleet.client(3), "v".repeat(120 << 10));
+    bystander.transcript("SET g:0 ann => OK");
+    fleet.signal(1, "STOP");
+    // Together they are 84 MiB, which is more than the memory that connections share.
+    for _ in 0..24 {
+        let mut writer = fleet.client(3);
+        let writes = redis::cmd("SETNX").arg("g:1").arg(&value).get_packed_command().repeat(30);
+        std::thread::spawn(move || {
+            let _ = writer.0.send_packed_command(&writes);
+            while writer.0.recv_response().is_ok() {}
+        });
+    }
+    eventually("the writes to start", || {
+        let metrics = fleet.get(3, "/metrics");
+        let rest = metrics.split_once(r#"commands_total{command="setnx"} "#).map(|it| it.1);
+        rest.and_then(|it| it.lines().next()?.parse().ok()).is_some_and(|count: u32| count >= 500)
+    });
+    std::thread::sleep(Duration::from_millis(300));
+
+    (0..3).for_each(|_| bystander.transcript(&format!("SET other:0 {value} => OK")));
+    let metrics = fleet.get(3, "/metrics");
+    let error = metrics.lines().find(|it| it.contains("errors_total{") && !it.ends_with(" 0"));
+    assert_eq!(error, None, "it waited until the stuck group's writes ran out of time");
+}
+
+#[test]
 fn writes_in_doubt_hold_up_no_other_key_once_their_server_has_found_the_group() {
     let find = |fleet: &Fleet| fleet.client(3).transcript("GET seat:0 => nil");
     at_each_stage(|stage| wake_two_epochs_later(stage, find));
