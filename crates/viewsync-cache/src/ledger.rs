@@ -8,14 +8,19 @@
 //! An origin has one batch under way for each partition, so only the latest needs to be remembered.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use viewsync::owners::Decision;
 use viewsync::{Uncommitted, ViewId};
 
 use crate::op::{Replies, Reply};
+use crate::wire::PATIENCE;
 
-const MAX_REPLY_BYTES: usize = 8 << 20;
+/// Beyond this much, replies are dropped once they are older than [`PATIENCE`], and no client waits for them.
+const LASTING_REPLY_BYTES: usize = 8 << 20;
+/// Beyond this much, they are dropped however recent.
+const MAX_REPLY_BYTES: usize = 256 << 20;
 /// A batch's replies are large if they come to this much.
 const LARGE_BYTES: usize = 16 << 10;
 /// Beyond this many records, those from before the last few views are dropped.
@@ -73,6 +78,8 @@ struct Record {
     number: u64,
     /// Higher for each record that this ledger is given.
     serial: u64,
+    /// When this ledger was given it, which is after its requests began to wait.
+    given_at: Instant,
     /// Unless they were dropped.
     replies: Option<Replies>,
 }
@@ -100,11 +107,15 @@ impl Kept {
         self.bytes[class] -= bytes;
     }
 
-    /// While there are too many: the oldest of whichever kind takes more room.
+    fn total_bytes(&self) -> usize {
+        self.bytes.iter().sum()
+    }
+
+    /// While there are many: the oldest of whichever kind takes more room.
     fn next_to_drop(&self) -> Option<(u64, u8)> {
         let [small, large] = self.bytes;
         let oldest = self.by_serial[usize::from(large > small)].values().next();
-        oldest.copied().filter(|_| small + large > MAX_REPLY_BYTES)
+        oldest.copied().filter(|_| small + large > LASTING_REPLY_BYTES)
     }
 }
 
@@ -171,12 +182,20 @@ impl Ledger {
 
     fn insert(&mut self, id: BatchId, replies: Option<Replies>) {
         self.serial += 1;
-        let record = Record { number: id.number, serial: self.serial, replies };
+        let now = Instant::now();
+        let record = Record { number: id.number, serial: self.serial, given_at: now, replies };
         self.kept.add(id.lane(), &record);
         if let Some(old) = self.applied.insert(id.lane(), record) {
             self.kept.remove(&old);
         }
-        while let Some(record) = self.kept.next_to_drop().and_then(|it| self.applied.get_mut(&it)) {
+        self.drop_replies(now);
+    }
+
+    /// Drops the replies that there is no room for, or no more need of.
+    pub fn drop_replies(&mut self, now: Instant) {
+        while let Some(record) = self.kept.next_to_drop().and_then(|it| self.applied.get_mut(&it))
+            && (now >= record.given_at + PATIENCE || self.kept.total_bytes() > MAX_REPLY_BYTES)
+        {
             self.kept.remove(record);
             record.replies = None;
         }
@@ -248,6 +267,7 @@ mod tests {
         let large = vec![Some(Reply::Value(vec![0; 100_000].into()))];
         (1..=100_000).for_each(|number| ledger.record(id(0, number), ok()));
         (1..=200).for_each(|origin| ledger.record(id(origin, 1), large.clone()));
+        ledger.drop_replies(Instant::now() + PATIENCE);
         ledger.enter(view(2));
         let fate = |origin, number| ledger.fate_after(view(1), id(origin, number));
         assert!((1..100_000).all(|number| fate(0, number) == Fate::Forgotten));
@@ -256,18 +276,49 @@ mod tests {
         assert!((1..=200).all(|origin| fate(origin, 1) != Fate::NotApplied));
     }
 
+    /// Whether the first reply is still there once each of so many lanes has had a large one.
+    fn outlasts_large_replies(lanes: u64) -> bool {
+        let mut ledger = Ledger::default();
+        let large = vec![Some(Reply::Value(vec![0; 120_000].into()))];
+        (0..lanes).for_each(|origin| ledger.record(id(origin, 1), large.clone()));
+        ledger.look_up(id(0, 1)) == Fate::Applied(large)
+    }
+
+    #[test]
+    fn a_reply_that_may_still_be_asked_for_outlasts_one_for_each_lane_of_the_largest_group() {
+        assert!(outlasts_large_replies(40 * 40));
+    }
+
+    #[test]
+    fn recent_replies_take_bounded_memory() {
+        let mut ledger = Ledger::default();
+        let large = vec![Some(Reply::Value(vec![0; 120_000].into()))];
+        (0..10_000).for_each(|origin| ledger.record(id(origin, 1), large.clone()));
+        let held: usize = ledger.applied.values().map(|it| size(&it.replies)).sum();
+        assert!(held <= MAX_REPLY_BYTES);
+        assert_eq!(ledger.look_up(id(0, 1)), Fate::Forgotten);
+        assert!(ledger.look_up(id(9_999, 1)) == Fate::Applied(large));
+    }
+
+    #[test]
+    #[should_panic(expected = "its client is left in doubt")]
+    fn known_issue_a_recent_reply_outlasts_any_number_of_large_ones() {
+        assert!(outlasts_large_replies(600 * 40), "its client is left in doubt");
+    }
+
     #[test]
     fn the_newest_record_is_kept_whatever_its_size() {
         for (old, new) in [(100_000, 100_001), (100_000, 100), (100, 100_000), (100, 101)] {
             let mut ledger = Ledger::default();
             let of_size = |bytes| vec![Some(Reply::Value(vec![0; bytes].into()))];
-            let origins = (2 * MAX_REPLY_BYTES / old) as u64;
+            let origins = (2 * LASTING_REPLY_BYTES / old) as u64;
             (1..=origins).for_each(|origin| ledger.record(id(origin, 1), of_size(old)));
             ledger.record(id(0, 1), of_size(new));
+            ledger.drop_replies(Instant::now() + PATIENCE);
             assert!(ledger.look_up(id(0, 1)) == Fate::Applied(of_size(new)), "{old} and {new}");
             assert_eq!(ledger.look_up(id(1, 1)), Fate::Forgotten);
             let held: usize = ledger.applied.values().map(|it| size(&it.replies)).sum();
-            assert!(held <= MAX_REPLY_BYTES);
+            assert!(held <= LASTING_REPLY_BYTES);
         }
     }
 
