@@ -12,3 +12,5 @@
 
 **What stays.** Beyond 256 MiB recent replies are still dropped, which is the known issue `a_recent_reply_outlasts_any_number_of_large_ones`. With no limit, 600 servers and a group of 40 could need 6 GB.
 If askers acknowledged their replies, less would be kept, but the replies that are under way at one moment can be as many. A full cure would have owners hold writes back until there is room. Neither was built.
+
+The tester's script can still give `INDOUBT` after exactly 2 s, if a busy machine stretches its cut to about 1.4 s. The outsider has then reached no member for two seconds, and counts as having lost the majority. With a cut of 1.6 s the control did the same, 5 times of 5.

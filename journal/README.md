@@ -86,6 +86,7 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [learners with equal counts](2027-01-06-n-learners-with-equal-counts.md), [leave evicts the third](2027-01-06-n-leave-evicts-the-third.md), [leavers kept ahead of a laggard](2027-01-06-n-leavers-kept-ahead-of-a-laggard.md),
   [mark of another server](2027-01-06-n-mark-of-another-server.md), [needless halts in a move](2027-01-06-n-needless-halts-in-a-move.md), [one loading group locks clients out](2027-01-06-n-one-loading-group-locks-clients-out.md),
   [damaged list overwritten](2027-01-06-o-damaged-list-overwritten.md), [force overlooks a roster that was put back](2027-01-06-o-force-overlooks-a-roster-that-was-put-back.md),
+  [halted group keeps expired keys](2027-01-06-o-halted-group-keeps-expired-keys.md), [ready for a moment while halted](2027-01-06-o-ready-for-a-moment-while-halted.md), [resume with half a guard](2027-01-06-o-resume-with-half-a-guard.md),
   [channel read after left](2027-01-06-o-channel-read-after-left.md), [recent replies forgotten](2027-01-06-o-recent-replies-forgotten.md), [stuck cache group takes the memory](2027-01-06-o-stuck-cache-group-takes-the-memory.md),
   [ready though one member misses it](2027-01-06-o-ready-though-one-member-misses-it.md), [reload beside a second primary](2027-01-06-o-reload-beside-a-second-primary.md),
   [orders ignore earlier files](2027-01-06-n-orders-ignore-earlier-files.md), [ready though out of its group](2027-01-06-n-ready-though-out-of-its-group.md), [refill of a shared prefix](2027-01-06-n-refill-of-a-shared-prefix.md),

@@ -112,9 +112,15 @@ impl Stay<'_> {
 
     /// Reporting wakes the protocol's driver, so an idle server must not do it at every sweep.
     fn report(&self, replica: &Replica) {
-        let Some(view) = replica.view() else { return };
-        let now = health::of(&self.shard.name, view.id.epoch, &replica.state, &replica.settings);
         let mut reported = self.reported.lock().expect("nothing panics while holding this lock");
+        let (group, state) = (&self.shard.name, &replica.state);
+        let now = match replica.view() {
+            Some(view) => health::of(group, view.id.epoch, state, &replica.settings),
+            None if state.halted == matches!(*reported, AppState::Halted(_)) => return,
+            // A joiner counts as ready a moment before it handles its view, unless it has said this.
+            None if state.halted => AppState::Halted("it is joining a halted group".into()),
+            None => AppState::Serving,
+        };
         if *reported != now {
             replica.group().report(now.clone());
             *reported = now;
@@ -150,3 +156,6 @@ mod tests {
         }
     }
 }
+
+#[cfg(test)]
+mod readiness_tests;

@@ -41,6 +41,16 @@ async fn a_message_that_cannot_be_read_halts_the_group_and_not_the_server() {
     assert!(replica.state.halted);
 }
 
+/// The message may have given the key a longer life, at the members that could read it.
+#[tokio::test]
+async fn a_member_that_has_skipped_a_message_removes_no_expired_key() {
+    let mut replica = serving().await;
+    let expired = Entry { value: "ann".into(), expires_ms: Some(0) };
+    replica.state.store.insert(Record::new(b"seat", &expired));
+    replica.handle(Update::Apply(Bytes::from_static(b"\x7f")));
+    assert!(!replica.sweep());
+}
+
 #[tokio::test]
 async fn a_snapshot_with_a_part_that_cannot_be_read_is_not_served() {
     let mut replica = serving().await;

@@ -291,6 +291,30 @@ fn a_tool_that_has_reconnected_neither_writes_nor_resumes_whoever_owns_the_keys(
 const UNNAMED: &str = "ERR group g was not named...";
 
 #[test]
+fn a_resume_with_half_of_its_guard_opens_nothing() {
+    let with_no_token = (FLEET.split_once('\n').unwrap().1, "client-secret", "ERR syntax...");
+    for (toml, token, error) in [(FLEET, "operator-secret", "NOPERM..."), with_no_token] {
+        let mut fleet = Fleet::start(3, toml);
+        fleet.until(0..3, "members=3");
+        cut_power(&mut fleet);
+        let mut operator = fleet.client(0);
+        operator.transcript(&format!("AUTH operator {token} => OK"));
+        operator.transcript(&format!("RESUME g EPOCH => {error} \n RESUME g 1-1 => {error}"));
+        fleet.client(1).transcript("GET seat => HALTED...");
+    }
+}
+
+#[test]
+fn a_halted_group_removes_its_expired_keys() {
+    let mut fleet = Fleet::start(3, FLEET);
+    fleet.until(0..3, "members=3");
+    cut_power(&mut fleet);
+    refiller(&fleet, 0, "g").transcript("SET sold ann => OK \n SET held bob PX 1 => OK");
+    fleet.until(0..3, "keys=1,");
+    fleet.client(1).transcript("GET sold => HALTED...");
+}
+
+#[test]
 fn a_file_with_a_mistaken_first_line_neither_writes_nor_resumes() {
     let mut fleet = Fleet::start(3, FLEET);
     fleet.until(0..3, "members=3");
