@@ -4,8 +4,10 @@
 
 **Cause.** Every error in listing the directory was dropped.
 
-**Fix.** Only a directory that does not exist counts as empty. After any other error, each group that the file gives this server has an illegible note, unless its own can be read. `remove` now reports such an error too.
+**Fix.** Only a directory that does not exist counts as empty. After any other error the server does not start, and says why. `remove` reports such an error too.
 
-**Test.** `a_data_directory_that_cannot_be_listed_is_not_taken_for_an_empty_one` failed before the fix. In the tester's script `init` is now refused.
+**An attempt that failed.** At first the server started, with an illegible note for each group that its file gave it. A second tester got a first start all the same, with a file that moved the group or left it out.
 
-**Cost.** A group that really is new needs `force` if one of its servers started with such a directory.
+**Test.** `a_data_directory_that_cannot_be_listed_is_not_taken_for_an_empty_one` failed with that attempt, as its first form did with the old code.
+
+**Cost.** A sidecar whose disk is that broken stays down until it is mended, or is started with another directory.

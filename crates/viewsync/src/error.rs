@@ -55,6 +55,9 @@ pub enum Error {
     /// The group has been dropped, but a restart would bring it back.
     #[error("cannot delete the note of group {0} from the data directory: {1}")]
     NoteRemains(Name, io::Error),
+    /// The directory may hold notes, so a server must not start as if it had none.
+    #[error("cannot list the data directory {0}: {1}")]
+    UnlistedDataDir(std::path::PathBuf, io::Error),
     /// This server does not take the plan.
     #[error(transparent)]
     Order(#[from] OrderError),

@@ -42,10 +42,8 @@ pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<Exit
 
     let (mut removed, mut refused) = (Vec::new(), Vec::new());
     let mut missed: BTreeSet<_> = group.roster.into_iter().collect();
-    if missed.is_empty() {
-        // Nothing that answers says where it ran, so any silent server may still run it.
-        missed.extend(client.fleet().servers().iter().map(|it| it.name.clone()));
-    }
+    // The notes that answer may be from before a move, so any silent server may still run it.
+    missed.extend(client.fleet().servers().iter().map(|it| it.name.clone()));
     missed.retain(|server| !survey.answers.contains_key(server));
     for (server, reply) in client.remove(&holders, &name).await {
         match reply {
@@ -61,7 +59,7 @@ pub async fn run(Args { group: name, yes, target }: Args) -> anyhow::Result<Exit
     if !missed.is_empty() {
         let servers = few(&missed, 8);
         say(format_args!(
-            "no answer from {servers}, where it remains: repeat this when they are back"
+            "no answer from {servers}, where it may remain: repeat this when they are back"
         ));
     }
     Ok(match (refused.is_empty(), missed.is_empty()) {

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use rustix::process::Signal;
 use viewsync::Origin;
 
@@ -57,6 +59,19 @@ fn remove_fails_while_the_roster_that_a_group_moved_to_is_silent() {
 }
 
 #[test]
+fn remove_fails_while_any_server_is_silent_since_the_notes_that_answer_may_be_old() {
+    let mut cluster = Cluster::formed("ab", &[TOLD_TO_START, NO_EVICTION, &channel("g", "a")]);
+    let old_note = std::fs::read(cluster.path("data-a/g.note")).unwrap();
+    cluster.write_fleet("ab", &[TOLD_TO_START, NO_EVICTION, &channel("g", "b")]);
+    cluster.run("reload").expect(0, &[]);
+    cluster.write_fleet("ab", &[TOLD_TO_START, NO_EVICTION]);
+    cluster.kill_together("ab");
+    std::fs::write(cluster.path("data-a/g.note"), old_note).unwrap();
+    cluster.start('a');
+    cluster.run("remove g --yes").expect(3, &["its roster is a", "no answer from b"]);
+}
+
+#[test]
 fn remove_can_be_repeated_until_the_note_is_gone() {
     let cluster = Cluster::formed("ab", &[TOLD_TO_START, NO_EVICTION, &channel("g", "ab")]);
     cluster.write_fleet("ab", &[TOLD_TO_START, NO_EVICTION]);
@@ -80,6 +95,12 @@ fn a_data_directory_that_cannot_be_listed_is_not_taken_for_an_empty_one() {
     let dir = cluster.path("data-a");
     std::fs::rename(&dir, cluster.path("elsewhere")).unwrap();
     std::os::unix::fs::symlink(&dir, &dir).unwrap();
-    cluster.start('a');
-    cluster.run("init g").expect(1, &["has run"]);
+    let ran = cluster.command("serve --name a").arg("--data-dir").arg(&dir).spawn();
+    let mut server = ran.unwrap();
+    let ended = (0..200).find_map(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        server.try_wait().unwrap()
+    });
+    let _ = (server.kill(), server.wait());
+    assert_eq!(ended.and_then(|it| it.code()), Some(1), "it does not start");
 }

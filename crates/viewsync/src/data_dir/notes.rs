@@ -35,18 +35,10 @@ impl Notes {
         Notes { dir, unwritten: Mutex::default(), writing: Mutex::default() }
     }
 
-    /// What the directory holds of each group that it has any file of. One that cannot be listed may have
-    /// a file of each group that is `expected`.
-    pub fn all(&self, expected: &[Name]) -> BTreeMap<Name, SavedNote> {
-        let groups = match self.files() {
-            Ok(files) => files.into_iter().map(|(group, _)| group).collect(),
-            Err(error) => {
-                warn!(dir = %self.dir.display(), %error, "cannot list the data directory");
-                expected.to_vec()
-            }
-        };
-        let groups = groups.into_iter();
-        groups.map(|group| (group.clone(), self.recall(&group))).collect()
+    /// What the directory holds of each group that it has any file of.
+    pub fn all(&self) -> io::Result<BTreeMap<Name, SavedNote>> {
+        let groups = self.files()?.into_iter().map(|(group, _)| group);
+        Ok(groups.map(|group| (group.clone(), self.recall(&group))).collect())
     }
 
     /// The files that some build has written, by group. Any others are the operator's own.
@@ -189,12 +181,12 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         let (notes, group) =
             (Notes::new(temp.path().join("made/later").into()), "g.h".parse().unwrap());
-        assert!(notes.all(&[]).is_empty());
+        assert!(notes.all().unwrap().is_empty());
 
         notes.queue(&group, note("a"));
         assert!(notes.write(&group));
         assert_eq!(notes.recall(&group), SavedNote::Legible(note("a")));
-        assert!(notes.all(&[]).keys().eq([&group]));
+        assert!(notes.all().unwrap().keys().eq([&group]));
 
         let good = encode(&note("a")).into_bytes();
         for at in 0..good.len() {
@@ -212,10 +204,10 @@ mod tests {
         let temp = tempfile::tempdir().unwrap();
         std::fs::write(temp.path().join("g.epoch"), "1").unwrap();
         let (notes, group) = (Notes::new(temp.path().into()), "g".parse::<Name>().unwrap());
-        assert_eq!(notes.all(&[]), [(group.clone(), SavedNote::Illegible)].into());
+        assert_eq!(notes.all().unwrap(), [(group.clone(), SavedNote::Illegible)].into());
 
         notes.delete(&group).unwrap();
-        assert!(notes.all(&[]).is_empty());
+        assert!(notes.all().unwrap().is_empty());
     }
 
     #[test]
@@ -240,7 +232,7 @@ mod tests {
         let own = temp.path().join("seats.csv");
         std::fs::write(&own, "1A").unwrap();
         let notes = Notes::new(temp.path().into());
-        assert!(notes.all(&[]).is_empty());
+        assert!(notes.all().unwrap().is_empty());
 
         notes.delete(&"seats".parse().unwrap()).unwrap();
         assert!(own.exists());

@@ -62,7 +62,8 @@ impl ServerBuilder {
     // journal/2027-01-05-w3-survivor-wipes-its-state.md.
     /// Gives the server a directory of its own, which is made if need be. With one, the server
     /// remembers its groups across a restart, and a joiner can spill what piles up behind its snapshot.
-    /// No promise rests on it, and nothing in it needs a backup.
+    /// No promise rests on it, and nothing in it needs a backup. The server does not start if the
+    /// directory exists and cannot be listed, since it would take that for a first start.
     pub fn data_dir(self, dir: impl Into<PathBuf>) -> Self {
         ServerBuilder { data_dir: Some(DataDir::new(dir.into())), ..self }
     }
@@ -90,6 +91,8 @@ impl ServerBuilder {
         let credentials =
             fleet.tls_dir().map(|dir| Credentials::load(dir, &cluster, &name)).transpose()?;
 
+        let notes = data_dir.as_ref().map(DataDir::read_notes).transpose()?.unwrap_or_default();
+
         let address = spec.listen_address();
         let cannot_listen = |error| Error::Listen { address: address.to_owned(), error };
         let listener = match listener {
@@ -116,11 +119,6 @@ impl ServerBuilder {
             data_dir: data_dir.clone(),
             stopped: stopped.clone(),
         };
-        let own: Vec<_> = (fleet.borrow().groups().iter())
-            .filter(|spec| spec.lists(&name))
-            .map(|spec| spec.name.clone())
-            .collect();
-        let notes = data_dir.iter().flat_map(|it| it.notes.all(&own)).collect();
         let (notes_at_start, news) = (Arc::new(Mutex::new(notes)), Arc::default());
         let past_files = PastFiles::open(data_dir.as_ref().map(DataDir::path), are_rivals.clone());
         past_files.add(&fleet.borrow());
