@@ -13,3 +13,8 @@ With real cache servers of 273bfce beside this build, each side logged both vers
 All of `tests/security` was played at version 4. Against servers of version 3, each script that speaks the wire format exited with 2.
 
 **Cost.** This build shares no connection with an earlier one, so a fleet of those must be stopped as a whole to be upgraded. No build has been released.
+
+## Version 5
+
+[`REFILL`](2027-01-06-o-refill-names-its-halt.md) then changed the cache's messages within version 4. An independent tester upgraded a cache one server at a time across that change, and got `CLUSTERDOWN` while `status` said `ok`.
+The hello now says 5, so such builds turn each other away with a clear reason, and the upgrade needs a full stop.

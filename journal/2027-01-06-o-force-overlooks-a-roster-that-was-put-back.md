@@ -18,6 +18,8 @@ Two things rule a roster out, so that ordinary orders need no `--absent`:
 **Cost.** Every server with a data directory has one more file, which grows by a checksum for each new roster, and by the roster itself until a `reload` sees the group run. While a group is stopped, a survey makes one more request of each server, and so does a `reload` that sees a group run.
 Until such a `reload`, a `force` must name the silent or deleted servers of an edit that was undone, and those of any earlier roster if no note is left or the newest is from the middle of a move. `status` prints that command. A server of an older build tells of no rosters.
 
-**Still open.** If every server that remembers the newer roster had it before it ever had the old one, they see just what they would in an ordinary move the other way. That takes servers that were all added or rebuilt since the move.
+**Still open.** If every server that remembers the newer roster had it before it ever had the old one, they see just what they would in an ordinary move the other way. That takes servers that were all added, rebuilt or upgraded since the move, or were down while the old file was current. A second tester showed the last two on real servers, and sold 40 seats twice.
 Dropping the first rule would close it, but then a move that was finished by SIGHUP or by restarts would have every `force` name the retired servers.
 `known_issue_force_doubts_a_file_that_was_put_back_at_servers_that_never_had_it` is the expected failure.
+
+**Who tried to break it.** That tester also played 60 random histories of moves, rollbacks and retirements, in which every printed command named the hidden roster or worked, and six kinds of damage to the list. It read the changed tests, and found none weaker.
