@@ -23,7 +23,7 @@ No model has a leave's deadline, or a leaver in a recovery, so none was changed.
 **Cost.** A stop can take 23 s, and not 3 s, if a majority of the next view is not seen to install it and one of its members is silent. A leaver that waits for an evicted server no longer exits at once when it becomes a minority.
 A leaver in a view of two waits up to 3 s for a slow application. The longest that a leave can take is the same.
 
-**Who tried to break it.** Nobody but its author has yet.
+**Who tried to break it.** An independent tester of the fixes stopped, crashed and cut off real sidecars and caches, and found that [a leaver in a minority](2027-01-06-o-leaver-in-a-minority.md) still went at once, as it had before.
 
 ## What remains of the lost sales (open)
 

@@ -13,6 +13,8 @@ and the group forms anew and says that data may have been lost, which halts a ca
 **Cost.** The note is compared by its epoch's number, which comes from a clock. If a wrong clock numbered an epoch above a later one that never heard of it, a server that joins with that note halts the group once, with nothing missing.
 That takes a server which is put on the roster while it is down, or an order against it that has been forgotten: see `a_note_from_a_wrong_clock_does_not_stop_a_group_that_called_its_server_gone`.
 
+**Who tried to break it.** An independent tester of the fixes gave real caches notes that were not their own, and showed that [one from another cluster](2027-01-06-o-note-of-another-cluster.md) halts a healthy group.
+
 **What no fix can do.** If the sides exchange nothing between the order and the end of one, and that side's notes are then deleted, every server and every disk is exactly as in a run with no order, in which the same servers were cut off and rebuilt.
 There the group must go on, since it has lost only a minority, so it goes on here too. For the same reason it must serve until a server with a note returns, and may sell seats again until then.
 `known_issue_a_side_halts_although_the_other_ended_before_they_met` deletes the notes, and still fails.

@@ -21,4 +21,5 @@ Three more hold that truthful orders stop nothing: `replaced_servers_that_were_g
 The tester's script, on real processes, sold the 40 seats twice in both of its forms before the fix. Now it sells none, and `status` says `two_primaries`.
 
 **Cost.** No format changes. A server that was only paused or cut off when it was called gone now stops the group when it returns, although it has been replaced and may have sold nothing.
-A sleeper from between two truthful orders stops the group if a file puts it back, and the others have also forgotten its epoch, as after a second reboot. Restart it first.
+
+**Who tried to break it.** An independent tester of the fixes gave only truthful orders to real caches, and showed that [a sleeper then stopped a healthy group](2027-01-06-o-sleeper-stops-a-healthy-group.md). The mirror case has been narrowed since.

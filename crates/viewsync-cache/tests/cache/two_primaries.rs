@@ -106,6 +106,42 @@ fn a_side_halts_when_a_server_of_a_forced_side_that_crashed_returns() {
     assert_halted(&fleet);
 }
 
+/// A note does not say which cluster it is from, so this one looks like that of a forced side.
+#[test]
+#[should_panic(expected = "a healthy group has halted")]
+fn known_issue_a_note_from_another_cluster_halts_nothing() {
+    let round_of = |fleet: &Fleet| {
+        let epoch = fleet.status().groups.remove(0).view.unwrap().epoch;
+        epoch.split('-').next().unwrap().to_owned()
+    };
+    let start = |cluster: &str| {
+        let mut fleet = Fleet::stopped(3, 0, &on(KEPT));
+        let file = fleet.dir.path().join("fleet.toml");
+        std::fs::write(&file, std::fs::read_to_string(&file).unwrap().replace("'test'", cluster))
+            .unwrap();
+        (0..3).for_each(|server| fleet.restart(server));
+        fleet.init();
+        fleet.until(0..3, "members=3");
+        fleet.until_ready(0..3);
+        fleet
+    };
+    let mut fleets = [start("'one'"), start("'other'")];
+    fleets.sort_by_key(round_of);
+    let [mut fleet, later] = fleets;
+    assert_eq!(fleet.sell(0, "ann"), ["nil"]);
+    fleet.kill(2);
+    fleet.until(0..2, "members=2");
+
+    let (note, round) = (|it: &Fleet| it.dir.path().join("data/s2/g.note"), round_of(&later));
+    let is_written = || std::fs::read_to_string(note(&later)).is_ok_and(|it| it.contains(&round));
+    eventually("the note", is_written);
+    std::fs::create_dir_all(note(&fleet).parent().unwrap()).unwrap();
+    std::fs::copy(note(&later), note(&fleet)).unwrap();
+    fleet.restart(2);
+    fleet.until(0..3, "members=3");
+    assert_eq!(fleet.sell(0, "bob"), ["ann"], "a healthy group has halted");
+}
+
 #[test]
 #[should_panic(expected = "a seat was sold twice")]
 fn known_issue_a_side_halts_although_the_other_ended_before_they_met() {

@@ -205,23 +205,30 @@ fn a_server_that_was_called_gone_stops_a_forced_side_of_servers_that_it_never_kn
 
 /// Only views carry orders, so a reboot forgets the first. The sleeper's view still has it.
 fn with_a_sleeper_from_between_two_orders() -> (Stage, [usize; 4]) {
+    with_a_sleeper_through_reboots(1, Disk::Kept)
+}
+
+/// The servers that were gone come back with such disks.
+fn with_a_sleeper_through_reboots(reboots: usize, disk: Disk) -> (Stage, [usize; 4]) {
     let (mut stage, [a, b, c, d], []) = Stage::with_spares();
     [c, d].into_iter().for_each(|server| stage.crash(server));
     stage.wait(SECOND);
     assert!(stage.force(0, &[c, d]));
     stage.until_view_of(&[a, b]);
-    stage.start(d, Disk::Kept);
+    stage.start(d, disk);
     stage.until_view_of(&[a, b, d]);
     stage.pause(a, true);
     stage.until_view_of(&[b, d]);
-    stage.start(c, Disk::Kept);
+    stage.start(c, disk);
     [b, c, d].into_iter().for_each(|server| stage.set_roster(server, 0, &[b, c, d]));
     stage.until_view_of(&[b, c, d]);
-    stage.wait(SECOND);
-    [b, c, d].into_iter().for_each(|server| stage.crash(server));
-    [b, c, d].into_iter().for_each(|server| stage.start(server, Disk::Kept));
-    stage.force_as_asked();
-    stage.until_view_of(&[b, c, d]);
+    for _ in 0..reboots {
+        stage.wait(SECOND);
+        [b, c, d].into_iter().for_each(|server| stage.crash(server));
+        [b, c, d].into_iter().for_each(|server| stage.start(server, Disk::Kept));
+        stage.force_as_asked();
+        stage.until_view_of(&[b, c, d]);
+    }
 
     stage.resume(a);
     stage.wait_despite_the_operator(5 * SECOND);
@@ -242,6 +249,50 @@ fn a_sleeper_from_between_two_truthful_orders_stops_nothing_when_the_files_want_
     stage.edit(&everyone);
     stage.wait_despite_the_operator(10 * SECOND);
     assert_eq!((stage.status(b, 0).unwrap().needs, stage.epochs()), (None, 3));
+}
+
+/// After the second reboot nobody else remembers the sleeper's epoch.
+#[test]
+fn a_sleeper_whose_epoch_is_forgotten_stops_nothing_when_a_file_wants_it_back() {
+    for (reboots, files) in [(2, 1), (2, 4), (3, 4)] {
+        let (mut stage, [a, b, c, d]) = with_a_sleeper_through_reboots(reboots, Disk::Empty);
+        [b, c, d, a][..files].iter().for_each(|it| stage.set_roster(*it, 0, &[a, b, c, d]));
+        stage.wait_despite_the_operator(10 * SECOND);
+        assert_eq!((stage.status(b, 0).unwrap().needs, stage.epochs()), (None, 2 + reboots));
+    }
+}
+
+/// A note from before the first order makes the group seem to remember further back than it does.
+#[test]
+#[should_panic(expected = "true orders have stopped the group")]
+fn known_issue_a_sleeper_stops_nothing_beside_a_server_with_a_much_older_note() {
+    let (mut stage, [a, b, c, d], [e]) = Stage::with_spares();
+    [c, d].into_iter().for_each(|server| stage.crash(server));
+    stage.wait(SECOND);
+    assert!(stage.force(0, &[c, d]));
+    stage.until_view_of(&[a, b]);
+    stage.edit(&[a, b, c, d, e]);
+    stage.until_view_of(&[a, b, e]);
+    stage.wait(SECOND);
+    stage.pause(a, true);
+    stage.start(c, Disk::Empty);
+    stage.until_view_of(&[b, c, e]);
+    [b, c, d, e].into_iter().for_each(|server| stage.set_roster(server, 0, &[b, c, d, e]));
+    for _ in 0..2 {
+        stage.wait(SECOND);
+        [b, c, e].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+        stage.wait(SECOND);
+        assert!(stage.force(0, &[d]));
+        stage.wait(SECOND);
+        stage.until_view_of(&[b, c, e]);
+    }
+    stage.start(d, Disk::Kept);
+    stage.until_view_of(&[b, c, d, e]);
+
+    stage.resume(a);
+    stage.edit(&[a, b, c, d, e]);
+    stage.wait_despite_the_operator(10 * SECOND);
+    assert_eq!(stage.status(b, 0).unwrap().needs, None, "true orders have stopped the group");
 }
 
 /// A dead founder's last answer, which shows a primary of one, comes after the order against it.

@@ -1,0 +1,13 @@
+# A leaver in a minority went at once, with the last copy of committed sends
+
+**How it showed.** An independent tester of the fixes cut c off for 3 s, sent SIGTERM to a, and crashed b 0.1 s later, before any view had changed. Server a exited after a second, and all 30 committed sends were lost, in 4 runs of 4.
+A cache at `answer_at = "committed"` lost 9 to 30 sales of 30. The group said that data may have been lost. [The earlier fix](2027-01-06-o-leavers-go-too-soon.md) had neither caused this nor covered it.
+
+**Cause.** A leaver resigned as soon as it was in a minority. Only one that had seen its view end waited for a silent member.
+
+**Fix.** A leaver in a minority awaits the silent members as it awaits an evicted one, within the same 20 s (`Departure::count_minority`). It does so only if it holds chunks that are not stable, its view has more than two members, and those that are not known to have ended are a majority.
+
+**Tests.** `a_leaver_in_a_minority_keeps_its_sends_for_a_member_that_is_out_of_reach` fails without the fix. Two more stories beside it hold that the wait ends, and that a leaver with nothing at stake does not wait.
+The tester's script kept every confirmed send in 3 runs of 3 with sidecars, and in 3 of 3 with caches. No model has a leave's deadline, so none was changed.
+
+**Cost.** A server that was cut off under load now takes up to about 24 s to stop, since it cannot tell that from this case. The longest that a leave can take is the same, and no format changes.
