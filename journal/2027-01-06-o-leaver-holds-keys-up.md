@@ -12,7 +12,7 @@ To skip the wait at `"stable"` was considered and not built, since the group wou
 **A first version failed its own test**, in 30 runs of 30, once that raised `evict_after_ms`. It gave the marker only 3 s, and left just before the eviction. It now waits for the marker's outcome.
 
 **Tests.** `a_server_that_is_stopped_beside_a_paused_member_serves_its_keys_until_that_is_back` fails without the fix. In the tester's script all 60 requests are now answered at once, at `"stable"` and at `"committed"`.
-The same tester's rounds of SIGTERM beside a paused member, 43 in all and 13 with two leavers, lost and doubled no sale.
+The same tester's rounds of SIGTERM beside a paused member, 43 in all and 13 with two leavers, lost and doubled no sale. Another tester then found [two bugs that this fix caused](2027-01-06-o-the-wait-before-a-leave.md).
 
 **Cost.** Every stop takes one more broadcast. Beside a stalled member it takes the time of an eviction more, and 3 s more in a minority, as it can be when two are stopped together. The longest that a cache server's stop can take has grown by 25 s, to about 75 s.
 

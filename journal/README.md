@@ -93,7 +93,7 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [refused part ends a snapshot](2027-01-06-n-refused-part-ends-a-snapshot.md), [reload and departing notes](2027-01-06-n-reload-and-departing-notes.md), [retired server drops the cut](2027-01-06-n-retired-server-drops-the-cut.md),
   [several partial black holes](2027-01-06-n-several-partial-black-holes.md), [slow applications under churn](2027-01-06-n-slow-applications-under-churn.md), [spill has no checksum](2027-01-06-n-spill-has-no-checksum.md),
   [tests that had been loosened](2027-01-06-n-tests-that-had-been-loosened.md), [true forces look like two primaries](2027-01-06-n-true-forces-look-like-two-primaries.md), [write waits twice](2027-01-06-n-write-waits-twice.md),
-  [reconnecting tool](2027-01-06-o-reconnecting-tool.md),
+  [reconnecting tool](2027-01-06-o-reconnecting-tool.md), [the wait before a leave](2027-01-06-o-the-wait-before-a-leave.md),
   [refill without a password](2027-01-06-o-refill-without-a-password.md), [remove overlooks a silent roster](2027-01-06-o-remove-overlooks-a-silent-roster.md), [remove cannot be repeated](2027-01-06-o-remove-cannot-be-repeated.md),
   [unreadable directory looks new](2027-01-06-o-unreadable-directory-looks-new.md), [cache deletes a file named probe](2027-01-06-o-cache-deletes-a-file-named-probe.md),
   [side with no majority](2027-01-06-o-side-with-no-majority.md), [side that ended unmet](2027-01-06-o-side-that-ended-unmet.md),

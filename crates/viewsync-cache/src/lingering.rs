@@ -3,27 +3,72 @@
 //! A leave's flush evicts a member that is stalled. The library then keeps the leaver in a view of two until
 //! that member is back, but a leaver can send nothing, so nobody would serve its keys. The same wait is made
 //! here first, with much the same limits, while this server can still decide.
+//!
+//! It serves only while another member says that it stays. Two that are stopped together would otherwise evict
+//! the third, go on selling, and exit with the only copies.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures_util::future::OptionFuture;
+use futures_util::future::{OptionFuture, join_all};
 use tokio::time::{Instant, sleep, timeout};
-use viewsync::{Change, GroupStatus, Name, Outcome, Phase, View};
+use viewsync::owners::Stage;
+use viewsync::{Change, GroupStatus, Name, Outcome, Phase, View, Why};
 
-use crate::replica::Replica;
 use crate::shard::{POLL_EVERY, Shard};
+use crate::wire::{Answer, Question};
 
 /// How long it waits with no sign that a missing member is on its way back.
 const WITHOUT_NEWS: Duration = Duration::from_secs(3);
 /// No less than the library would wait, which is 20 s from the first sign and 3 s more.
 const AT_MOST: Duration = Duration::from_secs(25);
 
-/// Returns when this server may leave the group.
-pub async fn linger(shard: &Shard) {
-    let view = shard.replica().as_ref().and_then(Replica::view).cloned();
-    if let Some(view) = view.filter(|view| view.members.len() == 3) {
-        let _ = timeout(AT_MOST, until_whole(shard, &view)).await;
+/// Returns when this server may leave all these groups.
+pub async fn linger(shards: impl Iterator<Item = &Shard>) {
+    let (mut of_three, mut polls) = (Vec::new(), Vec::new());
+    for shard in shards {
+        let Some(replica) = &mut *shard.replica() else { continue };
+        replica.stayers = Some(BTreeSet::new());
+        let view = replica.view().filter(|view| view.members.len() == 3);
+        of_three.extend(view.map(|view| (shard, view.clone())));
+        let others = shard.likely_members().into_iter().filter(|it| it != shard.server.name());
+        polls.extend(others.map(|other| ask_whether_it_stays(shard, other)));
     }
+    tokio::select! {
+        _ = timeout(AT_MOST, until_all_are_whole(of_three)) => {}
+        _ = join_all(polls), if !polls.is_empty() => {}
+    }
+}
+
+/// Goes on for ever, since that server may be told to stop at any time.
+async fn ask_whether_it_stays(shard: &Shard, other: Name) {
+    loop {
+        let stays = matches!(shard.ask(&other, Question::Stays).await, Answer::Stays);
+        if let Some(stayers) = shard.replica().as_mut().and_then(|own| own.stayers.as_mut()) {
+            stayers.remove(&other);
+            stayers.extend(stays.then(|| other.clone()));
+        }
+        sleep(POLL_EVERY).await;
+    }
+}
+
+/// One group can lose a member during the wait for another. One that is given up on is not waited for again.
+async fn until_all_are_whole(mut groups: Vec<(&Shard, View)>) {
+    loop {
+        let ends = join_all(groups.iter().map(|(shard, first)| until_whole(shard, first))).await;
+        groups =
+            groups.into_iter().zip(ends).filter_map(|(group, end)| end.map(|()| group)).collect();
+        if groups.iter().all(|(shard, first)| is_whole(shard, first)) {
+            return;
+        }
+    }
+}
+
+fn is_whole(shard: &Shard, first: &View) -> bool {
+    let mut groups = shard.server.status().groups.into_iter();
+    groups.find(|it| it.group == shard.name).is_none_or(|group| {
+        group.phase == Phase::Primary && missing_members(first, &group).is_empty()
+    })
 }
 
 /// Ends early, with `None`, if there is nothing to wait for.
@@ -43,12 +88,23 @@ async fn until_whole(shard: &Shard, first: &View) -> Option<()> {
             return Some(());
         }
         let is_heard = status.peers.iter().any(|it| it.connected && missing.contains(&it.server));
-        if is_answered || is_heard || was_whole && !missing.is_empty() {
+        if is_answered
+            || is_heard
+            || may_hold_the_only_copy(shard, group)
+            || was_whole && !missing.is_empty()
+        {
             give_up_at = Instant::now() + WITHOUT_NEWS;
         }
         sleep(POLL_EVERY).await;
     }
     None
+}
+
+/// At committed, a sale may be held only here and at a member that has ended. One that is silent could still fetch it.
+fn may_hold_the_only_copy(shard: &Shard, group: &GroupStatus) -> bool {
+    shard.replica().as_ref().is_some_and(|own| own.settings.answer_at == Stage::Committed)
+        && group.phase == Phase::Minority
+        && group.waiting_for.iter().any(|it| it.why == Why::Silent)
 }
 
 /// Whether a marker becomes stable. A member that stalls holds it up until it wakes or is evicted.

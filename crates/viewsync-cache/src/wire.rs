@@ -90,6 +90,8 @@ pub enum Question {
     PassOn(Name, Bytes),
     /// Refuse the writes of every connection that the operator has open, if this view is still current.
     EndEra(ViewId),
+    /// Say `Stays`, unless you have been told to stop.
+    Stays,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,6 +108,7 @@ pub enum Answer {
     Lost,
     /// Nothing was done, because the group is in this era and the batch was for another.
     OtherEra(EraAge),
+    Stays,
 }
 
 /// Where a server sends a group's requests.
