@@ -30,12 +30,5 @@ An independent tester of [the fix that added that wait](2027-01-06-o-leaver-hold
 
 **How it showed.** At `"committed"`, c was paused for 6 s, a got SIGTERM, and b was killed before c was evicted. a exited after 4 s, and up to 129 sales were lost. Earlier builds lost them too.
 
-**Cause.** The wait gave a silent member only 3 s, and the library lets a leaver in a minority go at once.
-
-**Fix.** At `"committed"`, a cache server in a minority waits for a silent member for all 25 s.
-
-**Test.** `at_committed_a_server_that_is_stopped_in_a_minority_waits_for_a_paused_member` fails without it. The tester's script lost nothing in eight runs, and the group did not halt.
-
-**Cost.** At `"committed"`, a server that is cut off takes 25 s to stop. A second signal ends that.
-
-**What stays.** A longer pause still loses the sales, [as it must](2027-01-06-o-leavers-go-too-soon.md#what-remains-of-the-lost-sales-open). Other applications of the library make no such wait. The README's row for `a_leaver_keeps_the_cut_for_a_member_that_is_paused_throughout_the_leave` says both.
+**Fix.** [The library now waits](2027-01-06-o-leaver-in-a-minority.md) in that case, for any application, and the tester's script loses nothing.
+A longer wait in the cache, made at the same time, cured it too. It was taken out again with its test, since it only added 25 s to the library's.

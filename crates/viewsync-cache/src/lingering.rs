@@ -12,8 +12,7 @@ use std::time::Duration;
 
 use futures_util::future::{OptionFuture, join_all};
 use tokio::time::{Instant, sleep, timeout};
-use viewsync::owners::Stage;
-use viewsync::{Change, GroupStatus, Name, Outcome, Phase, View, Why};
+use viewsync::{Change, GroupStatus, Name, Outcome, Phase, View};
 
 use crate::shard::{POLL_EVERY, Shard};
 use crate::wire::{Answer, Question};
@@ -88,23 +87,12 @@ async fn until_whole(shard: &Shard, first: &View) -> Option<()> {
             return Some(());
         }
         let is_heard = status.peers.iter().any(|it| it.connected && missing.contains(&it.server));
-        if is_answered
-            || is_heard
-            || may_hold_the_only_copy(shard, group)
-            || was_whole && !missing.is_empty()
-        {
+        if is_answered || is_heard || was_whole && !missing.is_empty() {
             give_up_at = Instant::now() + WITHOUT_NEWS;
         }
         sleep(POLL_EVERY).await;
     }
     None
-}
-
-/// At committed, a sale may be held only here and at a member that has ended. One that is silent could still fetch it.
-fn may_hold_the_only_copy(shard: &Shard, group: &GroupStatus) -> bool {
-    shard.replica().as_ref().is_some_and(|own| own.settings.answer_at == Stage::Committed)
-        && group.phase == Phase::Minority
-        && group.waiting_for.iter().any(|it| it.why == Why::Silent)
 }
 
 /// Whether a marker becomes stable. A member that stalls holds it up until it wakes or is evicted.

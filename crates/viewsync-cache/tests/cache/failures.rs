@@ -110,24 +110,6 @@ fn two_servers_that_are_stopped_beside_a_paused_member_sell_nothing_that_only_th
 }
 
 #[test]
-fn at_committed_a_server_that_is_stopped_in_a_minority_waits_for_a_paused_member() {
-    let settings = "settings.evict_after_ms = 3000\ngroups.g.app.answer_at = 'committed'";
-    let mut fleet = Fleet::start(3, &format!("{THREE}\n{settings}"));
-    fleet.until(0..3, ALL_THREE);
-    assert_eq!(fleet.sell(0, "ann"), ["nil"]);
-    fleet.signal(2, "STOP");
-    fleet.signal(0, "TERM");
-    fleet.kill(1);
-    // Longer than it waits for a member that has no sale to fetch.
-    std::thread::sleep(Duration::from_secs(10));
-    assert!(fleet.try_client(0).is_ok(), "it has gone, with what may have been the only copy");
-    fleet.signal(2, "CONT");
-    assert!(fleet.exit_status(0).success());
-    (0..2).for_each(|server| fleet.restart(server));
-    eventually("the group to serve", || fleet.sell(2, "bob") == ["ann"]);
-}
-
-#[test]
 fn a_server_that_is_stopped_waits_for_a_member_that_one_group_loses_while_it_waits_for_another() {
     let second = "groups.h.roster = ['s0', 's3', 's4']";
     let mut fleet = Fleet::start(5, &format!("{THREE}\n{second}\nsettings.evict_after_ms = 1500"));
