@@ -11,3 +11,5 @@ A cache at `answer_at = "committed"` lost 9 to 30 sales of 30. The group said th
 The tester's script kept every confirmed send in 3 runs of 3 with sidecars, and in 3 of 3 with caches. No model has a leave's deadline, so none was changed.
 
 **Cost.** A server that was cut off under load now takes up to about 24 s to stop, since it cannot tell that from this case. The longest that a leave can take is the same, and no format changes.
+
+**Who tried to break it.** Nobody but its author has yet. It passed 29,000 fresh seeds.

@@ -24,6 +24,7 @@ No model has a leave's deadline, or a leaver in a recovery, so none was changed.
 A leaver in a view of two waits up to 3 s for a slow application. The longest that a leave can take is the same.
 
 **Who tried to break it.** An independent tester of the fixes stopped, crashed and cut off real sidecars and caches, and found that [a leaver in a minority](2027-01-06-o-leaver-in-a-minority.md) still went at once, as it had before.
+That tester also ran over 500 rounds of stops with no fault, seeded rounds of stops beside pauses, cuts and crashes under load, and leavers that founded an epoch and ran out of time.
 
 ## What remains of the lost sales (open)
 

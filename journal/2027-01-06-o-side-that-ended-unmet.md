@@ -14,6 +14,7 @@ and the group forms anew and says that data may have been lost, which halts a ca
 That takes a server which is put on the roster while it is down, or an order against it that has been forgotten: see `a_note_from_a_wrong_clock_does_not_stop_a_group_that_called_its_server_gone`.
 
 **Who tried to break it.** An independent tester of the fixes gave real caches notes that were not their own, and showed that [one from another cluster](2027-01-06-o-note-of-another-cluster.md) halts a healthy group.
+The fix held for a forced side of two, one that had moved, one that was stopped with SIGTERM, and a return while one link was still cut. Seats were sold twice when the old side had formed anew since, which is listed as open below.
 
 **What no fix can do.** If the sides exchange nothing between the order and the end of one, and that side's notes are then deleted, every server and every disk is exactly as in a run with no order, in which the same servers were cut off and rebuilt.
 There the group must go on, since it has lost only a minority, so it goes on here too. For the same reason it must serve until a server with a note returns, and may sell seats again until then.

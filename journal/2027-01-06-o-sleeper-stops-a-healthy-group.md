@@ -14,3 +14,5 @@ The survivor keeps its state and asks for a choice, as it did before the earlier
 
 **What is open.** A server that joins with a note from before the first order makes the group seem to remember that far back, and the stop returns: `known_issue_a_sleeper_stops_nothing_beside_a_server_with_a_much_older_note`.
 The earlier fix stays, since without it the old side goes on selling seats that the forced side has sold, which is worse than a needless halt.
+
+**Who tried to break it.** Nobody but its author has yet. Five of the tester's stories of false orders, run again with this fix, still stop or halt the group.
