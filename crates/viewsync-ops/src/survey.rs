@@ -148,13 +148,11 @@ impl Survey {
         unheard
     }
 
-    /// The servers that have not answered, and that an earlier file may have moved the group to since its
-    /// newest note. No present file need list them.
+    /// The servers that have not answered, and that an earlier file may have moved the group to.
+    /// No present file need list them.
     fn on_past_rosters(&self, group: &Name) -> impl Iterator<Item = &Name> {
-        let note = self.participants(group).newest_note();
-        let noted = note.as_ref().map(|it| &it.configuration.roster[..]);
         let past = self.past_rosters.get(group).into_iter().flatten();
-        let mut servers: BTreeSet<_> = past.flat_map(|it| it.since(noted)).collect();
+        let mut servers: BTreeSet<_> = past.flat_map(PastRosters::servers).collect();
         if self.answers.values().any(|it| it.has_unread_list) {
             servers.extend(self.silent());
         }

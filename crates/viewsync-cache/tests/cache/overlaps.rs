@@ -560,8 +560,7 @@ fn force_waits_for_a_silent_roster_of_a_file_that_was_put_back() {
 
 /// s2 is new since the move, so it sees just what it would in an ordinary move from s1 to s0.
 #[test]
-#[should_panic(expected = "s1 may be running g")]
-fn known_issue_force_doubts_a_file_that_was_put_back_at_servers_that_never_had_it() {
+fn force_doubts_a_file_that_was_put_back_at_servers_that_never_had_it() {
     let on = |server| format!("{TOLD}{}", group("g", server, "x:"));
     let mut fleet = Fleet::stopped(3, 0, "");
     start(&mut fleet, 0, &on(0), "g");
@@ -573,7 +572,9 @@ fn known_issue_force_doubts_a_file_that_was_put_back_at_servers_that_never_had_i
     fleet.client(2);
     fleet.reload([2], &on(0));
     start(&mut fleet, 0, &on(0), "g");
-    assert!(fleet.veto(&force(), &["g"]).is_some(), "s1 may be running g");
+    assert_says(fleet.veto(&force(), &["g"]), "s1 did not answer");
+    assert_eq!(remedy(&fleet, "g").command.as_deref(), Some("viewsync force g --absent s1"));
+    assert_eq!(fleet.veto_without(&["s1"], &force(), &["g"]), None);
 }
 
 #[test]

@@ -253,9 +253,7 @@ fn force_need_not_name_a_server_that_reload_has_seen_the_group_come_back_from() 
         cluster.write_fleet("abc", &[TOLD_TO_START, &channel("g", roster)]);
         cluster.run("reload").expect(0, &[]);
     }
-    let lacks_b = |list: &String| {
-        list.matches("roster").count() == 1 && list.contains(r#"["a"],"is_first":false"#)
-    };
+    let lacks_b = |list: &String| list.contains(r#""g":[["a"]]"#);
     let list = cluster.path("data-a/known-rosters.json");
     eventually("the list", || std::fs::read_to_string(&list).ok().filter(lacks_b));
     cluster.kill_together("ab");

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use viewsync_proto::{Configuration, Name};
 
 use super::kept::{Kept, lock};
-use super::past_rosters::History;
+use super::past_rosters::PastRosters;
 use super::roll_call::AreRivals;
 use crate::config::Fleet;
 
@@ -22,7 +22,7 @@ type Groups = BTreeMap<Name, Vec<Configuration>>;
 pub(super) struct PastFiles {
     are_rivals: AreRivals,
     known: Arc<Kept<Groups>>,
-    pub rosters: Arc<Kept<BTreeMap<Name, History>>>,
+    pub rosters: Arc<Kept<BTreeMap<Name, PastRosters>>>,
     /// What the present file makes of them: [`PastFiles::dropped`] and [`PastFiles::digest`].
     summary: Mutex<(Groups, u32)>,
 }
