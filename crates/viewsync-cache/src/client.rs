@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use tokio::sync::oneshot;
 use viewsync_resp::{Account, Command, CommandSpec, Library, Reply, Session, Value};
 
@@ -14,7 +15,7 @@ use crate::neighbours::Neighbours;
 use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::pipeline::Pipeline;
 use crate::queue::BUSY;
-use crate::refill::{NOT_THE_OPERATOR, Refill};
+use crate::refill::{Confinement, NOT_THE_OPERATOR, Refill};
 use crate::resume;
 use crate::wire::Request;
 
@@ -119,7 +120,7 @@ impl Client {
         let replies = keys.iter().map(submit).collect();
         let confinement = by_operator.then(|| self.refill.confinement.clone());
         Reply::later(async move {
-            let value = gather(name, replies).await;
+            let value = gather(name, replies, confinement.as_ref()).await;
             confinement.inspect(|it| it.note_reply(&value));
             places.finish(&value);
             metrics.observe_latency(name, began.elapsed());
@@ -138,10 +139,15 @@ impl Client {
 }
 
 /// Makes a command's reply of those for its keys.
-async fn gather(name: &str, replies: Vec<oneshot::Receiver<op::Reply>>) -> Value {
+async fn gather(
+    name: &str,
+    replies: Vec<oneshot::Receiver<op::Reply>>,
+    confinement: Option<&Confinement>,
+) -> Value {
     let is_single = replies.len() == 1 && name != "mget";
     let (mut values, mut bytes, mut count) = (Vec::new(), 0, 0);
-    for reply in replies {
+    let mut replies = replies.into_iter();
+    while let Some(reply) = replies.next() {
         let Ok(reply) = reply.await else {
             return Value::error("INDOUBT the connection is closing");
         };
@@ -151,6 +157,11 @@ async fn gather(name: &str, replies: Vec<oneshot::Receiver<op::Reply>>) -> Value
             _ if is_single => return value_of(reply),
             // Any other error would promise that none of the keys was deleted.
             op::Reply::Error(text) if name == "del" => {
+                if let Some(confinement) = confinement {
+                    for hidden in join_all(replies).await.into_iter().flatten() {
+                        confinement.note_reply(&value_of(hidden));
+                    }
+                }
                 return Value::error(format!("INDOUBT some keys may have been deleted: {text}"));
             }
             op::Reply::Error(_) => return value_of(reply),

@@ -42,7 +42,8 @@ pub struct Limits {
     /// Unanswered commands of all connections together. Small ones may take half of it.
     pub shared_bytes: usize,
     /// Whether a client may have one large command of its own while the shared memory is used up. Then
-    /// commands that wait for long, and keep their arguments, hold up no other connection's.
+    /// commands that wait for long, and keep their arguments, hold up no other connection's, unless
+    /// that is large and has more than 16 words.
     pub spare_command: bool,
     /// How long a client may take to finish a large command, or to take a buffer of replies.
     /// Also how long the full socket of a client on another machine may be neither read nor written.

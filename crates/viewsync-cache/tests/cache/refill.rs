@@ -559,3 +559,29 @@ fn a_file_that_is_not_sent_as_the_operator_overwrites_no_sale_of_an_open_group()
     );
     fleet.client(2).transcript("GET seat => bob");
 }
+
+#[test]
+fn an_open_groups_error_does_not_hide_that_a_tool_has_lost_its_refill_line() {
+    let mut fleet = Fleet::start(4, &format!("{FLEET}\n{OPEN}"));
+    fleet.until(0..3, "members=3");
+    fleet.until([3], "members=1");
+    cut_power(&mut fleet);
+    refiller(&fleet, 0, "g").transcript("DEL g:other => :0");
+    let resume = advised_resume(&fleet);
+    operator(&fleet, 0)
+        .transcript(&format!("DEL h:x g:seat => INDOUBT... \n {resume} => {UNNAMED}"));
+}
+
+const OPEN: &str = "groups.g.app.prefix = 'g:'\ngroups.h = { roster = ['s3'], app.prefix = 'h:' }";
+
+/// The second connection is that of a tool which has reconnected in the middle of its file.
+#[test]
+#[should_panic(expected = "the first half of the file is lost")]
+fn known_issue_a_reconnected_tool_opens_no_later_halt_though_its_resume_has_no_epoch() {
+    let mut fleet = Fleet::start(3, FLEET);
+    fleet.until(0..3, "members=3");
+    cut_power(&mut fleet);
+    refiller(&fleet, 0, "g").transcript("SET seat ann => OK");
+    cut_power(&mut fleet);
+    assert_ne!(operator(&fleet, 0).say("RESUME g"), "OK", "the first half of the file is lost");
+}

@@ -95,7 +95,8 @@ fn a_data_directory_that_cannot_be_listed_is_not_taken_for_an_empty_one() {
     let dir = cluster.path("data-a");
     std::fs::rename(&dir, cluster.path("elsewhere")).unwrap();
     std::os::unix::fs::symlink(&dir, &dir).unwrap();
-    let ran = cluster.command("serve --name a").arg("--data-dir").arg(&dir).spawn();
+    let log = std::fs::File::create(cluster.path("refusal")).unwrap();
+    let ran = cluster.command("serve --name a").arg("--data-dir").arg(&dir).stderr(log).spawn();
     let mut server = ran.unwrap();
     let ended = (0..200).find_map(|_| {
         std::thread::sleep(Duration::from_millis(100));
@@ -103,4 +104,6 @@ fn a_data_directory_that_cannot_be_listed_is_not_taken_for_an_empty_one() {
     });
     let _ = (server.kill(), server.wait());
     assert_eq!(ended.and_then(|it| it.code()), Some(1), "it does not start");
+    let refusal = std::fs::read_to_string(cluster.path("refusal")).unwrap();
+    assert!(refusal.contains("cannot list the data directory"), "{refusal}");
 }
