@@ -12,4 +12,17 @@ The tester's script kept every confirmed send in 3 runs of 3 with sidecars, and 
 
 **Cost.** A server that was cut off under load now takes up to about 24 s to stop, since it cannot tell that from this case. The longest that a leave can take is the same, and no format changes.
 
-**Who tried to break it.** Nobody but its author has yet. It passed 29,000 fresh seeds.
+**Who tried to break it.** It passed 29,000 fresh seeds. A second developer then broke it, as follows.
+
+## The first fix failed if `evict_after_ms` was high
+
+**How it showed.** A second developer, who had not written that fix, ran the tester's script with `evict_after_ms = 10000`. Server a exited after 5.1 s, and all 30 committed sends were lost. At 2,000 none was.
+
+**Cause.** The wait began only once a was a minority, which takes `evict_after_ms`. The library ends a leave that has got nowhere for 5 s.
+
+**Fix.** The 20 s also begin when so many answers are overdue that the rest are no majority, which takes about half a beat.
+
+**Tests.** `a_leaver_keeps_its_sends_for_a_member_that_is_not_yet_found_silent` fails without it. `a_leaver_in_a_minority_can_be_forced_to_hand_its_state_on` was another attempt to break the first fix, and passed.
+With c away for 10 s, the script kept all 30 sends with sidecars at 200, 10,000 and 3,600,000 ms, and with caches at 200 and 10,000 ms, in one run each. It passed 20,000 seeds from 10100000000. Nobody but its author has yet tried to break this second fix.
+
+**Cost.** The longer stop now applies at a high `evict_after_ms` too. With the default, a loaded cache whose two peers were paused took 26 s to stop, and groups of three and five that were stopped as a whole took 3 s at most.

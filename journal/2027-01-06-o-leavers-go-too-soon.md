@@ -23,8 +23,9 @@ No model has a leave's deadline, or a leaver in a recovery, so none was changed.
 **Cost.** A stop can take 23 s, and not 3 s, if a majority of the next view is not seen to install it and one of its members is silent. A leaver that waits for an evicted server no longer exits at once when it becomes a minority.
 A leaver in a view of two waits up to 3 s for a slow application. The longest that a leave can take is the same.
 
-**Who tried to break it.** An independent tester of the fixes stopped, crashed and cut off real sidecars and caches, and found that [a leaver in a minority](2027-01-06-o-leaver-in-a-minority.md) still went at once, as it had before.
-That tester also ran over 500 rounds of stops with no fault, seeded rounds of stops beside pauses, cuts and crashes under load, and leavers that founded an epoch and ran out of time.
+**Who tried to break it.** An independent tester attacked 3a0456d on real sidecars and caches, with 189 loaded rounds of SIGTERM beside pauses, cuts, crashes and second stops, and with 588 plain stops.
+There was no unannounced loss, and the tester found the changed tests as strict as before. The tester did find an announced loss: [a leaver in a minority](2027-01-06-o-leaver-in-a-minority.md) still went at once, as it had before.
+That tester also tried leavers that founded an epoch and ran out of time.
 
 ## What remains of the lost sales (open)
 
