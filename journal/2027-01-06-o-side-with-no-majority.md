@@ -22,5 +22,5 @@ The tester's script, on real processes, sold the 40 seats twice in both of its f
 
 **Cost.** No format changes. A server that was only paused or cut off when it was called gone now stops the group when it returns, although it has been replaced and may have sold nothing.
 
-**Who tried to break it.** An independent tester of the fixes gave only truthful orders to real caches, and showed that [a sleeper then stopped a healthy group](2027-01-06-o-sleeper-stops-a-healthy-group.md). The mirror case has been narrowed since.
+**Who tried to break it.** An independent tester of the fixes gave only truthful orders to real caches, and showed that [a sleeper then stopped a healthy group](2027-01-06-o-sleeper-stops-a-healthy-group.md). That stays open, since the attempt to mend it sold seats twice.
 Truthful orders in a row, with old notes and files returning, stopped nothing, and a replaced server with no majority did stop a falsely forced side.

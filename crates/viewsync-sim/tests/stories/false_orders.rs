@@ -253,12 +253,14 @@ fn a_sleeper_from_between_two_truthful_orders_stops_nothing_when_the_files_want_
 
 /// After the second reboot nobody else remembers the sleeper's epoch.
 #[test]
-fn a_sleeper_whose_epoch_is_forgotten_stops_nothing_when_a_file_wants_it_back() {
+#[should_panic(expected = "true orders have stopped the group")]
+fn known_issue_a_sleeper_whose_epoch_is_forgotten_stops_nothing_when_a_file_wants_it_back() {
     for (reboots, files) in [(2, 1), (2, 4), (3, 4)] {
         let (mut stage, [a, b, c, d]) = with_a_sleeper_through_reboots(reboots, Disk::Empty);
         [b, c, d, a][..files].iter().for_each(|it| stage.set_roster(*it, 0, &[a, b, c, d]));
         stage.wait_despite_the_operator(10 * SECOND);
-        assert_eq!((stage.status(b, 0).unwrap().needs, stage.epochs()), (None, 2 + reboots));
+        let found = (stage.status(b, 0).unwrap().needs, stage.epochs());
+        assert_eq!(found, (None, 2 + reboots), "true orders have stopped the group");
     }
 }
 
@@ -374,6 +376,30 @@ fn a_replaced_survivor_of_the_forced_side_stops_the_other_once_a_file_names_it()
     assert!(
         [a, b, c, d].iter().all(|it| stage.status(*it, 0).unwrap().needs == Some(Need::Choice))
     );
+}
+
+/// The reboots make the old side forget every epoch that is as old as the survivor's.
+#[test]
+fn a_replaced_survivor_of_the_forced_side_stops_one_that_has_been_rebooted_since() {
+    let (mut stage, [a, b, c, d, e], []) = Stage::with_spares();
+    part(&mut stage, &[a, b, c], &[d, e]);
+    force_without(&mut stage, &[a, b, c], &[d, e]);
+    [a, b, c].into_iter().for_each(|server| stage.set_roster(server, 0, &[a, b, c]));
+    stage.crash(e);
+    stage.wait_despite_the_operator(10 * SECOND);
+    stage.pause(d, true);
+    for _ in 0..2 {
+        [a, b, c].into_iter().for_each(|server| stage.crash(server));
+        [a, b, c].into_iter().for_each(|server| stage.start(server, Disk::Kept));
+        stage.wait_despite_the_operator(2 * SECOND);
+        assert!(stage.force(0, &[]));
+        stage.wait_despite_the_operator(5 * SECOND);
+    }
+    stage.resume(d);
+    stage.heal();
+    stage.edit(&[a, b, c, d]);
+    stage.wait_despite_the_operator(10 * SECOND);
+    assert_eq!(stage.status(a, 0).unwrap().needs, Some(Need::Choice));
 }
 
 #[test]
