@@ -41,7 +41,7 @@ def execute(thief, key, op):
     answer.number()
     for partition, term in enumerate(answer.numbers(answer.number())):
         owner = view["members"][(partition + term % 2) % len(view["members"])][0]
-        request = about("seats", number(0, *view["id"], partition, term, 0, 0, 1), blob(key), op, number(0))
+        request = about("seats", number(0, *view["id"], partition, term, 0, 0, 1), blob(key), op, number(0, 0))
         answer = thief.ask(pass_on("seats", owner, request))
         if answer.number() == 0:
             return answer.blob().decode() if answer.numbers(3)[2] == 3 else "OK"
