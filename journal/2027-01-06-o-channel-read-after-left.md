@@ -10,3 +10,5 @@ The sidecar promises that `left` is the last event, and that such a `NEXT` gets 
 **Test.** `a_member_that_has_read_left_reads_no_channel_until_it_has_been_told_of_it` fails without the fix.
 
 **Cost.** A former member that means to read the channel sends one `JOIN` first, or connects again.
+
+**Who tried to break it.** An independent tester tried five ways to leave, and found nothing.

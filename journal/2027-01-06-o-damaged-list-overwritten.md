@@ -13,5 +13,7 @@ The older test of a list that cannot be written starts its server on one that ca
 
 **Cost.** That `--absent`, and one more field in such a server's status. Meanwhile the server saves nothing new to that list.
 
+**Who tried to break it.** An independent tester of the fixes tried six kinds of damage to `known-rosters.json`, and found nothing.
+
 **What stays.** Orders are not refused outright, and the server does start: it may hold a group's only state, on a disk from which nothing can be deleted. So a successor on servers that only the damaged list names is still overlooked, as if that disk had been emptied,
 which is the known issue `force_overlooks_a_silent_successor_that_most_files_lack`. The lists have no checksum, so damage that leaves valid JSON is not noticed.

@@ -27,3 +27,4 @@ Until such a `reload`, a `force` must name the silent or deleted servers of ever
 **Who tried to break it.** The second tester, while the removed rule still stood, also played 60 random histories of moves, rollbacks and retirements, in which every printed command named the hidden roster or worked, and six kinds of damage to the list. It read the changed tests, and found none weaker.
 After the rule was removed, the outside check of the promises was aimed at edits and `force` (seed 493538625: 112 edits and 163 faults), with an operator who never passes `--absent`. Every promise about orders held. Only the known issue about replays to a founder showed.
 The author also played 24 more of that tester's random histories, and none broke it.
+A third tester then attacked the fix as it now is, and found two sentences that said too little. A server also forgets the newer file if its disk could not be written until it restarted, and a cache group's deleted servers must be named even after a `reload`. The documents now say both.

@@ -13,6 +13,8 @@ With the real redis-py, and the end of a pipeline held back for 4 s, a `DECR` co
 
 **Cost.** redis-py never sees `LOADING`, and go-redis sees a bare `CLUSTERDOWN` for a single command, so it is not told why. Neither retries such a command by itself any more. The cure depends on how those libraries name themselves and match errors.
 
+**Who tried to break it.** An independent tester sent 66 pipelines, and found nothing.
+
 **What stays, and why.** Take a client that gives no name, sends `GET` for a loading group, and sends `DECR` for a healthy one a little after the error has left. It is either a pipeline that will be resent, or a client that has read the error and gone on, and the bytes and times are the same.
 The server can do four things, and the promises to the second client forbid three of them:
 

@@ -12,7 +12,7 @@ The tester's script kept every confirmed send in 3 runs of 3 with sidecars, and 
 
 **Cost.** A server that was cut off under load now takes up to about 24 s to stop, since it cannot tell that from this case. The longest that a leave can take is the same, and no format changes.
 
-**Who tried to break it.** It passed 29,000 fresh seeds. A second developer then broke it, as follows.
+**Who tried to break it.** It passed 29,000 fresh seeds. A second developer then broke it, as follows. An independent tester found the same fault, with `evict_after_ms` at 5,000 and 8,000, and none at 4,500 or less.
 
 ## The first fix failed if `evict_after_ms` was high
 

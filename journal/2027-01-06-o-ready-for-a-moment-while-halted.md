@@ -10,5 +10,7 @@
 
 **Cost.** None.
 
+**Who tried to break it.** An independent tester polled 278,000 times, and found nothing new.
+
 **What stays.** A founder learns of the loss from the view itself, so it keeps that moment. This is the known issue `a_founder_reports_a_halt_before_it_is_in_a_view`.
 To close it, readiness would have to wait for the application's word on each new epoch, which the library has no way to ask for.

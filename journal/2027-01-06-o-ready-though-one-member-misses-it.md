@@ -12,6 +12,8 @@ was rolled out by rebuilding each in turn. Server a was ready while b alone had 
 
 **Cost.** One admitted server that lies can keep any restarted server unready, where it took two. `/readyz` names it. A server's status has one more field, `claimed_by`.
 
+**Who tried to break it.** An independent tester of the fixes played 58 rebuilds, and found nothing new.
+
 **Still open.** A server that no member of a primary reaches in its first 3 to 7 s is ready, as when the last member is paused or the group has stopped. It sees just what a spare server sees while an unrelated one is down.
 To wait for an answer from every server of the fleet would close that, but then one dead machine would keep every restarted server unready, so it was not done.
 `known_issue_a_rebuilt_server_waits_for_a_silent_member_of_a_group_that_misses_it` is the expected failure.

@@ -10,6 +10,8 @@
 
 **Cost.** Under such a load, up to 248 MiB more for each group at each member, and as much in a snapshot. No format changes.
 
+**Who tried to break it.** An independent tester restarted servers 16 times under swaps of 120 KB, and found nothing. That tester read the two changed tests, and found them looser, as the new limit is.
+
 **What stays.** Beyond 256 MiB recent replies are still dropped, which is the known issue `a_recent_reply_outlasts_any_number_of_large_ones`. With no limit, 600 servers and a group of 40 could need 6 GB.
 If askers acknowledged their replies, less would be kept, but the replies that are under way at one moment can be as many. A full cure would have owners hold writes back until there is room. Neither was built.
 

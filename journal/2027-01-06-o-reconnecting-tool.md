@@ -15,7 +15,7 @@ A connection that has been refused for this can resume no group that it has not 
 **Cost.** A tool that reconnects within one halt must send its file again, and a correction by hand after a named refill needs the `REFILL` line too.
 There is a new message and a new part of a snapshot, which an earlier build cannot read. They are sent only in a halt that has been named.
 
-**Who tried to break it.** Nobody but its author has yet.
+**Who tried to break it.** An independent tester raced writes that named no halt against refills in 18 halts, and none overwrote a refilled key. That tester did find [two ways for a `RESUME` to get through](2027-01-06-o-resume-after-a-lost-refill-line.md), of which one is open.
 
 **What stays.** Until a write has named the halt, a late write that names none has the same bytes and timing as a refill by a tool that knows no `REFILL`. A named file with every key overwrites it, but a file with no `REFILL` can be overwritten by it.
 `known_issue_a_late_file_overwrites_no_sale_though_no_file_names_its_halt` shows that. To demand `REFILL` always would end it, and would break those tools.

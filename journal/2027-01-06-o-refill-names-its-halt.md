@@ -18,7 +18,9 @@ Three tests that refill groups with one prefix now send the `REFILL` line, as `t
 The tester's script, with that line at the head of each file, keeps every sale and cancellation with one operator or two. Without the line every write is refused, and an operator who ignores that and sends `RESUME` on a new connection opens an empty group.
 
 **Cost.** There is a new command, and a tool that refills groups with one prefix must send it. So must a client library that sends its greeting without waiting for the answer to `AUTH`.
-Requests between cache servers have a new field, so cache servers of this build and of earlier ones cannot serve each other. The steps in `status` are terser, to fit in 400 characters.
+Requests between cache servers have a new field, so this build speaks only version 5, and an upgrade from an earlier one stops the whole fleet. The steps in `status` are terser, to fit in 400 characters.
+
+**Who tried to break it.** An independent tester sent 156 files, and found that [a tool which reconnects sheds the line](2027-01-06-o-reconnecting-tool.md). Another found that builds with and without the new field accepted each other's links and then failed requests, so the protocol's version is now 5.
 
 **What stays.** A group that is the only one with its prefix still takes a file with no `REFILL`, because existing tools send that. If such a file is sent in a later halt, it has the same bytes and the same timing as a refill for that halt, so no server can refuse one and take the other.
 That has [since been narrowed](2027-01-06-o-reconnecting-tool.md) to a later halt that no write has named yet. To demand `REFILL` always would end it, and would break those tools.

@@ -19,3 +19,5 @@ An independent tester of the operator's tools found both with real processes, an
 - Most of the old roster was cut off during the move and kept running, so it had views and showed no notes. The fix above covers that.
 - The group had moved and then stopped, and the whole old roster had notes from before the move. For a stopped group the command asked only whether notes were still to be written. It now looks for an outdated majority there too,
   and `a_group_that_has_moved_and_stopped_is_done_only_once_its_notes_are_saved` fails without that.
+
+**Who tried to break it.** An independent tester of the fixes played 81 moves against these fixes, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `a_resume_with_half_of_its_guard_opens_nothing` fails without the fix.
 
 **Cost.** A script that gives a needless or outdated token now gets an error.
+
+**Who tried to break it.** An independent tester sent 24 malformed `RESUME`s, and found nothing.

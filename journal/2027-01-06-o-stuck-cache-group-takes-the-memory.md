@@ -13,3 +13,4 @@
 **The fix caused a bug.** Another tester had 2,000 connections each send an `MGET` of 4,000 keys for a stuck group, and the server grew to 4.2 GB where it had taken 0.8. A key that is under way costs about 500 bytes and is charged 64, and only the shared memory had bounded their number.
 A command of more than 16 words now starts only within the shared memory. `commands_of_many_words_start_only_within_the_shared_memory` fails without that.
 So such a command, if it is over 16 KiB, still waits for a stuck group as before, which `known_issue_a_command_of_many_keys_waits_for_no_stuck_group` shows. To let it pass would take memory without a bound.
+A third tester showed that the 16 KiB are of the charge and not of the wire: an `MGET` of 250 seats waited, and one of 200 did not.

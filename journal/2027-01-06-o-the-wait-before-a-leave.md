@@ -1,6 +1,6 @@
 # Three faults in a cache server's wait before it leaves
 
-An independent tester of [the fix that added that wait](2027-01-06-o-leaver-holds-keys-up.md) found all three. That fix had caused the first two. Nobody but their author has yet tried to break these fixes.
+An independent tester of [the fix that added that wait](2027-01-06-o-leaver-holds-keys-up.md) found all three. That fix had caused the first two. Another tester then attacked these fixes with 246 random rounds and 18 rolling restarts, and found nothing in them.
 
 ## Two servers that were stopped together sold seats, and took the only copies with them
 

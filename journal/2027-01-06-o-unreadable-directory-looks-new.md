@@ -11,3 +11,5 @@
 **Test.** `a_data_directory_that_cannot_be_listed_is_not_taken_for_an_empty_one` failed with that attempt, as its first form did with the old code.
 
 **Cost.** A sidecar whose disk is that broken stays down until it is mended, or is started with another directory.
+
+**Who tried to break it.** After the second fix, an independent tester tried seven odd directories, and found nothing.
