@@ -23,6 +23,6 @@ The tester's script kept every confirmed send in 3 runs of 3 with sidecars, and 
 **Fix.** The 20 s also begin when so many answers are overdue that the rest are no majority, which takes about half a beat.
 
 **Tests.** `a_leaver_keeps_its_sends_for_a_member_that_is_not_yet_found_silent` fails without it. `a_leaver_in_a_minority_can_be_forced_to_hand_its_state_on` was another attempt to break the first fix, and passed.
-With c away for 10 s, the script kept all 30 sends with sidecars at 200, 10,000 and 3,600,000 ms, and with caches at 200 and 10,000 ms, in one run each. It passed 20,000 seeds from 10100000000. Nobody but its author has yet tried to break this second fix.
+With c away for 10 s, the script kept all 30 sends with sidecars at 200, 10,000 and 3,600,000 ms, and with caches at 200 and 10,000 ms, in one run each. It passed 20,000 seeds from 10100000000. An independent tester then found that [a brief cut could use up the wait](2027-01-06-o-two-faults-in-a-leavers-wait.md).
 
 **Cost.** The longer stop now applies at a high `evict_after_ms` too. With the default, a loaded cache whose two peers were paused took 26 s to stop, and groups of three and five that were stopped as a whole took 3 s at most.

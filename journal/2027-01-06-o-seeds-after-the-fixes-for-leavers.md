@@ -15,4 +15,4 @@ In the third, the leaver resigns from a view of two, so the group stops until th
 
 **What was not covered.** Two leavers in a view of two, with slow applications, can still turn a learner away for up to 3 s while its status names nobody. No seed has shown that.
 
-**Who tried to break it.** Nobody but its author has yet. It passed the five seeds, and 50,000 from 10200000000.
+**Who tried to break it.** It passed the five seeds, and 50,000 from 10200000000. A later seed showed that the second fix [kept a leaver from going](2027-01-06-o-two-faults-in-a-leavers-wait.md).
