@@ -9,7 +9,7 @@ After 22 s more, c was cut off for 8 s and b crashed. Server a waited 3 s and no
 
 **Fix.** They count from then, or from when the leaver's own sends last made progress, if that is later (`Departure::count_fetch`).
 
-**Test.** `a_brief_cut_early_in_a_long_leave_does_not_use_up_the_wait_for_a_silent_member` fails without the fix.
+**Test.** `a_brief_cut_early_in_a_long_leave_does_not_use_up_the_wait_for_a_silent_member` fails without the fix. The tester's script now keeps all 30 sends, in 3 runs of 3.
 
 **Cost.** None is known. The longest that a leave can take is the same.
 

@@ -48,3 +48,22 @@ fn a_large_group_whose_servers_all_hardly_run_recovers_in_time() {
     let campaign = Campaign::run(8_300_085_109..8_300_085_110, 1, 3, Options::default());
     assert!(campaign.failures.is_empty(), "{campaign}");
 }
+
+fn assert_recovers_in_time(seed: u64) {
+    let campaign = Campaign::run(seed..seed + 1, 1, 3, Options::default());
+    assert!(campaign.failures.is_empty(), "{campaign}");
+}
+
+/// The leave evicts a server as silent, which keeps itself out because it had lagged shortly before.
+#[test]
+#[should_panic(expected = "is not a primary member")]
+fn known_issue_a_leaver_goes_in_time_although_the_server_that_it_awaits_has_lately_lagged() {
+    [10_400_151_956, 10_400_281_826, 10_400_287_295].into_iter().for_each(assert_recovers_in_time);
+}
+
+/// The member that is to be dropped outbids the ballot that would drop it.
+#[test]
+#[should_panic(expected = "no new send is stable")]
+fn known_issue_a_starved_majority_drops_a_member_that_passes_no_data_and_outbids_it_in_time() {
+    assert_recovers_in_time(10_400_240_514);
+}
