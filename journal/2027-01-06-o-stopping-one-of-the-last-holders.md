@@ -1,0 +1,19 @@
+# Stopping one of the last holders lost stable sends (partly open)
+
+**How it showed.** An independent tester of the fixes for leavers met two cases in random rounds on real servers. The group announced the loss each time.
+
+- A founder that was stopped just after it had formed the group anew took the only state with it. That happened in 18 of 60 such rounds, and in 19 with the build before those fixes.
+- A third server was paused for 5 s and dropped, a second was stopped, and the last then crashed. 99 stable sales that the third had never had were lost.
+
+**Cause.** A leaver waited only for servers that its own leave had left behind, or that had answered a founding during that leave.
+
+**Fix of the first case.** A founder notes who answered whether or not it is leaving, and forgets that at its next view. If it is asked to leave in between, it waits for them as it would have, had it been asked before.
+
+**Tests.** `a_founder_that_is_stopped_hands_its_state_on_first` fails without the fix.
+`a_leaver_that_is_alone_in_its_view_does_not_wait_for_its_application_to_take_it` demanded the loss, since its founder had to go within 100 ms beside two learners. It now has no learners, and keeps that limit.
+Its old steps are in `a_founder_that_is_stopped_goes_in_the_end_though_its_application_is_stuck`, with a leaver's usual bound.
+
+**Cost.** Such a stop takes as long as the transfer, and at most about 23 s. The founder then resigns from a view of two or leaves a larger one.
+
+**The second case is open.** No wait is sure to be enough, since a stop must end and the third may stay away, and both servers that had the sales then end. A bounded wait would make it rarer, and was not attempted.
+`known_issue_a_stop_and_a_crash_lose_no_stable_send_while_the_third_is_out` is the expected failure.
