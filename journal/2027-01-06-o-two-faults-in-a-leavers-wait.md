@@ -22,8 +22,8 @@ Nothing was lost by that. [Having a leaver that is alone resign at once](2027-01
 
 **Fix.** A leaver that has begun an epoch no longer stays for the cut of a view before it (`Departure::has_founded`). It still waits for the servers that answered its founding.
 
-**Test.** `a_leaver_that_has_been_forced_on_alone_keeps_the_old_cut_no_longer` fails without the fix, as the seed does. No cost is known.
+**Test.** `a_leaver_that_has_been_forced_on_alone_keeps_the_old_cut_no_longer` fails without the fix, as that seed and 10400339321 do. No cost is known.
 
 ## Who tried to break them
 
-Nobody but their author has. They passed the stories, the nine seeds that earlier fixes for leavers had failed, and 6,000 from 10500000000. No model has a leave's deadline, so none was changed or run.
+Nobody but their author has. They passed the stories, the nine seeds that earlier fixes for leavers had failed, and 16,000 from 10500000000. No model has a leave's deadline, so none was changed or run.
