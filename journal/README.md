@@ -100,7 +100,7 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [last answer of a dead founder](2027-01-06-o-last-answer-of-a-dead-founder.md), [paused servers woken by the kernel](2027-01-06-o-paused-servers-woken-by-the-kernel.md),
   [sleeper stops a healthy group](2027-01-06-o-sleeper-stops-a-healthy-group.md), [leaver in a minority](2027-01-06-o-leaver-in-a-minority.md), [seeds after the fixes for leavers](2027-01-06-o-seeds-after-the-fixes-for-leavers.md), [note of another cluster](2027-01-06-o-note-of-another-cluster.md), [two faults in a leaver's wait](2027-01-06-o-two-faults-in-a-leavers-wait.md), [four slow recoveries](2027-01-06-o-four-slow-recoveries.md)
 - **Later checks:** [second look at the library](2027-01-05-second-look-at-the-library.md), [the full check after the fixes](2027-01-05-the-full-check-after-the-fixes.md), [the promises then and now](2027-01-05-the-promises-then-and-now.md),
-  [testers](2027-01-06-testers.md), [the promises checked again](2027-01-06-the-promises-checked-again.md)
+  [testers](2027-01-06-testers.md), [the last look](2027-01-06-the-last-look.md), [the promises checked again](2027-01-06-the-promises-checked-again.md)
 - **Looking again, and suspicions traced:** [second look at the cache](2027-01-05-second-look-at-the-cache.md), [second look at the core](2027-01-05-second-look-at-the-core.md), [tracing detection](2027-01-05-tracing-detection.md),
   [tracing links](2027-01-05-tracing-links.md), [tracing security](2027-01-05-tracing-security.md), [tracing the cache](2027-01-05-tracing-the-cache.md),
   [judges and chance](2027-01-05-judges-and-chance.md), [the remainders together](2027-01-05-the-remainders-together.md)
