@@ -109,3 +109,75 @@ A `reload` of a group that has never started still exits with 0, three times of 
 Every other change can only withhold a file, and no random draw, limit or deadline changed.
 
 Both faults of `reload` [have since been fixed](2027-01-06-n-reload-succeeds-when-all-fall-silent.md#two-more-ways).
+
+## The promises at 2ed9d90
+
+Release builds of commit 2ed9d90 were checked once, with seed 28505625, for 6.6 minutes: 3,278,501 operations, 156 faults and 72 edits. The check caught all 123 of its doctored histories.
+It failed: 112 promises held, and L18 and S10 were broken, because three founders were given replays in epochs that said "may have lost".
+Within what the promises assume, no run lost a confirmed write unannounced or sold a seat twice.
+
+Other runs showed four more promises to be broken, all as known issues. C20 held in the full check, but the scene `overload` (seed 799131870) gave 71 `BUSY` replies on connections with under 16 KiB unanswered.
+Against C19, a starved sale left 70,329 buyers unanswered when it ran alone, and 307,772 beside other load. Against C5, `CLUSTERDOWN` came after 8.8 and 8.9 s, where the control took 2.1 s. Against X9, a member forged another's message.
+L33 and O8 held only as the decision on W7 narrowed them: a group with no survivor waited for `force` 14 times.
+
+L31, L32, L35, L38, L39, S18 (without `missed`), S21, C14, C27, O3, O11, O17 to O20, O22, O23, O25, X1, X2, X8, X10, X13, and parts of X11 and X12 held in short scenes, which is lighter evidence.
+B6 and B8 held by the lab's own judges, with 40 servers at 80,000 messages a second, although two sampled seconds after the last rejoin had only 17,420 and 38,637 stable sends. For B14, 600 servers were run only nearly idle. L36 and O24 were not checked.
+Two runs of a second checker gave no verdict. One wrongly blamed a group for `HALTED` on an `MGET` that spanned groups. In the other a wait ran out while the wall clock stepped, and its seed then held twice on the monotonic clock.
+
+W1 did not show in 300 restarts at `stable` or in 300 at `committed`, with 32 MiB of state. At 20d61ca the same script failed on its first restart, though it passed 70 restarts with 8 MiB on an old build whose commit is not known.
+Six of the review's scripts could not be played. Adapted versions of those for W6, W9 and W16 did not show, and nor did those for S6, S7 and H1 in `tests/security`. The review's script for P15 passes wrongly.
+Its scripts for W1, H5 and P16, all of its patches, and the known issues that have only Rust tests were not run.
+
+## The promises at aabb5c5
+
+Release builds of commit aabb5c5 were checked three times on fresh seeds, against the list that was frozen at 20d61ca. No run was repeated or left out. Each took about six and a half minutes, on six cores of a busy machine.
+All three failed, on promises that were already known to be broken. Within what the promises assume, no judge found a confirmed write lost unannounced, or a seat sold twice.
+
+| seed | operations | faults | edits | doctored histories caught | held | not seen | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 220160349 | 3,262,417 | 178 | 67 | 125 of 125 | 110 | O13 | L18 and S10, by 3 cases; C20, by 425 |
+| 626060017 | 3,598,100 | 191 | 73 | 121 of 121 | 111 | none | L18 and S10, by 5 cases; C20, by 294 |
+| 695006595 | 3,305,092 | 189 | 79 | 125 of 125 | 112 | O13 | C20, by 74 cases |
+
+### The verdict for each promise
+
+**L18 is broken as the list words it.** In all eight cases a founder was given replays in an epoch that said "may have lost", which is the fix for W4. The third run met no such case, and that does not undo the other two.
+**S10** is marked only because the same judge holds it. The other judges of both, `events` and `committed-not-lost`, held.
+
+**C20 is broken,** in all three runs, as Known issues says. Connections that never had 16 KiB unanswered were told `BUSY`. The six cases that each run printed all fell in the scene `overload`.
+
+**C5 is broken after a slow spell,** although it held in the check. The script for that known issue got `CLUSTERDOWN` after 9.0 s, where its control took 2.2 s.
+C19 also held in the check, but the starved sale that broke it at 2ed9d90 was not played again, so it remains a known issue.
+
+**X9 is broken as the list words it,** since a member can still forge the sender of a message (P15). That too is a known issue.
+
+**L33 and O8 hold only as the decision on W7 narrowed them.** A group with no survivor waited for `force` 6, 6 and 12 times in the three runs.
+
+**These held in all three runs,** as far as the check sees them: B1 to B13; L1 to L17, L19 to L30, L34, L37 and L40; S1 to S9, S11 to S17, S19, S20 and S22; C1 to C13, C15 to C19, C21 to C26, C28 and C29;
+O1, O2, O4 to O7, O9, O10, O12, O14 to O16 and O21; and X3 to X7. O13 held in the one run that met a case of it.
+In the first run, 129 confirmed sales were lost beside a survivor where a group's file said `answer_at = "committed"`. The decision on W2 allows that.
+
+**The rest were not checked at this commit,** beyond what the reproductions below touch: B14, L31, L32, L35, L36, L38, L39, S18, S21, C14, C27, O3, O11, O17 to O20, O22 to O25, X1, X2, X8 and X10 to X13.
+
+### The reproductions of the known bugs
+
+Each was played once, unless its row says otherwise. Several ran at a time, except for H5 and P16, which ran alone. Only P15 showed.
+
+| bug | what happened |
+| --- | --- |
+| W1 | It did not show in either script, in 44 restarts with 412,850 sales at `committed`, and in 84 restarts at `stable`. The tests in both of its patches passed. |
+| W2 to W16 | Of their 30 scripts, 27 did not show, and the three below could not be played. One for W10 counts as not shown because `status` says `contested` and exits with 3, although after that false `force` both sides still sell. |
+| W6, `auto-init-gives-two-groups-the-same-keys.py` | It could not be played, since its groups did not start while some servers were silent. With those servers up for the first start, it did not show. |
+| W9, `force-starts-a-group-on-another-groups-keys.py` | It could not be played, and nor could its earlier adaptation, since `remove` now fails while any server is down. With that failure ignored and `--absent d`, it did not show: the second group was not started. |
+| W16 | It could not be played as it stands. Its earlier adaptation did not show at either `answer_at`. |
+| S1 to S8, and H1 | `tests/security/run` exited with 1. Fourteen of its 15 scripts did not show, and `revoked-key.py` (S3) could not be played in two tries, because it encodes a cache request without the field `meant_for`, which 388333b added. With that field, it did not show. The review's scripts for table S speak an older protocol and were not run. Its script for H1 does too, and could not be played. |
+| H2 to H4, H6 to H14 and H16 | None of their 19 scripts showed. |
+| H5 | It could not be played, since four cores did not carry the ordinary rate on 200 servers even before the burst. That proves nothing either way. The fleet was still answering some requests with `BUSY` 50 s after the burst. |
+| P1 to P5, P7 to P11, P13 and P14 | None of their 17 scripts showed. |
+| P15 | It showed, in the script in `tests/known-issues`. |
+| P16 | It did not show, with seed 477169444, in 24 faults and 248,521 operations. |
+| Other patches | The tests in seven passed: both for P6, those for S6, H16, P9 and P14, and `two-views-overshoot-the-budget.patch` for P12. Those for S7 and H1, and the other for P12, no longer apply, and their tests were not run. Nor was that for H15. |
+
+The known issues whose tests are in Rust were not played again.
+
+One more run, of 55e16cd with seed 806189122, was made by the maintainer. It failed by 24 cases of C20 alone. `revoked-key.py` has since been given its field.
