@@ -10,10 +10,15 @@
 **Fix of the first case.** A founder notes who answered whether or not it is leaving, and forgets that at its next view. If it is asked to leave in between, it waits for them as it would have, had it been asked before.
 
 **Tests.** `a_founder_that_is_stopped_hands_its_state_on_first` fails without the fix.
-`a_leaver_that_is_alone_in_its_view_does_not_wait_for_its_application_to_take_it` demanded the loss, since its founder had to go within 100 ms beside two learners. It now has no learners, and keeps that limit.
+`a_leaver_that_is_alone_in_its_view_does_not_wait_for_its_application_to_take_it` was wrong, since its founder had to go within 100 ms beside two learners, which is the exit that loses data. It now has no learners, and keeps that limit.
 Its old steps are in `a_founder_that_is_stopped_goes_in_the_end_though_its_application_is_stuck`, with a leaver's usual bound.
 
 **Cost.** Such a stop takes as long as the transfer, and at most about 23 s. The founder then resigns from a view of two or leaves a larger one.
+
+**Who tried to break it.** Another tester lost stable sends in 55 of 119 aimed rounds without the fix, and in none of 155 with it. It found the replaced test as strict as before, with builds that it had mutated.
+It also found that a founder after `force --gone` did not wait for servers that had returned since, and lost everything in 6 runs of 6. A founder that is still alone now notes each server of the roster that asks after the group (`note_returned`).
+`a_forced_founder_that_is_stopped_hands_its_state_to_those_who_have_returned` fails without that.
+The state is still lost if the learners are silent for 3 s or need over 20 s, or if its only holder is stopped before it has founded. `known_issue_a_founder_that_is_stopped_waits_for_learners_that_pause` shows the first. No longer wait was attempted.
 
 **The second case is open.** No wait is sure to be enough, since a stop must end and the third may stay away, and both servers that had the sales then end. A bounded wait would make it rarer, and was not attempted.
 `known_issue_a_stop_and_a_crash_lose_no_stable_send_while_the_third_is_out` is the expected failure.
