@@ -20,5 +20,8 @@ It also found that a founder after `force --gone` did not wait for servers that 
 `a_forced_founder_that_is_stopped_hands_its_state_to_those_who_have_returned` fails without that.
 The state is still lost if the learners are silent for 3 s or need over 20 s, or if its only holder is stopped before it has founded. `known_issue_a_founder_that_is_stopped_waits_for_learners_that_pause` shows the first. No longer wait was attempted.
 
+A third tester reran that script, which now kept everything in 6 runs of 6, and found no loss in 60 other rounds. But the founder still goes at once if a reload has replaced the dead servers or changed a setting, or if no application has joined at the others.
+Those are open, with no further attempt: `known_issue_a_lone_founder_that_is_stopped_waits_for_the_servers_of_a_new_roster`. It also found a cost: stopping a lone forced founder, to discard its side of two primaries, now takes 23 s and not 0.2.
+
 **The second case is open.** No wait is sure to be enough, since a stop must end and the third may stay away, and both servers that had the sales then end. A bounded wait would make it rarer, and was not attempted.
 `known_issue_a_stop_and_a_crash_lose_no_stable_send_while_the_third_is_out` is the expected failure.

@@ -26,4 +26,9 @@ Nothing was lost by that. [Having a leaver that is alone resign at once](2027-01
 
 ## Who tried to break them
 
-Nobody but their author has. They passed the stories, the nine seeds that earlier fixes for leavers had failed, and 16,000 from 10500000000. No model has a leave's deadline, so none was changed or run.
+At first nobody but their author had. They passed the stories, the nine seeds that earlier fixes for leavers had failed, and 16,000 from 10500000000. No model has a leave's deadline, so none was changed or run.
+
+## The first fix made stops longer
+
+An independent tester then ran 161 loaded rounds of stops, and lost nothing. But with slow applications a stop that had taken 30 to 45 s was still going after 217 s.
+The 20 s counted from a time that an application's progress also renews. They now count from when a send last did become stable (`last_stable_at`), and `a_slow_applications_progress_does_not_renew_a_leavers_wait` fails without that. No other tester has tried this change.
