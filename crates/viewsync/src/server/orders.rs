@@ -28,7 +28,8 @@ impl Server {
     pub fn standings(&self, group: &Name) -> Result<Vec<Standing>, Error> {
         let own = self.standing(group)?;
         let state = self.0.hold.lock().ok_or(Error::Stopped)?;
-        let others = state.find(group).into_iter().flat_map(|id| state.node.surveyed(id));
+        let others =
+            state.find_even_if_leaving(group).into_iter().flat_map(|id| state.node.surveyed(id));
         Ok(others.cloned().chain([own]).collect())
     }
 
@@ -62,7 +63,7 @@ impl Server {
         let mut unheard: Vec<Name> = plan.participants.keys().cloned().collect();
         let (id, earlier_epochs) = {
             let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;
-            let id = state.find(group).ok_or(OrderError::NotJoined)?;
+            let id = state.find_even_if_leaving(group).ok_or(OrderError::NotJoined)?;
             state.node.found(self.0.hold.now(), id, plan)?;
             (id, [noted, state.node.lasting_epoch(id)])
         };

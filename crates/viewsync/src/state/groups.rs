@@ -90,6 +90,12 @@ impl State {
             .map(|(&id, _)| id)
     }
 
+    /// A leaver that waits for others may have the only state, so an order must still reach it.
+    pub fn find_even_if_leaving(&self, group: &str) -> Option<GroupId> {
+        let leaving = || self.groups.iter().find(|(_, slot)| &*slot.name == group);
+        self.find(group).or_else(|| leaving().map(|(&id, _)| id))
+    }
+
     /// Drops a group at once, as in a crash, and all memory of it.
     pub fn remove(&mut self, now: Time, group: &Name) {
         let id = self.groups.iter().find(|(_, slot)| slot.name == *group).map(|(&id, _)| id);
