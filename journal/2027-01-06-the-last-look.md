@@ -1,6 +1,6 @@
 # The last look: what testers tried from 2ed9d90 on, what the fixes cost, and how the final code was checked
 
-Four independent testers each took a part of the system at 2ed9d90, and nine more each took some of the fixes that followed. Each find has [a file of its own](README.md#bugs).
+Four independent testers each took a part of the system at 2ed9d90, and twelve more each took some of the fixes that followed. Each find has [a file of its own](README.md#bugs).
 **Most fixes were broken or narrowed by the next tester**, so more is there to be found, above all around leaves and false orders.
 
 ## The parts
@@ -49,6 +49,14 @@ The other costs of the fixes since 2ed9d90 are these. [The earlier ones](2027-01
 
 Independent testers read each changed test. Two tests of the cache's kept replies are looser, since replies are now kept for 10 s, and no test shows that the sweep then drops them.
 `tests/security/revoked-key.py` could not be played after `REFILL` changed the cache's batches. A tester mended it, and saw it fail with the revocation left out.
+
+## The full outside check
+
+It ran once, at 6a68ce0, on 18 cores that it saturated. **It failed, so no full run has held on this design.** Every judge of safety held, and so did the audit. None of these failures was traced, and none has a test of its own.
+
+- `no-creep`: one sidecar of a group of 24 grew from 14.4 to 19.7 MiB, where the limit is 4 MiB more.
+- `probes`: two learners of the fleet `heavy` were not back within 60 s, while its members were lagging. That ended the fleet early, so the run was also too thin.
+- `slow-links`: in 4 cases of 188, all in heavy fleets, a send was still held up 5 s after a link was slowed. It was 1 of 209 in the run before.
 
 ## Leads that were not traced
 

@@ -181,3 +181,4 @@ Each was played once, unless its row says otherwise. Several ran at a time, exce
 The known issues whose tests are in Rust were not played again.
 
 One more run, of 55e16cd with seed 806189122, was made by the maintainer. It failed by 24 cases of C20 alone. `revoked-key.py` has since been given its field.
+The scene `overload` alone broke C20 in two runs of two at 2ed9d90 (79 and 339 cases), and in two of two at aabb5c5 (255 and 441). Four small fixes for servers that are being stopped came after aabb5c5, and this check was not repeated on them before this was written.

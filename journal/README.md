@@ -95,7 +95,7 @@ A review of 20d61ca reproduced these, and gave them their ids. Each file says ho
   [tests that had been loosened](2027-01-06-n-tests-that-had-been-loosened.md), [true forces look like two primaries](2027-01-06-n-true-forces-look-like-two-primaries.md), [write waits twice](2027-01-06-n-write-waits-twice.md),
   [reconnecting tool](2027-01-06-o-reconnecting-tool.md), [the wait before a leave](2027-01-06-o-the-wait-before-a-leave.md),
   [refill without a password](2027-01-06-o-refill-without-a-password.md), [remove overlooks a silent roster](2027-01-06-o-remove-overlooks-a-silent-roster.md), [remove cannot be repeated](2027-01-06-o-remove-cannot-be-repeated.md),
-  [stopping one of the last holders](2027-01-06-o-stopping-one-of-the-last-holders.md), [resume after a lost refill line](2027-01-06-o-resume-after-a-lost-refill-line.md), [unreadable directory looks new](2027-01-06-o-unreadable-directory-looks-new.md), [cache deletes a file named probe](2027-01-06-o-cache-deletes-a-file-named-probe.md),
+  [leaver refuses force](2027-01-06-o-leaver-refuses-force.md), [stopping one of the last holders](2027-01-06-o-stopping-one-of-the-last-holders.md), [resume after a lost refill line](2027-01-06-o-resume-after-a-lost-refill-line.md), [unreadable directory looks new](2027-01-06-o-unreadable-directory-looks-new.md), [cache deletes a file named probe](2027-01-06-o-cache-deletes-a-file-named-probe.md),
   [side with no majority](2027-01-06-o-side-with-no-majority.md), [side that ended unmet](2027-01-06-o-side-that-ended-unmet.md),
   [last answer of a dead founder](2027-01-06-o-last-answer-of-a-dead-founder.md), [paused servers woken by the kernel](2027-01-06-o-paused-servers-woken-by-the-kernel.md),
   [sleeper stops a healthy group](2027-01-06-o-sleeper-stops-a-healthy-group.md), [leaver in a minority](2027-01-06-o-leaver-in-a-minority.md), [seeds after the fixes for leavers](2027-01-06-o-seeds-after-the-fixes-for-leavers.md), [note of another cluster](2027-01-06-o-note-of-another-cluster.md), [two faults in a leaver's wait](2027-01-06-o-two-faults-in-a-leavers-wait.md), [four slow recoveries](2027-01-06-o-four-slow-recoveries.md)

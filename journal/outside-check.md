@@ -69,6 +69,7 @@ judges for about three more, and records 7 GB. Eighteen cores are too few to kee
 | 273bfce | 3095023236 | the same, altered to end just those two, 90 s | | Each of 11 orders brought a view in time. The audit refused to rule on the two groups that had met no fault |
 | 273bfce | 3169556773 | `cache-joins` and `cache-operated`, 8 minutes on two cores | 617 | held |
 | 273bfce | 619647531 | `heavy` alone, 15 minutes on two cores, which starved it | 247 | **failed**: `recovery`, whose judge [was wrong](2027-01-05-the-full-check-after-the-fixes.md#a-cut-that-left-a-group-whole). Judged again with the change, the record holds |
+| 6a68ce0 | 3582895696 | full, fifteen fleets, 30 minutes on 18 saturated cores | 7,039 | **failed**: [`no-creep`, `probes` and `slow-links`](2027-01-06-the-last-look.md#the-full-outside-check), none of them traced. Every judge of safety held, and so did the audit. It was run once |
 
 ## All fourteen fleets, with owners of keys
 
