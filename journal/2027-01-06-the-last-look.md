@@ -50,6 +50,23 @@ The other costs of the fixes since 2ed9d90 are these. [The earlier ones](2027-01
 Independent testers read each changed test. Two tests of the cache's kept replies are looser, since replies are now kept for 10 s, and no test shows that the sweep then drops them.
 `tests/security/revoked-key.py` could not be played after `REFILL` changed the cache's batches. A tester mended it, and saw it fail with the revocation left out.
 
+## Seeds, planted mistakes and fuzzers
+
+**The seeds are not clean.** No failure since aabb5c5 was of safety: each was a recovery that took over 5 s.
+
+| commit | first seed | seeds | failed | excused |
+| --- | --- | --- | --- | --- |
+| b6d3982 | 10200000000 | 100,000 | 5, one of safety. [All are fixed](2027-01-06-o-seeds-after-the-fixes-for-leavers.md) | 3 |
+| aabb5c5 | 10400000000 | 400,000 | 6. [Two are fixed](2027-01-06-o-two-faults-in-a-leavers-wait.md), and [four are open](2027-01-06-o-four-slow-recoveries.md) | 9 |
+| c560f2f | 10600000000 | 50,000 | 10600023515 | 3 |
+| e3c3787 | 10700000000 | 150,000 | 10700117643 | 7 |
+| 12e5e22, the final protocol | 10800000000 | 100,000 | 10800049046, 10800051506 and 10800065886 | 3 |
+
+The last five were not traced. 10800049046 and 10800051506 pass at 2ed9d90, so the later fixes may have caused them, and `known_issue_every_server_is_in_or_gone_in_time_beside_a_leaver` plays them. The other three fail there too.
+Those fixes are kept, since they end losses of data.
+
+All 118 planted mistakes were caught at 875eeff. Each of the six fuzzers ran for ten minutes at 6a68ce0, and found nothing. No model has a leaver's waits, or the two new rules by which a side stops the other.
+
 ## The full outside check
 
 It ran once, at 6a68ce0, on 18 cores that it saturated. **It failed, so no full run has held on this design.** Every judge of safety held, and so did the audit. None of these failures was traced, and none has a test of its own.

@@ -61,6 +61,13 @@ fn known_issue_a_leaver_goes_in_time_although_the_server_that_it_awaits_has_late
     [10_400_151_956, 10_400_281_826, 10_400_287_295].into_iter().for_each(assert_recovers_in_time);
 }
 
+/// These passed before a leaver waited for silent members.
+#[test]
+#[should_panic(expected = "is not a primary member")]
+fn known_issue_every_server_is_in_or_gone_in_time_beside_a_leaver() {
+    [10_800_049_046, 10_800_051_506].into_iter().for_each(assert_recovers_in_time);
+}
+
 /// The member that is to be dropped outbids the ballot that would drop it.
 #[test]
 #[should_panic(expected = "no new send is stable")]
