@@ -57,7 +57,7 @@ Independent testers read each changed test. Two tests of the cache's kept replie
 | commit | first seed | seeds | failed | excused |
 | --- | --- | --- | --- | --- |
 | b6d3982 | 10200000000 | 100,000 | 5, one of safety. [All are fixed](2027-01-06-o-seeds-after-the-fixes-for-leavers.md) | 3 |
-| aabb5c5 | 10400000000 | 400,000 | 6. [Two are fixed](2027-01-06-o-two-faults-in-a-leavers-wait.md), and [four are open](2027-01-06-o-four-slow-recoveries.md) | 9 |
+| aabb5c5 | 10400000000 | 400,000 | 6. [Two are fixed](2027-01-06-o-two-faults-in-a-leavers-wait.md), and [four are open](2027-01-06-o-four-slow-recoveries.md) | 10 |
 | c560f2f | 10600000000 | 50,000 | 10600023515 | 3 |
 | e3c3787 | 10700000000 | 150,000 | 10700117643 | 7 |
 | 12e5e22, the final protocol | 10800000000 | 100,000 | 10800049046, 10800051506 and 10800065886 | 3 |
