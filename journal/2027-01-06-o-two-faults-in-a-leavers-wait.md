@@ -11,7 +11,7 @@ After 22 s more, c was cut off for 8 s and b crashed. Server a waited 3 s and no
 
 **Test.** `a_brief_cut_early_in_a_long_leave_does_not_use_up_the_wait_for_a_silent_member` fails without the fix. The tester's script now keeps all 30 sends, in 3 runs of 3.
 
-**Cost.** None is known. The longest that a leave can take is the same.
+**Cost.** A stop beside slow applications can be longer, as the last section says.
 
 ## A leaver that was forced on alone did not go
 
@@ -31,4 +31,7 @@ At first nobody but their author had. They passed the stories, the nine seeds th
 ## The first fix made stops longer
 
 An independent tester then ran 161 loaded rounds of stops, and lost nothing. But with slow applications a stop that had taken 30 to 45 s was still going after 217 s.
-The 20 s counted from a time that an application's progress also renews. They now count from when a send last did become stable (`last_stable_at`), and `a_slow_applications_progress_does_not_renew_a_leavers_wait` fails without that. No other tester has tried this change.
+The 20 s counted from a time that an application's progress also renews.
+
+**An attempt that failed** counted them from when a send last did become stable. Another tester then used up the wait with a brief cut again, and lost 30 committed sends in 5 runs of 5, so that was undone.
+The longer stop stays, since the loss is worse. `known_issue_a_slow_applications_progress_does_not_renew_a_leavers_wait` is the expected failure.

@@ -59,8 +59,8 @@ Independent testers read each changed test. Two tests of the cache's kept replie
 | b6d3982 | 10200000000 | 100,000 | 5, one of safety. [All are fixed](2027-01-06-o-seeds-after-the-fixes-for-leavers.md) | 3 |
 | aabb5c5 | 10400000000 | 400,000 | 6. [Two are fixed](2027-01-06-o-two-faults-in-a-leavers-wait.md), and [four are open](2027-01-06-o-four-slow-recoveries.md) | 10 |
 | c560f2f | 10600000000 | 50,000 | 10600023515 | 3 |
-| e3c3787 | 10700000000 | 150,000 | 10700117643 | 7 |
-| 12e5e22, the final protocol | 10800000000 | 100,000 | 10800049046, 10800051506 and 10800065886 | 3 |
+| e3c3787, the final protocol | 10700000000 | 150,000 | 10700117643 | 7 |
+| 12e5e22, with one change that was then undone | 10800000000 | 100,000 | 10800049046, 10800051506 and 10800065886 | 3 |
 
 The last five were not traced. 10800049046 and 10800051506 pass at 2ed9d90, so the later fixes may have caused them, and `known_issue_every_server_is_in_or_gone_in_time_beside_a_leaver` plays them. The other three fail there too.
 Those fixes are kept, since they end losses of data.
