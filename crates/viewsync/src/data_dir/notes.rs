@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tracing::{info, warn};
 use viewsync_proto::{Name, Note, SavedNote};
+use viewsync_store::RealDir;
 
 const EXTENSION: &str = "note";
 /// What earlier builds kept in place of a note. It shows only that the group has run.
@@ -97,7 +98,7 @@ impl Notes {
     fn replace(&self, group: &Name, note: &Note) -> io::Result<()> {
         let path = self.path(group);
         let write = || {
-            std::fs::create_dir_all(&self.dir)?;
+            RealDir::make(&self.dir)?;
             let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
             file.write_all(encode(note).as_bytes())?;
             // Named before it is synced: even an empty file says that the group has run.
@@ -152,15 +153,19 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 /// A line of JSON and a line with its checksum, so that damage cannot pass for another roster.
 fn encode(note: &Note) -> String {
-    let json = serde_json::to_string(note).expect("a note has no maps");
+    with_checksum(&serde_json::to_string(note).expect("a note has no maps"))
+}
+
+fn with_checksum(json: &str) -> String {
     format!("{json}\n{:08x}\n", crc32fast::hash(json.as_bytes()))
 }
 
 fn read(path: &Path) -> io::Result<Note> {
     let mut text = String::new();
     File::open(path)?.take(MAX_FILE_BYTES).read_to_string(&mut text)?;
-    let note = serde_json::from_str::<Note>(text.lines().next().unwrap_or_default()).ok();
-    (note.filter(|note| note.configuration.is_well_formed() && encode(note) == text))
+    let json = text.lines().next().filter(|json| with_checksum(json) == text);
+    let note = json.and_then(|json| serde_json::from_str::<Note>(json).ok());
+    (note.filter(|note| note.configuration.is_well_formed()))
         .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "the file is empty or corrupt"))
 }
 
@@ -197,6 +202,21 @@ mod tests {
                 assert_eq!(notes.recall(&group), SavedNote::Illegible);
             }
         }
+    }
+
+    #[test]
+    fn a_note_of_the_first_release_opens_whole_and_so_does_one_with_a_new_field() {
+        let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/0.1.0/seats.note");
+        let (note, text) = (read(&sample).unwrap(), std::fs::read_to_string(sample).unwrap());
+        assert_eq!(note.configuration.roster, ["a", "b", "c"].map(|it| it.parse().unwrap()));
+        assert_eq!(note.configuration.evict_after.as_millis(), 900);
+        assert!(text.contains(&serde_json::to_string(&note.identity).unwrap()));
+        assert!(String::from_utf8_lossy(&note.configuration.app).contains("seat:"));
+
+        let later = tempfile::NamedTempFile::new().unwrap();
+        let json = text.lines().next().unwrap().replacen('{', r#"{"new":1,"#, 1);
+        std::fs::write(&later, with_checksum(&json)).unwrap();
+        assert_eq!(read(later.path()).unwrap(), note);
     }
 
     #[test]

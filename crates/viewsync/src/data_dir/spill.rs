@@ -63,7 +63,7 @@ impl Store for SpillFile {
 
 impl SpillFile {
     pub fn create(dir: &Path, capacity: u64) -> io::Result<SpillFile> {
-        let file = std::fs::create_dir_all(dir).and_then(|()| tempfile::tempfile_in(dir));
+        let file = viewsync_store::RealDir::make(dir).and_then(|()| tempfile::tempfile_in(dir));
         let name_dir = |error| io::Error::other(format!("{}: {error}", dir.display()));
         let file = file.map_err(name_dir)?;
         Ok(SpillFile { file, capacity, read: 0, written: 0, allowed: 0, is_for_a_snapshot: false })

@@ -112,7 +112,7 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
 
     fn save(&self, dir: &Path) -> io::Result<()> {
         let json = serde_json::to_vec(&*self.list())?;
-        std::fs::create_dir_all(dir)?;
+        viewsync_store::RealDir::make(dir)?;
         let mut file = tempfile::NamedTempFile::new_in(dir)?;
         file.write_all(&json)?;
         file.as_file().sync_all()?;

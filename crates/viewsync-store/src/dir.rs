@@ -1,0 +1,81 @@
+//! All that this crate asks of a disk.
+
+use std::fmt::Debug;
+use std::io;
+
+/// The most that a torn write damages around itself.
+pub(crate) const PAGE_BYTES: usize = 4 << 10;
+
+/// A directory of files.
+///
+/// A power cut may undo any change of names since the last [`Dir::sync`], and may drop or garble any
+/// 4 KiB page that was written since its file's last [`File::sync`]. A rename is never half done.
+pub trait Dir: Debug + Send + Sync {
+    /// The names of its files, in order.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Makes an empty file, in place of any that has the name.
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
+
+    /// Opens a file for reading.
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+
+    /// Opens a file for reading and writing.
+    fn edit(&self, name: &str) -> io::Result<Box<dyn File>>;
+
+    /// Renames a file, in place of any that has the new name. It stays open for those who have it open.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes the present names survive a power cut.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// An open file.
+pub trait File: Debug + Send {
+    /// Its length in bytes.
+    fn size(&self) -> io::Result<u64>;
+
+    /// Reads some bytes, and says how many. That is none at the end.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+
+    /// Writes all the bytes. If it fails, it may have written some.
+    fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()>;
+
+    /// Makes its contents survive a power cut. After a failure, a later success proves nothing: the
+    /// kernel may have dropped the pages that it could not write.
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+/// Reads or writes a file from its start.
+#[derive(Debug)]
+pub(crate) struct Cursor {
+    pub file: Box<dyn File>,
+    offset: u64,
+}
+
+impl Cursor {
+    pub fn new(file: Box<dyn File>) -> Cursor {
+        Cursor { file, offset: 0 }
+    }
+}
+
+impl io::Read for Cursor {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(buffer, self.offset).inspect(|&read| self.offset += read as u64)
+    }
+}
+
+impl io::Write for Cursor {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write_at(bytes, self.offset)?;
+        self.offset += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,43 @@
+//! One group's files in a directory.
+
+use std::io;
+use std::sync::Arc;
+
+use crate::dir::Dir;
+
+#[derive(Debug, Clone)]
+pub(crate) struct Files {
+    pub dir: Arc<dyn Dir>,
+    pub group: Arc<str>,
+}
+
+impl Files {
+    pub fn name(&self, kind: &str) -> String {
+        format!("{}.{kind}", self.group)
+    }
+
+    /// The kinds of file that the group has.
+    pub fn kinds(&self) -> io::Result<Vec<String>> {
+        let names = self.dir.list()?;
+        let parts = names.iter().filter_map(|name| name.rsplit_once('.'));
+        Ok(parts.filter(|(group, _)| **group == *self.group).map(|(_, it)| it.into()).collect())
+    }
+
+    pub fn has(&self, kind: &str) -> io::Result<bool> {
+        Ok(self.kinds()?.iter().any(|it| it == kind))
+    }
+
+    pub fn rename_and_sync(&self, from: &str, to: &str) -> io::Result<()> {
+        self.dir.rename(&self.name(from), &self.name(to))?;
+        self.dir.sync()
+    }
+
+    /// Gives a file a name that nothing reads, replaces or deletes, and returns that name.
+    pub fn set_aside(&self, kind: &str) -> io::Result<String> {
+        let taken = self.kinds()?;
+        let mut asides = (1..).map(|number: u64| format!("{kind}-aside-{number}"));
+        let aside = asides.find(|it| !taken.contains(it)).expect("a directory is finite");
+        self.rename_and_sync(kind, &aside)?;
+        Ok(self.name(&aside))
+    }
+}

@@ -1,0 +1,22 @@
+//! What a server keeps on disk of a group's state. A record is a byte string, which only its writer
+//! understands. Every call blocks, and none reads a clock or starts a thread.
+//!
+//! - [`Dir`] is a directory of files: a [`RealDir`], or a [`MemoryDir`] that fails as disks do.
+//! - [`SavedFile`] is the file that a server writes for a group when it stops.
+//!
+//! Every file is called `GROUP.KIND`. A group's name may have dots, so a kind has none.
+
+mod dir;
+mod files;
+mod memory;
+mod real;
+mod record;
+mod record_file;
+mod saved;
+
+pub use dir::{Dir, File};
+pub use memory::{Image, MemoryDir};
+pub use real::RealDir;
+pub use record::MAX_RECORD_BYTES;
+pub use record_file::Records;
+pub use saved::{Found, SavedFile, Saving};

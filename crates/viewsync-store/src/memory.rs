@@ -1,0 +1,304 @@
+//! A directory in memory, which does the worst that [`Dir`] allows, and fails on request.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use fastrand::Rng;
+
+use crate::dir::{Dir, File, PAGE_BYTES};
+
+/// A simulated disk. Clones share it, and it is deterministic.
+///
+/// A **step** is a call that would change a real disk: a create, write, rename, remove or sync.
+/// To cut the power at a step, [fail](MemoryDir::fail_steps) all from that one on, and then call
+/// [`MemoryDir::cut_power`].
+#[derive(Clone, Default)]
+pub struct MemoryDir(Arc<Mutex<Disk>>);
+
+/// The contents of each file, by name. Edit one to damage a disk, or keep one to roll it back.
+pub type Image = BTreeMap<String, Vec<u8>>;
+
+type Inode = Arc<Mutex<Contents>>;
+type Names = BTreeMap<String, Inode>;
+
+#[derive(Default)]
+struct Disk {
+    names: Names,
+    synced_names: Names,
+    unsynced: Vec<Change>,
+    capacity: Option<u64>,
+    steps: u64,
+    failing: Range<u64>,
+    syncs: u64,
+    skipped_sync: Option<u64>,
+}
+
+/// One atomic change of names.
+struct Change {
+    unlink: Option<String>,
+    link: Option<(String, Inode)>,
+}
+
+#[derive(Default)]
+struct Contents {
+    cached: Vec<u8>,
+    synced: Vec<u8>,
+    dirty_pages: BTreeSet<usize>,
+}
+
+impl MemoryDir {
+    /// How many steps have been tried.
+    pub fn steps(&self) -> u64 {
+        lock(&self.0).steps
+    }
+
+    /// How many of those were syncs that did not fail.
+    pub fn syncs(&self) -> u64 {
+        lock(&self.0).syncs
+    }
+
+    /// Makes these steps fail, where the next is 0. So `0..u64::MAX` breaks the disk, and `0..0` mends it.
+    /// As on Linux, what a file's failed sync did not write stays readable, and no later sync writes it.
+    pub fn fail_steps(&self, steps: Range<u64>) {
+        let mut disk = lock(&self.0);
+        disk.failing = disk.steps.saturating_add(steps.start)..disk.steps.saturating_add(steps.end);
+    }
+
+    /// Makes one sync do nothing, where the next is 0, as if the caller had left it out.
+    pub fn skip_sync(&self, which: u64) {
+        let mut disk = lock(&self.0);
+        disk.skipped_sync = Some(disk.syncs + which);
+    }
+
+    /// Refuses writes that would make the files longer than this in all.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        lock(&self.0).capacity = bytes;
+    }
+
+    /// The length of all the files.
+    pub fn used_bytes(&self) -> u64 {
+        lock(&self.0).used_bytes()
+    }
+
+    /// Keeps, drops or tears each thing that was not synced, as the seed decides. Steps no longer fail,
+    /// and files that are still open are no longer part of the disk.
+    pub fn cut_power(&self, seed: u64) {
+        let mut rng = Rng::with_seed(seed);
+        // Losing everything and losing nothing would be rare if each piece were an even chance.
+        let percent_kept = [0, 50, 90, 100][rng.usize(..4)];
+        let mut disk = lock(&self.0);
+        let mut names = disk.synced_names.clone();
+        let kept = disk.unsynced.iter().filter(|_| rng.u8(..100) < percent_kept);
+        kept.for_each(|change| change.apply(&mut names));
+        let mut remains = |inode: Inode| lock(&inode).remains(&mut rng, percent_kept);
+        disk.restore(names.into_iter().map(|(name, inode)| (name, remains(inode))).collect());
+        disk.failing = 0..0;
+    }
+
+    /// What a reader would find now.
+    pub fn image(&self) -> Image {
+        let disk = lock(&self.0);
+        disk.names.iter().map(|(name, it)| (name.clone(), lock(it).cached.clone())).collect()
+    }
+
+    /// Replaces every file, and syncs. Files that are still open are no longer part of the disk.
+    pub fn restore(&self, image: Image) {
+        lock(&self.0).restore(image);
+    }
+
+    /// Flips one bit of one file, open or not, as the seed decides. Returns its name, unless all are empty.
+    pub fn corrupt(&self, seed: u64) -> Option<String> {
+        let (mut rng, disk) = (Rng::with_seed(seed), lock(&self.0));
+        let files = disk.names.iter().filter(|(_, it)| !lock(it).cached.is_empty());
+        let (name, inode) = rng.choice(files.collect::<Vec<_>>())?;
+        let Contents { cached, synced, .. } = &mut *lock(inode);
+        let (at, bit) = (rng.usize(..cached.len()), 1 << rng.u8(..8));
+        [cached, synced].into_iter().filter_map(|it| it.get_mut(at)).for_each(|byte| *byte ^= bit);
+        Some(name.clone())
+    }
+
+    fn step(&self) -> io::Result<MutexGuard<'_, Disk>> {
+        let mut disk = lock(&self.0);
+        let fails = disk.failing.contains(&disk.steps);
+        disk.steps += 1;
+        if fails { Err(io::Error::other("the simulated disk has failed")) } else { Ok(disk) }
+    }
+}
+
+impl Disk {
+    fn used_bytes(&self) -> u64 {
+        self.names.values().map(|it| lock(it).cached.len() as u64).sum()
+    }
+
+    fn inode(&self, name: &str) -> io::Result<Inode> {
+        Ok(self.names.get(name).ok_or(ErrorKind::NotFound)?.clone())
+    }
+
+    fn change(&mut self, unlink: Option<&str>, link: Option<(&str, Inode)>) {
+        let link = link.map(|(name, inode)| (name.into(), inode));
+        let change = Change { unlink: unlink.map(Into::into), link };
+        change.apply(&mut self.names);
+        self.unsynced.push(change);
+    }
+
+    /// Counts a sync, and says whether to carry it out.
+    fn takes_sync(&mut self) -> bool {
+        self.syncs += 1;
+        self.skipped_sync != Some(self.syncs - 1)
+    }
+
+    fn sync_names(&mut self) {
+        self.synced_names = self.names.clone();
+        self.unsynced.clear();
+    }
+
+    fn restore(&mut self, image: Image) {
+        let inode = |synced: Vec<u8>| {
+            let contents = Contents { cached: synced.clone(), synced, ..Contents::default() };
+            Arc::new(Mutex::new(contents))
+        };
+        self.names = image.into_iter().map(|(name, bytes)| (name, inode(bytes))).collect();
+        self.sync_names();
+    }
+}
+
+impl Change {
+    fn apply(&self, names: &mut Names) {
+        if let Some(name) = &self.unlink {
+            names.remove(name);
+        }
+        names.extend(self.link.clone());
+    }
+}
+
+impl Contents {
+    fn page(&self, number: usize) -> Range<usize> {
+        number * PAGE_BYTES..self.cached.len().min((number + 1) * PAGE_BYTES)
+    }
+
+    /// What a power cut leaves.
+    fn remains(&self, rng: &mut Rng, percent_kept: u8) -> Vec<u8> {
+        let mut bytes = self.synced.clone();
+        bytes.resize(self.cached.len(), 0);
+        for page in self.dirty_pages.iter().map(|&number| self.page(number)) {
+            let end = match (rng.u8(..100) < percent_kept, rng.u8(..4)) {
+                (true, _) => page.end,
+                (false, 0) => rng.usize(page.clone()),
+                (false, 1) => {
+                    rng.fill(&mut bytes[page]);
+                    continue;
+                }
+                (false, _) => continue,
+            };
+            bytes[page.start..end].copy_from_slice(&self.cached[page.start..end]);
+        }
+        if rng.u8(..100) >= percent_kept {
+            bytes.truncate(rng.usize(self.synced.len()..=self.cached.len()));
+        }
+        bytes
+    }
+}
+
+impl Dir for MemoryDir {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(lock(&self.0).names.keys().cloned().collect())
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.step()?.change(None, Some((name, Inode::default())));
+        self.edit(name)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.edit(name)
+    }
+
+    fn edit(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(MemoryFile { inode: lock(&self.0).inode(name)?, dir: self.clone() }))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut disk = self.step()?;
+        let inode = disk.inode(from)?;
+        disk.change(Some(from), Some((to, inode)));
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut disk = self.step()?;
+        disk.inode(name)?;
+        disk.change(Some(name), None);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut disk = self.step()?;
+        if disk.takes_sync() {
+            disk.sync_names();
+        }
+        Ok(())
+    }
+}
+
+struct MemoryFile {
+    dir: MemoryDir,
+    inode: Inode,
+}
+
+impl File for MemoryFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(lock(&self.inode).cached.len() as u64)
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let contents = lock(&self.inode);
+        io::Read::read(&mut contents.cached.get(offset as usize..).unwrap_or_default(), buffer)
+    }
+
+    fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let disk = self.dir.step()?;
+        let room = disk.capacity.map(|capacity| capacity.saturating_sub(disk.used_bytes()));
+        let contents = &mut *lock(&self.inode);
+        let (start, old_end) = (offset as usize, contents.cached.len());
+        let end = start + bytes.len();
+        if room.is_some_and(|room| end.saturating_sub(old_end) as u64 > room) {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        contents.cached.resize(end.max(old_end), 0);
+        contents.cached[start..end].copy_from_slice(bytes);
+        contents.dirty_pages.extend(start / PAGE_BYTES..end.div_ceil(PAGE_BYTES));
+        Ok(())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        let step = self.dir.step();
+        let contents = &mut *lock(&self.inode);
+        if step.inspect_err(|_| contents.dirty_pages.clear())?.takes_sync() {
+            contents.synced.resize(contents.cached.len(), 0);
+            for number in std::mem::take(&mut contents.dirty_pages) {
+                let page = contents.page(number);
+                contents.synced[page.clone()].copy_from_slice(&contents.cached[page]);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Debug for MemoryDir {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(lock(&self.0).names.keys()).finish()
+    }
+}
+
+impl fmt::Debug for MemoryFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("MemoryFile").finish_non_exhaustive()
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,94 @@
+//! A directory of the operating system's.
+
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use crate::dir::{Dir, File};
+
+/// A directory on a real disk. It is made along with its first file, and is empty until then.
+/// The files hold users' data, so only their owner can read them.
+#[derive(Debug, Clone)]
+pub struct RealDir(PathBuf);
+
+impl RealDir {
+    /// It does not touch the disk.
+    pub fn new(path: impl Into<PathBuf>) -> RealDir {
+        RealDir(path.into())
+    }
+
+    /// Makes a directory and any missing parents, with mode 0700, so that they survive a power cut.
+    /// One that exists keeps its mode, since it may be shared.
+    pub fn make(path: &Path) -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|it| !it.exists()).count();
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        path.ancestors().skip(1).take(missing).try_for_each(|it| fs::File::open(it)?.sync_all())
+    }
+}
+
+fn is_missing(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
+impl Dir for RealDir {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let entries: Vec<_> = match fs::read_dir(&self.0) {
+            Err(error) if is_missing(&error) => Vec::new(),
+            listing => listing?.collect::<Result<_, _>>()?,
+        };
+        let mut names: Vec<_> =
+            entries.iter().filter_map(|it| it.file_name().into_string().ok()).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        RealDir::make(&self.0)?;
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(true).truncate(true).mode(0o600);
+        Ok(Box::new(options.open(self.0.join(name))?))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(fs::File::open(self.0.join(name))?))
+    }
+
+    fn edit(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(OpenOptions::new().read(true).write(true).open(self.0.join(name))?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.0.join(from), self.0.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.0.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        match fs::File::open(&self.0) {
+            Err(error) if is_missing(&error) => Ok(()),
+            dir => dir?.sync_all(),
+        }
+    }
+}
+
+impl File for fs::File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        FileExt::read_at(self, buffer, offset)
+    }
+
+    fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

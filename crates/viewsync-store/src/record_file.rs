@@ -1,0 +1,105 @@
+//! A file that is written once, and gets its name only when it is whole.
+//!
+//! It is one run of records. The first is a label, `viewsync VERSION GROUP`. Every version must begin so.
+
+use std::io::{self, BufReader, BufWriter, ErrorKind, Write};
+
+use crate::dir::Cursor;
+use crate::files::Files;
+use crate::record::{Run, damage};
+
+const VERSION: &str = "1";
+const SALT: u32 = u32::from_le_bytes(*b"view");
+/// Larger records go between the caller and the file without a copy.
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// A file on its way to the disk, under a name that nothing reads. Dropping it removes that name.
+#[derive(Debug)]
+pub(crate) struct Draft {
+    files: Files,
+    kind: &'static str,
+    writer: BufWriter<Cursor>,
+    /// `None` once a write has failed, so that a file with a gap can never be finished.
+    run: Option<Run>,
+}
+
+impl Draft {
+    pub fn create(files: &Files, kind: &'static str) -> io::Result<Draft> {
+        let file = files.dir.create(&files.name(kind))?;
+        let writer = BufWriter::with_capacity(BUFFER_BYTES, Cursor::new(file));
+        let mut draft = Draft { files: files.clone(), kind, writer, run: Some(Run::new(SALT)) };
+        draft.append(format!("viewsync {VERSION} {}", files.group).as_bytes())?;
+        Ok(draft)
+    }
+
+    pub fn append(&mut self, record: &[u8]) -> io::Result<()> {
+        let mut run = self.take_run()?;
+        run.write(&mut self.writer, record)?;
+        self.run = Some(run);
+        Ok(())
+    }
+
+    /// Syncs it, and renames it. The caller syncs the directory.
+    pub fn finish_as(mut self, kind: &str) -> io::Result<()> {
+        self.take_run()?.end(&mut self.writer)?;
+        self.writer.flush()?;
+        self.writer.get_mut().file.sync()?;
+        self.files.dir.rename(&self.files.name(self.kind), &self.files.name(kind))
+    }
+
+    fn take_run(&mut self) -> io::Result<Run> {
+        self.run.take().ok_or_else(|| io::Error::other("an earlier write to the file failed"))
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        // Only to free its room. The next draft replaces one that stays.
+        let _ = self.files.dir.remove(&self.files.name(self.kind));
+    }
+}
+
+/// A file's records, in order. Each is checked as it is read, and an error is the last item.
+#[derive(Debug)]
+pub struct Records {
+    reader: BufReader<Cursor>,
+    run: Option<Run>,
+}
+
+impl Records {
+    pub(crate) fn open(files: &Files, kind: &str) -> io::Result<Records> {
+        let file = files.dir.open(&files.name(kind))?;
+        let reader = BufReader::with_capacity(BUFFER_BYTES, Cursor::new(file));
+        let mut records = Records { reader, run: Some(Run::new(SALT)) };
+        let label = records.require()?;
+        match String::from_utf8_lossy(&label).split(' ').collect::<Vec<_>>()[..] {
+            ["viewsync", VERSION, group] if *group == *files.group => Ok(records),
+            ["viewsync", version, ..] if version != VERSION => Err(io::Error::new(
+                ErrorKind::Unsupported,
+                format!("it has format {version}, and this build reads only format {VERSION}"),
+            )),
+            _ => Err(damage("it is not this group's file")),
+        }
+    }
+
+    /// The next record, which must be there.
+    pub(crate) fn require(&mut self) -> io::Result<Vec<u8>> {
+        self.next().unwrap_or_else(|| Err(damage("it has too few records")))
+    }
+
+    /// Checks the rest.
+    pub(crate) fn verify(mut self) -> io::Result<()> {
+        self.try_for_each(|record| record.map(drop))
+    }
+}
+
+impl Iterator for Records {
+    type Item = io::Result<Vec<u8>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut run = self.run.take()?;
+        let record = run.read(&mut self.reader).transpose()?;
+        self.run = record.is_ok().then_some(run);
+        Some(record)
+    }
+}
