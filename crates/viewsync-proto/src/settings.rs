@@ -12,6 +12,9 @@ use crate::name::Name;
 /// The largest message, and the largest part of a snapshot.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 10;
 
+/// The most memory, beside the budget, in which a learner that has a state holds a snapshot that its disk cannot.
+pub const MAX_HELD_SNAPSHOT_BYTES: usize = 256 << 20;
+
 /// Who a [`Node`](crate::Node) is.
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -43,6 +46,7 @@ impl Config {
 pub struct Settings {
     /// The most memory that one group's messages and snapshots take in this server, apart from one
     /// message of the largest size for each member. Below 4 MiB, three more may wait in queues.
+    /// A server that is rejoining may take more, as promise 6 says.
     pub group_budget_bytes: usize,
 }
 
@@ -158,8 +162,8 @@ pub trait Spill: Send {
     /// What it holds in memory, on the way to the disk or back. This counts against the budget.
     fn memory_bytes(&self) -> usize;
     /// An empty queue of its own, in which a learner that has a state holds a snapshot until it has all
-    /// of it. It may keep a quarter as much in memory as this one. Without one, a snapshot that
-    /// outgrows an eighth of the budget resets the application as it begins to arrive.
+    /// of it. It may keep a quarter as much in memory as this one. Without one, it holds up to
+    /// [`MAX_HELD_SNAPSHOT_BYTES`] in memory, and stays out of a group whose snapshots are larger.
     ///
     /// It must not fail for being slow to read, since it may hold the group's only state.
     fn for_snapshots(&self) -> Option<Box<dyn Spill>> {

@@ -77,6 +77,8 @@ pub enum Need {
     /// A server that neither its file nor its note leads to has told it of a primary, or of a newer roster.
     /// The group has moved, or that caller lies. It goes on once its file has the agreed roster.
     File,
+    /// It has a state, and no room to hold the primary's snapshot beside that. It needs a data directory with room.
+    Room,
 }
 
 /// What a server is doing in a group.

@@ -168,6 +168,18 @@ impl Remedy {
         Some(Remedy { advice, command: None, risk: None })
     }
 
+    /// For servers that keep their state, and stay out, until they can hold a whole snapshot beside it.
+    pub(super) fn make_room(group: &Name, survey: &Survey) -> Option<Remedy> {
+        let full = survey.statuses(group).filter(|(_, it)| it.needs == Some(Need::Room));
+        let full = Some(few(full.map(|(server, _)| server), 8)).filter(|it| !it.is_empty())?;
+        let advice = format!(
+            "There is no room for its snapshot at {full}, so they keep their old state and stay out. \
+             Give each a data_dir on a sound disk, with twice the size of the state free. They try again \
+             within 15 minutes, or at once if you restart them."
+        );
+        Some(Remedy { advice, command: None, risk: None })
+    }
+
     /// For a group that needs no order, if servers cannot tell its founder from an outsider.
     pub(super) fn name_the_founder(group: &Name, fleet: &Fleet, survey: &Survey) -> Option<Remedy> {
         let why = survey.unknown_founder(group, &survey.judge(group, fleet, None).ok()?)?;

@@ -182,6 +182,15 @@ fn a_server_that_names_no_member_is_said_to_need_the_new_file() {
 }
 
 #[test]
+fn a_server_with_no_room_for_a_snapshot_is_said_to_need_a_disk() {
+    let full = GroupStatus { needs: Some(Need::Room), ..status(Phase::Seeking, 1, "e", &[]) };
+    let group = merge(&[("abcd", status(Phase::Primary, 5, "abcd", &[])), ("e", full)]);
+    assert_eq!(group.health, Health::Degraded);
+    let advice = group.remedy.unwrap().advice;
+    assert!(advice.contains("no room for its snapshot at e") && advice.contains("data_dir"));
+}
+
+#[test]
 fn a_founder_that_a_holder_of_state_does_not_name_is_said_to_belong_in_the_files() {
     let holder = |server: char, number, roster: &str, file: &str| {
         let [roster, file] = [roster, file].map(|it| Configuration::new(it.chars().map(name)));

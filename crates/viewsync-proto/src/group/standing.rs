@@ -5,7 +5,7 @@ use super::membership::Membership;
 use super::seeker::Seeker;
 use super::{Context, Group, Role, StartQuestion};
 use crate::name::Name;
-use crate::status::{GroupStatus, Phase};
+use crate::status::{GroupStatus, Need, Phase};
 use crate::time::Time;
 use crate::timing::Timing;
 use crate::view::{Epoch, Member, View, ViewId};
@@ -155,7 +155,8 @@ impl Group {
             is_missed = self.recovery.is_on_agreed_roster(&own) == Some(true);
             more.retain(|wait| waiting_for.iter().all(|known| known.server != wait.server));
             waiting_for.append(&mut more);
-            needs = need;
+            let has_no_room = self.stash.rests_until().and(self.recovery.live_primary()).is_some();
+            needs = need.or(has_no_room.then_some(Need::Room));
         }
         let view = self.history.newest().filter(|_| !matches!(phase, Phase::Seeking | Phase::Left));
         GroupStatus {

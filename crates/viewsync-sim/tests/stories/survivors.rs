@@ -2,7 +2,9 @@
 
 use std::sync::atomic::Ordering;
 
-use viewsync_proto::{Answers, Cause, Delivery, MAX_MESSAGE_BYTES, Origin, Phase, Why};
+use viewsync_proto::{
+    Answers, Cause, Delivery, MAX_HELD_SNAPSHOT_BYTES, MAX_MESSAGE_BYTES, Need, Origin, Phase, Why,
+};
 use viewsync_sim::{Disk, Layout, MS, MessageId, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
@@ -314,16 +316,36 @@ fn a_survivor_with_no_room_for_the_whole_snapshot_rejoins_all_the_same() {
     assert!(stage.has(1, sale));
 }
 
-/// The snapshot is larger than an eighth of the budget, and there is no disk to hold it.
+/// The snapshot is larger than an eighth of the budget, and the disk is missing or fills up.
 #[test]
-#[should_panic(expected = "a survivor keeps its state until it has another")]
-fn known_issue_a_survivor_with_no_room_is_reset_before_it_has_the_whole_snapshot() {
-    let (mut stage, sale) = feed_the_only_other_survivor(Layout::plain(5, Delivery::OnReceipt));
-    stage.until_it(0, "began to feed a learner");
-    stage.wait(200 * MS);
-    lose(&mut stage, &[0]);
-    stage.wait(SECOND);
-    assert!(stage.has(1, sale), "{KEEPS_ITS_STATE}");
+fn a_survivor_with_no_room_on_disk_is_not_reset_before_it_has_the_whole_snapshot() {
+    for spill_records in [None, Some(4)] {
+        for span in (1..15).map(|step| step * 200 * MS) {
+            let layout = Layout { spill_records, ..Layout::plain(5, Delivery::OnReceipt) };
+            let (mut stage, sale) = feed_the_only_other_survivor(layout);
+            stage.wait(span);
+            lose(&mut stage, &[0]);
+            stage.wait(SECOND);
+            assert!(stage.has(1, sale), "{KEEPS_ITS_STATE}, after {span} µs");
+        }
+    }
+}
+
+#[test]
+fn a_survivor_with_no_room_in_memory_either_stays_out_and_says_why() {
+    let snapshot_ballast = MAX_HELD_SNAPSHOT_BYTES + 1;
+    let (mut stage, _) =
+        Stage::from::<3>(Layout { snapshot_ballast, ..Layout::plain(3, Delivery::OnReceipt) });
+    let sale = stage.send_until_stable(0);
+    stage.pause(2, false);
+    stage.until_view_of(&[0, 1]);
+    stage.resume(2);
+    // It tries at once, after half a minute, and a minute after that.
+    stage.wait(80 * SECOND);
+    assert_eq!(stage.count("began to feed a learner"), 2);
+    let status = stage.status(2, 0).unwrap();
+    assert_eq!((status.phase, status.needs), (Phase::Seeking, Some(Need::Room)));
+    assert!(stage.has(2, sale) && status.memory_bytes < 1 << 20, "{KEEPS_ITS_STATE}");
 }
 
 /// Has these servers send for this long, as fast as the budget lets them.
@@ -853,10 +875,9 @@ fn a_learner_with_a_small_budget_keeps_all_that_it_is_ahead_by() {
     assert!(stage.has(learner, sale) && broken.is_empty(), "{KEEPS_ITS_STATE}");
 }
 
-/// Promise 6 has room for one of the largest messages from each member, and it holds those of its old view.
+/// It still holds one of the largest messages from each member of its old view.
 #[test]
-#[should_panic(expected = "a survivor keeps its state until it has another")]
-fn known_issue_a_learner_with_a_tiny_budget_cannot_keep_two_views_of_the_largest_messages() {
+fn a_learner_with_a_tiny_budget_keeps_two_views_of_the_largest_messages() {
     let (mut stage, [behind, a, b, c, learner]) = Stage::with_budget(1 << 20);
     let sell_large = |stage: &mut Stage, seller| stage.send_bytes(seller, 250_000, false).unwrap();
     stage.set_pace(learner, 0, NEVER);
