@@ -80,11 +80,9 @@ impl SavedFile {
         }
     }
 
-    /// The records after the head, from the first. They can be read while the file is spent.
+    /// The records, from the head on. They can be read while the file is spent.
     pub fn read(&self) -> io::Result<Records> {
-        let mut records = Records::open(&self.0, self.newest()?.ok_or(ErrorKind::NotFound)?)?;
-        records.require()?;
-        Ok(records)
+        Records::open(&self.0, self.newest()?.ok_or(ErrorKind::NotFound)?)
     }
 
     /// Begins a new file. Any old one stays until the new one is finished.

@@ -36,8 +36,8 @@ fn holds(file: &SavedFile) -> Result<Holds, String> {
         Found::Nothing => Ok(None),
         Found::Damaged { why, .. } => Err(why),
         Found::Whole { head, is_spent } => {
-            let rest: Vec<_> = file.read().unwrap().map(Result::unwrap).collect();
-            assert!(rest == records(head[0])[1..]);
+            let all: Vec<_> = file.read().unwrap().map(Result::unwrap).collect();
+            assert!(all == records(head[0]));
             Ok(Some((head[0], is_spent)))
         }
     }
