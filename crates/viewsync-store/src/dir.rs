@@ -30,6 +30,7 @@ pub trait Dir: Debug + Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
 
     /// Makes the present names survive a power cut.
+    #[track_caller]
     fn sync(&self) -> io::Result<()>;
 }
 
@@ -44,8 +45,15 @@ pub trait File: Debug + Send {
     /// Writes all the bytes. If it fails, it may have written some.
     fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()>;
 
+    /// Lengthens it to this many bytes with zeros, and takes the room for them on the disk.
+    fn allocate(&mut self, size: u64) -> io::Result<()>;
+
+    /// Shortens it to this many bytes.
+    fn truncate(&mut self, size: u64) -> io::Result<()>;
+
     /// Makes its contents survive a power cut. After a failure, a later success proves nothing: the
     /// kernel may have dropped the pages that it could not write.
+    #[track_caller]
     fn sync(&mut self) -> io::Result<()>;
 }
 
@@ -53,7 +61,7 @@ pub trait File: Debug + Send {
 #[derive(Debug)]
 pub(crate) struct Cursor {
     pub file: Box<dyn File>,
-    offset: u64,
+    pub offset: u64,
 }
 
 impl Cursor {

@@ -27,6 +27,7 @@ impl Files {
         Ok(self.kinds()?.iter().any(|it| it == kind))
     }
 
+    #[track_caller]
     pub fn rename_and_sync(&self, from: &str, to: &str) -> io::Result<()> {
         self.dir.rename(&self.name(from), &self.name(to))?;
         self.dir.sync()

@@ -3,11 +3,13 @@
 //!
 //! - [`Dir`] is a directory of files: a [`RealDir`], or a [`MemoryDir`] that fails as disks do.
 //! - [`SavedFile`] is the file that a server writes for a group when it stops.
+//! - [`log`] is for a group that must survive a power cut while it runs.
 //!
 //! Every file is called `GROUP.KIND`. A group's name may have dots, so a kind has none.
 
 mod dir;
 mod files;
+pub mod log;
 mod memory;
 mod real;
 mod record;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::panic::Location;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use fastrand::Rng;
@@ -12,9 +13,8 @@ use crate::dir::{Dir, File, PAGE_BYTES};
 
 /// A simulated disk. Clones share it, and it is deterministic.
 ///
-/// A **step** is a call that would change a real disk: a create, write, rename, remove or sync.
-/// To cut the power at a step, [fail](MemoryDir::fail_steps) all from that one on, and then call
-/// [`MemoryDir::cut_power`].
+/// A **step** is a call that would change a real disk: a create, write, resize, rename, remove or sync.
+/// To cut the power at a step, call [`MemoryDir::kill_at`], and afterwards [`MemoryDir::cut_power`].
 #[derive(Clone, Default)]
 pub struct MemoryDir(Arc<Mutex<Disk>>);
 
@@ -32,8 +32,10 @@ struct Disk {
     capacity: Option<u64>,
     steps: u64,
     failing: Range<u64>,
-    syncs: u64,
-    skipped_sync: Option<u64>,
+    /// The failing steps never reach the kernel.
+    is_killed: bool,
+    syncs: BTreeSet<&'static Location<'static>>,
+    skipped_sync: Option<&'static Location<'static>>,
 }
 
 /// One atomic change of names.
@@ -55,9 +57,9 @@ impl MemoryDir {
         lock(&self.0).steps
     }
 
-    /// How many of those were syncs that did not fail.
-    pub fn syncs(&self) -> u64 {
-        lock(&self.0).syncs
+    /// The places in the source from which a sync has been called.
+    pub fn syncs(&self) -> BTreeSet<&'static Location<'static>> {
+        lock(&self.0).syncs.clone()
     }
 
     /// Makes these steps fail, where the next is 0. So `0..u64::MAX` breaks the disk, and `0..0` mends it.
@@ -65,12 +67,18 @@ impl MemoryDir {
     pub fn fail_steps(&self, steps: Range<u64>) {
         let mut disk = lock(&self.0);
         disk.failing = disk.steps.saturating_add(steps.start)..disk.steps.saturating_add(steps.end);
+        disk.is_killed = false;
     }
 
-    /// Makes one sync do nothing, where the next is 0, as if the caller had left it out.
-    pub fn skip_sync(&self, which: u64) {
-        let mut disk = lock(&self.0);
-        disk.skipped_sync = Some(disk.syncs + which);
+    /// From this step on, where the next is 0, all fail and change nothing, as if the process had died.
+    pub fn kill_at(&self, step: u64) {
+        self.fail_steps(step..u64::MAX);
+        lock(&self.0).is_killed = true;
+    }
+
+    /// Makes the sync at one place in the source do nothing, as if it had been left out.
+    pub fn skip_sync(&self, place: &'static Location<'static>) {
+        lock(&self.0).skipped_sync = Some(place);
     }
 
     /// Refuses writes that would make the files longer than this in all.
@@ -144,10 +152,11 @@ impl Disk {
         self.unsynced.push(change);
     }
 
-    /// Counts a sync, and says whether to carry it out.
+    /// Notes a sync, and says whether to carry it out.
+    #[track_caller]
     fn takes_sync(&mut self) -> bool {
-        self.syncs += 1;
-        self.skipped_sync != Some(self.syncs - 1)
+        self.syncs.insert(Location::caller());
+        self.skipped_sync != Some(Location::caller())
     }
 
     fn sync_names(&mut self) {
@@ -273,10 +282,27 @@ impl File for MemoryFile {
         Ok(())
     }
 
+    fn allocate(&mut self, size: u64) -> io::Result<()> {
+        self.write_at(&[], size)
+    }
+
+    fn truncate(&mut self, size: u64) -> io::Result<()> {
+        let _disk = self.dir.step()?;
+        let contents = &mut *lock(&self.inode);
+        contents.cached.truncate(size as usize);
+        contents.synced.truncate(size as usize);
+        contents.dirty_pages.retain(|number| number * PAGE_BYTES < size as usize);
+        Ok(())
+    }
+
     fn sync(&mut self) -> io::Result<()> {
+        let is_killed = lock(&self.dir.0).is_killed;
         let step = self.dir.step();
         let contents = &mut *lock(&self.inode);
-        if step.inspect_err(|_| contents.dirty_pages.clear())?.takes_sync() {
+        if step.is_err() && !is_killed {
+            contents.dirty_pages.clear();
+        }
+        if step?.takes_sync() {
             contents.synced.resize(contents.cached.len(), 0);
             for number in std::mem::take(&mut contents.dirty_pages) {
                 let page = contents.page(number);

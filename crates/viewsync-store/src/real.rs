@@ -88,6 +88,14 @@ impl File for fs::File {
         self.write_all_at(bytes, offset)
     }
 
+    fn allocate(&mut self, size: u64) -> io::Result<()> {
+        Ok(rustix::fs::fallocate(self, rustix::fs::FallocateFlags::empty(), 0, size)?)
+    }
+
+    fn truncate(&mut self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
     fn sync(&mut self) -> io::Result<()> {
         self.sync_data()
     }

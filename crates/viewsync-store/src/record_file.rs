@@ -4,7 +4,7 @@
 
 use std::io::{self, BufReader, BufWriter, ErrorKind, Write};
 
-use crate::dir::Cursor;
+use crate::dir::{Cursor, File};
 use crate::files::Files;
 use crate::record::{Run, damage};
 
@@ -25,7 +25,11 @@ pub(crate) struct Draft {
 
 impl Draft {
     pub fn create(files: &Files, kind: &'static str) -> io::Result<Draft> {
-        let file = files.dir.create(&files.name(kind))?;
+        Draft::over(files.dir.create(&files.name(kind))?, files, kind)
+    }
+
+    /// Writes over the file of that kind, so as to use the room that it has.
+    pub fn over(file: Box<dyn File>, files: &Files, kind: &'static str) -> io::Result<Draft> {
         let writer = BufWriter::with_capacity(BUFFER_BYTES, Cursor::new(file));
         let mut draft = Draft { files: files.clone(), kind, writer, run: Some(Run::new(SALT)) };
         draft.append(format!("viewsync {VERSION} {}", files.group).as_bytes())?;
@@ -43,7 +47,9 @@ impl Draft {
     pub fn finish_as(mut self, kind: &str) -> io::Result<()> {
         self.take_run()?.end(&mut self.writer)?;
         self.writer.flush()?;
-        self.writer.get_mut().file.sync()?;
+        let Cursor { file, offset } = self.writer.get_mut();
+        file.truncate(*offset)?;
+        file.sync()?;
         self.files.dir.rename(&self.files.name(self.kind), &self.files.name(kind))
     }
 

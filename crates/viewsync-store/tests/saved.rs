@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
+use std::panic::Location;
 use std::sync::Arc;
 
 use viewsync_store::{Dir, Found, MAX_RECORD_BYTES, MemoryDir, RealDir, SavedFile};
@@ -71,13 +72,13 @@ fn rehearsal() -> MemoryDir {
     dir
 }
 
-fn cut_the_power_at_every_step(skipped_sync: Option<u64>) -> Result<(), String> {
+fn cut_the_power_at_every_step(skipped_sync: Option<&'static Location>) -> Result<(), String> {
     let between_acts = (1..=STORY.len()).map(|acts| (&STORY[..acts], u64::MAX));
     for (acts, step) in (0..rehearsal().steps()).map(|it| (&STORY[..], it)).chain(between_acts) {
         for seed in 0..64 {
             let dir = MemoryDir::default();
             skipped_sync.inspect(|&which| dir.skip_sync(which));
-            dir.fail_steps(step..u64::MAX);
+            dir.kill_at(step);
             let allowed = play(&file(&dir), acts);
             dir.cut_power(seed);
             let found = holds(&file(&dir))?;
@@ -96,7 +97,8 @@ fn a_power_cut_at_any_step_undoes_at_most_the_act_that_it_interrupts() {
 
 #[test]
 fn leaving_out_any_one_sync_is_caught() {
-    for sync in 0..rehearsal().syncs() {
+    assert_eq!(rehearsal().syncs().len(), 5);
+    for sync in rehearsal().syncs() {
         assert!(cut_the_power_at_every_step(Some(sync)).is_err(), "sync {sync} is not needed");
     }
 }
@@ -106,7 +108,7 @@ fn what_a_start_finds_after_a_kill_survives_a_later_power_cut() {
     for step in 0..=rehearsal().steps() {
         for seed in 0..16 {
             let dir = MemoryDir::default();
-            dir.fail_steps(step..u64::MAX);
+            dir.kill_at(step);
             play(&file(&dir), &STORY);
             dir.fail_steps(0..0);
             let found = holds(&file(&dir)).unwrap();

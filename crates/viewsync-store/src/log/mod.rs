@@ -1,0 +1,194 @@
+//! A group's log: a checkpoint, and the records that have been committed since.
+//!
+//! | file | what it is |
+//! | --- | --- |
+//! | `GROUP.checkpoint` | a file of records, like a saved one. It says where in the log to go on |
+//! | `GROUP.checkpointing` | the room for the next checkpoint, and then its draft |
+//! | `GROUP.log-N` | a segment. All have one size, and are written over, since that halves the time of a sync |
+//! | `GROUP.log-new` | a segment that is being filled with zeros |
+//! | `GROUP.void` | says that the others mean nothing, while they are made or deleted |
+//!
+//! An open log has two halves, for two threads: a [`Writer`], whose commits answers wait for, and an
+//! [`Upkeep`], which does all that is slow.
+
+mod layout;
+mod replay;
+mod upkeep;
+mod writer;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+pub use layout::Position;
+pub use replay::{Batch, Replay};
+pub use upkeep::{Room, Upkeep};
+pub use writer::Writer;
+
+use crate::dir::Dir;
+use crate::files::Files;
+use crate::record::{damage, is_damage};
+use layout::{CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Start, VOID, segment_number};
+
+/// A group's log, which need not exist. Call nothing here while it is open.
+#[derive(Debug, Clone)]
+pub struct Log(Files);
+
+/// What [`Log::open`] found.
+#[derive(Debug)]
+pub enum Opened {
+    /// There is no log.
+    Nothing,
+    /// It has every record whose commit succeeded, and perhaps the first of those that came next.
+    Whole(Box<(Writer, Upkeep)>),
+    /// It was damaged, so its files have been set aside, and now there is none.
+    Damaged {
+        /// What is wrong with it.
+        why: String,
+        /// The files' new names.
+        kept_as: Vec<String>,
+    },
+}
+
+/// What the two halves know of each other.
+#[derive(Debug)]
+struct Shared {
+    files: Files,
+    layout: Layout,
+    /// The [`Position`] up to which it is synced.
+    committed: AtomicU64,
+    /// The segments before this one are whole, and their names are synced.
+    segments_end: AtomicU64,
+    has_room_for_checkpoint: AtomicBool,
+    has_failed: AtomicBool,
+}
+
+impl Shared {
+    /// For a step after whose failure nobody knows what the disk holds. No such step is ever tried again.
+    fn or_fail<T>(&self, step: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.check()?;
+        step().inspect_err(|_| self.has_failed.store(true, SeqCst))
+    }
+
+    fn check(&self) -> io::Result<()> {
+        if self.has_failed.load(SeqCst) {
+            return Err(io::Error::other("an earlier write to the log failed"));
+        }
+        Ok(())
+    }
+
+    fn committed(&self) -> Position {
+        Position(self.committed.load(SeqCst))
+    }
+}
+
+impl Log {
+    /// It does not touch the disk.
+    pub fn new(dir: Arc<dyn Dir>, group: &str) -> Log {
+        Log(Files { dir, group: group.into() })
+    }
+
+    /// Makes a log with an empty checkpoint, in place of any other. It has no [room](Upkeep::make_room) yet.
+    ///
+    /// The salt must be random, so that no user's bytes can pass for a batch. A segment's size is rounded
+    /// up to 4 KiB, and a record must be 32 bytes smaller.
+    pub fn create(&self, salt: u64, segment_bytes: u32) -> io::Result<(Writer, Upkeep)> {
+        let start = Start::of_new_log(Layout::new(salt, segment_bytes));
+        self.replace(|| {
+            upkeep::fill_segment(&self.0, start.layout)?;
+            self.0.dir.rename(&self.0.name(NEW_SEGMENT), &self.0.name(&layout::segment_kind(0)))?;
+            start
+                .begin_checkpoint(self.0.dir.create(&self.0.name(DRAFT))?, &self.0)?
+                .finish_as(CHECKPOINT)
+        })?;
+        self.halves(start, start.from)
+    }
+
+    /// Deletes the log, if there is one. Once this has succeeded, no power cut undoes it.
+    pub fn delete(&self) -> io::Result<()> {
+        self.replace(|| Ok(()))
+    }
+
+    /// Reads and checks the whole log. A torn last batch is dropped, since its commit never succeeded.
+    ///
+    /// After an error the server must not go on as if it had no log, which may be readable at the next start.
+    pub fn open(&self) -> io::Result<Opened> {
+        // The last process may have been killed between a rename and its sync.
+        self.0.dir.sync()?;
+        if self.0.has(VOID)? {
+            self.delete()?;
+        }
+        let mut kinds = self.0.kinds()?;
+        // The checkpoint sorts first, so a log that is half set aside is still damaged.
+        kinds.retain(|kind| holds_records(kind));
+        if kinds.is_empty() {
+            return Ok(Opened::Nothing);
+        }
+        match self.verify() {
+            Ok((start, end)) => {
+                // Or it may have been killed between a batch and its sync.
+                for segment in start.layout.segments_around(end) {
+                    if segment >= start.layout.segment_of(start.from) {
+                        self.0.dir.edit(&self.0.name(&layout::segment_kind(segment)))?.sync()?;
+                    }
+                }
+                Ok(Opened::Whole(Box::new(self.halves(start, end)?)))
+            }
+            Err(error) if is_damage(&error) => {
+                let kept_as =
+                    kinds.iter().map(|it| self.0.set_aside(it)).collect::<Result<_, _>>()?;
+                Ok(Opened::Damaged { why: error.to_string(), kept_as })
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns where the log starts and ends.
+    fn verify(&self) -> io::Result<(Start, Position)> {
+        if !self.0.has(CHECKPOINT)? {
+            return Err(damage("its checkpoint is missing"));
+        }
+        let (start, records) = Start::read(&self.0)?;
+        records.verify()?;
+        let segments_end = layout::segments(&self.0)?.last().map_or(0, |last| last + 1);
+        let mut replay = Replay::new(&self.0, start, start.layout.start_of(segments_end));
+        replay.try_for_each(|batch| batch.map(drop))?;
+        let end = replay.end();
+        // No segment is written until the next exists, so the loss of the last ones shows.
+        if *start.layout.segments_around(end).end() >= segments_end {
+            return Err(damage("its end is missing"));
+        }
+        Ok((start, end))
+    }
+
+    fn halves(&self, start: Start, end: Position) -> io::Result<(Writer, Upkeep)> {
+        let segments = layout::segments(&self.0)?;
+        let shared = Arc::new(Shared {
+            files: self.0.clone(),
+            layout: start.layout,
+            committed: end.0.into(),
+            segments_end: segments.last().map_or(0, |last| last + 1).into(),
+            has_room_for_checkpoint: false.into(),
+            has_failed: false.into(),
+        });
+        Ok((Writer::new(shared.clone()), Upkeep::new(shared, start, segments)))
+    }
+
+    /// Removes every file of the log, and makes others. A power cut on the way leaves the old log, or none.
+    fn replace(&self, make: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let Log(files @ Files { dir, .. }) = self;
+        dir.create(&files.name(VOID))?;
+        dir.sync()?;
+        let is_ours =
+            |kind: &&String| holds_records(kind) || [DRAFT, NEW_SEGMENT].contains(&&***kind);
+        files.kinds()?.iter().filter(is_ours).try_for_each(|it| dir.remove(&files.name(it)))?;
+        make()?;
+        dir.sync()?;
+        dir.remove(&files.name(VOID))?;
+        dir.sync()
+    }
+}
+
+fn holds_records(kind: &str) -> bool {
+    kind == CHECKPOINT || segment_number(kind).is_some()
+}

@@ -1,0 +1,167 @@
+//! The slow work of a log: segments, checkpoints, and the room for both.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use super::layout::{CHECKPOINT, DRAFT, Layout, NEW_SEGMENT, Position, Start, segment_kind};
+use super::writer::SPARED_BY_SENDS;
+use super::{Replay, Shared};
+use crate::dir::File;
+use crate::files::Files;
+use crate::record_file::{Draft, Records};
+
+/// What a log should have taken on the disk before it needs it.
+#[derive(Debug, Clone, Copy)]
+pub struct Room {
+    /// The most that the next checkpoint may take. A larger one fails only if the disk is full.
+    pub checkpoint_bytes: u64,
+    /// What may be appended before room is next made. A commit takes a multiple of 4 KiB.
+    pub log_bytes: u64,
+}
+
+/// The half of a log that does not hold up commits.
+#[derive(Debug)]
+pub struct Upkeep {
+    shared: Arc<Shared>,
+    start: Start,
+    /// Those before the start's are spare.
+    segments: BTreeSet<u64>,
+    checkpoint: Option<(Start, Draft)>,
+}
+
+impl Upkeep {
+    pub(super) fn new(shared: Arc<Shared>, start: Start, segments: BTreeSet<u64>) -> Upkeep {
+        Upkeep { shared, start, segments, checkpoint: None }
+    }
+
+    /// The checkpoint's records, and the batches that have been committed from its position on.
+    /// Read them before finishing another checkpoint.
+    pub fn read(&self) -> io::Result<(Records, Replay)> {
+        let (files, committed) = (&self.shared.files, self.shared.committed());
+        Ok((
+            Start::read(files)?.1,
+            Replay::new(files, Start { committed, ..self.start }, committed),
+        ))
+    }
+
+    /// How much of the log a start would have to replay, which says when a checkpoint is due.
+    pub fn replay_bytes(&self) -> u64 {
+        self.shared.committed().0 - self.start.from.0
+    }
+
+    /// Takes room on the disk. Call it first, after each checkpoint, and as the log grows.
+    /// After [`ErrorKind::StorageFull`], a checkpoint or a later call may cure that.
+    pub fn make_room(&mut self, room: Room) -> io::Result<()> {
+        self.shared.check()?;
+        let reserved = self.reserve(room.checkpoint_bytes).or_else(|_| {
+            self.remove_spares()?;
+            self.reserve(room.checkpoint_bytes)
+        });
+        self.shared.has_room_for_checkpoint.store(reserved.is_ok(), SeqCst);
+        reserved?;
+
+        let bytes = self.shared.committed().0.saturating_add(room.log_bytes);
+        let wanted = bytes.div_ceil(self.shared.layout.segment_bytes) + SPARED_BY_SENDS;
+        (self.shared.segments_end.load(SeqCst)..wanted).try_for_each(|it| self.add_segment(it))
+    }
+
+    /// Begins a checkpoint, in place of any that is unfinished. It will stand for all that came before `from`.
+    pub fn begin_checkpoint(&mut self, from: Position) -> io::Result<()> {
+        self.shared.check()?;
+        let committed = self.shared.committed();
+        if !(self.start.from..=committed).contains(&from) {
+            return Err(io::Error::new(ErrorKind::InvalidInput, "the log has no such position"));
+        }
+        self.cancel_checkpoint();
+        let start = Start { from, committed, ..self.start };
+        self.checkpoint = Some((start, start.begin_checkpoint(self.draft()?, &self.shared.files)?));
+        Ok(())
+    }
+
+    /// Adds a record to the checkpoint. An error cancels it.
+    pub fn add_to_checkpoint(&mut self, record: &[u8]) -> io::Result<()> {
+        let (start, mut draft) = self.take_checkpoint()?;
+        draft.append(record)?;
+        self.checkpoint = Some((start, draft));
+        Ok(())
+    }
+
+    /// Drops any unfinished checkpoint.
+    pub fn cancel_checkpoint(&mut self) {
+        self.checkpoint = None;
+    }
+
+    /// Puts the checkpoint in place of the last, and frees the segments that it stands for.
+    /// Once this has succeeded, no power cut undoes it.
+    pub fn finish_checkpoint(&mut self) -> io::Result<()> {
+        let (start, draft) = self.take_checkpoint()?;
+        // They have not been needed since the last checkpoint.
+        self.remove_spares()?;
+        draft.finish_as(CHECKPOINT)?;
+        self.shared.or_fail(|| self.shared.files.dir.sync())?;
+        self.start = start;
+        Ok(())
+    }
+
+    fn take_checkpoint(&mut self) -> io::Result<(Start, Draft)> {
+        self.shared.check()?;
+        self.checkpoint.take().ok_or_else(|| io::Error::other("no checkpoint is being written"))
+    }
+
+    fn draft(&self) -> io::Result<Box<dyn File>> {
+        let files = &self.shared.files;
+        match files.dir.edit(&files.name(DRAFT)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                files.dir.create(&files.name(DRAFT))
+            }
+            file => file,
+        }
+    }
+
+    fn reserve(&self, bytes: u64) -> io::Result<()> {
+        let mut file = self.draft()?;
+        let size = file.size()?;
+        if size >= bytes {
+            return Ok(());
+        }
+        // A failure may have taken all the room that there was, and others need that.
+        file.allocate(bytes).inspect_err(|_| drop(file.truncate(size)))
+    }
+
+    fn take_spare(&mut self) -> Option<String> {
+        let first_in_use = self.shared.layout.segment_of(self.start.from);
+        self.segments.first().filter(|&&number| number < first_in_use)?;
+        self.segments.pop_first().map(segment_kind)
+    }
+
+    fn remove_spares(&mut self) -> io::Result<()> {
+        while let Some(kind) = self.take_spare() {
+            self.shared.files.dir.remove(&self.shared.files.name(&kind))?;
+        }
+        Ok(())
+    }
+
+    fn add_segment(&mut self, number: u64) -> io::Result<()> {
+        let (spare, Shared { files, layout, .. }) = (self.take_spare(), &*self.shared);
+        // A start does not check the spares.
+        let kind = match spare {
+            Some(it) if files.dir.open(&files.name(&it))?.size()? == layout.segment_bytes => it,
+            _ => fill_segment(files, *layout).map(|()| NEW_SEGMENT.into())?,
+        };
+        self.shared.or_fail(|| files.rename_and_sync(&kind, &segment_kind(number)))?;
+        self.segments.insert(number);
+        self.shared.segments_end.store(number + 1, SeqCst);
+        Ok(())
+    }
+}
+
+/// Zeros are written, and not just allocated, or each commit would have the file's metadata to sync too.
+pub(super) fn fill_segment(files: &Files, layout: Layout) -> io::Result<()> {
+    let name = files.name(NEW_SEGMENT);
+    let mut file = files.dir.create(&name)?;
+    let filled =
+        file.write_at(&vec![0; layout.segment_bytes as usize], 0).and_then(|()| file.sync());
+    filled.inspect_err(|_| drop(files.dir.remove(&name)))
+}

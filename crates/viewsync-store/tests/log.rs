@@ -1,0 +1,370 @@
+//! The log, through power cuts, failures, damage and full disks.
+
+use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
+use std::panic::Location;
+use std::sync::Arc;
+
+use viewsync_store::log::{Log, Opened, Position, Room, Upkeep, Writer};
+use viewsync_store::{Dir, Image, MemoryDir, RealDir};
+
+const PAGE: usize = 4 << 10;
+const SEGMENT: usize = 3 * PAGE;
+const ROOM: Room = Room { checkpoint_bytes: 8_000, log_bytes: 2 * SEGMENT as u64 };
+
+fn log(dir: &MemoryDir) -> Log {
+    Log::new(Arc::new(dir.clone()), "g")
+}
+
+/// Of the segment with this name.
+fn number(name: &str) -> Option<u64> {
+    name.strip_prefix("g.log-")?.parse().ok()
+}
+
+fn record(number: usize) -> Vec<u8> {
+    vec![number as u8; [30, 5_000, 0, 900, 7_000, 100, 4_000][number % 7]]
+}
+
+/// An application whose state is how many records it has logged.
+struct App {
+    writer: Writer,
+    upkeep: Upkeep,
+    count: usize,
+}
+
+/// What a start may find, given what the log has told its caller.
+#[derive(Debug, Clone)]
+struct Promised {
+    may_be_absent: bool,
+    may_be_present: bool,
+    checkpointed: RangeInclusive<usize>,
+    count: RangeInclusive<usize>,
+}
+
+impl Promised {
+    /// `found` is the count in the checkpoint, and the count in all.
+    fn exactly(found: Option<(usize, usize)>) -> Promised {
+        let (checkpointed, count) = found.unwrap_or_default();
+        Promised {
+            may_be_absent: found.is_none(),
+            may_be_present: found.is_some(),
+            checkpointed: checkpointed..=checkpointed,
+            count: count..=count,
+        }
+    }
+
+    /// Starts from the disk. What it finds is promised from then on.
+    fn start(&mut self, log: &Log) -> Result<Option<App>, String> {
+        let (writer, upkeep) = match log.open().unwrap() {
+            Opened::Whole(halves) if self.may_be_present => *halves,
+            Opened::Nothing if self.may_be_absent => {
+                *self = Promised::exactly(None);
+                return Ok(None);
+            }
+            other => return Err(format!("{other:?}, against {self:?}")),
+        };
+        let (mut checkpoint, replay) = upkeep.read().unwrap();
+        let checkpointed = checkpoint.next().map_or(0, |it| it.unwrap()[0].into());
+        let mut count = checkpointed;
+        for found in replay.flat_map(|batch| batch.unwrap().records) {
+            assert!(found == record(count), "record {count} is wrong");
+            count += 1;
+        }
+        if !self.checkpointed.contains(&checkpointed) || !self.count.contains(&count) {
+            return Err(format!("{checkpointed} and {count}, against {self:?}"));
+        }
+        *self = Promised::exactly(Some((checkpointed, count)));
+        Ok(Some(App { writer, upkeep, count }))
+    }
+
+    fn create(&mut self, log: &Log) -> io::Result<App> {
+        self.may_be_present = true;
+        let (writer, upkeep) = log.create(7, SEGMENT as u32)?;
+        self.may_be_absent = false;
+        Ok(App { writer, upkeep, count: 0 })
+    }
+
+    fn commit(&mut self, app: &mut App, records: usize) -> io::Result<(Position, usize)> {
+        app.upkeep.make_room(ROOM)?;
+        (app.count..app.count + records).try_for_each(|it| app.writer.append(&record(it)))?;
+        self.count = app.count..=app.count + records;
+        let position = app.writer.commit()?;
+        app.count += records;
+        self.count = app.count..=app.count;
+        Ok((position, app.count))
+    }
+
+    /// Commits before and during a checkpoint.
+    fn round(&mut self, app: &mut App) -> io::Result<()> {
+        self.commit(app, 4)?;
+        let (position, count) = self.commit(app, 1)?;
+        self.commit(app, 1)?;
+        app.upkeep.begin_checkpoint(position)?;
+        app.upkeep.add_to_checkpoint(&[count as u8; 5_000])?;
+        self.commit(app, 2)?;
+        self.checkpointed = *self.checkpointed.start()..=count;
+        app.upkeep.finish_checkpoint()?;
+        self.checkpointed = count..=count;
+        Ok(())
+    }
+
+    fn story(&mut self, log: &Log) -> io::Result<()> {
+        let mut app = self.create(log)?;
+        (0..3).try_for_each(|_| self.round(&mut app))?;
+        self.commit(&mut app, 1)?;
+        self.commit(&mut app, 1)?;
+        drop(app);
+        self.may_be_absent = true;
+        log.delete()?;
+        self.may_be_present = false;
+        Ok(())
+    }
+}
+
+/// Plays the story until a step fails.
+fn play(dir: &MemoryDir) -> Promised {
+    let mut promised = Promised::exactly(None);
+    let _ = promised.story(&log(dir));
+    promised
+}
+
+fn rehearsal() -> MemoryDir {
+    let dir = MemoryDir::default();
+    Promised::exactly(None).story(&log(&dir)).unwrap();
+    assert!(dir.list().unwrap().is_empty());
+    dir
+}
+
+fn running(log: &Log, rounds: usize) -> (Promised, App) {
+    let mut promised = Promised::exactly(None);
+    let mut app = promised.create(log).unwrap();
+    (0..rounds).for_each(|_| promised.round(&mut app).unwrap());
+    (promised, app)
+}
+
+/// Stops the story at each step: by a power cut, a kill, or one failure. The log then starts again, and
+/// loses power some way into its next round.
+fn interrupt_every_step(skipped_sync: Option<&'static Location>) -> Result<(), String> {
+    let steps = rehearsal().steps();
+    for (seed, step) in (0..240).flat_map(|seed| (0..=steps).map(move |step| (seed, step))) {
+        let (dir, fault, steps_between) = (MemoryDir::default(), seed % 3, seed / 3 % 40_u64);
+        let located = |why| format!("step {step}, seed {seed}: {why}");
+        skipped_sync.inspect(|place| dir.skip_sync(place));
+        match fault {
+            0 => dir.fail_steps(step..step + 1),
+            _ => dir.kill_at(step),
+        }
+        let mut promised = play(&dir);
+        if fault == 1 {
+            dir.cut_power(seed);
+        }
+        dir.fail_steps(0..0);
+        let app = promised.start(&log(&dir)).map_err(located)?;
+
+        dir.kill_at(steps_between.saturating_sub(5));
+        let app = app.map_or_else(|| promised.create(&log(&dir)), Ok);
+        let _ = app.and_then(|mut app| promised.round(&mut app));
+        dir.cut_power(seed + step);
+        promised.start(&log(&dir)).map_err(located)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_power_cut_at_any_step_loses_no_commit_and_is_not_taken_for_damage() {
+    interrupt_every_step(None).unwrap();
+}
+
+#[test]
+fn leaving_out_any_one_sync_is_caught() {
+    let dir = rehearsal();
+    running(&log(&dir), 1).0.start(&log(&dir)).unwrap();
+    assert_eq!(dir.syncs().len(), 10);
+    for sync in dir.syncs() {
+        assert!(interrupt_every_step(Some(sync)).is_err(), "the sync at {sync} is not needed");
+    }
+}
+
+#[test]
+fn a_failed_sync_is_never_tried_again() {
+    let dir = MemoryDir::default();
+    let (_, mut app) = running(&log(&dir), 1);
+    app.writer.append(b"lost").unwrap();
+    dir.fail_steps(1..2);
+    assert!(app.writer.commit().is_err());
+
+    let steps = dir.steps();
+    assert!(app.writer.commit().is_err());
+    assert!(app.writer.append_vote(b"vote").is_err());
+    assert!(app.upkeep.make_room(ROOM).is_err());
+    assert_eq!(dir.steps(), steps);
+}
+
+#[test]
+fn many_records_share_one_write_and_one_sync() {
+    let dir = MemoryDir::default();
+    let (_, mut app) = running(&log(&dir), 0);
+    app.upkeep.make_room(ROOM).unwrap();
+    let steps = dir.steps();
+    (0..100).for_each(|_| app.writer.append(&[1; 100]).unwrap());
+    let end = app.writer.commit().unwrap();
+    assert_eq!((app.writer.commit().unwrap(), dir.steps()), (end, steps + 2));
+    assert_eq!(app.upkeep.replay_bytes(), 3 * PAGE as u64);
+}
+
+#[test]
+fn the_largest_record_fills_a_segment_and_a_larger_one_is_refused() {
+    let (_, mut app) = running(&log(&MemoryDir::default()), 0);
+    app.upkeep.make_room(ROOM).unwrap();
+    assert_eq!(app.writer.append(&[1; SEGMENT - 31]).unwrap_err().kind(), ErrorKind::InvalidInput);
+    app.writer.append(&[1; SEGMENT - 32]).unwrap();
+    app.writer.commit().unwrap();
+    let batches: Vec<_> = app.upkeep.read().unwrap().1.map(|it| it.unwrap().records).collect();
+    assert_eq!(batches, [[[1; SEGMENT - 32]]]);
+}
+
+/// A log with reused segments, and the same just before its last batch.
+fn used_log() -> (Promised, Image, Image) {
+    let dir = MemoryDir::default();
+    let (mut promised, mut app) = running(&log(&dir), 3);
+    for _ in 0..4 {
+        promised.commit(&mut app, 2).unwrap();
+    }
+    app.upkeep.make_room(ROOM).unwrap();
+    let before = dir.image();
+    promised.commit(&mut app, 1).unwrap();
+    (promised, dir.image(), before)
+}
+
+/// Says whether damage was reported. If not, nothing may be lost.
+fn is_reported(promised: &Promised, image: Image) -> bool {
+    let dir = MemoryDir::default();
+    dir.restore(image.clone());
+    let Opened::Damaged { kept_as, .. } = log(&dir).open().unwrap() else {
+        promised.clone().start(&log(&dir)).unwrap();
+        return false;
+    };
+    assert!(matches!(log(&dir).open().unwrap(), Opened::Nothing));
+    log(&dir).delete().unwrap();
+    let kept = dir.image();
+    let held_records = image.iter().filter(|(name, _)| *name != "g.checkpointing");
+    assert!(held_records.map(|(_, bytes)| bytes).eq(kept_as.iter().map(|name| &kept[name])));
+    true
+}
+
+#[test]
+fn a_flipped_bit_before_the_last_batch_is_reported_or_harmless() {
+    let (promised, image, before_last_batch) = used_log();
+    let mut reported = 0;
+    for (name, bytes) in &image {
+        let page =
+            |image: &Image, at: usize| image[name].chunks(PAGE).nth(at / PAGE).map(Vec::from);
+        for at in (0..bytes.len()).filter(|at| at % PAGE < 40 || at % 61 == 0) {
+            if page(&image, at) == page(&before_last_batch, at) {
+                let mut damaged = image.clone();
+                damaged.get_mut(name).unwrap()[at] ^= 1 << (at % 8);
+                reported += usize::from(is_reported(&promised, damaged));
+            }
+        }
+    }
+    assert!(reported > 500, "{reported}");
+}
+
+#[test]
+fn short_and_missing_files_are_reported_or_harmless() {
+    let (promised, image, _) = used_log();
+    let last = image.keys().filter_map(|name| number(name)).max();
+    for name in image.keys() {
+        let (mut missing, mut short, mut no_end) = (image.clone(), image.clone(), image.clone());
+        missing.remove(name);
+        short.get_mut(name).unwrap().pop();
+        let must_be_reported = name == "g.checkpoint" || number(name) >= last.map(|it| it - 6);
+        assert!(is_reported(&promised, short) || !must_be_reported, "{name}");
+        is_reported(&promised, missing);
+        no_end.retain(|other, _| number(other) <= number(name));
+        is_reported(&promised, no_end);
+    }
+}
+
+#[test]
+fn damage_after_the_start_is_an_error_even_in_the_last_batch() {
+    let dir = MemoryDir::default();
+    let (mut promised, mut app) = running(&log(&dir), 0);
+    promised.commit(&mut app, 1).unwrap();
+    dir.edit("g.log-0").unwrap().write_at(b"rot", 30).unwrap();
+    let read: Vec<_> = app.upkeep.read().unwrap().1.map(|it| it.map_err(|it| it.kind())).collect();
+    assert_eq!(read, [Err(ErrorKind::InvalidData)]);
+}
+
+#[test]
+fn segments_are_reused_so_the_files_stop_growing() {
+    let dir = MemoryDir::default();
+    let (mut promised, mut app) = running(&log(&dir), 7);
+    dir.set_capacity(Some(dir.used_bytes() + 2 * SEGMENT as u64));
+    let is_reused = |_: &_| {
+        promised.round(&mut app).unwrap();
+        // No batch is ever written to the last segment, so any that it has is from an earlier use.
+        let (_, last) = dir.image().into_iter().max_by_key(|(name, _)| number(name)).unwrap();
+        last.iter().any(|&byte| byte != 0)
+    };
+    assert!((0..21).filter(is_reused).count() > 10);
+    promised.start(&log(&dir)).unwrap();
+}
+
+#[test]
+fn a_full_disk_refuses_sends_takes_votes_and_is_cured_by_a_checkpoint() {
+    let dir = MemoryDir::default();
+    let (_, App { mut writer, mut upkeep, .. }) = running(&log(&dir), 1);
+    dir.set_capacity(Some(20 * SEGMENT as u64));
+    let refusal = loop {
+        let _ = upkeep.make_room(ROOM);
+        match writer.append(&[1; 3_000]) {
+            Ok(()) => drop(writer.commit().unwrap()),
+            Err(refusal) => break refusal,
+        }
+    };
+    assert_eq!(refusal.kind(), ErrorKind::StorageFull);
+    // Somebody else takes what is left.
+    dir.set_capacity(Some(dir.used_bytes()));
+    assert_eq!(upkeep.make_room(ROOM).unwrap_err().kind(), ErrorKind::StorageFull);
+
+    let before_vote = writer.commit().unwrap();
+    writer.append_vote(b"vote").unwrap();
+    writer.commit().unwrap();
+    upkeep.begin_checkpoint(before_vote).unwrap();
+    upkeep.add_to_checkpoint(&[2; 7_900]).unwrap();
+    upkeep.finish_checkpoint().unwrap();
+    upkeep.make_room(ROOM).unwrap();
+    writer.append(b"send").unwrap();
+    writer.commit().unwrap();
+
+    dir.cut_power(0);
+    let Opened::Whole(halves) = log(&dir).open().unwrap() else { panic!("the log is gone") };
+    let replay = halves.1.read().unwrap().1;
+    assert!(replay.flat_map(|it| it.unwrap().records).eq([b"vote", b"send"]));
+}
+
+#[test]
+fn sends_are_refused_while_there_is_no_room_for_a_checkpoint() {
+    let dir = MemoryDir::default();
+    let (_, App { mut writer, mut upkeep, .. }) = running(&log(&dir), 1);
+    let larger = Room { checkpoint_bytes: 1 << 20, ..ROOM };
+    dir.set_capacity(Some(1 << 20));
+    assert!(upkeep.make_room(larger).is_err());
+    assert_eq!(writer.append(b"send").unwrap_err().kind(), ErrorKind::StorageFull);
+    writer.append_vote(b"vote").unwrap();
+
+    dir.set_capacity(None);
+    upkeep.make_room(larger).unwrap();
+    writer.append(b"send").unwrap();
+}
+
+#[test]
+fn it_works_on_a_real_disk() {
+    let temp = tempfile::tempdir().unwrap();
+    let log = Log::new(Arc::new(RealDir::new(temp.path().join("data"))), "g");
+    let (mut promised, _) = running(&log, 3);
+    let mut app = promised.start(&log).unwrap().unwrap();
+    promised.round(&mut app).unwrap();
+    assert_eq!(promised.start(&log).unwrap().unwrap().count, 32);
+}
