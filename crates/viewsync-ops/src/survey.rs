@@ -138,8 +138,12 @@ impl Survey {
     /// The servers that `force` would have to be told are absent: those that might be running the group
     /// unseen, although no participant names them.
     pub fn unheard(&self, group: &Name, plan: &Plan) -> BTreeSet<&Name> {
-        let on_rosters = self.other_rosters.get(group).into_iter().flatten().collect();
-        let mut unheard = plan.unheard(self.answers.len(), self.silent().collect(), &on_rosters);
+        let most_have_answered = self.answers.len() > self.silent().count();
+        let is_listed = |it| self.other_rosters.get(group).is_some_and(|all| all.contains(it));
+        let is_force = matches!(plan.order, Some(Order::Force { .. }));
+        let suspects =
+            self.silent().filter(|it| is_force && (!most_have_answered || is_listed(*it)));
+        let mut unheard = plan.unheard(suspects);
         if let Some(Order::Force { gone }) = &plan.order
             && plan.origin != Origin::NothingLost
         {

@@ -166,7 +166,8 @@ impl Operator {
             return None;
         }
         self.ordered_at = Some(world.now());
-        let is_started = !world.has_run(self.group) && world.init(self.group, &gone);
+        let is_started =
+            !world.has_run(self.group) && world.init_without(self.group, &gone, &paused);
         (is_started || world.force_without(self.group, &gone, &paused)).then_some(gone)
     }
 

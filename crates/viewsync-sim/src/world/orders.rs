@@ -36,9 +36,15 @@ impl World {
         taken
     }
 
-    /// `viewsync init GROUP --absent ...`. Says whether a founder took the plan.
+    /// `viewsync init GROUP --absent ...`, which also names every server that has crashed and that no
+    /// answer puts in the group. Says whether a founder took the plan.
     pub fn init(&mut self, group: usize, absent: &[usize]) -> bool {
-        self.order(group, &Order::Init { absent: self.names(absent).into_iter().collect() }, &[])
+        self.init_without(group, absent, &[])
+    }
+
+    /// The same, vouching for these paused bystanders too.
+    pub fn init_without(&mut self, group: usize, absent: &[usize], paused: &[usize]) -> bool {
+        self.order(group, &Order::Init { absent: self.names(absent).into_iter().collect() }, paused)
     }
 
     /// `viewsync force GROUP --gone ...`, with every other server that has crashed as `--absent`. Says
@@ -73,17 +79,13 @@ impl World {
         let answers = |server| self.is_running(self.server_named(server));
         !order.excused().iter().any(answers)
             && self.judge(group, Some(order)).is_ok_and(|plan| {
-                self.all_are_accounted_for(group, &plan, absent) && self.give(group, &plan)
+                self.all_are_accounted_for(&plan, absent) && self.give(group, &plan)
             })
     }
 
-    fn all_are_accounted_for(&self, group: usize, plan: &Plan, absent: &[usize]) -> bool {
-        let (running, silent): (Vec<_>, Vec<_>) =
-            self.servers().partition(|it| self.is_running(*it));
-        let files = running.iter().filter_map(|server| self.file(*server, group));
-        let on_rosters = files.flat_map(|file| &file.roster).collect();
-        let silent = silent.iter().map(|server| &self.servers[*server].name).collect();
-        let unheard = plan.unheard(running.len(), silent, &on_rosters).into_iter();
+    fn all_are_accounted_for(&self, plan: &Plan, absent: &[usize]) -> bool {
+        let silent = self.servers().filter(|it| !self.is_running(*it));
+        let unheard = plan.unheard(silent.map(|server| &self.servers[server].name)).into_iter();
         unheard.map(|it| self.server_named(it)).all(|it| !self.is_alive(it) || absent.contains(&it))
     }
 }

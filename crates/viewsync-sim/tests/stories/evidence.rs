@@ -190,8 +190,7 @@ fn a_force_founds_nothing_while_any_answering_file_puts_the_group_on_a_paused_se
 
 /// All who answer see just what they see after a reboot, while unrelated servers are paused.
 #[test]
-#[should_panic(expected = "have formed a second primary")]
-fn known_issue_a_force_founds_nothing_though_most_files_are_from_before_a_move() {
+fn a_force_founds_nothing_though_most_files_are_from_before_a_move() {
     force_beside_an_onlooker(false);
 }
 

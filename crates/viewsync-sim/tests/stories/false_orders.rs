@@ -226,7 +226,7 @@ fn with_a_sleeper_through_reboots(reboots: usize, disk: Disk) -> (Stage, [usize;
         stage.wait(SECOND);
         [b, c, d].into_iter().for_each(|server| stage.crash(server));
         [b, c, d].into_iter().for_each(|server| stage.start(server, Disk::Kept));
-        stage.force_as_asked();
+        stage.force_as_asked_without(&[a]);
         stage.until_view_of(&[b, c, d]);
     }
 
@@ -284,7 +284,7 @@ fn known_issue_a_sleeper_stops_nothing_beside_a_server_with_a_much_older_note() 
         stage.wait(SECOND);
         [b, c, e].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
         stage.wait(SECOND);
-        assert!(stage.force(0, &[d]));
+        assert!(stage.force_without(0, &[d], &[a]));
         stage.wait(SECOND);
         stage.until_view_of(&[b, c, e]);
     }
@@ -392,7 +392,7 @@ fn a_replaced_survivor_of_the_forced_side_stops_one_that_has_been_rebooted_since
         [a, b, c].into_iter().for_each(|server| stage.crash(server));
         [a, b, c].into_iter().for_each(|server| stage.start(server, Disk::Kept));
         stage.wait_despite_the_operator(2 * SECOND);
-        assert!(stage.force(0, &[]));
+        assert!(stage.force_without(0, &[], &[d]));
         stage.wait_despite_the_operator(5 * SECOND);
     }
     stage.resume(d);

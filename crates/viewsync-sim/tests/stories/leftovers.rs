@@ -129,7 +129,7 @@ fn a_sleepers_state_from_a_wrong_clock_does_not_overwrite_a_later_one() {
     let everyone = [a, b, c, sleeper];
     let form_anew = |stage: &mut Stage, servers: &[usize], disk| {
         reboot(stage, servers, disk);
-        stage.force(0, &[]);
+        stage.force_without(0, &[], &[sleeper]);
         stage.until_view_of(servers);
     };
     stage.edit(&everyone);

@@ -96,10 +96,16 @@ impl Stage {
     /// Sees that the group waits for a `force` that calls nobody gone, and gives it.
     #[track_caller]
     pub fn force_as_asked(&mut self) {
+        self.force_as_asked_without(&[]);
+    }
+
+    /// The same, with these paused servers as `--absent`.
+    #[track_caller]
+    pub fn force_as_asked_without(&mut self, absent: &[usize]) {
         let epochs = self.epochs();
         self.wait(SECOND);
         assert!(matches!(self.obstacle().0, Cause::FewNotes | Cause::NoSurvivor));
-        assert!(self.epochs() == epochs && self.force(0, &[]));
+        assert!(self.epochs() == epochs && self.force_without(0, &[], absent));
         self.until(|stage| stage.epochs() > epochs);
     }
 
