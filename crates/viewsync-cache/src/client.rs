@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
+use viewsync_ops::Secrets;
 use viewsync_resp::{Account, Command, CommandSpec, Library, Reply, Session, Value};
 
 use crate::cache::{Cache, SlowLookup};
@@ -24,6 +25,7 @@ const HELD_UP_AFTER: Duration = Duration::from_millis(400);
 
 pub struct Client {
     cache: Arc<Cache>,
+    secrets: watch::Receiver<Secrets>,
     pipeline: Pipeline,
     account: Arc<Account>,
     slow_lookup: SlowLookup,
@@ -72,12 +74,13 @@ impl Drop for Client {
 }
 
 impl Client {
-    pub fn new(cache: Arc<Cache>) -> Client {
+    pub fn new(cache: Arc<Cache>, secrets: watch::Receiver<Secrets>) -> Client {
         cache.metrics.connections.inc();
         let (account, pipeline) = (cache.unread.open(), Pipeline::new());
         let (opened, refill, neighbours) = (Opened::now(), Refill::default(), Arc::default());
         Client {
             cache,
+            secrets,
             pipeline,
             account,
             slow_lookup: None,
@@ -132,8 +135,10 @@ impl Client {
     async fn resume(&mut self, args: &[Bytes], by_operator: bool) -> Value {
         let unanswered = self.neighbours.start(true, self.library);
         self.pipeline.drained().await;
+        let secrets = self.secrets.borrow().clone();
         let reply =
-            resume::run(&self.cache, args, by_operator, &mut self.opened, &self.refill).await;
+            resume::run(&self.cache, &secrets, args, by_operator, &mut self.opened, &self.refill)
+                .await;
         unanswered.answer(value_of(reply))
     }
 }

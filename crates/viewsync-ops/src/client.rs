@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use viewsync::tls::rustls::pki_types::ServerName;
 use viewsync::tls::tokio_rustls::TlsConnector;
+use viewsync::tls::tokio_rustls::rustls::ClientConfig;
 use viewsync::tls::{HOW_TO_TURN_ON, answered_in_plaintext, met_plaintext};
 use viewsync::{Fleet, Name, Plaintext, Plan, Server, ServerStatus, Standing, Token};
 
@@ -69,16 +70,17 @@ impl Client {
     pub fn new(fleet: impl Into<Arc<Fleet>>, timeout: Duration) -> Result<Client, Error> {
         let fleet = fleet.into();
         let token = fleet.auth().operator_token()?;
-        Client::with_token(fleet, token, timeout)
+        let authority = fleet.tls_dir().map(viewsync::tls::client_config).transpose()?;
+        Ok(Client::with_secrets(fleet, token, authority, timeout))
     }
 
-    pub(crate) fn with_token(
+    pub(crate) fn with_secrets(
         fleet: Arc<Fleet>,
         token: Option<Token>,
+        authority: Option<Arc<ClientConfig>>,
         timeout: Duration,
-    ) -> Result<Client, Error> {
-        let tls = fleet.tls_dir().map(viewsync::tls::client_config).transpose()?.map(Into::into);
-        Ok(Client { fleet, tls, token, timeout })
+    ) -> Client {
+        Client { fleet, tls: authority.map(Into::into), token, timeout }
     }
 
     /// The fleet whose servers it talks to.

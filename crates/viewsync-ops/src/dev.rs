@@ -1,7 +1,7 @@
 //! A local cluster from one command.
 
 use std::fmt::Write as _;
-use std::io::{self, Write as _};
+use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use viewsync::Fleet;
 
 use crate::error::Error;
+use crate::output::print_line;
 use crate::ports::free_ports;
 use crate::signals::Termination;
 
@@ -61,11 +62,11 @@ impl DevArgs {
         let program = std::env::current_exe().map_err(Error::io("find this program"))?;
         let (stop, stopping) = watch::channel(());
         let mut running = JoinSet::new();
-        say(format!("fleet file: {}", file.display()));
+        print_line(format!("fleet file: {}", file.display()));
         for DevServer { name, client, http, .. } in servers {
             let child = spawn(&program, &file, &name).map_err(Error::io("start a server"))?;
             let pid = child.id().unwrap_or_default();
-            say(format!(
+            print_line(format!(
                 "{name}  pid {pid}  clients 127.0.0.1:{client}  status http://127.0.0.1:{http}/"
             ));
             let stopping = stopping.clone();
@@ -76,7 +77,7 @@ impl DevArgs {
             tokio::select! {
                 () = termination.requested() => break,
                 ended = running.join_next() => match ended {
-                    Some(Ok((name, Ok(status)))) => say(format!(
+                    Some(Ok((name, Ok(status)))) => print_line(format!(
                         "{name} ended ({status}). To bring it back: {} serve --fleet {} --name {name}",
                         program.display(),
                         file.display(),
@@ -172,9 +173,4 @@ async fn supervise(mut child: Child, mut stopping: watch::Receiver<()>) -> io::R
         child.kill().await?;
     }
     child.wait().await
-}
-
-/// Unlike `println!`, carries on when nobody is reading.
-fn say(line: String) {
-    let _ = writeln!(io::stdout(), "{line}");
 }

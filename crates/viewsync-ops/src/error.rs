@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// Why a server, its operator port or a local cluster could not be started or reloaded.
 #[derive(Debug, thiserror::Error)]
@@ -37,6 +38,14 @@ pub enum Error {
     /// A reload was asked of a server whose fleet did not come from a file.
     #[error("this server has no fleet file to reload")]
     NoFleetFile,
+    /// A file has neither been read nor failed.
+    #[error("cannot read {what} in {limit:?}: look for a hung mount, or a pipe with no writer")]
+    ReadHangs {
+        /// Which files.
+        what: &'static str,
+        /// How long they were given.
+        limit: Duration,
+    },
     /// Nothing is left of a local cluster.
     #[error("every server has ended")]
     AllServersEnded,

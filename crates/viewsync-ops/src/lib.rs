@@ -22,11 +22,13 @@ mod client;
 mod dev;
 mod error;
 mod explain;
+mod files;
 mod http;
 mod logging;
 mod metrics;
 mod open_files;
 mod operations;
+mod output;
 mod overview;
 mod part;
 mod ports;
@@ -45,9 +47,11 @@ pub use client::{Client, RequestError};
 pub use dev::DevArgs;
 pub use error::Error;
 pub use explain::{explain_loss, explain_obstacle};
+pub use files::Secrets;
 pub use logging::{LogFormat, init_logging};
 pub use open_files::room_for_clients;
 pub use operations::{Operations, OperationsBuilder};
+pub use output::{flush_output, print_error, print_line};
 pub use overview::{
     GroupOverview, Health, Move, Overview, Remedy, Role, ServerInGroup, Side, ViewSummary,
     differences,

@@ -42,6 +42,7 @@ pub(crate) struct Scrape {
     pub(crate) parts: Vec<Part>,
     pub(crate) waited: Waited,
     pub(crate) reload_refused: bool,
+    pub(crate) lost_log_lines: usize,
     pub(crate) certificate_expires: Option<SystemTime>,
 }
 
@@ -176,6 +177,9 @@ impl Collector for Scrape {
             out.encode_descriptor("certificate_expiry_timestamp_seconds", help, None, Gauge)?
                 .encode_gauge(&seconds)?;
         }
+        let help = "Log lines that were dropped because standard error did not take them.";
+        out.encode_descriptor("log_lines_dropped", help, None, Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&(self.lost_log_lines as u64), None)?;
         let help = "1 if the latest reload of the fleet file was refused.";
         out.encode_descriptor("reload_refused", help, None, Gauge)?
             .encode_gauge(&i64::from(self.reload_refused))

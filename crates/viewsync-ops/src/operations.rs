@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use prometheus_client::registry::Registry;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::MissedTickBehavior;
 use viewsync::{Configuration, Name, Server};
 
 use crate::application::Application;
 use crate::error::Error;
+use crate::files::Secrets;
 use crate::http::{self, Port};
 use crate::reload::Reloader;
 
@@ -47,12 +48,18 @@ impl OperationsBuilder {
     }
 
     /// Opens the operator port, if there is an address for it. Off the loopback address that takes
-    /// TLS and an operator token, unless the fleet is `insecure`.
+    /// TLS and an operator token, unless the fleet is `insecure`. It blocks while it reads those
+    /// and resolves the address, so call it before the server joins any group.
     ///
     /// # Panics
     ///
     /// Unless it is called on the tokio runtime that the server runs on.
     pub fn start(self) -> Result<Operations, Error> {
+        let secrets = Secrets::load(&self.server.fleet())?;
+        self.start_with(secrets)
+    }
+
+    pub(crate) fn start_with(self, secrets: Secrets) -> Result<Operations, Error> {
         let OperationsBuilder { server, fleet_file, listen, application } = self;
         let fleet = server.fleet();
         let configured = fleet.server(server.name()).and_then(|spec| spec.http.as_ref());
@@ -68,8 +75,15 @@ impl OperationsBuilder {
         // turns from the protocol, and an application that hogs its runtime can still be looked at.
         let home = tokio::runtime::Handle::current();
         let catches_hangup = fleet_file.is_some();
-        let reloader =
-            Reloader::new(&server, &home, application, fleet_file, address, listen.is_none())?;
+        let reloader = Reloader::new(
+            &server,
+            &home,
+            application,
+            fleet_file,
+            address,
+            listen.is_none(),
+            secrets,
+        )?;
         let port = Arc::new(Port::new(server, home, reloader));
         let (stop, stopped) = oneshot::channel();
         let (report, started) = std::sync::mpsc::channel();
@@ -77,12 +91,14 @@ impl OperationsBuilder {
         let work = move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(async {
-                let hangup = catches_hangup.then(|| signal(SignalKind::hangup())).transpose()?;
+                if catches_hangup {
+                    tokio::spawn(reload_at_each(signal(SignalKind::hangup())?, served.clone()));
+                }
                 if let Some(listener) = listener {
                     tokio::spawn(http::serve(listener.try_into()?, served.clone()));
                 }
                 let _ = report.send(());
-                keep_house(&served, hangup, stopped).await;
+                keep_house(&served, stopped).await;
                 Ok(())
             })
         };
@@ -127,6 +143,12 @@ impl Operations {
         register(&mut self.port.app_metrics())
     }
 
+    /// The tokens in force. It changes after each reload, by when [`Server::fleet`] has too. Unlike
+    /// [`viewsync::Auth`], it opens no file, so it is the one to use while the server runs.
+    pub fn watch_secrets(&self) -> watch::Receiver<Secrets> {
+        self.port.reloader().watch_secrets()
+    }
+
     /// Runs [`Application::prepare`] on the running fleet, for an application that has learnt what a
     /// group has agreed on. The census has this server's own groups, and the one in `heard`.
     pub fn prepare_again(&self, heard: Option<(Name, Arc<Configuration>)>) -> Result<(), Error> {
@@ -145,15 +167,20 @@ impl Operations {
     }
 }
 
-async fn keep_house(port: &Port, mut hangup: Option<Signal>, mut stopped: oneshot::Receiver<()>) {
+async fn reload_at_each(mut hangup: Signal, port: Arc<Port>) {
+    while hangup.recv().await.is_some() {
+        // The outcome is logged, and there is nobody else to tell.
+        let _ = port.reloader().reload().await;
+    }
+}
+
+async fn keep_house(port: &Port, mut stopped: oneshot::Receiver<()>) {
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             _ = &mut stopped => return,
             _ = ticks.tick() => port.tick(TICK),
-            // The outcome is logged, and there is nobody else to tell.
-            Some(()) = async { hangup.as_mut()?.recv().await } => drop(port.reload()),
         }
     }
 }

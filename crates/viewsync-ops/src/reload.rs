@@ -3,15 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
+use tokio::sync::watch;
+use viewsync::tls::Credentials;
+use viewsync::tls::tokio_rustls::rustls::ClientConfig;
 use viewsync::{Configuration, Fleet, Name, Server, ServerStatus, Token};
 
 use crate::application::Application;
 use crate::census::Census;
 use crate::error::Error;
+use crate::files::{self, Secrets};
 
 /// What came of a reload that was not refused.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,9 +85,13 @@ pub(crate) struct Reloader {
     /// Its `http` in the first fleet, if the port came from there. A later fleet may lack this server.
     http_at_start: Option<Option<String>>,
     /// Where the program serves clients, if anybody but its own machine can reach that.
-    exposed_client_port: Option<SocketAddr>,
-    token: Option<Token>,
-    refused: bool,
+    exposed_client_port: OnceLock<SocketAddr>,
+    secrets: watch::Sender<Secrets>,
+    refused: AtomicBool,
+    /// Held throughout a reload, so that older files never replace newer ones.
+    reloading: tokio::sync::Mutex<()>,
+    /// Held from a look at the running fleet until its replacement, and never while a file is read.
+    replacing: Mutex<()>,
 }
 
 impl Reloader {
@@ -93,41 +102,55 @@ impl Reloader {
         file: Option<PathBuf>,
         port: Option<SocketAddr>,
         port_is_from_fleet: bool,
+        secrets: Secrets,
     ) -> Result<Reloader, Error> {
         let http = server.fleet().server(server.name()).and_then(|spec| spec.http.clone());
+        port.map_or(Ok(()), |port| check_guarded(&server.fleet(), port))?;
+        operator_token(&secrets, port)?;
         Ok(Reloader {
-            token: operator_token(&server.fleet(), port)?,
             server: server.clone(),
             home: home.clone(),
             application,
             file,
             port,
             http_at_start: port_is_from_fleet.then_some(http),
-            exposed_client_port: None,
-            refused: false,
+            exposed_client_port: OnceLock::new(),
+            secrets: watch::Sender::new(secrets),
+            refused: AtomicBool::new(false),
+            reloading: tokio::sync::Mutex::default(),
+            replacing: Mutex::default(),
         })
     }
 
-    pub(crate) fn guard_client_port(&mut self, port: SocketAddr) {
+    pub(crate) fn guard_client_port(&self, port: SocketAddr) {
         if !port.ip().to_canonical().is_loopback() {
-            self.exposed_client_port = Some(port);
+            self.exposed_client_port.get_or_init(|| port);
         }
     }
 
     /// What operators must present, if anything.
     pub(crate) fn token(&self) -> Option<Token> {
-        self.token.clone()
+        operator_token(&self.secrets.borrow(), self.port).expect("no others are put in force")
+    }
+
+    pub(crate) fn authority(&self) -> Option<Arc<ClientConfig>> {
+        self.secrets.borrow().authority.clone()
+    }
+
+    pub(crate) fn watch_secrets(&self) -> watch::Receiver<Secrets> {
+        self.secrets.subscribe()
     }
 
     /// Whether the latest reload was refused.
     pub(crate) fn refused(&self) -> bool {
-        self.refused
+        self.refused.load(Relaxed)
     }
 
     /// Reads the fleet file, tokens and certificates again. After an error nothing has changed.
-    pub(crate) fn reload(&mut self) -> Result<Reloaded, Error> {
-        let outcome = self.try_reload();
-        self.refused = outcome.is_err();
+    pub(crate) async fn reload(&self) -> Result<Reloaded, Error> {
+        let _reloading = self.reloading.lock().await;
+        let outcome = self.try_reload().await;
+        self.refused.store(outcome.is_err(), Relaxed);
         match &outcome {
             Ok(_) => tracing::info!("reloaded"),
             Err(error) => tracing::error!(%error, "reload refused; the old fleet stays"),
@@ -135,17 +158,31 @@ impl Reloader {
         outcome
     }
 
-    fn try_reload(&mut self) -> Result<Reloaded, Error> {
-        let file = Fleet::load(self.file.as_ref().ok_or(Error::NoFleetFile)?)?;
-        let wanted = self.accept(&file, &self.own_census())?;
-        self.check(&wanted)?;
-        let token = operator_token(&wanted, self.port)?;
-        let token_checksums = [&wanted.auth().client_token()?, &token]
-            .map(|it| Some(it.as_ref()?.checksum(wanted.cluster())));
+    async fn try_reload(&self) -> Result<Reloaded, Error> {
+        let file = files::read_fleet(self.file.clone().ok_or(Error::NoFleetFile)?).await?;
+        let (wanted, me) = (self.admit(&file)?, self.server.name().clone());
+        let (secrets, credentials) = files::read(Secrets::FILES, move || {
+            let own = wanted.tls_dir().map(|dir| Credentials::load(dir, wanted.cluster(), &me));
+            Ok((Secrets::load(&wanted)?, own.transpose()?))
+        })
+        .await?;
+        let tokens = [secrets.client_token()?, operator_token(&secrets, self.port)?];
+
+        let _replacing = self.replacing.lock().unwrap_or_else(PoisonError::into_inner);
+        // Groups may have started while the files were read.
+        let wanted = self.admit(&file)?;
+        let token_checksums = tokens.map(|it| Some(it?.checksum(wanted.cluster())));
         let _home = self.home.enter();
-        self.server.reload(wanted)?;
-        self.token = token;
+        self.server.reload_with(wanted, credentials)?;
+        self.secrets.send_replace(secrets);
         Ok(Reloaded { fingerprint: fingerprint(&file), token_checksums })
+    }
+
+    /// The fleet that this server would run if it took the file now.
+    fn admit(&self, file: &Fleet) -> Result<Fleet, Error> {
+        let wanted = self.accept(file, &self.own_census())?;
+        self.check(&wanted)?;
+        Ok(wanted)
     }
 
     /// A dry run. The file comes from another machine, so none of the paths in it is opened.
@@ -192,9 +229,10 @@ impl Reloader {
     /// Has the application prepare the running fleet again. The file is not read, since it may hold
     /// an edit that no operator has asked for yet.
     pub(crate) fn prepare_again(
-        &mut self,
+        &self,
         heard: Option<(Name, Arc<Configuration>)>,
     ) -> Result<(), Error> {
+        let _replacing = self.replacing.lock().unwrap_or_else(PoisonError::into_inner);
         let (running, mut census) = (self.server.fleet(), self.own_census());
         census.started.extend(heard);
         let wanted = self.application.prepare(&running, &census).map_err(Error::Vetoed)?;
@@ -203,7 +241,7 @@ impl Reloader {
                 tracing::error!("{why}. Until then, that part of the fleet file is ignored");
             }
             let _home = self.home.enter();
-            self.server.reload(wanted)?;
+            self.server.reload_with(wanted, None)?;
         }
         Ok(())
     }
@@ -224,18 +262,16 @@ impl Reloader {
         }
         self.server.check_reload(wanted)?;
         let is_open = wanted.auth().client_token_file.is_none() && !wanted.insecure();
-        if let Some(port) = self.exposed_client_port.filter(|_| is_open) {
+        if let Some(port) = self.exposed_client_port.get().copied().filter(|_| is_open) {
             return Err(Error::ClientPortExposed(port));
         }
         self.port.map_or(Ok(()), |port| check_guarded(wanted, port))
     }
 }
 
-/// Reads the operators' token, if there is a port for it to guard.
-fn operator_token(fleet: &Fleet, port: Option<SocketAddr>) -> Result<Option<Token>, Error> {
-    let Some(port) = port else { return Ok(None) };
-    check_guarded(fleet, port)?;
-    Ok(fleet.auth().operator_token()?)
+/// The operators' token, if there is a port for it to guard.
+fn operator_token(secrets: &Secrets, port: Option<SocketAddr>) -> Result<Option<Token>, Error> {
+    Ok(if port.is_some() { secrets.operator_token()? } else { None })
 }
 
 fn check_guarded(fleet: &Fleet, port: SocketAddr) -> Result<(), Error> {

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use crate::output::flush_output;
+
 /// How long a note that is still being written gets, once all else is over.
 const LAST_WRITES: Duration = Duration::from_secs(1);
 
 /// Runs a program's work on the calling thread. Unlike `#[tokio::main]`, it does not wait for ever for a
-/// blocking call that hangs, at a time when no signal can end the process.
+/// blocking call that hangs, at a time when no signal can end the process. It then [flushes](flush_output) the log.
 ///
 /// # Panics
 ///
@@ -16,6 +18,7 @@ pub fn run_to_exit<T>(main: impl Future<Output = T>) -> T {
     let runtime = runtime.expect("the process can start a runtime");
     let outcome = runtime.block_on(main);
     runtime.shutdown_timeout(LAST_WRITES);
+    flush_output();
     outcome
 }
 

@@ -3,14 +3,16 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use viewsync::{Fleet, Server};
+use viewsync::Server;
 
 use crate::application::Application;
 use crate::census::Census;
 use crate::error::Error;
+use crate::files::{self, Secrets};
 use crate::logging::{LogFormat, init_logging};
 use crate::open_files;
 use crate::operations::Operations;
+use crate::output::flush_output;
 use crate::signals::{Termination, end_on_panic, end_with_parent};
 
 /// The flags of a `serve` subcommand.
@@ -56,8 +58,10 @@ impl ServeArgs {
         open_files::raise_limit();
         let termination = Termination::catch().map_err(Error::io("catch signals"))?;
 
-        let fleet = application.prepare(&Fleet::load(&self.fleet)?, &Census::default());
-        let mut server = Server::builder(fleet.map_err(Error::Vetoed)?, &self.name);
+        let file = files::read_fleet(self.fleet.clone()).await?;
+        let fleet = application.prepare(&file, &Census::default()).map_err(Error::Vetoed)?;
+        let mut server = Server::builder(fleet.clone(), &self.name);
+        let secrets = files::read(Secrets::FILES, move || Secrets::load(&fleet)).await?;
         let judge = application.clone();
         server = server.rivals(move |new, other| judge.are_rivals(new, other));
         if let Some(dir) = &self.data_dir {
@@ -69,7 +73,7 @@ impl ServeArgs {
         if let Some(address) = &self.http_listen {
             operations = operations.listen(address);
         }
-        let operations = operations.start()?;
+        let operations = operations.start_with(secrets)?;
         // The server has now read its notes, and has joined nothing yet.
         operations.prepare_again(None)?;
         tracing::info!(
@@ -123,5 +127,6 @@ impl Service {
             () = self.server.shutdown() => tracing::info!(server = %self.server.name(), "stopped"),
             () = self.termination.requested() => tracing::warn!("stopped without waiting to leave"),
         }
+        let _ = tokio::task::spawn_blocking(flush_output).await;
     }
 }

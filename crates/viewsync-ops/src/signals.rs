@@ -4,6 +4,8 @@ use std::io;
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use crate::output::{FLUSH_LIMIT, flush_output};
+
 /// Catches SIGTERM and SIGINT from the moment it is made, so that neither ends the process.
 #[derive(Debug)]
 pub struct Termination {
@@ -36,6 +38,12 @@ pub(crate) fn end_on_panic() {
     const EXIT_CODE: i32 = 101;
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // The report must be made on this thread, and blocks if the log's reader has stalled.
+        let _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(2 * FLUSH_LIMIT);
+            std::process::exit(EXIT_CODE);
+        });
+        flush_output();
         report(panic);
         std::process::exit(EXIT_CODE);
     }));

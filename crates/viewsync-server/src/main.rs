@@ -36,7 +36,7 @@ async fn run() -> ExitCode {
         Command::Operate(command) => command.run().await,
     };
     result.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        viewsync_ops::print_error(format!("error: {error:#}"));
         ExitCode::FAILURE
     })
 }

@@ -3,7 +3,7 @@
 use std::fmt::Write as _;
 use std::io::Write as _;
 use std::net::TcpStream;
-use std::process::{Child, Command, ExitStatus};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use redis::{Connection, RedisResult, Value};
@@ -97,14 +97,18 @@ impl Fleet {
     }
 
     pub fn restart(&mut self, server: usize) {
+        let log = self.dir.path().join(format!("s{server}.log"));
+        let log = std::fs::File::options().create(true).append(true).open(log).unwrap();
+        self.restart_logging_to(server, log);
+    }
+
+    pub fn restart_logging_to(&mut self, server: usize, log: impl Into<Stdio>) {
         self.kill(server);
         let limit = self.ulimit.map(|limit| format!("ulimit {limit} &&")).unwrap_or_default();
         let mut command = Command::new("sh");
         command.args(["-c", &format!("{limit} exec \"$@\""), "sh"]);
         command.arg(env!("CARGO_BIN_EXE_viewsync-cache"));
         command.args(["serve", "--name", &format!("s{server}")]).current_dir(&self.dir);
-        let log = self.dir.path().join(format!("s{server}.log"));
-        let log = std::fs::File::options().create(true).append(true).open(log).unwrap();
         command.stderr(log);
         self.processes[server] = Some(spawn_from_an_idle_thread(command));
     }
@@ -289,8 +293,9 @@ impl Fleet {
         self.force(group, &[]);
     }
 
-    fn request(&self, server: usize, text: &str) -> String {
+    pub fn request(&self, server: usize, text: &str) -> String {
         let mut socket = TcpStream::connect(("127.0.0.1", self.port(server) + 3)).unwrap();
+        socket.set_read_timeout(Some(GENEROUS)).unwrap();
         socket.write_all(text.as_bytes()).unwrap();
         std::io::read_to_string(socket).unwrap()
     }

@@ -1,6 +1,7 @@
 //! The cache as real processes on loopback, through a stock client. Cuts need a network of their
 //! own, and are in `viewsync-onsale`.
 
+mod blocked_io;
 mod commands;
 mod failures;
 mod fleet;

@@ -19,11 +19,11 @@ use super::access;
 use super::callers::Caller;
 use super::glance::Glance;
 use crate::client::Client;
-use crate::error::Error;
 use crate::metrics::{self, Scrape, Waited};
+use crate::output::lost_log_lines;
 use crate::overview::Overview;
 use crate::part::Part;
-use crate::reload::{Reloaded, Reloader};
+use crate::reload::Reloader;
 use crate::requests::{DryRun, Founding, Inquiry, Layout, Removal};
 use crate::words::few;
 
@@ -55,7 +55,7 @@ pub(crate) struct Port {
     started_at: Instant,
     /// The runtime that the server runs on.
     home: Handle,
-    reloader: Mutex<Reloader>,
+    reloader: Reloader,
     waited: Mutex<Waited>,
     app_metrics: Mutex<Registry>,
     leaving: AtomicBool,
@@ -73,7 +73,7 @@ impl Port {
             started_at: Instant::now(),
             server,
             home,
-            reloader: Mutex::new(reloader),
+            reloader,
             waited: Mutex::default(),
             app_metrics: Mutex::default(),
             leaving: AtomicBool::new(false),
@@ -95,10 +95,6 @@ impl Port {
         self.leaving.store(true, Ordering::Relaxed);
     }
 
-    pub(crate) fn reload(&self) -> Result<Reloaded, Error> {
-        lock(&self.reloader).reload()
-    }
-
     /// To be called once every `period`.
     pub(crate) fn tick(&self, period: Duration) {
         let groups = self.server.status().groups;
@@ -117,7 +113,7 @@ impl Port {
             method => method,
         };
         let route = (method, request.uri.path());
-        let token = lock(&self.reloader).token();
+        let token = self.reloader.token();
         let access = access::check(&request, private, token.as_ref(), &self.server.fleet());
         if access.is_ok() {
             caller.trust();
@@ -134,7 +130,7 @@ impl Port {
             (("GET", "/status"), _) => json(&self.server.status()),
             (("GET", "/layout"), _) => json(&Layout::of(&self.server.fleet())),
             (("GET", "/fleet"), _) => self.overview().await,
-            (("POST", "/reload"), _) => match self.reload() {
+            (("POST", "/reload"), _) => match self.reloader.reload().await {
                 Ok(reloaded) => json(&reloaded),
                 Err(error) => say(StatusCode::CONFLICT, error),
             },
@@ -222,7 +218,8 @@ impl Port {
             parts: Part::all(&self.server, &status),
             status,
             waited: lock(&self.waited).clone(),
-            reload_refused: lock(&self.reloader).refused(),
+            reload_refused: self.reloader.refused(),
+            lost_log_lines: lost_log_lines(),
             certificate_expires: self.server.credentials().map(|ours| ours.expires()),
         };
         match scrape.encode(&self.app_metrics()) {
@@ -236,23 +233,21 @@ impl Port {
         if let Some((body, _)) = survey.as_ref().filter(|(_, stale)| Instant::now() < *stale) {
             return reply(StatusCode::OK, JSON, body.clone());
         }
-        let (fleet, token) = (self.server.fleet(), lock(&self.reloader).token());
-        let client = match Client::with_token(fleet.clone(), token, SURVEY_TIMEOUT) {
-            Ok(client) => client,
-            Err(error) => return say(StatusCode::INTERNAL_SERVER_ERROR, error),
-        };
+        let fleet = self.server.fleet();
+        let (token, authority) = (self.reloader.token(), self.reloader.authority());
+        let client = Client::with_secrets(fleet.clone(), token, authority, SURVEY_TIMEOUT);
         let overview = Overview::of(&fleet, &client.survey_knowing(Some(&self.server), None).await);
         let rest = (SURVEY_REST_PER_SERVER * overview.servers as u32).max(SURVEY_LEAST_REST);
         let (body, _) = survey.insert((to_json(&overview), Instant::now() + rest));
         reply(StatusCode::OK, JSON, body.clone())
     }
 
-    pub(crate) fn reloader(&self) -> MutexGuard<'_, Reloader> {
-        lock(&self.reloader)
+    pub(crate) fn reloader(&self) -> &Reloader {
+        &self.reloader
     }
 
     fn check(&self, DryRun { fleet, census }: DryRun) -> Response {
-        match lock(&self.reloader).preview(&fleet, census) {
+        match self.reloader.preview(&fleet, census) {
             Ok(preview) => json(&preview),
             Err(error) => say(StatusCode::CONFLICT, error),
         }

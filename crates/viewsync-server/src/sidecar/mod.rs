@@ -18,7 +18,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use tokio::sync::watch;
 use viewsync::{Name, Plaintext, Server};
+use viewsync_ops::{Secrets, print_line};
 use viewsync_resp::{Gate, Limits, Listener, Security, Unread};
 
 use channel::Channels;
@@ -66,7 +68,8 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<()> {
     );
     let mut limits = Limits::default();
     limits.clients = viewsync_ops::room_for_clients(&server.fleet(), limits.clients);
-    let mut listener = Listener::new(limits.clone(), security(&server)?);
+    let secrets = service.operations().watch_secrets();
+    let mut listener = Listener::new(limits.clone(), security(&server, &secrets.borrow())?);
     if let Some(path) = &args.socket {
         listener.bind_unix(path)?;
     }
@@ -80,7 +83,7 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<()> {
     tokio::select! {
         biased;
         () = channels.run() => {}
-        () = follow_reloads(&server, gate) => {}
+        () = follow_reloads(&server, secrets, gate) => {}
         () = listener.serve(|| Client::new(seats.clone(), channels.clone(), unread.open())) => {}
         () = async {
             service.run().await;
@@ -94,16 +97,16 @@ pub async fn dev(DevArgs { cluster, groups }: DevArgs) -> anyhow::Result<()> {
     let groups: Vec<&str> = groups.iter().map(|name| &**name).collect();
     ensure!(!groups.contains(&"chat"), "`chat` is the channel: give the group another name");
     let (first, last) = (cluster.port, cluster.port.saturating_add(cluster.servers - 1));
-    println!("listen:  redis-cli -p {last} -r -1 NEXT chat");
-    println!("talk:    redis-cli -p {first} SEND chat hello");
+    print_line(format!("listen:  redis-cli -p {last} -r -1 NEXT chat"));
+    print_line(format!("talk:    redis-cli -p {first} SEND chat hello"));
     Ok(cluster
         .run(&[&["chat"], &groups[..]].concat(), "[groups.chat.app]\nchannel = true\n")
         .await?)
 }
 
-fn security(server: &Server) -> anyhow::Result<Security> {
+fn security(server: &Server, secrets: &Secrets) -> anyhow::Result<Security> {
     let fleet = server.fleet();
-    let token = fleet.auth().client_token().context("cannot read the clients' token")?;
+    let token = secrets.client_token().context("cannot read the clients' token")?;
     Ok(Security {
         token: token.map(|token| token.reveal().to_owned()),
         tls: server.credentials().map(|credentials| credentials.server_config()),
@@ -114,12 +117,10 @@ fn security(server: &Server) -> anyhow::Result<Security> {
 }
 
 /// Never returns: clients are served until the server has shut down, and a little longer.
-async fn follow_reloads(server: &Server, gate: Gate) {
-    let mut fleets = server.watch_fleet();
-    // A reload may have come while the port was being opened.
-    fleets.mark_changed();
-    while fleets.changed().await.is_ok() {
-        if let Err(error) = security(server).and_then(|new| Ok(gate.replace(new)?)) {
+async fn follow_reloads(server: &Server, mut secrets: watch::Receiver<Secrets>, gate: Gate) {
+    while secrets.changed().await.is_ok() {
+        let new = security(server, &secrets.borrow_and_update());
+        if let Err(error) = new.and_then(|new| Ok(gate.replace(new)?)) {
             tracing::error!("the clients' old token stays in force: {error:#}");
         }
     }

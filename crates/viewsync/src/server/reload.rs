@@ -9,6 +9,7 @@ use super::Server;
 use crate::config::{Fleet, Plaintext, ServerSpec};
 use crate::error::Error;
 use crate::net;
+use crate::tls::Credentials;
 
 impl Server {
     /// Takes up a new fleet: its servers and groups, and whatever certificates are now in its TLS
@@ -18,11 +19,30 @@ impl Server {
     /// changes, once its members ask for the same; [`Server::status`] says whom that waits for. A group
     /// that the fleet leaves out keeps running until it is [removed](Server::remove). A new one is not
     /// joined until the application asks: see [`Server::watch_fleet`].
+    ///
+    /// It blocks while it reads the certificates. So with TLS, call it off the server's runtime, or use
+    /// [`Server::reload_with`].
     pub fn reload(&self, fleet: impl Into<Arc<Fleet>>) -> Result<(), Error> {
         let new: Arc<Fleet> = fleet.into();
         self.check_reload(&new)?;
-        if let (Some(credentials), Some(dir)) = (self.credentials(), new.tls_dir()) {
-            credentials.reload(dir)?;
+        let read = new.tls_dir().map(|dir| Credentials::load(dir, new.cluster(), self.name()));
+        self.reload_with(new, read.transpose()?)
+    }
+
+    /// Like [`Server::reload`], but opens no file. Without new credentials, it keeps those that it has.
+    ///
+    /// # Panics
+    ///
+    /// If they are another server's.
+    pub fn reload_with(
+        &self,
+        fleet: impl Into<Arc<Fleet>>,
+        credentials: Option<Credentials>,
+    ) -> Result<(), Error> {
+        let new: Arc<Fleet> = fleet.into();
+        self.check_reload(&new)?;
+        if let Some((ours, read)) = self.credentials().zip(credentials) {
+            ours.replace_with(&read);
         }
         self.0.network.learn_addresses(&new);
         self.0.past_files.add(&new);

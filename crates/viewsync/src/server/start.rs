@@ -88,10 +88,17 @@ impl ServerBuilder {
         let ServerBuilder { fleet, name, data_dir, listener, are_rivals } = self;
         let spec = fleet.server(&name).ok_or(Error::UnknownServer(name))?;
         let (cluster, name) = (fleet.cluster().clone(), spec.name.clone());
-        let credentials =
-            fleet.tls_dir().map(|dir| Credentials::load(dir, &cluster, &name)).transpose()?;
-
-        let notes = data_dir.as_ref().map(DataDir::read_notes).transpose()?.unwrap_or_default();
+        // The caller's runtime may be serving others, and a disk can hang.
+        let read = (fleet.clone(), name.clone(), data_dir.clone(), are_rivals.clone());
+        let read = tokio::task::spawn_blocking(move || {
+            let (fleet, name, data_dir, are_rivals) = read;
+            let own = fleet.tls_dir().map(|dir| Credentials::load(dir, fleet.cluster(), &name));
+            let credentials = own.transpose()?;
+            let notes = data_dir.as_ref().map(DataDir::read_notes).transpose()?.unwrap_or_default();
+            let past_files = PastFiles::open(data_dir.as_ref().map(DataDir::path), are_rivals);
+            Ok::<_, Error>((credentials, notes, past_files))
+        });
+        let (credentials, notes, past_files) = read.await.map_err(|_| Error::Stopped)??;
 
         let address = spec.listen_address();
         let cannot_listen = |error| Error::Listen { address: address.to_owned(), error };
@@ -120,7 +127,6 @@ impl ServerBuilder {
             stopped: stopped.clone(),
         };
         let (notes_at_start, news) = (Arc::new(Mutex::new(notes)), Arc::default());
-        let past_files = PastFiles::open(data_dir.as_ref().map(DataDir::path), are_rivals.clone());
         past_files.add(&fleet.borrow());
         let roll_call = RollCall {
             me: name.clone(),

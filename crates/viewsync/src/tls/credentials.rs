@@ -72,11 +72,11 @@ impl Credentials {
         self.current().expires
     }
 
-    /// Reads the files again, for handshakes from now on. After an error the old ones stay.
-    pub(crate) fn reload(&self, dir: &Path) -> Result<(), TlsError> {
-        let loaded = Arc::new(Loaded::read(dir, &self.cluster, &self.server)?);
+    /// Uses what `new` has read, for handshakes from now on.
+    pub(crate) fn replace_with(&self, new: &Credentials) {
+        assert!((&self.cluster, &self.server) == (&new.cluster, &new.server));
+        let loaded = new.current();
         *self.current.write().unwrap_or_else(PoisonError::into_inner) = loaded;
-        Ok(())
     }
 
     /// Answers a peer's handshake, and says which server it has proved to be.

@@ -1,0 +1,63 @@
+//! Reading the fleet file and the files that it names.
+//!
+//! A mount can hang, under every server at once. So these are read only at a start or a reload, on a
+//! thread that holds no lock and that can be abandoned. Everything else uses what was read then.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use viewsync::tls::tokio_rustls::rustls::ClientConfig;
+use viewsync::{ConfigError, Fleet, Token};
+
+use crate::error::Error;
+
+const READ_LIMIT: Duration = Duration::from_secs(10);
+
+/// Whatever `work` finds after the limit is thrown away, so a refused reload cannot take effect later.
+pub(crate) async fn read<T: Send + 'static>(
+    what: &'static str,
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    match tokio::time::timeout(READ_LIMIT, tokio::task::spawn_blocking(work)).await {
+        Ok(ended) => ended.map_err(|error| Error::io(format!("read {what}"))(error.into()))?,
+        Err(_) => Err(Error::ReadHangs { what, limit: READ_LIMIT }),
+    }
+}
+
+pub(crate) async fn read_fleet(path: PathBuf) -> Result<Fleet, Error> {
+    read("the fleet file", || Ok(Fleet::load(path)?)).await
+}
+
+/// The tokens of a fleet, as they were read at the start or at the latest reload.
+#[derive(Debug, Clone)]
+pub struct Secrets {
+    // A token that cannot be read is a fault only in a program that needs it.
+    client_token: Result<Option<Token>, ConfigError>,
+    operator_token: Result<Option<Token>, ConfigError>,
+    /// For calling other servers' operator ports.
+    pub(crate) authority: Option<Arc<ClientConfig>>,
+}
+
+impl Secrets {
+    pub(crate) const FILES: &str = "the tokens and certificates";
+
+    /// Blocks on the disk.
+    pub(crate) fn load(fleet: &Fleet) -> Result<Secrets, Error> {
+        Ok(Secrets {
+            client_token: fleet.auth().client_token(),
+            operator_token: fleet.auth().operator_token(),
+            authority: fleet.tls_dir().map(viewsync::tls::client_config).transpose()?,
+        })
+    }
+
+    /// The clients' token, if one is configured.
+    pub fn client_token(&self) -> Result<Option<Token>, ConfigError> {
+        self.client_token.clone()
+    }
+
+    /// The operators' token, if one is configured.
+    pub fn operator_token(&self) -> Result<Option<Token>, ConfigError> {
+        self.operator_token.clone()
+    }
+}
