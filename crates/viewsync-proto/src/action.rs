@@ -3,6 +3,7 @@
 use crate::configuration::{MAX_APP_BYTES, Note};
 use crate::name::Name;
 use crate::settings::MAX_MESSAGE_BYTES;
+use crate::storage::FileRequest;
 use crate::view::MAX_MEMBERS;
 
 macro_rules! ids {
@@ -81,6 +82,13 @@ pub enum Action {
         group: GroupId,
         /// What to pass to [`Node::join`](crate::Node::join) after a restart.
         note: Note,
+    },
+    /// Do this to a group's saved file, and call [`Node::handle_file`](crate::Node::handle_file).
+    File {
+        /// The group, which need not be joined.
+        group: Name,
+        /// What to do.
+        request: FileRequest,
     },
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::name::Name;
@@ -19,15 +20,20 @@ pub const MAX_APP_BYTES: usize = 4 << 10;
 ///
 /// A server's file says only which configuration that server wants. The group moves there in safe
 /// steps once its members agree.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct Configuration {
     /// The servers that may be members, sorted by name.
+    #[n(0)]
     pub roster: Vec<Name>,
     /// When messages are handed to the application.
+    #[n(1)]
     pub delivery: Delivery,
     /// How long a member may be silent, or behind, before it is evicted. No promise rests on it.
+    #[n(2)]
     pub evict_after: Duration,
     /// Whatever the application wants its members to agree on. The protocol only compares it.
+    #[cbor(n(3), with = "crate::tagged::bytes")]
     pub app: Bytes,
 }
 
@@ -72,8 +78,11 @@ impl Configuration {
 
 /// Tells a group from any other that has gone by the same name. It is drawn at random when the
 /// group first starts, and stays the same through every epoch and every change of roster.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Identity(pub(crate) u64);
+#[derive(
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
+pub struct Identity(#[n(0)] pub(crate) u64);
 
 impl fmt::Display for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -87,7 +96,7 @@ impl fmt::Debug for Identity {
     }
 }
 
-/// All that a server keeps on disk about a group.
+/// What a server keeps on disk about a group while it runs.
 ///
 /// A note may be lost or out of date, so it never counts as a vote. It rules out a first start, an
 /// older roster, and a claim that an earlier epoch was the last.

@@ -30,7 +30,7 @@ pub enum Event {
     Primary,
     /// This stay is over. The application keeps its state, which may found the next epoch.
     Excluded,
-    /// A learner needs the state as it is at this place in the stream.
+    /// A learner needs the state as it is at this place in the stream, or this server is saving it as it stops.
     SnapshotWanted(SnapshotId),
     /// Go back to the initial state. A snapshot follows, or an epoch's first view.
     Reset,
@@ -55,6 +55,10 @@ pub struct Messages {
 impl Messages {
     pub(crate) fn new(view: Arc<View>, sender: Rank, chunk: Chunk) -> Messages {
         Messages { view, sender, remaining: chunk.count(), chunk, offset: 0 }
+    }
+
+    pub(crate) fn chunk(&self) -> (Rank, &Chunk) {
+        (self.sender, &self.chunk)
     }
 
     /// Who sent them.

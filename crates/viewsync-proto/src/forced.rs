@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::name::Name;
@@ -15,12 +16,15 @@ use crate::view::{Epoch, MAX_MEMBERS, Member, View};
 const MOST_ORDERS: usize = 8;
 
 /// What `force` has left in a chain of views.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub(crate) struct Forced {
     /// Whether an operator forced this epoch on with its founder as the only server left.
+    #[n(0)]
     pub sole_survivor: bool,
     /// Each order that called somebody gone, by the epoch that it began, with those of them that have
     /// not been admitted since. An order with none left still shows which side of it a view is on.
+    #[n(1)]
     orders: Vec<(Epoch, Vec<Name>)>,
 }
 

@@ -4,6 +4,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::{Configuration, SavedNote};
@@ -94,6 +95,11 @@ impl Settings {
         self.group_budget_bytes / 64
     }
 
+    /// One read or write of a saved file.
+    pub(crate) fn file_batch_bytes(&self) -> usize {
+        self.group_budget_bytes / 64
+    }
+
     /// A chunk takes no more messages once it is this large.
     pub(crate) fn chunk_bytes(&self) -> usize {
         (self.group_budget_bytes / 1024).min(64 << 10)
@@ -102,19 +108,34 @@ impl Settings {
 
 /// When a group's messages are handed to the application.
 #[derive(
-    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
 )]
 #[serde(rename_all = "snake_case")]
+#[cbor(index_only)]
 pub enum Delivery {
     /// As soon as they arrive. A member that is about to crash or be cut off may see a message that
     /// the survivors never will.
     #[default]
+    #[n(0)]
     OnReceipt,
     // Gains: no member delivers a message that the survivors never will. Off because it about
     // doubles the time to delivery (0.14 to 0.36 ms at the median, for three members at 80,000 a
     // second), and a sender that waits for stable gains nothing. Turn it on if receivers act on a
     // message in ways that cannot be undone. See journal/safe-delivery.md.
     /// Only once the survivors are certain to deliver them too. Costs one more round trip.
+    #[n(1)]
     Safe,
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::{Configuration, Identity};
@@ -27,6 +28,10 @@ pub struct GroupStatus {
     pub view: Option<View>,
     /// The last view whose start this server's application state reflects, if it has any state.
     pub state_as_of: Option<ViewId>,
+    /// When that state was saved, in milliseconds since the Unix epoch, if it is from a stop and has
+    /// entered no view since.
+    #[serde(default)]
+    pub saved_at_ms: Option<u64>,
     /// The servers that are holding things up. Empty when all is well.
     pub waiting_for: Vec<Wait>,
     /// What an operator may have to do before this server can be in a primary.
@@ -173,19 +178,28 @@ pub struct ViewChange {
 }
 
 /// Why a server came into a view or went out of it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 #[serde(rename_all = "snake_case")]
+#[cbor(index_only)]
 pub enum Change {
     /// It had caught up and was admitted.
+    #[n(0)]
     Joined,
     /// It asked to leave.
+    #[n(1)]
     Left,
     /// Its process ended.
+    #[n(2)]
     Crashed,
     /// A majority got no answer from it in time.
+    #[n(3)]
     Silent,
     /// Its application fell behind a majority that kept up.
+    #[n(4)]
     Lagging,
+    /// It was stopped, and has come back with what it saved.
+    #[n(5)]
+    Resumed,
 }
 
 /// The connection to one other server.

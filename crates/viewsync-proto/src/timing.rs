@@ -22,6 +22,8 @@ pub(crate) const LONGEST_EVICT_AFTER: Duration = Duration::from_secs(3600);
 
 /// How long an operator's `init` or `force` stays in effect.
 pub const ORDER_LASTS: Duration = Duration::from_secs(10);
+/// How long a server rests before it asks again for a write to a saved file that has failed.
+pub(crate) const FILE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long a dial may take to connect. It bounds how long a healed cut goes unnoticed. So a
 /// driver should also end a dial whose handshake has had bytes unacknowledged for this long.
@@ -530,7 +532,7 @@ impl Timing {
     }
 
     /// How long in all it takes the others' word that their applications are catching up, and how long
-    /// it lets them fetch the cut (20 s). It never grows, since whoever stops a server waits for it.
+    /// its own may take over the next part of the snapshot that it saves (20 s). It never grows, since whoever stops a server waits for it.
     pub fn catching_up_believed(self) -> Duration {
         (200 * self.beat).min(Duration::from_secs(20))
     }

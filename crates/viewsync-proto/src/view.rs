@@ -3,44 +3,82 @@
 use std::fmt;
 use std::sync::Arc;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::{Configuration, Identity};
 use crate::forced::Forced;
 use crate::name::Name;
+use crate::ranks::Ranks;
 
 /// The most servers that a roster, and so a view, can hold.
 pub const MAX_MEMBERS: usize = 128;
 
 /// One unbroken stay of a server in a group.
 ///
-/// A restarted or excluded server comes back as a new member, and never speaks as its old self.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// A restarted or excluded server comes back as a new member.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct Member {
     /// The server's name.
+    #[n(0)]
     pub server: Name,
     /// Drawn at random when the server's process starts.
+    #[n(1)]
     pub process: u64,
     /// Tells apart the stays of one process.
+    #[n(2)]
     pub stay: u32,
 }
 
 /// One unbroken chain of views. It changes only when a group is formed anew.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+)]
+#[cbor(map)]
 pub struct Epoch {
     /// Higher than that of every epoch which the founding servers knew of, and no lower than the
     /// founder's wall clock in milliseconds. So a later epoch ranks higher even if it knew of none.
+    #[n(0)]
     pub round: u64,
     /// Random, so that servers which have forgotten everything cannot reuse an epoch.
+    #[n(1)]
     pub nonce: u64,
 }
 
 /// Names one view of a group.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+)]
+#[cbor(map)]
 pub struct ViewId {
     /// The chain that the view belongs to.
+    #[n(0)]
     pub epoch: Epoch,
     /// 1 for an epoch's first view, and one more for each successor.
+    #[n(1)]
     pub number: u64,
 }
 
@@ -52,41 +90,54 @@ impl ViewId {
 }
 
 /// What became of earlier data when an epoch began.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 #[serde(rename_all = "snake_case")]
+#[cbor(index_only)]
 pub enum Origin {
     /// The group was told to start, and no server remembered an earlier epoch.
+    #[n(0)]
     FirstStart,
     /// The founder provably belonged to the old epoch's last view, and had every stable message and
     /// every message of the views before that.
+    #[n(1)]
     NothingLost,
     /// Messages that were reported stable in an earlier epoch, or delivered before its last view, may
     /// be missing.
+    #[n(2)]
     MayHaveLost,
 }
 
 /// Who is in a group, as agreed by its members.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 #[non_exhaustive]
+#[cbor(map)]
 pub struct View {
     /// Which view this is.
+    #[n(0)]
     pub id: ViewId,
     /// The members, oldest first, in the same order everywhere. The first one that is still alive
     /// leads the next flush.
+    #[n(1)]
     pub members: Vec<Member>,
     /// How this view's epoch began.
+    #[n(2)]
     pub origin: Origin,
     /// Which group this is.
+    #[n(3)]
     pub identity: Identity,
     /// The roster and settings in force. The roster lists every member.
+    #[cbor(n(4), with = "crate::tagged::arc")]
     pub configuration: Arc<Configuration>,
     /// Whether, when this epoch began, some server's file asked for other [`Configuration::app`]
     /// settings than the note that it was founded on. After a loss that note may be out of date, so an
     /// application should then not trust a setting that tells it to carry on.
+    #[n(5)]
     pub app_settings_in_doubt: bool,
     /// What operators' `force` orders have left, if anything.
+    #[cbor(n(6), with = "crate::tagged::optional_arc")]
     pub(crate) forced: Option<Arc<Forced>>,
     /// Unstable bytes that all senders together may have out: what the smallest member can hold.
+    #[n(7)]
     pub(crate) window_bytes: u64,
 }
 
@@ -94,6 +145,17 @@ impl View {
     /// The fewest members that are more than half.
     pub fn majority(&self) -> usize {
         self.members.len() / 2 + 1
+    }
+
+    /// Whether these members can carry a phase of a flush, if those of `resumed` have come back from a file.
+    ///
+    /// One such file may be an old copy, which has forgotten its votes. So it takes a majority without
+    /// them, or else so many that they meet every majority in two.
+    pub(crate) fn is_quorum(&self, voters: Ranks, resumed: Ranks) -> bool {
+        let has_no_rival = self.configuration.roster.len() == 1 && !voters.is_empty();
+        (voters - resumed).len() >= self.majority()
+            || 2 * voters.len() >= self.members.len() + 2
+            || has_no_rival
     }
 
     /// How many bytes all senders together may have sent that are not yet stable. It is a quarter of the

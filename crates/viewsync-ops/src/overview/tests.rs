@@ -29,6 +29,7 @@ fn status(phase: Phase, number: u64, members: &str, waits: &[(char, Why)]) -> Gr
         wanted: None,
         needs: None,
         is_missed: false,
+        saved_at_ms: None,
         move_waits_for: Vec::new(),
         phase,
         me: None,

@@ -81,6 +81,8 @@ impl Rig {
             last_stay: 1,
             wall_clock: Default::default(),
             peers_changed: false,
+            keeps_files: false,
+            files: Default::default(),
         };
         let label = Label { id: GroupId(1), name: name(A), key: 1 };
         Rig { now, view: Arc::new(view), deadline: Time::NEVER, label, host, links, connections }

@@ -9,7 +9,7 @@ use crate::name::Name;
 use crate::status::{Wait, Why};
 use crate::time::Time;
 use crate::view::{MAX_MEMBERS, Member, View, ViewId};
-use crate::wire::Standing;
+use crate::wire::{Stage, Standing};
 
 #[derive(Default)]
 pub(super) struct Seeker {
@@ -84,7 +84,9 @@ impl Seeker {
         let welcomes = |theirs: &Standing| {
             on_roster || theirs.is_moving && wanted.is_some() && theirs.wanted.as_ref() == wanted
         };
-        let willing = survey.answers().filter(|it| it.place.primary && welcomes(it));
+        let willing = survey
+            .answers()
+            .filter(|it| it.place.primary && !it.is_at(Stage::Resumed) && welcomes(it));
         let ranks = willing.filter_map(|it| view.rank_of(it.place.me.as_ref()?));
         // Each donor gets a turn before any gets a second. The younger half has the least other work.
         let donor = ranks.min_by_key(|&rank| {

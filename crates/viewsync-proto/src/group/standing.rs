@@ -5,11 +5,11 @@ use super::membership::Membership;
 use super::seeker::Seeker;
 use super::{Context, Group, Role, StartQuestion};
 use crate::name::Name;
-use crate::status::{GroupStatus, Need, Phase};
+use crate::status::{GroupStatus, Need, Phase, Wait, Why};
 use crate::time::Time;
 use crate::timing::Timing;
 use crate::view::{Epoch, Member, View, ViewId};
-use crate::wire::{HeldState, Place, Standing, Testimony};
+use crate::wire::{HeldState, Place, Stage, Standing, StateMark, Testimony};
 
 impl Group {
     pub(super) fn has_primary(&self) -> bool {
@@ -31,7 +31,7 @@ impl Group {
     }
 
     /// The member that the newest view lists for this server, if it is still that member.
-    fn me(&self) -> Option<&Member> {
+    pub(super) fn me(&self) -> Option<&Member> {
         let rank = match &self.role {
             Role::Member(member) => member.rank(),
             Role::Installer(installer) => installer.rank(),
@@ -43,7 +43,12 @@ impl Group {
     /// The servers that it needs connections to.
     pub fn peers(&self) -> impl Iterator<Item = &Name> {
         let wanted = self.wanted.iter().flat_map(|wanted| &wanted.roster);
-        self.history.servers().chain(wanted).chain(self.recovery.survey.asked())
+        let asked = self.recovery.survey.asked().chain(self.asked_before_voting());
+        self.history.servers().chain(wanted).chain(asked)
+    }
+
+    fn asked_before_voting(&self) -> impl Iterator<Item = &Name> {
+        self.restart.clearance.iter().flat_map(|it| it.asked())
     }
 
     /// The servers that it knows to be on an agreed roster, and so talks to even if its file has dropped them.
@@ -70,7 +75,9 @@ impl Group {
     fn testimony(&self) -> Testimony {
         let newest = self.history.newest().map(|view| view.id);
         match &self.role {
-            Role::Member(member) => member.testimony(&self.app.inbox),
+            Role::Member(member) => {
+                member.testimony(&self.app.inbox, self.restart.clearance.is_none())
+            }
             Role::Learner(learner, _) if newest.is_some() && learner.committed_in() == newest => {
                 Testimony::Joiner(learner.me().clone())
             }
@@ -90,17 +97,34 @@ impl Group {
         servers.filter(|it| lacks_the_cut && !next.configuration.lists(it)).cloned().collect()
     }
 
+    /// The snapshot that a learner has all of, and is handing to an application that has been reset.
+    fn loading(&self) -> Option<StateMark> {
+        let Role::Learner(learner, _) = &self.role else { return None };
+        learner.loading(&self.app.inbox)
+    }
+
+    /// The state that it has in memory.
+    pub(super) fn held_state(&self, cx: &Context) -> Option<HeldState> {
+        self.app.inbox.state().or(self.loading()).map(|mark| HeldState {
+            leavers: self.leavers_with_the_cut(cx),
+            saved: self.loaded_state(),
+            ..self.recovery.held_state(mark, self.tails.learnt_spans(mark.view))
+        })
+    }
+
     pub fn standing(&self, cx: &Context) -> Standing {
         let me = match &self.role {
             Role::Installer(installer) if !installer.is_hopeful(cx) => None,
             Role::Learner(learner, _) => learner.committed_in().map(|_| learner.me()),
             _ => self.me(),
         };
-        let loading = match &self.role {
-            Role::Learner(learner, _) => learner.loading(&self.app.inbox),
-            _ => None,
-        };
-        let (view, state) = (self.history.newest(), self.app.inbox.state().or(loading));
+        let is_going = self.departure.asked_at().is_some();
+        let in_memory = self.held_state(cx);
+        let stage = if is_going { Stage::OnDisk } else { Stage::Loading };
+        let on_disk = cx.state_on_disk(stage).filter(|_| in_memory.is_none());
+        let is_loading = self.loading().is_some() || on_disk.is_some();
+        let (view, held) = (self.history.newest(), in_memory.or(on_disk));
+        let state = held.as_ref().map(|it| it.mark);
         let bare = cx.bare_standing(self.records());
         let known = view.map(|it| it.id).into_iter().chain(state.map(|it| it.view));
         let standing = Standing {
@@ -111,13 +135,10 @@ impl Group {
                 primary: self.has_primary() && self.membership().is_some(),
                 testimony: self.testimony(),
             },
-            held: state.map(|mark| HeldState {
-                leavers: self.leavers_with_the_cut(cx),
-                ..self.recovery.held_state(mark, self.tails.learnt_spans(mark.view))
-            }),
+            held,
             // One that is going will neither found an epoch nor be a member of it.
             // One that is loading a whole snapshot can do neither yet, and is waited for.
-            has_joined: self.has_primary() || !self.departure.is_going() && loading.is_none(),
+            has_joined: self.has_primary() || !is_going && !is_loading,
             is_moving: self.membership().is_some_and(Membership::is_moving),
             highest_round: known.map(|id| id.epoch.round).fold(bare.highest_round, u64::max),
             ..bare
@@ -152,6 +173,11 @@ impl Group {
         if !self.has_primary() && phase != Phase::Left && !is_fed {
             let own = self.standing(cx);
             let (mut more, need) = self.recovery.obstacles(&own);
+            let unheard =
+                self.asked_before_voting().filter(|it| more.iter().all(|wait| wait.server != **it));
+            let unheard: Vec<_> =
+                unheard.map(|it| Wait { server: it.clone(), why: Why::Silent }).collect();
+            more.extend(unheard);
             is_missed = self.recovery.is_on_agreed_roster(&own) == Some(true);
             more.retain(|wait| waiting_for.iter().all(|known| known.server != wait.server));
             waiting_for.append(&mut more);
@@ -159,6 +185,7 @@ impl Group {
             needs = need.or(has_no_room.then_some(Need::Room));
         }
         let view = self.history.newest().filter(|_| !matches!(phase, Phase::Seeking | Phase::Left));
+        let on_disk = cx.saved_head().filter(|_| self.app.inbox.state().is_none());
         GroupStatus {
             group: cx.group().clone(),
             identity: self.history.note().legible().map(|note| note.identity),
@@ -167,7 +194,13 @@ impl Group {
             phase,
             me: self.me().cloned(),
             view: view.map(|view| View::clone(view)),
-            state_as_of: self.app.inbox.state().map(|state| state.view),
+            state_as_of: self
+                .app
+                .inbox
+                .state()
+                .or(on_disk.map(|it| it.state.mark))
+                .map(|it| it.view),
+            saved_at_ms: self.restart.saved_at_ms.or(on_disk.map(|it| it.saved_at_ms)),
             waiting_for,
             needs,
             is_missed,
@@ -202,6 +235,7 @@ impl Group {
     pub fn memory_bytes(&self) -> usize {
         self.message_bytes()
             + self.app.outbox.waiting_bytes()
+            + self.save.saver().map_or(0, |it| it.bytes())
             + self.donor.bytes()
             + self.backlog.bytes()
             + self.stash.bytes()

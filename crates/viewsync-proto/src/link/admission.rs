@@ -28,6 +28,10 @@ impl Admission {
 }
 
 impl Links {
+    pub fn fleet(&self) -> impl Iterator<Item = &Name> {
+        self.admission.fleet.iter()
+    }
+
     pub fn is_in_fleet(&self, server: &Name) -> bool {
         self.admission.fleet.contains(server)
     }

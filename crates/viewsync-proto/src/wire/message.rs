@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::data::{Data, ShareRequest};
@@ -35,7 +36,10 @@ pub(crate) enum InView {
     Prepare(Ballot),
     Promise(Ballot, Box<Promise>),
     Accept(Ballot, Box<Proposal>),
-    Accepted(Ballot),
+    Accepted {
+        ballot: Ballot,
+        has_resumed: bool,
+    },
     /// "I have promised this higher ballot."
     Outbid(Ballot),
     Decided(Box<Proposal>),
@@ -43,7 +47,7 @@ pub(crate) enum InView {
     Behind,
     /// "The view after this one is over too", so whoever is still in this one is out.
     Superseded,
-    /// "I am not the member that this view lists, and never will be."
+    /// "I am not the member that this view lists." Only one that resumes from a file takes that back.
     Gone,
     Fetch(Vec<Want>),
     /// Answers `Fetch`, or forestalls it, with chunks as the frame's pieces.
@@ -93,6 +97,8 @@ pub(crate) struct Opinion {
     pub wedged: bool,
     /// It wants to leave, or has a learner to bring in.
     pub wants_change: bool,
+    /// It has come back from a file, perhaps in another process than the view lists.
+    pub has_resumed: bool,
 }
 
 /// How the author's application is doing.
@@ -122,10 +128,18 @@ pub(crate) enum Tone {
     Answering(u64),
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(map)]
 pub(crate) struct Ballot {
+    #[n(0)]
     pub round: u64,
+    #[n(1)]
     pub coordinator: Rank,
+    /// Tells apart the lives of a coordinator, which may have resumed from a file that lacks its last ballot.
+    #[n(2)]
+    pub incarnation: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -142,6 +156,8 @@ pub(crate) struct Promise {
     /// What the author's file asks for, if that is not the view's own configuration.
     pub wish: Option<Arc<Configuration>>,
     pub window_bytes: u64,
+    /// If the author has come back from a file, its name in the next view.
+    pub resumed_as: Option<Member>,
 }
 
 impl Promise {
@@ -166,18 +182,25 @@ pub(crate) struct Sponsored {
 }
 
 /// The value that a view change decides.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub(crate) struct Proposal {
+    #[cbor(n(0), with = "crate::tagged::arc")]
     pub next: Arc<View>,
     /// For each sender, its last chunk in the old view.
+    #[n(1)]
     pub cut: Vec<u64>,
     /// For each sender, a chunk that every member of `next` has. A joiner keeps all that follow it,
     /// so that anyone who has installed `next` can help anyone who has not.
+    #[n(2)]
     pub base: Vec<u64>,
     /// For each sender, whom to ask first for missing chunks. Only a hint: it may differ by ballot.
+    #[n(3)]
     pub holders: Vec<Rank>,
+    #[n(4)]
     pub changes: Vec<(Name, Change)>,
     /// Whether every kept member's application had taken the old view, and so has nothing earlier queued.
+    #[n(5)]
     pub all_took_old_view: bool,
 }
 

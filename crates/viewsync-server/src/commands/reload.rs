@@ -321,6 +321,7 @@ mod tests {
             wanted: None,
             needs: None,
             is_missed: false,
+            saved_at_ms: None,
             move_waits_for: Vec::new(),
             phase: Phase::Primary,
             me: None,

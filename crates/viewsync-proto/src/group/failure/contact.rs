@@ -16,6 +16,8 @@ use crate::wire::{Opinion, Pace};
 
 #[derive(Clone, Default)]
 pub(super) struct Contact {
+    /// The process that it has last said it resumed in, if any.
+    pub resumed_in: Option<u64>,
     /// When anything of this view last came from it.
     pub heard_at: Option<Time>,
     /// Since when such frames have kept coming.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::repair::serve_fetch;
 use crate::chunk::{self, MAX_CHUNK_BYTES};
 use crate::group::context::Context;
+use crate::group::saved::Record;
 use crate::group::stream::Streams;
 use crate::name::Name;
 use crate::time::Time;
@@ -22,7 +23,20 @@ pub(crate) struct ClosedView {
 
 impl ClosedView {
     pub fn new(view: Arc<View>, decision: Proposal, streams: Streams) -> ClosedView {
-        ClosedView { view, decision, streams: Some(streams), release_at: None }
+        ClosedView::restore(view, decision, Some(streams))
+    }
+
+    pub fn restore(view: Arc<View>, decision: Proposal, streams: Option<Streams>) -> ClosedView {
+        ClosedView { view, decision, streams, release_at: None }
+    }
+
+    pub fn records(&self) -> Vec<Record> {
+        let mut records = match &self.streams {
+            Some(streams) => streams.records(&self.view),
+            None => vec![Record::View(self.view.clone())],
+        };
+        records.push(Record::Closed(Box::new(self.decision.clone())));
+        records
     }
 
     pub fn view(&self) -> &Arc<View> {

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use crate::view::Epoch;
-use crate::wire::{MOST_EARLIER_EPOCHS, Standing};
+use crate::wire::{HeldState, MOST_EARLIER_EPOCHS, Standing};
 
 /// For the epoch of its state, and for the one that it is joining.
 #[derive(Default)]
@@ -34,6 +34,10 @@ impl Lineage {
         earlier.truncate(MOST_EARLIER_EPOCHS);
         self.0.retain(|of, _| own.state().is_some_and(|state| state.view.epoch == *of));
         self.0.insert(epoch, earlier);
+    }
+
+    pub fn of(state: &HeldState) -> Lineage {
+        Lineage([(state.mark.view.epoch, state.earlier_epochs.clone())].into())
     }
 
     pub fn before(&self, epoch: Epoch) -> &[Epoch] {

@@ -12,10 +12,12 @@ use std::sync::Arc;
 
 use tracing::debug;
 
+use crate::event::Messages;
 use crate::group::app::{Inbox, Unread};
 use crate::group::context::Context;
 use crate::group::flush::{ClosedView, serve_fetch, take_fetched};
 use crate::group::join::Learnt;
+use crate::group::saved::{Record, RemainsMarks};
 use crate::group::stream::Streams;
 use crate::name::Name;
 use crate::ranks::Rank;
@@ -71,6 +73,17 @@ impl Salvage {
         if self.needs_unread() {
             inbox.set_aside(&mut self.unread);
         }
+    }
+
+    pub fn keep_one_unread(&mut self, messages: Messages) {
+        self.unread.push(messages);
+    }
+
+    pub fn records(&self) -> Vec<Record> {
+        let mut records = Record::of_messages(self.unread.iter(), Record::Unread);
+        records.extend(self.views.iter().flat_map(Remains::records));
+        records.extend(self.installed.map(Record::Installed));
+        records
     }
 
     fn needs_unread(&self) -> bool {
@@ -167,20 +180,9 @@ impl Remains {
         inbox.untaken_chunks(view.id).for_each(|sender| given[sender] -= 1);
         // Half of a view may go on without a learner that has applied some of it.
         let follows_unread = inbox.is_one_view_short_of(view.id);
-        Remains {
-            is_reached: follows_unread || inbox.has_reached(view.id),
-            follows_unread,
-            view,
-            me: Some(me),
-            streams,
-            shared_bytes: 0,
-            cut: None,
-            goal: given.clone(),
-            given,
-            asked: Vec::new(),
-            source: None,
-            fetch_at: Time::default(),
-        }
+        let is_reached = follows_unread || inbox.has_reached(view.id);
+        let marks = RemainsMarks { me: Some(me), cut: None, is_reached, follows_unread, given };
+        Remains::restore(view, streams, marks, None)
     }
 
     /// If this server was a member of that view, and still has its chunks.
@@ -210,6 +212,38 @@ impl Remains {
             given: fed.unwrap_or_else(|| streams.all_held()),
             goal: streams.all_held(),
             streams,
+            asked: Vec::new(),
+            source: None,
+            fetch_at: Time::default(),
+        }
+    }
+
+    fn records(&self) -> Vec<Record> {
+        let Remains { me, is_reached, follows_unread, .. } = *self;
+        let (cut, given) = (self.cut.clone(), self.given.clone());
+        let mut records = self.streams.records(&self.view);
+        records.push(Record::Remains(RemainsMarks { me, cut, is_reached, follows_unread, given }));
+        records
+    }
+
+    /// `closed` may be the same view, and then shares the chunks.
+    pub fn restore(
+        view: Arc<View>,
+        streams: Streams,
+        RemainsMarks { me, cut, is_reached, follows_unread, given }: RemainsMarks,
+        closed: Option<&ClosedView>,
+    ) -> Remains {
+        let shared = closed.filter(|it| it.view().id == view.id).and_then(ClosedView::streams);
+        Remains {
+            shared_bytes: shared.map_or(0, |it| streams.bytes_also_in(it)),
+            view,
+            me,
+            streams,
+            cut,
+            is_reached,
+            follows_unread,
+            goal: given.clone(),
+            given,
             asked: Vec::new(),
             source: None,
             fetch_at: Time::default(),
@@ -246,9 +280,8 @@ impl Remains {
         for (server, theirs) in reports {
             let offered = lesser(&theirs.held, &bound);
             let mut wants: Vec<_> = Want::between(&own.held, &offered).collect();
-            wants.retain(|want| {
-                want.first > theirs.discarded[want.sender] && Some(want.sender) != self.me
-            });
+            // Its own stream too, of which an old copy of a file may lack the end.
+            wants.retain(|want| want.first > theirs.discarded[want.sender]);
             if !wants.is_empty() {
                 (self.asked, self.source) = (vec![0; self.streams.len()], Some(server.clone()));
                 wants.iter().for_each(|want| self.asked[want.sender] = want.last);

@@ -53,8 +53,12 @@ fn rebooted(server: &str, roster: &str) -> Standing {
 fn witness(server: &str, members: &str, roster: &str) -> Standing {
     let view = View { id: id(1, 5), ..view_of(members, roster) };
     let member = Member { server: name(server), process: 1, stay: 1 };
-    let testimony =
-        Testimony::Witness(Witness { member: member.clone(), complete: true, backed: None });
+    let testimony = Testimony::Witness(Witness {
+        member: member.clone(),
+        basis: crate::wire::Basis::Memory,
+        complete: true,
+        backed: None,
+    });
     let place =
         Place { view: Some(Arc::new(view)), me: Some(member), testimony, ..Place::default() };
     Standing { place, ..rebooted(server, roster).holding(id(1, 5)) }
@@ -77,6 +81,7 @@ impl Standing {
         let mark = StateMark { view, as_member: true };
         Standing {
             held: Some(HeldState {
+                saved: None,
                 mark,
                 earlier_epochs,
                 extent: Extent::Unstated,

@@ -283,7 +283,7 @@ fn answers_count_only_for_the_ballot_that_they_name() {
 
     let mut scene = Scene::proposing();
     for (round, from, decides) in [(0, A, false), (1, B, false), (1, C, false), (1, D, true)] {
-        scene.coordinator.handle_accepted(from, ballot(round, A));
+        scene.coordinator.handle_accepted(from, ballot(round, A), false);
         assert_eq!(matches!(scene.poll(), Some(Step::Decided(_))), decides);
     }
 }
@@ -345,12 +345,12 @@ fn a_proposal_that_no_majority_accepts_is_abandoned_and_sooner_if_a_holder_has_c
 fn a_coordinator_that_has_run_out_of_time_twice_lets_the_others_lead() {
     for is_promised_again in [false, true] {
         let mut scene = Scene::proposing();
-        scene.coordinator.handle_accepted(A, ballot(1, A));
+        scene.coordinator.handle_accepted(A, ballot(1, A), false);
         scene.until_ballot();
         if is_promised_again {
             scene.promise(&[A, B, C, D]);
             scene.until_proposal();
-            scene.coordinator.handle_accepted(A, ballot(2, A));
+            scene.coordinator.handle_accepted(A, ballot(2, A), false);
         }
         let mut last_in_line = Scene::after_a_crash(D);
         last_in_line.promised = Some((ballot(2, A), last_in_line.rig.now));

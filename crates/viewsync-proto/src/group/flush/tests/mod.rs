@@ -11,12 +11,13 @@ use crate::ranks::Rank;
 use crate::wire::{Ballot, Promise};
 
 fn ballot(round: u64, coordinator: Rank) -> Ballot {
-    Ballot { round, coordinator }
+    Ballot { round, coordinator, incarnation: 0 }
 }
 
 /// The promise of a member that holds this much, and has nothing else to say.
 fn promise(held: &[u64]) -> Promise {
     Promise {
+        resumed_as: None,
         held: held.to_vec(),
         discarded: vec![Streams::VIEW_CHUNK; held.len()],
         accepted: None,

@@ -1,0 +1,178 @@
+//! What a server does with a saved file: loading it if there is no primary, and resuming its place.
+//!
+//! A member resumes wedged in its last view, so to the others it was only paused. An ordinary flush
+//! then restarts the group, in a view that lists the member under a new name.
+
+use tracing::{error, info, warn};
+
+use super::flush::Repair;
+use super::installer::Installer;
+use super::membership::Membership;
+use super::recovery::Salvage;
+use super::saved::{Clearance, Head, Loaded, Loader, Place};
+use super::{Context, Group, Role};
+use crate::view::{Member, View};
+use crate::wire::{Saved, Stage, Standing};
+
+#[derive(Default)]
+pub(super) struct Restart {
+    loader: Option<Box<Loader>>,
+    /// When the application's state was saved, if it is from the file and has entered no view since.
+    pub saved_at_ms: Option<u64>,
+    /// Whether the file has all that this server holds and has said.
+    pub is_as_loaded: bool,
+    /// The new name of a member that has resumed, until it installs a view that lists it.
+    pub name: Option<Member>,
+    /// While that member may not vote yet.
+    pub clearance: Option<Clearance>,
+}
+
+impl Restart {
+    /// The application has taken a view or a reset.
+    pub fn handle_new_state(&mut self) {
+        (self.saved_at_ms, self.is_as_loaded) = (None, false);
+    }
+
+    pub fn end_stay(&mut self) {
+        (self.name, self.clearance) = (None, None);
+    }
+}
+
+impl Group {
+    /// Takes up what the head of the saved file says, if there is one.
+    pub fn open(&mut self, cx: &mut Context) {
+        let Some(Head { view, is_hearsay, state, split, .. }) = cx.saved_head().cloned() else {
+            return;
+        };
+        if self.history.note().legible().is_some_and(|note| note.identity != view.identity) {
+            return self.set_saved_state_aside(cx);
+        }
+        match is_hearsay {
+            true => self.history.hear_of(cx, &view),
+            false => self.history.know(cx, &view),
+        }
+        self.recovery.restore(&state, split);
+    }
+
+    /// Whether its only state is in the file.
+    pub(super) fn has_yet_to_load(&self, cx: &Context) -> bool {
+        matches!(self.role, Role::Seeker(_))
+            && self.app.inbox.state().is_none()
+            && cx.saved_head().is_some()
+    }
+
+    /// What a standing says of a state that the application has loaded.
+    pub(super) fn loaded_state(&self) -> Option<Saved> {
+        let stage = match &self.restart.name {
+            Some(_) if self.restart.clearance.is_some() => Stage::Asking,
+            Some(name) if self.me() != Some(name) => Stage::Resumed,
+            _ => Stage::Loaded,
+        };
+        Some(Saved { at_ms: self.restart.saved_at_ms?, stage })
+    }
+
+    pub(super) fn step_restart(&mut self, cx: &mut Context) -> bool {
+        if cx.saved_head().is_none() {
+            return false;
+        } else if self.membership().is_some_and(Membership::has_outgrown_saved_state) {
+            cx.file().delete();
+        } else if self.departure.asked_at().is_some() {
+            self.stop_loading(cx);
+        } else if self.has_yet_to_load(cx) {
+            return self.step_load(cx);
+        } else if self.restart.clearance.is_some() {
+            return self.step_clearance(cx);
+        }
+        false
+    }
+
+    fn step_load(&mut self, cx: &mut Context) -> bool {
+        if self.restart.loader.is_none() && self.recovery.survey.has_found_no_primary() {
+            info!(group = %cx.group(), "has found no primary, and loads its saved state");
+            self.restart.loader = Some(Box::default());
+        }
+        let Some(loader) = &mut self.restart.loader else { return false };
+        match loader.poll(cx, &mut self.app.inbox) {
+            Ok(None) => return false,
+            Ok(Some(loaded)) => self.finish_load(cx, loaded),
+            Err(why) => _ = self.fail_load(cx, &why.to_string()),
+        }
+        true
+    }
+
+    /// Returns whether it was loading.
+    pub(super) fn stop_loading(&mut self, cx: &Context) -> bool {
+        self.restart.loader.take().inspect(|_| self.app.inbox.cut_short(cx.now)).is_some()
+    }
+
+    /// Returns whether it was loading.
+    pub(super) fn fail_load(&mut self, cx: &mut Context, why: &str) -> bool {
+        let was_loading = self.stop_loading(cx);
+        if was_loading {
+            error!(group = %cx.group(), why, "cannot load its saved state, and sets the file aside");
+            cx.file().set_aside();
+        }
+        was_loading
+    }
+
+    fn finish_load(&mut self, cx: &mut Context, Loaded { closed, salvage, place }: Loaded) {
+        let head = cx.saved_head().expect("only a file with a head is loaded").clone();
+        let saved_at_ms = Some(head.saved_at_ms);
+        self.restart = Restart { saved_at_ms, is_as_loaded: true, ..Restart::default() };
+        self.app.inbox.handle_load(head.state.mark, place.is_some());
+        self.recovery.salvage = salvage;
+        self.history.restore_closed(cx, closed);
+        self.recovery.survey.hurry();
+        info!(group = %cx.group(), as_of = %head.state.mark.view, "loaded its saved state");
+        let Some(place) = place else { return };
+        let name = cx.new_member();
+        self.role = match place {
+            Place::Member(view, me, streams, votes) => {
+                let mut member = Membership::resume(cx, view, me, name.clone(), *streams, *votes);
+                member.set_wanted(cx, self.wanted.as_ref());
+                Role::Member(Box::new(member))
+            }
+            Place::Installer(me) => {
+                let closed = self.history.closed().expect("an installer has a decision");
+                let repair = Repair::new(closed.decision());
+                Role::Installer(Box::new(Installer::for_survivor(cx.now, me, repair, cx.now)))
+            }
+        };
+        (self.restart.name, self.restart.clearance) = (Some(name), Some(Clearance::default()));
+        // As a learner, it may have seen the group go on without it.
+        let has_gone_on = self.history.newest().is_some_and(|newest| newest.id != head.view.id);
+        if cx.file().is_spent() || has_gone_on {
+            self.give_up(cx);
+        }
+    }
+
+    /// The file has no record of what the member says from now on, so it is spent first.
+    fn step_clearance(&mut self, cx: &mut Context) -> bool {
+        let own = self.standing(cx);
+        let (Some(clearance), Some(view)) = (&mut self.restart.clearance, &own.place.view) else {
+            return false;
+        };
+        let may_vote = clearance.poll(cx, &own, view, &self.recovery.survey) && cx.spend_file();
+        if may_vote {
+            info!(group = %cx.group(), view = view.id.number, "resumed its place");
+            (self.restart.clearance, self.restart.is_as_loaded) = (None, false);
+        }
+        may_vote
+    }
+
+    /// It is about to learn from `primary`. A saved state that is no part of that history is kept for an
+    /// operator, since it would otherwise be deleted, or be taken for an early state of the primary's.
+    pub(super) fn make_way_for(&mut self, cx: &mut Context, own: &Standing, primary: &View) {
+        self.stop_loading(cx);
+        if own.saved_at_ms().is_some() && own.has_another_history_than(primary) {
+            self.set_saved_state_aside(cx);
+        }
+    }
+
+    fn set_saved_state_aside(&mut self, cx: &mut Context) {
+        warn!(group = %cx.group(), "sets its saved state aside: the group was started or forced without it");
+        cx.file().set_aside();
+        self.app.inbox.disown_state();
+        (self.recovery.salvage, self.restart) = (Salvage::default(), Restart::default());
+    }
+}

@@ -1,0 +1,84 @@
+//! Asking before voting: whether a member that has loaded its place may resume it.
+//!
+//! While all of a group's servers were down, an operator may have forced it onto others. Their files
+//! cannot tell. So it takes the word of a server that was never down, or else that of the whole fleet.
+
+use std::collections::BTreeSet;
+
+use crate::configuration::SavedNote;
+use crate::group::context::Context;
+use crate::group::recovery::Survey;
+use crate::name::Name;
+use crate::time::Time;
+use crate::view::View;
+use crate::wire::{Recovery as Message, Standing};
+
+/// How many servers of the fleet it asks at a time. Each takes a connection.
+const MOST_ASKED: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Clearance {
+    /// The servers that have answered, and know of nothing that may have followed the view.
+    cleared_by: BTreeSet<Name>,
+    asked: Vec<Name>,
+    ask_at: Time,
+}
+
+impl Clearance {
+    pub fn asked(&self) -> &[Name] {
+        &self.asked
+    }
+
+    pub fn handle_connected(&self, cx: &mut Context, server: &Name) {
+        if self.asked.contains(server) {
+            cx.send_recovery(server, Message::Inquire);
+        }
+    }
+
+    pub fn record(&mut self, own: &Standing, view: &View, answer: &Standing) {
+        // A wrong clock can give a later epoch a lower number.
+        let is_earlier = |epoch| epoch == view.id.epoch || own.earlier_epochs().contains(&epoch);
+        if self.asked.contains(&answer.server)
+            && !knows_of_the_end(answer, view)
+            && answer.note != SavedNote::Illegible
+            && answer.notes().all(|note| is_earlier(note.as_of.epoch))
+        {
+            self.cleared_by.insert(answer.server.clone());
+        }
+    }
+
+    /// Returns whether this server may vote in `view`.
+    pub fn poll(&mut self, cx: &mut Context, own: &Standing, view: &View, survey: &Survey) -> bool {
+        let is_barred = own.note.legible().is_none()
+            || survey.answers().chain([own]).any(|it| knows_of_the_end(it, view));
+        let is_vouched_for = survey.answers().any(|it| vouches_for(it, view));
+        let unheard = cx.fleet().filter(|it| **it != own.server && !self.cleared_by.contains(*it));
+        let most = if is_barred || is_vouched_for { 0 } else { MOST_ASKED };
+        let asked: Vec<Name> = unheard.take(most).cloned().collect();
+        let is_due = cx.every(cx.timing().inquiry_interval(), &mut self.ask_at);
+        for server in asked.iter().filter(|it| is_due || !self.asked.contains(it)) {
+            cx.send_recovery(server, Message::Inquire);
+            cx.watch(server);
+        }
+        if asked != self.asked {
+            self.asked = asked;
+            cx.review_peers();
+        }
+        !is_barred && self.asked.is_empty()
+    }
+}
+
+/// The next view is not the end, since it may list this member, or need its vote to be known.
+fn knows_of_the_end(it: &Standing, view: &View) -> bool {
+    it.notes().any(|note| note.as_of > view.id.next())
+        || it.split.as_ref().is_some_and(|split| split.epochs.contains(&view.id.epoch))
+}
+
+/// Any later epoch needed this server to be stopped, or to answer its founder.
+fn vouches_for(it: &Standing, view: &View) -> bool {
+    let votes = it.place.view.as_ref().is_some_and(|its| {
+        its.id.epoch == view.id.epoch && its.members.iter().any(|member| it.votes_as(member))
+    });
+    let was_left_alone = it.has_state_in_memory() && it.highest_round <= view.id.epoch.round;
+    view.configuration.lists(&it.server) && (votes || was_left_alone)
+}

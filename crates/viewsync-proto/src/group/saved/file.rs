@@ -1,0 +1,130 @@
+//! What this server knows of one group's saved file, and the requests that its driver has yet to answer.
+//!
+//! It outlives any join, since a server answers for the file whether or not an application is there.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tracing::error;
+
+use super::record::Head;
+use crate::action::Action;
+use crate::name::Name;
+use crate::storage::FileRequest;
+use crate::time::Time;
+use crate::timing::FILE_RETRY_INTERVAL;
+
+type Reply = Result<Vec<Bytes>, String>;
+
+/// What follows from the answer to a request.
+enum Purpose {
+    /// A saver or a loader waits for it.
+    Reply,
+    /// Likewise, and the file then has this head.
+    Replace(Box<Head>),
+    Spend,
+    Nothing,
+}
+
+pub(crate) struct SavedFile {
+    group: Name,
+    head: Option<Head>,
+    is_spent: bool,
+    spend_at: Time,
+    unsent: VecDeque<FileRequest>,
+    unanswered: VecDeque<Purpose>,
+    reply: Option<Reply>,
+}
+
+impl SavedFile {
+    pub fn new(group: Name, head: Option<Head>, is_spent: bool) -> SavedFile {
+        let (spend_at, unsent, unanswered, reply) = Default::default();
+        SavedFile { group, head, is_spent, spend_at, unsent, unanswered, reply }
+    }
+
+    pub fn head(&self) -> Option<&Head> {
+        self.head.as_ref()
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.is_spent
+    }
+
+    fn ask(&mut self, request: FileRequest, purpose: Purpose) {
+        self.unsent.push_back(request);
+        self.unanswered.push_back(purpose);
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        let request = self.unsent.pop_front()?;
+        Some(Action::File { group: self.group.clone(), request })
+    }
+
+    pub fn handle_reply(&mut self, now: Time, reply: Reply) {
+        if let Err(error) = &reply {
+            error!(group = %self.group, error, "cannot use the file of its saved state");
+        }
+        match self.unanswered.pop_front() {
+            Some(Purpose::Replace(head)) if reply.is_ok() => {
+                (self.head, self.is_spent, self.reply) = (Some(*head), false, Some(reply));
+            }
+            Some(Purpose::Reply | Purpose::Replace(_)) => self.reply = Some(reply),
+            Some(Purpose::Spend) if reply.is_ok() => self.is_spent = true,
+            Some(Purpose::Spend) => self.spend_at = now + FILE_RETRY_INTERVAL,
+            Some(Purpose::Nothing) | None => {}
+        }
+    }
+
+    pub fn take_reply(&mut self) -> Option<Reply> {
+        self.reply.take()
+    }
+
+    pub fn read(&mut self, is_first: bool, bytes: usize) {
+        self.reply = None;
+        self.ask(FileRequest::Read { is_first, bytes }, Purpose::Reply);
+    }
+
+    /// With the new file's `head`, these are its last records.
+    pub fn write(&mut self, is_first: bool, records: Vec<Bytes>, head: Option<&Head>) {
+        let purpose = head.map_or(Purpose::Reply, |head| Purpose::Replace(Box::new(head.clone())));
+        self.reply = None;
+        self.ask(FileRequest::Write { is_first, records, is_last: head.is_some() }, purpose);
+    }
+
+    /// Whether every request has been answered. Only then is the next reply that of the next request.
+    pub fn is_idle(&self) -> bool {
+        self.unanswered.is_empty()
+    }
+
+    pub fn cancel_write(&mut self) {
+        self.ask(FileRequest::Cancel, Purpose::Nothing);
+    }
+
+    /// Returns whether no restart could resume a place from the file. Until then, call it again.
+    pub fn spend(&mut self, now: Time) -> bool {
+        let may_gain_a_place =
+            |it: &Purpose| matches!(it, Purpose::Replace(head) if head.has_place);
+        let is_a_vote = self.head.as_ref().is_some_and(|head| head.has_place) && !self.is_spent;
+        let has_asked = self.unanswered.iter().any(|it| matches!(it, Purpose::Spend));
+        if is_a_vote && !has_asked && now >= self.spend_at {
+            self.ask(FileRequest::Spend, Purpose::Spend);
+        }
+        !is_a_vote && !self.unanswered.iter().any(may_gain_a_place)
+    }
+
+    pub fn delete(&mut self) {
+        self.get_rid_of(FileRequest::Delete);
+    }
+
+    pub fn set_aside(&mut self) {
+        self.get_rid_of(FileRequest::SetAside);
+    }
+
+    fn get_rid_of(&mut self, how: FileRequest) {
+        if self.head.take().is_some() || !self.is_idle() {
+            self.unanswered.iter_mut().for_each(|it| *it = Purpose::Nothing);
+            self.reply = None;
+            self.ask(how, Purpose::Nothing);
+        }
+    }
+}

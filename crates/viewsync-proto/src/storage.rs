@@ -1,0 +1,54 @@
+//! What a node asks of the disk, so that a stop loses nothing.
+
+use bytes::Bytes;
+
+/// One step on a group's saved file, which is a sequence of records of about 300 KiB at most.
+///
+/// A driver carries out each group's requests in order, and answers every one with
+/// [`Node::handle_file`](crate::Node::handle_file).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum FileRequest {
+    /// Append to a new file, beside the old one.
+    Write {
+        /// Whether the new file begins here.
+        is_first: bool,
+        /// What to append.
+        records: Vec<Bytes>,
+        /// Whether it then replaces the old file, spent or not. Answer once that is synced.
+        is_last: bool,
+    },
+    /// Drop a file that is half written.
+    Cancel,
+    /// Answer with the next records, or with none if the file has no more.
+    Read {
+        /// Whether to begin again at the first record.
+        is_first: bool,
+        /// About how much to read. One record may be larger.
+        bytes: usize,
+    },
+    /// Mark the file as spent: a state, and no longer a vote. Answer once that is synced.
+    Spend,
+    /// Delete the file.
+    Delete,
+    /// Keep the file for an operator, and never load it again.
+    SetAside,
+}
+
+/// Why a stop saved nothing, and so was no better than a crash.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Unsaved {
+    /// [`Node::keep_files`](crate::Node::keep_files) was never called.
+    #[error("the server has no data_dir")]
+    NoDisk,
+    /// The application had gone, or did not finish the snapshot that it was asked for.
+    #[error("the application gave no snapshot")]
+    NoSnapshot,
+    /// The disk failed or hung, and the group has gone on without this server.
+    #[error("the file could not be written")]
+    WriteFailed,
+}
+
+/// A record of a saved file that this build cannot use.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("a saved record cannot be used: {0}")]
+pub struct BadRecord(pub(crate) String);
