@@ -20,10 +20,11 @@ pub struct Policy {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
-    /// A majority holds it. No one slow member delays that, and a slow owner loses its keys.
-    #[default]
+    /// A majority holds it. No one slow member delays that, and a slow owner loses its keys. But a member
+    /// that survives the crash of a majority may lack it, so choose this only for data that can be put back.
     Committed,
     /// Every member has it. A slow member then delays every decision, so keys move only with the view.
+    #[default]
     Stable,
 }
 

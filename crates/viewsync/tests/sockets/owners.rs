@@ -32,8 +32,9 @@ fn committed(_: &View) -> Policy {
     Policy { settle_at: Stage::Committed, partitions: Some(1) }
 }
 
+/// That is the default.
 fn stable(_: &View) -> Policy {
-    Policy { settle_at: Stage::Stable, partitions: Some(1) }
+    Policy { partitions: Some(1), ..Policy::default() }
 }
 
 impl App {
@@ -485,7 +486,8 @@ async fn a_joiner_that_has_refused_a_snapshot_claims_no_state() {
 async fn an_owner_whose_decisions_do_not_settle_is_held_back_and_keeps_its_place() {
     let mut cluster = Cluster::of(&["a", "b", "c"]).with_settings(PATIENT_MS, 8);
     let server = cluster.boot("a", cluster.fleet_of("a")).await.unwrap();
-    let mut owners = Owners::join(&server, GROUP).unwrap();
+    let policy = |_: &View| Policy { settle_at: Stage::Committed, partitions: None };
+    let mut owners = Owners::join_with(&server, GROUP, policy).unwrap();
     for name in ["b", "c"] {
         let deputy = cluster.boot(name, cluster.fleet_of(name)).await.unwrap();
         let (_, mut events) = deputy.join(GROUP).unwrap();

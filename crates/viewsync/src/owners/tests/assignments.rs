@@ -5,6 +5,8 @@ use viewsync_proto::{Epoch, MAX_MEMBERS};
 use super::following::{Follower, view_like};
 use super::*;
 
+const COMMITTED: Policy = Policy { settle_at: Stage::Committed, partitions: None };
+
 fn id(round: u64, number: u64) -> ViewId {
     ViewId { epoch: Epoch { round, nonce: 0 }, number }
 }
@@ -17,7 +19,7 @@ fn numbers(assignment: &Assignment) -> Vec<u32> {
 async fn a_later_term_a_later_view_and_any_other_epoch_are_news() {
     let (_, template) = Follower::start().await;
     let assignment = |view, terms: [u32; 3]| {
-        let mut it = Assignment::new(view_like(&template, view, 3), Policy::default());
+        let mut it = Assignment::new(view_like(&template, view, 3), COMMITTED);
         (0..).zip(terms).for_each(|(partition, number)| it.set(Term { view, partition, number }));
         it
     };
@@ -42,7 +44,7 @@ async fn a_later_term_a_later_view_and_any_other_epoch_are_news() {
 #[tokio::test]
 async fn keys_and_partitions_are_dealt_out_in_a_way_that_never_changes() {
     let (_, template) = Follower::start().await;
-    let assignment = Assignment::new(view_like(&template, id(1, 1), 3), Policy::default());
+    let assignment = Assignment::new(view_like(&template, id(1, 1), 3), COMMITTED);
     let partitions = ["a", "b", "c", "d", "e", "f"].map(|key| assignment.term_of(key.as_bytes()));
     assert_eq!(partitions.map(|term| term.partition), [1, 2, 2, 1, 0, 1]);
     let keepers = assignment.terms().map(|term| {
