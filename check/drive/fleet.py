@@ -134,6 +134,12 @@ class Fleet:
         with self.redis(server) as client:
             return client.info()[f"group_{group.name}"]["state"]
 
+    def epoch(self, server: str, group: Group) -> str:
+        """That of the server's view, as `status` prints it. With no view, it is one that no group has."""
+        lines = json.loads(self.get(server, "/status") or "{}").get("groups", [])
+        epochs = (line["view"]["id"]["epoch"] for line in lines if line["group"] == group.name and line["view"])
+        return next((f"{epoch['round']}-{epoch['nonce']:016x}" for epoch in epochs), "0-0")
+
     def sidecar_groups(self, server: str) -> list[dict]:
         with self.redis(server, protocol=3, decode_responses=True) as client:
             return client.execute_command("GROUPS")

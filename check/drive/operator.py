@@ -229,10 +229,11 @@ class Operator:
         return True
 
     def resume(self, group: Group, server: str) -> None:
+        epoch = self._fleet.epoch(server, group)
         with self._fleet.redis(server) as client:
             began = now()
             try:
-                client.execute_command("RESUME", group.name, self._fleet.operator_token)
+                client.execute_command("RESUME", group.name, self._fleet.operator_token, "EPOCH", epoch)
             finally:
                 self._record.write("resume", group=group.name, began=began)
 

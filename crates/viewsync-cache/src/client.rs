@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::future::join_all;
 use tokio::sync::{oneshot, watch};
 use viewsync_ops::Secrets;
 use viewsync_resp::{Account, Command, CommandSpec, Library, Reply, Session, Value};
@@ -16,7 +15,7 @@ use crate::neighbours::Neighbours;
 use crate::op::{self, MAX_VALUE_BYTES, Op};
 use crate::pipeline::Pipeline;
 use crate::queue::BUSY;
-use crate::refill::{Confinement, NOT_THE_OPERATOR, Refill};
+use crate::refill::{NOT_THE_OPERATOR, Refill};
 use crate::resume;
 use crate::wire::Request;
 
@@ -43,13 +42,9 @@ impl Session for Client {
     }
 
     async fn call(&mut self, command: Command) -> Reply {
-        let Command { name, args, by_operator, is_hasty, waited, library } = command;
+        let Command { name, args, by_operator, waited, library } = command;
         self.library = library;
         self.cache.metrics.count_command(name);
-        // The connection's age then says nothing of the file's.
-        if is_hasty {
-            self.refill.confine();
-        }
         match (name, &args[..]) {
             ("info", _) => Value::bulk(self.cache.info()).into(),
             ("config", [verb, names @ ..]) => config(verb, names).into(),
@@ -121,10 +116,8 @@ impl Client {
             directory.submit(request, traffic, account, waited, &self.opened, &self.refill)
         };
         let replies = keys.iter().map(submit).collect();
-        let confinement = by_operator.then(|| self.refill.confinement.clone());
         Reply::later(async move {
-            let value = gather(name, replies, confinement.as_ref()).await;
-            confinement.inspect(|it| it.note_reply(&value));
+            let value = gather(name, replies).await;
             places.finish(&value);
             metrics.observe_latency(name, began.elapsed());
             unanswered.answer(value)
@@ -144,15 +137,10 @@ impl Client {
 }
 
 /// Makes a command's reply of those for its keys.
-async fn gather(
-    name: &str,
-    replies: Vec<oneshot::Receiver<op::Reply>>,
-    confinement: Option<&Confinement>,
-) -> Value {
+async fn gather(name: &str, replies: Vec<oneshot::Receiver<op::Reply>>) -> Value {
     let is_single = replies.len() == 1 && name != "mget";
     let (mut values, mut bytes, mut count) = (Vec::new(), 0, 0);
-    let mut replies = replies.into_iter();
-    while let Some(reply) = replies.next() {
+    for reply in replies {
         let Ok(reply) = reply.await else {
             return Value::error("INDOUBT the connection is closing");
         };
@@ -162,11 +150,6 @@ async fn gather(
             _ if is_single => return value_of(reply),
             // Any other error would promise that none of the keys was deleted.
             op::Reply::Error(text) if name == "del" => {
-                if let Some(confinement) = confinement {
-                    for hidden in join_all(replies).await.into_iter().flatten() {
-                        confinement.note_reply(&value_of(hidden));
-                    }
-                }
                 return Value::error(format!("INDOUBT some keys may have been deleted: {text}"));
             }
             op::Reply::Error(_) => return value_of(reply),

@@ -1,7 +1,7 @@
 //! Keeps what is left of an abandoned refill out of a later halt. An open group takes no refill at all.
 //!
-//! A broken connection can deliver its commands minutes later, and with no [`REFILL`](crate::refill) nothing says
-//! which halt they were for. So a group's life is divided into eras, each of which begins with a loss or
+//! A broken connection can deliver its commands minutes later. Its [`REFILL`](crate::refill) names an epoch, but a
+//! group can halt twice in one. So a group's life is divided into eras, each of which begins with a loss or
 //! with a `RESUME`, and the operator may write only on a connection that was opened in the present one.
 //!
 //! The client's server judges the connection's age, and its batch names the era that it judged by. An owner

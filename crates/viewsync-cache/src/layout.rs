@@ -45,9 +45,7 @@ pub enum OnLoss {
 
 impl Default for GroupSettings {
     fn default() -> GroupSettings {
-        let (prefix, share) = Default::default();
-        // An `OK` tells a buyer that the sale is saved, which is true only once every member has it.
-        let answer_at = Stage::Stable;
+        let (prefix, answer_at, share) = Default::default();
         GroupSettings { prefix, max_memory_mib: 1024, on_loss: OnLoss::Halt, answer_at, share }
     }
 }
@@ -128,10 +126,6 @@ impl Share {
     /// Whether the two might hold a key in common, whatever other groups there were when they started.
     pub fn is_related_to(&self, prefix: &str) -> bool {
         self.prefix.starts_with(prefix) || prefix.starts_with(&self.prefix)
-    }
-
-    pub fn divides_its_prefix(&self) -> bool {
-        self.parts() > 1
     }
 
     fn parts(&self) -> usize {

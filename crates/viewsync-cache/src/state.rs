@@ -39,8 +39,6 @@ pub enum Message {
         digest: u64,
     },
     EndEra,
-    /// An owner's decision, ahead of a write that has named this halt.
-    HaltNamed,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,7 +48,6 @@ pub enum SnapshotPart {
     Ledger(Page),
     Skipped(Skipped),
     Era(EraAge),
-    HaltNamed,
 }
 
 #[derive(Default)]
@@ -61,8 +58,6 @@ pub struct State {
     pub share: Option<Share>,
     /// Data may have been lost, and no operator has yet said to go on.
     pub halted: bool,
-    /// This halt has taken a write that [named it](crate::refill), so it takes no other kind.
-    pub halt_is_named: bool,
     pub era: Era,
     pub skipped: Skipped,
     epoch: Option<Epoch>,
@@ -101,12 +96,7 @@ impl State {
                 answers.into_iter().for_each(|(id, replies)| self.ledger.record(id, replies));
             }
             Message::EndEra => self.era = self.era.next(),
-            Message::Resume => {
-                self.halted &= self.skipped.may_differ_from_others();
-                self.halt_is_named &= self.halted;
-            }
-            // Some members may apply it after the `Resume`.
-            Message::HaltNamed => self.halt_is_named = self.halted,
+            Message::Resume => self.halted &= self.skipped.may_differ_from_others(),
             Message::Marker | Message::Count(_) => {}
             Message::Skipped { rank, digest } => self.skipped.hear(rank, digest),
         }
@@ -118,7 +108,6 @@ impl State {
         let header = SnapshotPart::Header { share, epoch: self.epoch, halted: self.halted };
         let era = SnapshotPart::Era(self.era.age());
         let skipped = self.skipped.digest().map(|_| SnapshotPart::Skipped(self.skipped.clone()));
-        let named = self.halt_is_named.then_some(SnapshotPart::HaltNamed);
         let pages = self.ledger.pages().into_iter().map(SnapshotPart::Ledger);
         let mut records = self.store.snapshot();
         let parts = std::iter::from_fn(move || {
@@ -132,8 +121,7 @@ impl State {
             (!part.is_empty()).then_some(SnapshotPart::Records(part))
         });
         tokio::spawn(async move {
-            let mut parts =
-                [header, era].into_iter().chain(named).chain(skipped).chain(pages).chain(parts);
+            let mut parts = [header, era].into_iter().chain(skipped).chain(pages).chain(parts);
             while let Some(part) = parts.next() {
                 if writer.write(encode(&part)).await.is_err() {
                     // The joiner has gone, or has turned to another donor.
@@ -151,7 +139,6 @@ impl State {
                 (self.share, self.epoch, self.halted) = (share, epoch, self.halted || halted);
             }
             SnapshotPart::Era(donors) => self.era = Era::heard(donors),
-            SnapshotPart::HaltNamed => self.halt_is_named = true,
             SnapshotPart::Skipped(donors) => self.skipped.inherit(&donors),
             SnapshotPart::Ledger(page) => self.ledger.restore(page),
             SnapshotPart::Records(records) => {

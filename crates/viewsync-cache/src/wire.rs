@@ -6,13 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use viewsync::owners::{Assignment, Term};
-use viewsync::{MAX_MESSAGE_BYTES, Name, ViewId};
+use viewsync::{Epoch, MAX_MESSAGE_BYTES, Name, ViewId};
 
 use crate::era::{EraAge, EraId};
 use crate::ledger::{BatchId, Fate};
 use crate::lookup::Lead;
 use crate::op::{MAX_KEY_BYTES, MAX_VALUE_BYTES, Op, Replies};
-use crate::refill::MeantFor;
 
 /// How long a request is held before it gets an error: twice what a view change may take.
 pub const PATIENCE: Duration = Duration::from_secs(10);
@@ -39,22 +38,18 @@ pub struct Request {
     pub op: Op,
     /// A halted group serves only these.
     pub by_operator: bool,
-    /// It matters only in a write of the operator's.
-    pub meant_for: MeantFor,
+    /// The halt that its connection has [named](crate::refill). It matters only in a write of the operator's.
+    pub meant_for: Option<Epoch>,
 }
 
 impl Request {
     /// An ordinary client's.
     pub fn new(key: Bytes, op: Op) -> Request {
-        Request { key, op, by_operator: false, meant_for: MeantFor::Unsaid }
+        Request { key, op, by_operator: false, meant_for: None }
     }
 
     pub fn is_operators_write(&self) -> bool {
         self.by_operator && !self.op.is_read()
-    }
-
-    pub fn names_a_halt(&self) -> bool {
-        self.is_operators_write() && matches!(self.meant_for, MeantFor::Epoch(_))
     }
 
     pub fn size(&self) -> usize {

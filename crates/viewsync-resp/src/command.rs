@@ -15,9 +15,6 @@ pub struct Command {
     pub args: Vec<Bytes>,
     /// Whether the connection has authenticated as the [operator](crate::Operator).
     pub by_operator: bool,
-    /// Whether the connection sent more before it could have had the answer to the operator's `AUTH`. All
-    /// of that may have been sent long before the server accepted the connection.
-    pub is_hasty: bool,
     /// The longest that it may have waited, unread or behind the connection's earlier commands.
     pub waited: Duration,
     /// What the client has said that it is, with `CLIENT SETINFO LIB-NAME`.
@@ -134,7 +131,6 @@ impl Table {
                 name: spec.name,
                 args: words,
                 by_operator: false,
-                is_hasty: false,
                 waited: Duration::ZERO,
                 library: Library::Other,
             })

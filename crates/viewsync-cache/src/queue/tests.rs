@@ -104,7 +104,8 @@ async fn an_operators_write_that_was_on_its_way_during_a_resume_is_refused() {
     // The batch has been made, and leaves only once the queue is run.
     let late = queue.submit(Request { by_operator: true, ..add("k", 1) });
     assert_eq!(queue.lanes[0].sent.len(), 1);
-    assert!(matches!(shard.resume(None).await, Reply::Ok));
+    let epoch = shard.assignment().await.unwrap().view().id.epoch;
+    assert!(matches!(shard.resume(epoch).await, Reply::Ok));
     assert!(matches!(queue.run_until(late).await, Reply::Error(text) if text.starts_with("ERR")));
     let new = queue.submit(Request { by_operator: true, ..add("k", 100) });
     assert!(matches!(queue.run_until(new).await, Reply::Error(it) if it.starts_with("NOTHALTED")));

@@ -284,30 +284,19 @@ async fn resume_opens_no_replica_that_has_skipped_what_another_has_applied() {
 }
 
 #[tokio::test]
-async fn a_write_that_names_no_halt_is_refused_right_behind_one_that_does_until_the_resume() {
+async fn a_write_that_names_no_halt_is_refused_before_and_behind_one_that_does() {
     let fleet = fleet_of_three("");
     let join = |name| Member::join(fleet.clone(), name);
     let mut members = [join("a").await, join("b").await, join("c").await];
     join_all(members.iter_mut().map(|it| it.run_until(has_members(3)))).await;
     members.iter_mut().for_each(|it| it.0.state.halted = true);
     let (term, key) = members[0].own_key();
-    let mut write = |halts: &[MeantFor]| {
-        let request = Request { by_operator: true, ..Request::new(key.clone(), set(1)) };
-        let requests = halts.iter().map(|&meant_for| Request { meant_for, ..request.clone() });
-        let batch = Batch { id: None, era: None, requests: requests.collect() };
-        members[0].0.answer(Question::Execute(term, batch))
-    };
-    let first = write(&[MeantFor::Unsaid, MeantFor::Epoch(term.view.epoch), MeantFor::Unsaid]);
-    let second = write(&[MeantFor::Unsaid]);
-    let (ok, refused) = (Some(Reply::Ok), Some(shed_error(&"g".parse().unwrap())));
-    for (pending, due) in [(first, vec![ok.clone(), ok, refused.clone()]), (second, vec![refused])]
-    {
-        let Answer::Replies(replies) = answer_among(&mut members, pending).await else { panic!() };
-        assert_eq!(replies, due);
-    }
-
-    for message in [Message::Resume, Message::HaltNamed] {
-        members[0].0.state.apply(message);
-        assert!(!members[0].0.state.halt_is_named);
-    }
+    let request = Request { by_operator: true, ..Request::new(key, set(1)) };
+    let requests = [None, Some(term.view.epoch), None]
+        .map(|meant_for| Request { meant_for, ..request.clone() });
+    let batch = Batch { id: None, era: None, requests: requests.into() };
+    let written = members[0].0.answer(Question::Execute(term, batch));
+    let Answer::Replies(replies) = answer_among(&mut members, written).await else { panic!() };
+    let refused = refill::unnamed_error(&"g".parse().unwrap());
+    assert_eq!(replies, [refused.clone(), Reply::Ok, refused].map(Some));
 }

@@ -236,15 +236,19 @@ fn a_group_that_may_have_lost_data_waits_for_an_operator() {
     fleet.until(0..3, "halted,");
     fleet.restart(1);
     fleet.client(1).transcript(halted);
-    fleet.client(1).transcript(
+    let resume = fleet.resume(1, "seats");
+    let guard = resume.strip_prefix("RESUME seats ").unwrap();
+    fleet.client(1).transcript(&format!(
         "
-        RESUME seats => NOPERM...
-        RESUME seats client-secret => NOPERM...
-        RESUME stalls operator-secret => ERR no such group
-        RESUME seats operator-secret => OK
+        RESUME seats {guard} => NOPERM...
+        RESUME seats client-secret {guard} => NOPERM...
+        RESUME stalls operator-secret {guard} => ERR no such group
+        RESUME seats operator-secret => ERR RESUME needs EPOCH...
+        RESUME seats operator-secret EPOCH soon => ERR that is not an epoch
+        RESUME seats operator-secret {guard} => OK
         SET seat bob NX => OK
         ",
-    );
+    ));
     fleet.restart(2);
     (0..3).for_each(|server| fleet.client(server).transcript("GET seat => bob"));
 }
@@ -254,12 +258,12 @@ fn a_group_that_may_have_lost_data_waits_for_an_operator() {
 fn a_resume_that_may_yet_take_effect_is_answered_in_doubt() {
     let fleet = Fleet::start(3, &format!("{THREE}\nsettings.evict_after_ms = 4000"));
     fleet.until(0..3, ALL_THREE);
-    let mut operator = fleet.client(0);
+    let (mut operator, resume) = (fleet.client(0), fleet.resume(0, "g"));
     // It waits in their connections, and they deliver it when they wake.
     [1, 2].into_iter().for_each(|server| fleet.signal(server, "STOP"));
-    operator.transcript("RESUME g => INDOUBT...");
+    operator.transcript(&format!("{resume} => INDOUBT..."));
     [1, 2].into_iter().for_each(|server| fleet.signal(server, "CONT"));
-    eventually("it to be repeated", || operator.say("RESUME g") == "OK");
+    eventually("it to be repeated", || operator.say(&resume) == "OK");
 }
 
 /// The operator says that two servers are gone, when they are only paused.
@@ -272,7 +276,7 @@ fn two_primaries_stop_selling_when_they_meet_and_the_one_that_is_kept_halts() {
     fleet.until([0], "state=minority");
     fleet.force("g", &["s1", "s2"]);
     fleet.until([0], "halted,");
-    fleet.client(0).transcript("RESUME g => OK \n SET seat ann NX => OK");
+    fleet.client(0).transcript(&format!("{} => OK \n SET seat ann NX => OK", fleet.resume(0, "g")));
 
     // Each side has to be a working primary before it hears of the other.
     fleet.signal(0, "STOP");

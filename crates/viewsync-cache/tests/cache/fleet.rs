@@ -236,6 +236,22 @@ impl Fleet {
         viewsync_ops::Overview::of(client.fleet(), &survey)
     }
 
+    /// The `RESUME` for the epoch that this server has the group in.
+    pub fn resume(&self, server: usize, group: &str) -> String {
+        let mut view = None;
+        eventually("a view", || {
+            let response = self.request(
+                server,
+                "GET /status HTTP/1.1\r\nAuthorization: Bearer operator-secret\r\n\r\n",
+            );
+            let (_, json) = response.split_once("\r\n\r\n").unwrap();
+            let status: viewsync::ServerStatus = serde_json::from_str(json).unwrap();
+            view = status.groups.into_iter().find(|it| &*it.group == group).and_then(|it| it.view);
+            view.is_some()
+        });
+        format!("RESUME {group} EPOCH {}", view.unwrap().id.epoch)
+    }
+
     /// Does what `viewsync force` would.
     pub fn force(&self, group: &str, gone: &[&str]) {
         let fleet = viewsync::Fleet::load(self.dir.path().join("fleet.toml")).unwrap();

@@ -31,7 +31,7 @@ fn a_halted_group_is_not_ready_and_can_still_be_resumed() {
     until_it_says(&fleet, 0, "/fleet", r#""health":"halted""#);
 
     let mut operator = fleet.client(2);
-    eventually("the group to resume", || operator.say("RESUME g") == "OK");
+    eventually("the group to resume", || operator.say(&fleet.resume(2, "g")) == "OK");
     (0..3).for_each(|server| until_it_says(&fleet, server, "/readyz", "HTTP/1.1 200"));
     until_it_says(&fleet, 0, "/fleet", r#""health":"ok""#);
 }
@@ -79,7 +79,7 @@ fn status_reveals_a_false_force_onto_other_servers() {
     fleet.until(3..6, "group_g:state=loading");
     fleet.force("g", &["s0", "s1", "s2"]);
     fleet.until(3..6, "members=3");
-    eventually("the group to resume", || fleet.client(3).say("RESUME g") == "OK");
+    eventually("the group to resume", || fleet.client(3).say(&fleet.resume(3, "g")) == "OK");
     eventually("status to pass", || fleet.status().is_well());
 
     (0..3).for_each(|server| fleet.signal(server, "CONT"));

@@ -249,7 +249,7 @@ fn a_group_whose_whole_roster_is_lost_is_forced_onto_others_as_status_says_and_s
     assert_eq!(fleet.veto_without(&["s0"], &force(), &["g"]), None);
     fleet.force("g", &[]);
     fleet.until([1], "members=1");
-    fleet.client(1).transcript("RESUME g => OK\nSET x:1 bob NX => OK");
+    fleet.client(1).transcript(&format!("{} => OK\nSET x:1 bob NX => OK", fleet.resume(1, "g")));
     fleet.until_ready([1]);
 }
 
@@ -279,7 +279,7 @@ fn start_afresh(fleet: &Fleet, roster: [usize; 3], absent: &[&str]) {
     assert_eq!(fleet.veto_without(absent, &force(), &["g"]), None);
     fleet.force("g", &[]);
     fleet.until(roster, "members=3");
-    fleet.client(roster[0]).transcript("RESUME g => OK");
+    fleet.client(roster[0]).transcript(&format!("{} => OK", fleet.resume(roster[0], "g")));
     fleet.until_ready(roster);
 }
 

@@ -37,6 +37,11 @@ fn advised_resume(fleet: &Fleet) -> String {
     advised(fleet, "RESUME g")
 }
 
+fn resume(fleet: &Fleet, server: usize, group: &str) {
+    let resume = advised(fleet, &format!("RESUME {group}"));
+    operator(fleet, server).transcript(&format!("{resume} => OK"));
+}
+
 /// An operator who has sent the line that `status` gives for the head of this group's file.
 fn refiller(fleet: &Fleet, server: usize, group: &str) -> Client {
     let mut client = operator(fleet, server);
@@ -86,9 +91,9 @@ fn a_group_is_refilled_after_a_power_cut_while_buyers_retry_and_sells_no_seat_tw
         eventually("buyers to be refused", || refused.load(Relaxed) > 20);
 
         // Through a server outside the group, and then with RESUME hard on the heels of the last sale.
-        let mut replies = operator(&fleet, 3).pipeline(sales().take(SOLD / 2));
+        let mut replies = refiller(&fleet, 3, "g").pipeline(sales().take(SOLD / 2));
         let rest = sales().skip(SOLD / 2).chain([advised_resume(&fleet)]);
-        replies.extend(operator(&fleet, 1).pipeline(rest));
+        replies.extend(refiller(&fleet, 1, "g").pipeline(rest));
         assert!(replies.iter().all(|reply| reply == "OK"));
         buyers.into_iter().for_each(|buyer| buyer.join().unwrap());
     });
@@ -102,25 +107,27 @@ fn only_the_operator_is_served_and_a_refill_that_was_lost_again_does_not_open_th
     fleet.until(0..3, "members=3");
     fleet.client(0).transcript("SET seat ann => OK");
     cut_power(&mut fleet);
-    fleet.client(0).transcript(
+    let head = advised(&fleet, "REFILL g");
+    fleet.client(0).transcript(&format!(
         "
         AUTH operator client-secret => WRONGPASS...
         AUTH operator-secret => WRONGPASS...
         SET seat bob => HALTED...
         AUTH operator operator-secret => OK
         GET seat => nil
+        {head} => OK
         SET seat ann => OK
         GET seat => ann
         AUTH client-secret => OK
         GET seat => HALTED...
         RESUME g => NOPERM...
         ",
-    );
+    ));
     let outdated = advised_resume(&fleet);
     cut_power(&mut fleet);
     operator(&fleet, 0).transcript(&format!("{outdated} => ERR the group is in another epoch..."));
     fleet.client(0).transcript("SET seat bob NX => HALTED...");
-    operator(&fleet, 0)
+    refiller(&fleet, 0, "g")
         .transcript(&format!("SET seat ann => OK \n {} => OK", advised_resume(&fleet)));
     fleet.client(0).transcript("SET seat bob NX GET => ann");
 }
@@ -148,9 +155,9 @@ fn what_is_left_of_an_abandoned_refill_overwrites_no_later_sale() {
     fleet.until(0..3, "members=3");
     cut_power(&mut fleet);
     // Through a member and through an outsider: one that has written, and one that has yet to.
-    let mut abandoned = [0, 3, 1, 3].map(|server| operator(&fleet, server));
+    let mut abandoned = [0, 3, 1, 3].map(|server| refiller(&fleet, server, "g"));
     abandoned[..2].iter_mut().for_each(|it| it.transcript("SET seat ann => OK"));
-    let mut second = operator(&fleet, 2);
+    let mut second = refiller(&fleet, 2, "g");
     second.transcript(&format!("SET seat ann => OK \n {} => OK", advised_resume(&fleet)));
     fleet.client(2).transcript("DEL seat => :1");
     assert_eq!(fleet.sell(2, "bob"), ["nil"]);
@@ -176,12 +183,13 @@ fn resell_beside_a_refill_that_waits_to_be_accepted() -> (Fleet, TcpStream) {
     let mut fleet = Fleet::start(4, FLEET);
     fleet.until(0..3, "members=3");
     cut_power(&mut fleet);
-    let resume = advised_resume(&fleet);
+    let (head, resume) = (advised(&fleet, "REFILL g"), advised_resume(&fleet));
     fleet.client(3);
     fleet.signal(3, "STOP");
     let mut late = TcpStream::connect(("127.0.0.1", fleet.port(3))).unwrap();
-    late.write_all(b"AUTH operator operator-secret\r\nSET seat ann\r\n").unwrap();
-    operator(&fleet, 0).transcript(&format!("SET seat ann => OK \n {resume} => OK"));
+    write!(late, "AUTH operator operator-secret\r\n{head}\r\nSET seat ann\r\n").unwrap();
+    operator(&fleet, 0)
+        .transcript(&format!("{head} => OK \n SET seat ann => OK \n {resume} => OK"));
     fleet.client(0).transcript("DEL seat => :1 \n SET seat bob NX => OK");
     (fleet, late)
 }
@@ -205,7 +213,7 @@ fn a_refill_that_is_accepted_only_in_the_next_halt_overwrites_no_sale() {
     let (mut fleet, late) = resell_beside_a_refill_that_waits_to_be_accepted();
     cut_power_and(&mut fleet, |fleet| fleet.force_as_advised("g"));
     let resume = advised_resume(&fleet);
-    operator(&fleet, 0).transcript("SET seat bob => OK");
+    refiller(&fleet, 0, "g").transcript("SET seat bob => OK");
     deliver(&fleet, late);
     operator(&fleet, 0).transcript(&format!("{resume} => OK"));
     assert_eq!(fleet.client(0).say("GET seat"), "bob", "a late refill overwrites no sale");
@@ -217,19 +225,26 @@ fn send_a_file_in_the_next_halt(names_its_halt: bool, next_is_named: bool) -> St
     let mut fleet = Fleet::start(4, FLEET);
     fleet.until(0..3, "members=3");
     cut_power(&mut fleet);
-    let head = names_its_halt.then(|| advised(&fleet, "REFILL g"));
-    let file = Vec::from_iter(head.into_iter().chain(["SET seat ann".into()]));
-    assert!(operator(&fleet, 0).pipeline(&file).iter().all(|reply| reply == "OK"));
-    operator(&fleet, 0).transcript("RESUME g => OK");
+    let file = put_back(&fleet, "SET seat ann", names_its_halt);
+    resume(&fleet, 0, "g");
     fleet.client(0).transcript("SET seat bob => OK");
     cut_power(&mut fleet);
-    let mut next = if next_is_named { refiller(&fleet, 0, "g") } else { operator(&fleet, 0) };
-    next.transcript("SET seat bob => OK");
+    put_back(&fleet, "SET seat bob", next_is_named);
     for server in [1, 3] {
         operator(&fleet, server).pipeline(&file);
     }
-    operator(&fleet, 0).transcript("RESUME g => OK");
+    resume(&fleet, 0, "g");
     fleet.client(0).say("GET seat")
+}
+
+/// Returns the file as it was first sent. One that names no halt is refused, and sent again as the error says.
+fn put_back(fleet: &Fleet, sale: &str, names_its_halt: bool) -> Vec<String> {
+    let named = vec![advised(fleet, "REFILL g"), sale.into()];
+    if !names_its_halt {
+        operator(fleet, 0).transcript(&format!("{sale} => {UNNAMED}"));
+    }
+    assert_eq!(operator(fleet, 0).pipeline(&named), ["OK"; 2]);
+    if names_its_halt { named } else { vec![sale.into()] }
 }
 
 #[test]
@@ -242,18 +257,10 @@ fn a_file_that_names_no_halt_overwrites_no_sale_in_the_next() {
     assert_eq!(send_a_file_in_the_next_halt(false, true), "bob");
 }
 
-/// Its bytes are those of a refill for the second halt, and so is all that a server can know of its age.
 #[test]
-#[should_panic(expected = "a late refill overwrites no sale")]
-fn known_issue_a_late_file_overwrites_no_sale_though_no_file_names_its_halt() {
-    assert_eq!(
-        send_a_file_in_the_next_halt(false, false),
-        "bob",
-        "a late refill overwrites no sale"
-    );
+fn a_late_file_overwrites_no_sale_though_no_file_names_its_halt() {
+    assert_eq!(send_a_file_in_the_next_halt(false, false), "bob");
 }
-
-const SHED: &str = "ERR group g is being refilled with REFILL...";
 
 /// Its new connection has repeated `AUTH`, and not `REFILL`.
 #[test]
@@ -273,7 +280,7 @@ fn a_tool_that_has_reconnected_neither_writes_nor_resumes_whoever_owns_the_keys(
                 reply = tool.say(&format!("SET seat:{seat} ann"));
                 reply == "OK" || reply.starts_with("ERR")
             });
-            assert!(reply.starts_with(SHED.trim_end_matches('.')), "{reply}");
+            assert!(reply.starts_with(UNNAMED.trim_end_matches('.')), "{reply}");
             tool.transcript(&format!("{resume} => {UNNAMED}"));
         }
     };
@@ -284,7 +291,7 @@ fn a_tool_that_has_reconnected_neither_writes_nor_resumes_whoever_owns_the_keys(
         fleet.until([server, (server + 1) % 3, (server + 2) % 3], "members=3");
     }
     assert_refused(&fleet);
-    operator(&fleet, 0).transcript("RESUME g => OK");
+    resume(&fleet, 0, "g");
     assert_eq!(fleet.sell(0, "bob"), ["nil"]);
 }
 
@@ -345,9 +352,9 @@ fn a_refill_of_an_earlier_halt_is_refused_and_so_is_a_write_behind_the_resume() 
     let mut fleet = Fleet::start(4, FLEET);
     fleet.until(0..3, "members=3");
     cut_power(&mut fleet);
-    let mut abandoned = operator(&fleet, 3);
+    let mut abandoned = refiller(&fleet, 3, "g");
     cut_power(&mut fleet);
-    let mut second = operator(&fleet, 0);
+    let mut second = refiller(&fleet, 0, "g");
     second.transcript("SET seat bob => OK");
     abandoned.transcript(&format!("SET seat ann => {OUTDATED} \n RESUME g => {OUTDATED}"));
     let commands = [advised_resume(&fleet), "SET seat eve".into(), "GET seat".into()];
@@ -432,7 +439,7 @@ fn two_halted_groups_with_the_same_prefix_are_refilled_one_after_the_other() {
 
     let due = resell(&fleet, 3);
     assert_eq!(refill(&mut refiller(&fleet, 3, "h")), due);
-    operator(&fleet, 3).transcript("RESUME h => OK");
+    resume(&fleet, 3, "h");
     assert_every_sale_is_kept(&fleet, &due);
 }
 
@@ -453,7 +460,7 @@ fn a_loss_with_no_halt_does_not_bring_back_the_era_of_an_abandoned_refill() {
     let mut abandoned = operator(&fleet, 3);
     eventually("the outsider to serve", || abandoned.say("SET seat ann").starts_with("NOTHALTED"));
     fleet.client(3).transcript("SET seat ann => OK");
-    operator(&fleet, 0).transcript("RESUME g => OK");
+    operator(&fleet, 0).transcript(&format!("{} => OK", fleet.resume(0, "g")));
     (0..3).for_each(|server| fleet.signal(server, "STOP"));
     (0..3).for_each(|server| fleet.kill(server));
     (0..3).for_each(|server| fleet.restart(server));
@@ -491,7 +498,7 @@ fn send_a_file_from_before_the_halt(fleet: &mut Fleet, names_its_halt: bool) -> 
     buyer.transcript(&format!("DEL seat:{cancelled} => :1 \n SET seat:{resold} bob => OK"));
     cut_power(fleet);
     refill(&mut if names_its_halt { refiller(fleet, 3, "h") } else { operator(fleet, 3) });
-    operator(fleet, 3).transcript("RESUME h => OK");
+    resume(fleet, 3, "h");
     [cancelled, resold]
 }
 
@@ -544,7 +551,7 @@ fn a_file_goes_only_into_the_halted_groups_that_it_names() {
         assert_eq!(refill(&mut client), due);
         client.transcript("RESUME h => ERR group h was not named...");
     }
-    operator(&fleet, 0).transcript("RESUME g => OK \n RESUME h => OK");
+    ["g", "h"].iter().for_each(|group| resume(&fleet, 0, group));
     assert_every_sale_is_kept(&fleet, &due);
 }
 
@@ -576,8 +583,7 @@ const OPEN: &str = "groups.g.app.prefix = 'g:'\ngroups.h = { roster = ['s3'], ap
 
 /// The second connection is that of a tool which has reconnected in the middle of its file.
 #[test]
-#[should_panic(expected = "the first half of the file is lost")]
-fn known_issue_a_reconnected_tool_opens_no_later_halt_though_its_resume_has_no_epoch() {
+fn a_reconnected_tool_opens_no_later_halt_though_its_resume_has_no_epoch() {
     let mut fleet = Fleet::start(3, FLEET);
     fleet.until(0..3, "members=3");
     cut_power(&mut fleet);

@@ -28,7 +28,7 @@ fn split() -> Fleet {
     fleet.until(3..6, "group_g:state=loading");
     fleet.force("g", &["s0", "s1", "s2"]);
     fleet.until(3..6, "members=3");
-    eventually("the group to resume", || fleet.client(3).say("RESUME g") == "OK");
+    eventually("the group to resume", || fleet.client(3).say(&fleet.resume(3, "g")) == "OK");
     assert_eq!(fleet.sell(3, "ann"), ["nil"]);
     (0..3).for_each(|server| fleet.signal(server, "CONT"));
     eventually("status to warn", || advice(&fleet).is_some_and(|it| it.contains(STILL_SERVING)));
@@ -91,7 +91,7 @@ fn a_side_halts_when_a_server_of_a_forced_side_that_crashed_returns() {
     (0..2).for_each(|server| fleet.signal(server, "STOP"));
     eventually("s2 to know it", || fleet.client(2).say("GET seat:0").starts_with("CLUSTERDOWN"));
     fleet.force("g", &["s0", "s1"]);
-    eventually("the group to resume", || fleet.client(2).say("RESUME g") == "OK");
+    eventually("the group to resume", || fleet.client(2).say(&fleet.resume(2, "g")) == "OK");
     assert_eq!(fleet.sell(2, "ann"), ["nil"]);
     let note = fleet.dir.path().join("data/s2/g.note");
     let epoch = fleet.status().groups.remove(0).view.unwrap().epoch;

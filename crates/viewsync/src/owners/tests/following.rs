@@ -148,7 +148,8 @@ impl Follower {
         let server = Server::start(fleet.auto_init(true).group("g", ["a"]).build().unwrap(), "a")
             .await
             .unwrap();
-        let policy = |_: &View| Policy { settle_at: Stage::Committed, partitions: Some(PARTITIONS) };
+        let policy =
+            |_: &View| Policy { settle_at: Stage::Committed, partitions: Some(PARTITIONS) };
         let mut owners = Owners::join_with(&server, "g", policy).unwrap();
         let view = loop {
             if let Update::View(view) = owners.next().await.unwrap() {
