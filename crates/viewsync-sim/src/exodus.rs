@@ -3,7 +3,6 @@
 
 use crate::agenda::{MS, SECOND};
 use crate::dice::Dice;
-use crate::disk::Disk;
 use crate::expectations::GLANCE;
 use crate::network::Path;
 use crate::operator::Operator;
@@ -44,7 +43,7 @@ pub(crate) fn exodus(
         if with_old_files && !dice.one_in(4) {
             world.set_file(server, group, Some(old_file.clone()));
         }
-        world.start(server, Disk::draw(dice));
+        world.start(server, world.draw_disk(server, dice));
     }
     world.run_for(dice.between(SECOND, 3 * SECOND))
 }

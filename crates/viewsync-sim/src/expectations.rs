@@ -44,8 +44,12 @@ pub(crate) fn await_everyone(world: &mut World, operators: &mut [Operator]) -> C
 }
 
 /// Likewise, but with no help from the operators.
-pub(crate) fn await_plan(world: &mut World, operators: &[Operator]) -> Checked {
-    await_that(world, "moves", PATIENCE, |world| absentee(world, operators))
+pub(crate) fn await_plan(
+    world: &mut World,
+    promise: &'static str,
+    operators: &[Operator],
+) -> Checked {
+    await_that(world, promise, PATIENCE, |world| absentee(world, operators))
 }
 
 /// Stops the load, waits until every question has its answer, and checks the end of the run.
@@ -60,6 +64,9 @@ pub(crate) fn come_to_rest(world: &mut World, operators: &[Operator]) -> Checked
 }
 
 fn absentee(world: &World, operators: &[Operator]) -> Option<String> {
+    if let Some(server) = world.servers().find(|it| world.is_stopping(*it)) {
+        return Some(format!("{} is still stopping", server_name(server)));
+    }
     operators.iter().enumerate().find_map(|(group, operator)| {
         let roster = operator.roster(world);
         let is_planned = |view: &View| {

@@ -54,6 +54,12 @@ pub struct Layout {
     pub read_ahead_bytes: usize,
     /// A story sets this for as long as no disk is to give back what was spilled to it.
     pub disks_hang: Arc<AtomicBool>,
+    /// Whether servers have somewhere to save their states.
+    pub saves: bool,
+    /// The longest that a disk takes to carry out a request on a saved file, and again to answer it.
+    pub disk_delay: Micros,
+    /// How rarely a seed spoils the disk of a stopped server. `None` if its faults include no stops.
+    pub stops_for_each_bad_disk: Option<u64>,
 }
 
 impl Layout {
@@ -72,6 +78,9 @@ impl Layout {
             spill_records: None,
             read_ahead_bytes: 0,
             disks_hang: Arc::default(),
+            saves: true,
+            disk_delay: MS,
+            stops_for_each_bad_disk: None,
         }
     }
 
@@ -85,6 +94,10 @@ impl Layout {
         Configuration { delivery: *delivery, evict_after, ..Configuration::new(names(roster)) }
     }
 
+    pub(crate) fn has_stops(&self) -> bool {
+        self.stops_for_each_bad_disk.is_some()
+    }
+
     /// Whether every group waits as long for a silent member as it does by default.
     pub(crate) fn is_patient(&self) -> bool {
         self.timeouts == [EVICT_AFTER]
@@ -93,6 +106,16 @@ impl Layout {
     /// The longest that a frame takes from one protocol to another, when nothing is wrong.
     pub(crate) fn longest_hop(&self) -> Micros {
         self.wiring.latency + self.wiring.jitter + self.turn_delay
+    }
+
+    /// Adds stops and their disks to most runs.
+    pub(crate) fn with_stops(self, dice: &mut Dice) -> Layout {
+        Layout {
+            saves: !dice.one_in(12),
+            disk_delay: dice.pick(&[100, MS, 10 * MS]),
+            stops_for_each_bad_disk: dice.pick(&[None, Some(2), Some(6), Some(1_000)]),
+            ..self
+        }
     }
 
     /// Mostly small groups, because they reach the same corners in a fraction of the time.
@@ -130,6 +153,9 @@ impl Layout {
             spill_records: dice.pick(&[None, Some(4), Some(10_000)]),
             read_ahead_bytes: 0,
             disks_hang: Arc::default(),
+            saves: true,
+            disk_delay: MS,
+            stops_for_each_bad_disk: None,
         }
     }
 }

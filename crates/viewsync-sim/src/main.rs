@@ -21,6 +21,9 @@ struct Arguments {
     /// Give every run's first group this many members, instead of mostly few.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=128))]
     members: Option<u8>,
+    /// Leave out stops, and the faults of saved files.
+    #[arg(long)]
+    without_stops: bool,
     /// Print what happens. Given twice, print every message and frame as well.
     #[arg(long, action = ArgAction::Count)]
     trace: u8,
@@ -41,11 +44,16 @@ fn main() -> ExitCode {
         _ => (Verbosity::Everything, 1),
     };
     let seeds = arguments.from..arguments.from.saturating_add(arguments.seeds);
-    let options = Options { members: arguments.members.map(usize::from), verbosity };
+    let options = Options {
+        members: arguments.members.map(usize::from),
+        verbosity,
+        without_stops: arguments.without_stops,
+    };
     let campaign = Campaign::run(seeds, threads, arguments.max_failures.get(), options);
     let _closed = writeln!(stdout(), "{campaign}");
     let Some(seed) = campaign.failures.keys().next() else { return ExitCode::SUCCESS };
     let members = arguments.members.map(|n| format!(" --members {n}")).unwrap_or_default();
-    eprintln!("To replay the first failure: viewsync-sim --from {seed}{members} --trace");
+    let stops = if arguments.without_stops { " --without-stops" } else { "" };
+    eprintln!("To replay the first failure: viewsync-sim --from {seed}{members}{stops} --trace");
     ExitCode::FAILURE
 }

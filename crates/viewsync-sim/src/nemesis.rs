@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use crate::agenda::{Agenda, MS, Micros, NEVER, SECOND};
 use crate::dice::Dice;
-use crate::disk::Disk;
+use crate::drive::Health;
 use crate::marks::{Mark, RARE_BRANCHES};
 use crate::network::Path;
 use crate::operator::Operator;
@@ -29,6 +29,11 @@ enum Fault {
     Weather,
     Reset,
     Leave,
+    Stop,
+    /// Several servers are stopped together, and often all.
+    Shutdown,
+    /// The disk fails or hangs, often just as its server is stopped.
+    BadDisk,
     AbortSnapshots,
     /// The operator changes its plan, and hands it out.
     Edit,
@@ -59,11 +64,15 @@ const FAULTS: [(u64, Fault); 15] = [
     (3, Fault::Flurry),
 ];
 
+/// Likewise, in a run that has stops.
+const STOPS: [(u64, Fault); 3] = [(5, Fault::Stop), (3, Fault::Shutdown), (2, Fault::BadDisk)];
+
 enum Plot {
     StrikeAtRandom,
     Strike(usize),
     Restart(usize),
     Resume(usize),
+    MendDisk(usize),
     Hurry { server: usize, group: usize },
     Mend(Vec<(usize, usize)>),
     Rejoin { server: usize, group: usize },
@@ -95,7 +104,8 @@ impl<'a> Nemesis<'a> {
         let odds = dice.pick(&[2, 2, 4]);
         let allow =
             |(weight, fault)| dice.one_in(odds).then(|| (weight * dice.spread(1, 7), fault));
-        let mut faults: Vec<_> = FAULTS.into_iter().filter_map(allow).collect();
+        let stops = STOPS.into_iter().filter(|_| world.layout().has_stops());
+        let mut faults: Vec<_> = FAULTS.into_iter().chain(stops).filter_map(allow).collect();
         faults.push(dice.pick(&FAULTS[..4]));
         let mut plots = Agenda::new();
         plots.set_now(world.now());
@@ -139,6 +149,23 @@ impl<'a> Nemesis<'a> {
         }
         self.inflict(Fault::Edit, victim, group)?;
         self.rage(duration)
+    }
+
+    /// Stops servers, and rages while they save, load and resume. Half of the time nothing crashes, so that
+    /// nothing may be lost.
+    pub fn shut_down(mut self, group: usize, duration: Micros) -> Checked {
+        if self.dice.one_in(2) {
+            self.faults
+                .retain(|(_, it)| !matches!(it, Fault::Crash | Fault::Vanish | Fault::Outage));
+        }
+        self.faults.extend(&STOPS[..2]);
+        let victim = self.anyone();
+        let prelude =
+            self.dice.pick(&[Fault::Flurry, Fault::Partition, Fault::Weather, Fault::SlowApp]);
+        for fault in [prelude, Fault::Flurry, Fault::Shutdown] {
+            self.inflict(fault, victim, group)?;
+        }
+        self.rage(duration + SECOND)
     }
 
     /// Provokes one view change while messages are unevenly spread, strikes a few times in the
@@ -201,7 +228,10 @@ impl<'a> Nemesis<'a> {
             }
             Plot::Strike(victim) => self.strike(victim)?,
             Plot::Restart(server) if self.condemned.contains(&server) => {}
-            Plot::Restart(server) => self.world.start(server, Disk::draw(&mut self.dice)),
+            Plot::Restart(server) => {
+                self.world.start(server, self.world.draw_disk(server, &mut self.dice))
+            }
+            Plot::MendDisk(server) => self.world.set_health(server, Health::Sound),
             Plot::Resume(server) => self.world.resume(server),
             Plot::Hurry { server, group } => self.world.set_pace(server, group, 0),
             Plot::Mend(paths) => {
@@ -274,6 +304,23 @@ impl<'a> Nemesis<'a> {
                 how(self.world, victim, group);
                 self.undo_later(Plot::Rejoin { server: victim, group });
             }
+            Fault::Stop => self.stop(victim),
+            Fault::Shutdown => {
+                let all = self.dice.one_in(3).then(|| self.world.servers().collect());
+                all.unwrap_or_else(|| self.some_with(victim))
+                    .into_iter()
+                    .for_each(|it| self.stop(it));
+            }
+            Fault::BadDisk => {
+                let glitch = Health::Glitch(self.dice.between(0, 6));
+                let kinds =
+                    [glitch, glitch, Health::Full, Health::ReadOnly, Health::Dead, Health::Hung];
+                self.world.set_health(victim, self.dice.pick(&kinds));
+                self.undo_later(Plot::MendDisk(victim));
+                if self.dice.one_in(2) {
+                    self.stop(victim);
+                }
+            }
             Fault::AbortSnapshots => self.world.abort_snapshots(victim, group),
             Fault::WrongFile => self.operators[group].slip(self.world, &mut self.dice, victim),
             Fault::Edit => {
@@ -293,6 +340,11 @@ impl<'a> Nemesis<'a> {
 
     fn order(&mut self, group: usize) {
         self.condemned.extend(self.operators[group].order(self.world).unwrap_or_default());
+    }
+
+    fn stop(&mut self, victim: usize) {
+        self.world.stop(victim);
+        self.undo_later(Plot::Restart(victim));
     }
 
     fn kill(&mut self, victim: usize, how: fn(&mut World, usize)) {

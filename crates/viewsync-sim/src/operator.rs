@@ -166,9 +166,20 @@ impl Operator {
             return None;
         }
         self.ordered_at = Some(world.now());
+        // `force` is its word that no saved state is an old copy, so it first gets rid of one that is.
+        if let Some(restored) = world.restored_server(self.group) {
+            if world.is_running(restored) || !world.is_alive(restored) {
+                world.abandon(restored, self.group);
+                world.erase_saved_files(restored, self.group);
+                world.join(restored, self.group);
+            }
+            return None;
+        }
         let is_started =
             !world.has_run(self.group) && world.init_without(self.group, &gone, &paused);
-        (is_started || world.force_without(self.group, &gone, &paused)).then_some(gone)
+        let is_taken = is_started || world.force_without(self.group, &gone, &paused);
+        gone.iter().filter(|_| is_taken).for_each(|it| world.erase_saved_files(*it, self.group));
+        is_taken.then_some(gone)
     }
 
     /// The servers that `force` would have to be told are gone.
@@ -220,9 +231,12 @@ impl Operator {
                 .is_none_or(|it| world.lacks_a_note(self.group, &it.configuration.roster)),
             Cause::NoSurvivor => {
                 let roster = answers.newest_note().map(|it| world.servers_on(&it.configuration));
-                self.statuses(world).iter().all(|(server, status)| {
-                    status.state_as_of.is_none() || !roster.iter().any(|it| it.contains(server))
-                })
+                let mut holders = self.statuses(world);
+                holders.retain(|(server, status)| {
+                    status.state_as_of.is_some() && roster.iter().any(|it| it.contains(server))
+                });
+                let is_saved = |(_, it): &(usize, GroupStatus)| it.saved_at_ms.is_some();
+                holders.is_empty() || holders.iter().any(is_saved)
             }
         }
     }

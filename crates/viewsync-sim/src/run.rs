@@ -9,6 +9,7 @@ use viewsync_proto::{Origin, View};
 use crate::agenda::{MS, Micros, SECOND};
 use crate::calm::Calm;
 use crate::dice::Dice;
+use crate::disk::Disk;
 use crate::exodus::exodus;
 use crate::expectations::{await_everyone, await_plan, come_to_rest};
 use crate::hunt::hunt;
@@ -51,6 +52,8 @@ pub struct Report {
 pub struct Options {
     /// How many members the first group has, if that is not left to the seed.
     pub members: Option<usize>,
+    /// Leaves out stops and the faults of saved files. Tests of particular seeds from before those need that.
+    pub without_stops: bool,
     /// How much to print. It changes nothing else.
     pub verbosity: Verbosity,
 }
@@ -59,8 +62,11 @@ pub struct Options {
 pub fn run(seed: u64, options: Options) -> Report {
     // Neighbouring seeds give the generator neighbouring states; its output has no such pattern.
     let mut dice = Dice::new(seed).fork();
-    let mut world =
-        World::new(Layout::draw(&mut dice, options.members), dice.any(), options.verbosity);
+    let mut layout = Layout::draw(&mut dice, options.members);
+    if !options.without_stops {
+        layout = layout.with_stops(&mut dice);
+    }
+    let mut world = World::new(layout, dice.any(), options.verbosity);
     tell!("== seed {seed}: {:?}", world.layout());
     let result = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut dice)));
     let result = result.unwrap_or_else(|panic| {
@@ -147,6 +153,8 @@ enum Trouble {
     /// A rage while the group moves to another roster.
     Move,
     Exodus,
+    /// A rage while servers are stopped and started.
+    Shutdown,
 }
 
 /// With their weights.
@@ -173,6 +181,9 @@ impl Trouble {
             Trouble::Ambush => Nemesis::new(world, operators, dice.fork()).ambush(duration),
             Trouble::Move => {
                 Nemesis::new(world, operators, dice.fork()).move_house(group, duration)
+            }
+            Trouble::Shutdown => {
+                Nemesis::new(world, operators, dice.fork()).shut_down(group, duration)
             }
             Trouble::Exodus => exodus(world, &mut operators[group], group, dice),
             Trouble::Hunt => {
@@ -201,15 +212,20 @@ fn bout(
     let load = Load::draw(dice, duration);
     tell!("== trouble for up to {duration} µs under {load:?}");
     world.set_load(Some(load));
-    let mut recovery = 0;
+    let (mut recovery, has_stops) = (0, world.layout().has_stops());
     if opening == Opening::Formed && world.layout().is_patient() && dice.one_in(6) {
         dice.pick(&Calm::ALL).visit(world, dice)?;
     } else if opening != Opening::Unformed && world.layout().is_patient() && dice.one_in(16) {
         calm_move(world, operators, dice)?;
+    } else if opening != Opening::Unformed && has_stops && world.layout().saves && dice.one_in(8) {
+        calm_restart(world, operators, dice)?;
     } else {
         let group = dice.below(operators.len());
-        let trouble =
-            if opening == Opening::Unformed { Trouble::Rage } else { dice.weighted(&TROUBLES) };
+        let trouble = match opening {
+            Opening::Unformed => Trouble::Rage,
+            _ if has_stops && dice.one_in(4) => Trouble::Shutdown,
+            _ => dice.weighted(&TROUBLES),
+        };
         trouble.cause(world, operators, group, dice, duration)?;
         world.set_load(dice.one_in(2).then_some(Load::LIGHT));
         let operator = &mut operators[group];
@@ -228,7 +244,7 @@ fn calm_move(world: &mut World, operators: &mut [Operator], dice: &mut Dice) -> 
     let before: Vec<_> = world.history(group).map(|view| view.id.epoch).collect();
     operators[group].edit(world, dice, server);
     operators[group].settle(world);
-    await_plan(world, operators)?;
+    await_plan(world, "moves", operators)?;
     // Only the last step to a roster of one needs a new epoch.
     let is_harmless = |view: &&Arc<View>| {
         before.contains(&view.id.epoch)
@@ -236,6 +252,35 @@ fn calm_move(world: &mut World, operators: &mut [Operator], dice: &mut Dice) -> 
     };
     let harmful = world.history(group).find(|view| !is_harmless(view));
     require!(harmful.is_none(), "calm", "an edit alone led to {harmful:?}");
+    Ok(())
+}
+
+/// With no fault, servers are stopped and started in any order and under load, some while they are starting.
+/// Every group comes back with no operator, and with no word of a loss.
+fn calm_restart(world: &mut World, operators: &mut [Operator], dice: &mut Dice) -> Checked {
+    come_to_rest(world, operators)?;
+    world.set_load(Some(Load { gap: 20 * MS, burst: 2, bytes: 200 }));
+    let before: Vec<_> =
+        world.groups().map(|it| world.latest_view(it).map(|it| it.id.epoch)).collect();
+    for _ in 0..dice.between(1, 3) {
+        let (odds, gap) = (dice.pick(&[1, 1, 2]), dice.spread(10, 300 * MS));
+        let servers: Vec<_> = world.servers().filter(|_| dice.one_in(odds)).collect();
+        for act in [World::stop, |world: &mut World, server| world.start(server, Disk::Kept)] {
+            for server in dice.shuffled(servers.clone()) {
+                world.run_for(dice.between(0, gap))?;
+                act(world, server);
+            }
+            world.run_for(dice.spread(MS, 500 * MS))?;
+        }
+    }
+    world.set_load(Some(Load::LIGHT));
+    await_plan(world, "restarts", operators)?;
+    for (group, before) in before.into_iter().enumerate() {
+        let mut since = world.history(group).skip_while(|it| Some(it.id.epoch) != before);
+        let harmful =
+            since.find(|it| Some(it.id.epoch) != before && it.origin != Origin::NothingLost);
+        require!(harmful.is_none(), "restarts", "clean stops alone led to {harmful:?}");
+    }
     Ok(())
 }
 
@@ -249,6 +294,7 @@ fn restore(world: &mut World, operators: &mut [Operator], dice: &mut Dice) -> Ch
     }
     world.seats().for_each(|(server, group)| world.join(server, group));
     await_everyone(world, operators)?;
+    world.declare_whole();
     // It may have lent some of them another file on the way.
     operators.iter_mut().for_each(|operator| operator.settle(world));
     Ok(())

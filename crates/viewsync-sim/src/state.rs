@@ -60,11 +60,13 @@ impl State {
         words.chain(filler(ballast)).collect()
     }
 
-    pub(crate) fn from_snapshot(snapshot: &[u8]) -> Option<State> {
+    /// Also returns whatever follows the ballast.
+    pub(crate) fn from_snapshot(snapshot: &[u8]) -> Option<(State, &[u8])> {
         let mut words = snapshot.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
         let (length, ballast) = (words.next()? as usize, words.next()? as usize);
         let state = State(words.take(length).collect());
-        (ballast < snapshot.len() && state.to_snapshot(ballast) == snapshot).then_some(state)
+        let rest = snapshot.strip_prefix(&state.to_snapshot(ballast.min(snapshot.len()))[..])?;
+        Some((state, rest))
     }
 }
 

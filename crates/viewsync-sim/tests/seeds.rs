@@ -45,12 +45,12 @@ fn a_seed_replays_exactly() {
 /// A change of timing can make a seed pass by chance, so `stories/quick_views.rs` plays its cause too.
 #[test]
 fn a_large_group_whose_servers_all_hardly_run_recovers_in_time() {
-    let campaign = Campaign::run(8_300_085_109..8_300_085_110, 1, 3, Options::default());
-    assert!(campaign.failures.is_empty(), "{campaign}");
+    assert_recovers_in_time(8_300_085_109);
 }
 
 fn assert_recovers_in_time(seed: u64) {
-    let campaign = Campaign::run(seed..seed + 1, 1, 3, Options::default());
+    let options = Options { without_stops: true, ..Options::default() };
+    let campaign = Campaign::run(seed..seed + 1, 1, 3, options);
     assert!(campaign.failures.is_empty(), "{campaign}");
 }
 

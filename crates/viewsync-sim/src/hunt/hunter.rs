@@ -26,7 +26,8 @@ struct Hunter<'a> {
 pub(crate) fn hunt(world: &mut World, group: usize, dice: Dice) -> Checked {
     let mut field = Field::new(world, group, dice);
     let members = field.members();
-    let (plan, chatters) = (plans::draw(&mut field.dice, members.len()), !field.dice.one_in(6));
+    let plan = plans::draw(&mut field.dice, members.len(), field.world.layout().has_stops());
+    let chatters = !field.dice.one_in(6);
     let eldest = members.first().copied().unwrap_or_else(|| field.anyone());
     let mut hunter = Hunter { field, actor: eldest, leader: eldest, chatters, moved_at: None };
     hunter.linger()?;

@@ -46,6 +46,14 @@ pub(super) enum Move {
     /// Only a bare majority of the newest view lives on, and it is those who know least.
     Behead,
     Leave,
+    /// The target is stopped and started while time stands still for the others, so it saves its place.
+    Bounce,
+    /// Likewise a bare majority of the newest view.
+    BounceMost,
+    /// Likewise every server.
+    BounceAll,
+    /// The target restarts from a backup of its last save.
+    RollBack,
     SlowApp,
     /// The target's application takes a message, and is slow to acknowledge it. It becomes the holder.
     Choke,
@@ -155,6 +163,16 @@ impl<'a> Field<'a> {
                     self.world.join(target, self.group);
                 }
             }
+            Move::Bounce => self.bounce(&[target])?,
+            Move::BounceMost => {
+                let party = self.party(target, majority);
+                self.bounce(&party)?;
+            }
+            Move::BounceAll => self.bounce(&Vec::from_iter(self.world.servers()))?,
+            Move::RollBack => {
+                self.end_process(target);
+                self.world.start(target, Disk::OldSave(0));
+            }
             Move::Choke => self.choke(target)?,
             Move::Deafen => {
                 self.holder = target;
@@ -234,6 +252,28 @@ impl<'a> Field<'a> {
         Ok(())
     }
 
+    fn bounce(&mut self, servers: &[usize]) -> Checked {
+        let everyone = Vec::from_iter(self.world.servers());
+        let pairs = everyone.iter().flat_map(|&from| everyone.iter().map(move |&to| (from, to)));
+        let paths: Vec<_> = pairs.map(|(from, to)| (from, to, self.world.path(from, to))).collect();
+        let mut others = everyone.clone();
+        others.retain(|it| self.world.is_running(*it) && !servers.contains(it));
+        others.iter().for_each(|it| self.world.pause(*it, true));
+        self.world.set_paths(servers, &everyone, Path::Cut);
+        for &server in servers {
+            self.world.resume(server);
+            self.world.stop(server);
+        }
+        let end = self.world.now() + 4 * SECOND;
+        while servers.iter().any(|it| self.world.is_stopping(*it)) && self.world.now() < end {
+            self.world.run_for(20 * MS)?;
+        }
+        paths.into_iter().for_each(|(from, to, path)| self.world.set_path(from, to, path));
+        servers.iter().for_each(|it| self.start(*it));
+        others.iter().for_each(|it| self.world.resume(*it));
+        Ok(())
+    }
+
     fn kill(&mut self, server: usize) {
         self.end_process(server);
         if self.dice.one_in(2) {
@@ -249,7 +289,7 @@ impl<'a> Field<'a> {
     }
 
     fn start(&mut self, server: usize) {
-        self.world.start(server, Disk::draw(&mut self.dice));
+        self.world.start(server, self.world.draw_disk(server, &mut self.dice));
     }
 
     fn end_process(&mut self, server: usize) {

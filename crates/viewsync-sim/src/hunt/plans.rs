@@ -53,6 +53,10 @@ const FOLLOWED: Mark = "a learner followed its donor into another view";
 const SECOND_ROUND: Mark = "began the second round of forming anew";
 const GAVE_UP: Mark = "gave up the old chain for a new epoch";
 const FETCHES: Mark = "fetching chunks from a witness";
+const READS: Mark = "read part of a saved file";
+const LOADED: Mark = "loaded its saved state";
+const SPENT: Mark = "spent a saved file";
+const RESUMED: Mark = "resumed its place";
 
 /// Each of these starts a view change, or makes the group form anew.
 const OPENINGS: &[Move] = &[Fray, Fray, Leave, Exile, Split, Kill, Restart, Outage, BreakLink];
@@ -82,6 +86,10 @@ const MOVES: [(u64, &[Move]); 9] = [
     (6, &[Behead]),
     (8, &[Leave, SlowApp]),
 ];
+
+/// What a hunt about stops may also wait for, and do.
+const RESTART_CUES: &[Mark] = &[READS, LOADED, SPENT, RESUMED];
+const STOPS: &[Move] = &[Bounce, Bounce, BounceMost, BounceAll, RollBack];
 
 /// One of the protocol's hard cases, in outline.
 struct Theme {
@@ -267,9 +275,78 @@ const THEMES: &[Theme] = &[
     },
 ];
 
-pub(super) fn draw(dice: &mut Dice, members: usize) -> Vec<Step> {
+const STOP_THEMES: &[Theme] = &[
+    // Stops at each step of a flush, and again in the flush that resumes it.
+    Theme {
+        weight: 4,
+        least_members: 1,
+        steps: &[
+            (Now, &[Fray, Leave, Exile, Restart, BounceAll], Anyone),
+            (At(&[WEDGED, PROPOSED]), &[Pass, Pass, BounceAll], Actor),
+            (At(&[ACCEPTED, DECIDED]), &[Pass, Bounce, BounceMost, BounceAll], Actor),
+            (At(&[DECIDED, INSTALLED]), STOPS, Actor),
+        ],
+    },
+    // A crash or another stop at each step of a start.
+    Theme {
+        weight: 3,
+        least_members: 1,
+        steps: &[
+            (Now, &[Pass, Overlook, Choke], Holder),
+            (Now, &[BounceAll, BounceAll, BounceMost], Anyone),
+            (At(&[READS, LOADED]), &[Pass, Pass, Restart, Bounce], Actor),
+            (At(&[SPENT, RESUMED]), &[Pass, Restart, Bounce, Exile], Actor),
+            (At(&[ACCEPTED]), &[Pass, Restart, RollBack], Actor),
+        ],
+    },
+    // A resumed member that misses the next view, beside one whose old file has forgotten it.
+    Theme {
+        weight: 4,
+        least_members: 2,
+        steps: &[
+            (Now, &[BounceAll, BounceMost], Anyone),
+            (At(&[PROPOSED, DECIDED]), &[Pass], Actor),
+            (At(&[DECIDED]), &[Secede], Actor),
+            (Later, &[RollBack], Leader),
+            (Now, &[Invert, Invert, Reunite], Leader),
+            (Later, &[Pass], Actor),
+        ],
+    },
+    // An old file beside a member that has slept since it was written.
+    Theme {
+        weight: 3,
+        least_members: 3,
+        steps: &[
+            (Now, &[Bounce], Follower),
+            (At(&[RESUMED, ACCEPTED]), &[Suspend, Exile], Holder),
+            (Later, &[RollBack], Actor),
+            (Now, &[Invert, Halve, Wipe], Holder),
+            (Later, &[Pass], Actor),
+        ],
+    },
+    // Stops while the group forms anew.
+    Theme {
+        weight: 2,
+        least_members: 2,
+        steps: &[
+            (Now, &[Pass, Overlook], Holder),
+            (Now, &[Outage, Halve], Anyone),
+            (At(&[SECOND_ROUND, GAVE_UP, FETCHES]), &[Pass, Bounce, BounceAll], Actor),
+            (At(&[INSTALLED, FEEDS]), &[Pass, Bounce, BounceAll], Actor),
+            (At(&[READY, ADMITTED]), STOPS, Actor),
+        ],
+    },
+];
+
+pub(super) fn draw(dice: &mut Dice, members: usize, has_stops: bool) -> Vec<Step> {
     // A hunt that knows only a few cues and moves repeats them, and so gets deeper (swarm testing).
-    let (cues, moves) = (dice.some_of(&CUES), dice.some_of(&MOVES));
+    let (mut cues, mut moves) = (dice.some_of(&CUES), dice.some_of(&MOVES));
+    let mut themes = THEMES;
+    if has_stops && dice.one_in(2) {
+        cues.push(RESTART_CUES);
+        moves.push(STOPS);
+        themes = STOP_THEMES;
+    }
     let improvise = |dice: &mut Dice| {
         let cue = dice.pick(&cues);
         let when = dice.weighted(&[(7, At(cue)), (3, After(cue)), (1, Soon), (1, Later)]);
@@ -279,7 +356,7 @@ pub(super) fn draw(dice: &mut Dice, members: usize) -> Vec<Step> {
     let (mut plan, more) = if dice.one_in(4) {
         (vec![(Now, OPENINGS, Anyone)], dice.between(2, 6))
     } else {
-        let fitting = THEMES.iter().filter(|theme| theme.least_members <= members.max(1));
+        let fitting = themes.iter().filter(|theme| theme.least_members <= members.max(1));
         let themes: Vec<_> = fitting.map(|theme| (theme.weight, theme.steps)).collect();
         (dice.weighted(&themes).to_vec(), dice.pick(&[0, 0, 0, 1, 2]))
     };
@@ -293,5 +370,5 @@ pub(super) fn draw(dice: &mut Dice, members: usize) -> Vec<Step> {
 
 /// Every mark that a hunt may wait for. One that the protocol no longer logs would blunt it unseen.
 pub fn hunted_marks() -> impl Iterator<Item = Mark> {
-    CUES.into_iter().flat_map(|(_, marks)| marks).copied()
+    CUES.into_iter().flat_map(|(_, marks)| marks).chain(RESTART_CUES).copied()
 }

@@ -1,6 +1,6 @@
 //! The history of one group so far.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use viewsync_proto::{Epoch, Member, Name, Origin, Outcome, View, ViewId};
@@ -22,6 +22,10 @@ pub(crate) struct Oracle {
     pub founded_in_ignorance: Vec<Epoch>,
     /// For each epoch, the newest roster from before it.
     pub agreed_before: BTreeMap<Epoch, Vec<Name>>,
+    /// The members whose places have been resumed from a file.
+    pub resumed: BTreeSet<Member>,
+    /// Whether a fault has destroyed anything that a server held, since the group was last whole.
+    pub is_harmed: bool,
     /// In the order in which applications first heard of them.
     pub(super) epochs: Vec<EpochRecord>,
     pub(super) stays: Vec<Stay>,
@@ -88,6 +92,8 @@ impl Oracle {
             ordered: Vec::new(),
             founded_in_ignorance: Vec::new(),
             agreed_before: BTreeMap::new(),
+            resumed: BTreeSet::new(),
+            is_harmed: false,
             views: BTreeMap::new(),
             decided: BTreeMap::new(),
             epochs: Vec::new(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use viewsync_proto::{Delivery, View, ViewId};
+use viewsync_proto::{Delivery, Member, View, ViewId};
 
 use super::record::{Oracle, Stay, StayId, ViewRecord};
 use crate::state::State;
@@ -129,7 +129,12 @@ impl Oracle {
         let (from, to) = (old.view.id, new.view.id);
         let listed = |member: &&_| old.view.members.contains(member);
         if to.number == from.number + 1 {
-            let kept = new.view.members.iter().filter(listed).count();
+            let is_kept = |it: &&Member| {
+                let is_renamed = self.resumed.contains(it)
+                    && new.view.members.iter().any(|heir| heir.server == it.server);
+                new.view.members.contains(it) || is_renamed
+            };
+            let kept = old.view.members.iter().filter(is_kept).count();
             require!(kept >= old.view.majority(), "majority", "{to} keeps only {kept} of {from}");
         }
         for member in new.view.members.iter().filter(|member| !listed(member)) {

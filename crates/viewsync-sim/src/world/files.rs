@@ -2,7 +2,7 @@
 
 use viewsync_proto::{Configuration, Name, Note, SavedNote, View};
 
-use super::state::{World, name};
+use super::state::{World, group_name};
 use crate::disk::Disk;
 
 /// What one server has of one group, and what it has had and lost.
@@ -10,7 +10,7 @@ use crate::disk::Disk;
 pub(super) struct Records {
     pub file: Option<Configuration>,
     /// Every note that it has written and not lost, oldest first.
-    disk: Vec<SavedNote>,
+    pub disk: Vec<SavedNote>,
     /// Likewise, with those that it has lost.
     written: Vec<Note>,
 }
@@ -27,15 +27,6 @@ impl Records {
 
     pub fn note(&self) -> &SavedNote {
         self.disk.last().unwrap_or(&SavedNote::Blank)
-    }
-
-    pub fn restore(&mut self, disk: Disk) {
-        match (disk, self.disk.last_mut()) {
-            (Disk::Kept, _) | (_, None) => {}
-            (Disk::Old, _) => drop(self.disk.pop()),
-            (Disk::Empty, _) => self.disk.clear(),
-            (Disk::Garbled, Some(note)) => *note = SavedNote::Illegible,
-        }
     }
 
     /// Those of its note and its file.
@@ -109,16 +100,17 @@ impl World {
     pub(super) fn tell_of_groups(&mut self, server: usize) {
         if self.is_running(server) {
             let known = self.servers[server].seats.iter().enumerate().map(|(group, seat)| {
-                (name(&format!("g{group}")), seat.records.file.clone(), seat.records.note().clone())
+                (group_name(group), seat.records.file.clone(), seat.records.note().clone())
             });
             let known: Vec<_> = known.collect();
             self.process(server).node.know_of(known);
         }
     }
 
-    /// Deletes a server's note of a group that it is not running.
+    /// Deletes a server's files of a group that it is not running.
     pub fn scrap_disk(&mut self, server: usize, group: usize) {
-        self.servers[server].seats[group].records.restore(Disk::Empty);
+        self.erase_saved_files(server, group);
+        self.tamper(server, group, Disk::Empty);
         self.tell_of_groups(server);
     }
 

@@ -1,5 +1,6 @@
 //! The simulated fleet.
 
+mod backups;
 mod controls;
 mod driver;
 mod files;
@@ -10,5 +11,6 @@ mod reasons;
 mod roll_call;
 mod splices;
 mod state;
+mod stops;
 
 pub use state::World;

@@ -3,7 +3,7 @@
 
 use viewsync_proto::{Answers, Obstacle, Order, Plan, Standing};
 
-use super::state::{Process, World, name};
+use super::state::{Process, World, group_name};
 
 impl World {
     /// What every running server says of a group.
@@ -15,7 +15,7 @@ impl World {
     pub(super) fn standing(&mut self, server: usize, group: usize) -> Standing {
         let now = self.now();
         let process = self.process(server);
-        process.node.standing(process.clock(now), &name(&format!("g{group}")))
+        process.node.standing(process.clock(now), &group_name(group))
     }
 
     /// What `status` would conclude, or a command with this order.

@@ -223,6 +223,27 @@ impl Stage {
         self.start(server, disk);
     }
 
+    /// Stops these servers together, and runs until their processes have ended.
+    #[track_caller]
+    pub fn shut_down(&mut self, servers: &[usize]) {
+        servers.iter().for_each(|&server| self.stop(server));
+        self.until(|stage| servers.iter().all(|&server| !stage.is_alive(server)));
+    }
+
+    /// The same while no server hears any other, so that each saves its place in the view that it is in.
+    /// All that was on its way is lost, and the network is whole afterwards.
+    #[track_caller]
+    pub fn shut_down_in_place(&mut self, servers: &[usize]) {
+        self.servers().for_each(|server| self.isolate(server));
+        self.shut_down(servers);
+        servers.iter().for_each(|&server| self.lose_last_words(server));
+        self.heal();
+    }
+
+    pub fn start_all(&mut self, servers: &[usize]) {
+        servers.iter().for_each(|&server| self.start(server, Disk::Kept));
+    }
+
     /// Restarts a server from the last backup of its disk that has this roster.
     pub fn restore_from_when(&mut self, server: usize, roster: &[usize]) {
         let mut names = self.names(roster);

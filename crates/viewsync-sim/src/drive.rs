@@ -1,0 +1,179 @@
+//! One group's saved file at one server: the real store, on a disk in memory.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tracing::debug;
+use viewsync_proto::FileRequest;
+use viewsync_store::{Found, Image, MemoryDir, Records, SavedFile, Saving};
+
+use crate::dice::Dice;
+
+/// How a running server's disk treats its saved files.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Health {
+    /// It works.
+    #[default]
+    Sound,
+    /// One write, rename or sync fails, after so many that work.
+    Glitch(u64),
+    /// Files cannot grow.
+    Full,
+    /// Nothing can be changed.
+    ReadOnly,
+    /// Nothing can be read either.
+    Dead,
+    /// Requests wait.
+    Hung,
+}
+
+type Answer = Result<Vec<Bytes>, String>;
+
+pub(crate) struct Drive {
+    dir: MemoryDir,
+    file: SavedFile,
+    health: Health,
+    /// The rest ends with the process.
+    requests: VecDeque<FileRequest>,
+    /// That of a request which has been carried out. A crash may come before the node hears it.
+    answer: Option<Answer>,
+    writing: Option<Saving>,
+    reading: Option<Records>,
+}
+
+impl Drive {
+    pub fn new(group: &str) -> Drive {
+        let dir = MemoryDir::default();
+        let file = SavedFile::new(Arc::new(dir.clone()), group);
+        let (health, requests, answer, writing, reading) = Default::default();
+        Drive { dir, file, health, requests, answer, writing, reading }
+    }
+
+    pub fn health(&self) -> Health {
+        self.health
+    }
+
+    pub fn set_health(&mut self, health: Health) {
+        self.health = health;
+        self.dir.set_capacity((health == Health::Full).then_some(0));
+        self.dir.fail_steps(match health {
+            Health::Glitch(after) => after..after + 1,
+            Health::ReadOnly | Health::Dead => 0..u64::MAX,
+            Health::Sound | Health::Full | Health::Hung => 0..0,
+        });
+    }
+
+    /// The head of the file that a starting server finds, and whether it is spent.
+    pub fn find(&mut self) -> Option<(Vec<u8>, bool)> {
+        // A server does not start on a disk that fails.
+        self.set_health(Health::Sound);
+        match self.file.find().expect("the disk is sound") {
+            Found::Whole { head, is_spent } => Some((head, is_spent)),
+            Found::Nothing | Found::Damaged { .. } => None,
+        }
+    }
+
+    pub fn has_file(&self) -> bool {
+        self.file.read().is_ok()
+    }
+
+    pub fn image(&self) -> Image {
+        self.dir.image()
+    }
+
+    pub fn restore(&mut self, image: Image) {
+        self.dir.restore(image);
+    }
+
+    /// Flips a bit, or cuts every file short.
+    pub fn damage(&mut self, dice: &mut Dice) {
+        if dice.one_in(2) {
+            self.dir.corrupt(dice.any());
+        } else {
+            let mut image = self.image();
+            image.values_mut().for_each(|it| it.truncate(dice.below(it.len().max(1))));
+            self.restore(image);
+        }
+    }
+
+    pub fn ask(&mut self, request: FileRequest) {
+        self.requests.push_back(request);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.requests.is_empty() && self.answer.is_none()
+    }
+
+    /// Hands over an answer or, if there is none, carries out the next request.
+    pub fn step(&mut self) -> Option<Answer> {
+        let answer = self.answer.take();
+        if answer.is_none()
+            && let Some(request) = self.requests.pop_front()
+        {
+            self.answer = Some(self.carry_out(request).map_err(|error| error.to_string()));
+        }
+        answer
+    }
+
+    /// The process ends at any step of the request in hand.
+    pub fn interrupt(&mut self, dice: &mut Dice, loses_power: bool) {
+        if self.health == Health::Sound {
+            self.dir.fail_steps(dice.between(0, 6)..u64::MAX);
+            self.step();
+        }
+        self.dir.fail_steps(0..u64::MAX);
+        (self.requests, self.answer, self.writing, self.reading) = Default::default();
+        if loses_power {
+            self.dir.cut_power(dice.any());
+        }
+    }
+
+    fn carry_out(&mut self, request: FileRequest) -> io::Result<Vec<Bytes>> {
+        match request {
+            FileRequest::Write { is_first, records, is_last } => {
+                self.write(is_first, &records, is_last)?
+            }
+            FileRequest::Read { is_first, bytes } => return self.read(is_first, bytes),
+            FileRequest::Cancel => self.writing = None,
+            FileRequest::Spend => self.file.spend().inspect(|()| debug!("spent a saved file"))?,
+            FileRequest::Delete => self.file.delete()?,
+            FileRequest::SetAside => drop(self.file.set_aside()?),
+        }
+        Ok(Vec::new())
+    }
+
+    fn write(&mut self, is_first: bool, records: &[Bytes], is_last: bool) -> io::Result<()> {
+        let mut saving = match self.writing.take().filter(|_| !is_first) {
+            None if is_first => self.file.begin()?,
+            begun => begun.expect("a node appends only to a file that it has begun"),
+        };
+        records.iter().try_for_each(|record| saving.append(record))?;
+        if is_last {
+            return saving.finish().inspect(|()| debug!("finished a saved file"));
+        }
+        debug!("wrote part of a saved file");
+        self.writing = Some(saving);
+        Ok(())
+    }
+
+    fn read(&mut self, is_first: bool, mut bytes: usize) -> io::Result<Vec<Bytes>> {
+        if self.health == Health::Dead {
+            return Err(io::Error::other("the simulated disk is dead"));
+        } else if is_first {
+            self.reading = Some(self.file.read()?);
+        }
+        debug!("read part of a saved file");
+        let mut batch = Vec::new();
+        for record in self.reading.as_mut().expect("a node reads a file from its head") {
+            let record = record?;
+            bytes = bytes.saturating_sub(record.len());
+            batch.push(record.into());
+            if bytes == 0 {
+                break;
+            }
+        }
+        Ok(batch)
+    }
+}

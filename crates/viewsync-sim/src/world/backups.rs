@@ -1,0 +1,105 @@
+//! What becomes of a data directory while its server is down.
+
+use viewsync_proto::SavedNote;
+use viewsync_store::Image;
+
+use super::state::{Seat, World, group_name};
+use crate::dice::Dice;
+use crate::disk::Disk;
+
+/// A copy of one group's files, made just after a save.
+pub(super) struct Backup {
+    notes: Vec<SavedNote>,
+    files: Image,
+}
+
+/// How a disk has been rolled back, until its server is in a view that lists its present process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rollback {
+    Note,
+    SavedFile,
+}
+
+impl Seat {
+    pub fn back_up(&mut self) {
+        let files = self.drive.image();
+        // Nothing could show that the only disk of a roster is old.
+        let is_alone =
+            self.records.note().legible().is_none_or(|it| it.configuration.roster.len() == 1);
+        if !is_alone && self.backups.last().is_none_or(|last| last.files != files) {
+            self.backups.push(Backup { notes: self.records.disk.clone(), files });
+        }
+    }
+
+    fn roll_back(&mut self, saves: usize) {
+        let present = self.drive.image();
+        let older = self.backups.iter().rev().filter(|it| it.files != present);
+        if let Some(Backup { notes, files }) = older.take(saves + 1).last() {
+            self.records.disk = notes.clone();
+            self.drive.restore(files.clone());
+            self.rollback = Some(Rollback::SavedFile);
+        }
+    }
+}
+
+impl World {
+    /// Does this to a group's files at a server that is not running it.
+    pub(super) fn tamper(&mut self, server: usize, group: usize, disk: Disk) {
+        let worst = self.servers().filter(|it| *it != server);
+        let worst = worst.filter_map(|it| self.servers[it].seats[group].rollback).max();
+        let seat = &mut self.servers[server].seats[group];
+        // The promises assume that no other disk is old beside one with an old saved file.
+        match disk {
+            Disk::Kept => return,
+            Disk::OldSave(_) if worst.is_some() => return,
+            Disk::Old if worst == Some(Rollback::SavedFile) => return,
+            Disk::OldSave(saves) => seat.roll_back(saves),
+            Disk::Old => {
+                seat.rollback = seat.rollback.max(seat.records.disk.pop().map(|_| Rollback::Note));
+                seat.drive.restore(Image::new());
+            }
+            Disk::Empty => {
+                seat.records.disk.clear();
+                seat.drive.restore(Image::new());
+            }
+            Disk::Garbled => {
+                seat.records.disk.last_mut().into_iter().for_each(|it| *it = SavedNote::Illegible)
+            }
+            Disk::TornSave => seat.drive.damage(&mut self.disk_dice),
+            Disk::LostSave => seat.drive.restore(Image::new()),
+        }
+        self.oracles[group].is_harmed = true;
+    }
+
+    /// What a server may find at its next start. A run that spoilt most saved files would seldom resume from any.
+    pub(crate) fn draw_disk(&self, server: usize, dice: &mut Dice) -> Disk {
+        let Some(odds) = self.layout.stops_for_each_bad_disk else { return Disk::draw(dice) };
+        let has_saved =
+            self.is_stopping(server) || self.groups().any(|it| self.has_saved_file(server, it));
+        let (any, old) = (Disk::draw(dice), Disk::OldSave(dice.pick(&[0, 0, 0, 1, 3])));
+        match (has_saved, dice.one_in(odds)) {
+            (true, true) => dice.pick(&[any, any, old, old, Disk::TornSave, Disk::LostSave]),
+            (true, false) => Disk::Kept,
+            (false, true) => old,
+            (false, false) => any,
+        }
+    }
+
+    /// The server whose saved file is an old copy, or was when it last started.
+    pub(crate) fn restored_server(&self, group: usize) -> Option<usize> {
+        let rollback = |server: &usize| self.servers[*server].seats[group].rollback;
+        self.servers().find(|it| rollback(it) == Some(Rollback::SavedFile))
+    }
+
+    /// Deletes a server's saved state of a group that it is not running, and every copy of that.
+    pub(crate) fn erase_saved_files(&mut self, server: usize, group: usize) {
+        let seat = &mut self.servers[server].seats[group];
+        self.oracles[group].is_harmed |= seat.drive.has_file();
+        seat.drive.restore(Image::new());
+        seat.backups.clear();
+        seat.rollback = seat.rollback.min(Some(Rollback::Note));
+        if let Some(process) = &mut self.servers[server].process {
+            process.node.discard_saved(&group_name(group));
+        }
+    }
+}
