@@ -7,6 +7,8 @@ mod file;
 mod loader;
 mod record;
 mod saver;
+#[cfg(test)]
+mod tests;
 
 pub(super) use self::clearance::Clearance;
 pub(crate) use self::file::SavedFile;

@@ -1,0 +1,93 @@
+//! The format of a saved file's records. `samples.txt` has the bytes that every later build must read.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::*;
+use crate::forced::Forced;
+use crate::group::rig::{A, B, Rig, chunk, name};
+use crate::status::Change;
+use crate::view::{Epoch, View};
+use crate::wire::{Ballot, Extent, HeldState, Proposal, Span, Split, StateMark};
+
+const EPOCH: Epoch = Epoch { round: 7, nonce: 8 };
+
+fn head() -> Head {
+    let forced = Forced::inherit([].into_iter(), &[].into(), (EPOCH, vec![name(B)]), true);
+    let view = Arc::new(View { forced, ..View::clone(&Rig::new(2, A).view) });
+    let state = HeldState {
+        mark: StateMark { view: view.id, as_member: false },
+        earlier_epochs: vec![EPOCH],
+        extent: Extent::Learnt(vec![Span { discarded: 1, held: 2 }]),
+        leavers: vec![name(B)],
+        saved: None,
+    };
+    Head {
+        version: 1,
+        view,
+        is_hearsay: true,
+        state,
+        saved_at_ms: 9,
+        split: Some(Split { epochs: [EPOCH; 2], servers: [name(A), name(B)] }),
+        has_place: true,
+        server: name(A),
+    }
+}
+
+fn one_of_each() -> Vec<Record> {
+    let rig = Rig::new(2, A);
+    let changes = vec![(name(B), Change::Resumed)];
+    let proposal = Proposal { changes, ..rig.proposal(&[3, 1], A) };
+    let ballot = Ballot { round: 4, coordinator: B, incarnation: 5 };
+    let (promised, accepted) = (Some(ballot), Some((ballot, proposal.clone())));
+    let (cut, given) = (Some(vec![3, 1]), vec![2, 1]);
+    vec![
+        Record::Head(Box::new(head())),
+        Record::SnapshotPart(Bytes::from("seats")),
+        Record::SnapshotEnd,
+        Record::View(rig.view.clone()),
+        Record::Replay(A, chunk(2)),
+        Record::Unread(B, chunk(2)),
+        Record::Streams(vec![StreamMarks { discarded: 1, queued: 2, committed: 3 }]),
+        Record::Chunk(B, chunk(2)),
+        Record::Closed(Box::new(proposal)),
+        Record::Remains(RemainsMarks {
+            me: Some(A),
+            cut,
+            is_reached: true,
+            follows_unread: false,
+            given,
+        }),
+        Record::Installed(rig.view.id),
+        Record::Member(Box::new(Votes { promised, accepted, entered_resumed: true })),
+        Record::Installer,
+    ]
+}
+
+#[test]
+fn the_samples_read_as_they_were_written() {
+    let byte = |digits: &[u8]| u8::from_str_radix(str::from_utf8(digits).unwrap(), 16).unwrap();
+    let read = include_str!("samples.txt").lines().map(|line| {
+        Record::parse(&line.as_bytes().chunks(2).map(byte).collect::<Vec<_>>()).unwrap()
+    });
+    assert_eq!(format!("{:#?}", read.collect::<Vec<_>>()), format!("{:#?}", one_of_each()));
+}
+
+#[test]
+fn every_record_reads_back_and_none_that_is_cut_short_does() {
+    for record in one_of_each() {
+        let bytes = record.to_bytes();
+        assert_eq!(format!("{:?}", Record::parse(&bytes).unwrap()), format!("{record:?}"));
+        assert!((0..bytes.len()).all(|length| Record::parse(&bytes[..length]).is_err()));
+    }
+}
+
+#[test]
+fn the_head_of_another_server_or_of_a_later_version_is_refused() {
+    let parse = |head, server| Head::parse(&Record::Head(Box::new(head)).to_bytes(), &name(server));
+    assert!(parse(head(), A).is_ok());
+    assert!(parse(head(), B).unwrap_err().to_string().contains("saved by server a"));
+    let later = Head { version: Head::VERSION + 1, ..head() };
+    assert!(parse(later, A).unwrap_err().to_string().contains("later build"));
+}
