@@ -152,10 +152,13 @@ impl Group {
         let (Some(clearance), Some(view)) = (&mut self.restart.clearance, &own.place.view) else {
             return false;
         };
-        let may_vote = clearance.poll(cx, &own, view, &self.recovery.survey) && cx.spend_file();
+        let is_cleared = clearance.poll(cx, &own, view, &self.recovery.survey);
+        // A stop from here on must save the place again, even if the disk has yet to answer.
+        self.restart.is_as_loaded &= !is_cleared;
+        let may_vote = is_cleared && cx.spend_file();
         if may_vote {
             info!(group = %cx.group(), view = view.id.number, "resumed its place");
-            (self.restart.clearance, self.restart.is_as_loaded) = (None, false);
+            self.restart.clearance = None;
         }
         may_vote
     }

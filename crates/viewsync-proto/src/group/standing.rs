@@ -163,6 +163,8 @@ impl Group {
             }
             Role::Learner(learner, _) => (Phase::Learning, learner.waiting_for()),
             Role::Installer(_) => (self.app.phase(true), Vec::new()),
+            // It has not asked the members for their opinions, so their silence means nothing.
+            Role::Member(_) if self.restart.clearance.is_some() => (self.app.phase(true), Vec::new()),
             Role::Member(member) => {
                 (self.app.phase(member.is_wedged()), member.waiting_for(cx, self.app.is_minority()))
             }
