@@ -10,9 +10,13 @@ const TOKEN: &str = "sesame";
 
 /// Whatever a client sends, it gets whole replies, and reaches no command without the token.
 pub fn client(wire: &[u8]) {
-    // Inline commands can spell the token with escapes.
-    let knows_token =
-        wire.windows(TOKEN.len()).any(|word| word == TOKEN.as_bytes()) || wire.contains(&b'\\');
+    // Inline commands can spell the token with escapes and quotes.
+    let knows_token = wire.windows(TOKEN.len()).any(|word| word == TOKEN.as_bytes())
+        || wire.contains(&b'\\')
+        || (1..TOKEN.len()).any(|at| {
+            let quoted = ['"', '\''].map(|it| format!("{}{it}{}{it}", &TOKEN[..at], &TOKEN[at..]));
+            wire.windows(TOKEN.len() + 2).any(|word| quoted.iter().any(|it| word == it.as_bytes()))
+        });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let mut replies = runtime.block_on(converse(wire));
     while !replies.is_empty() {

@@ -32,6 +32,7 @@ mod command;
 mod connection;
 mod far_end;
 mod handshake;
+mod inline;
 mod intake;
 mod limits;
 mod line;

@@ -2,6 +2,7 @@
 
 use bytes::{Buf, Bytes, BytesMut};
 
+use crate::inline;
 use crate::wire::{self, ProtocolError, put_bulk, put_line};
 
 /// What an argument costs beyond its bytes, so that a flood of empty ones is not free.
@@ -10,6 +11,9 @@ const ARGUMENT_OVERHEAD: usize = 64;
 // Lengths beyond these are taken for garbage, and not for a command that is worth skipping.
 const MAX_DECLARED_BYTES: usize = 512 << 20;
 const MAX_DECLARED_ARGUMENTS: usize = 1 << 20;
+
+/// Windows puts this at the head of a text file. Redis would take it for part of a command's name.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// What a client sent.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -56,7 +60,8 @@ impl RequestParser {
         loop {
             let request = match self.state {
                 State::Start | State::Length => {
-                    let Some((line, used)) = wire::line(input)? else { return Ok(None) };
+                    let Some((_, used)) = wire::line(input)? else { return Ok(None) };
+                    let line = &input[..used];
                     let request = match self.state {
                         State::Start => self.start(line, max_bytes)?,
                         _ => self.start_word(line, max_bytes)?,
@@ -119,16 +124,22 @@ impl RequestParser {
         }
     }
 
+    /// Whether a command has begun, given what [`RequestParser::parse`] has left of the input.
+    pub(crate) fn is_inside_a_command(&self, input: &[u8]) -> bool {
+        !self.skipping && (self.words_left > 0 || !input.trim_ascii().is_empty())
+    }
+
     fn start(&mut self, line: &[u8], max_bytes: usize) -> Result<Option<Request>, ProtocolError> {
+        let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
         let Some(digits) = line.strip_prefix(b"*") else {
-            let words = split_inline(line)?;
+            let words = inline::split(&line[..line.len() - 1])?;
             return Ok(match size_of_command(&words) {
                 0 => None,
                 size if size > max_bytes => Some(Request::TooLarge),
                 _ => Some(Request::Command(words)),
             });
         };
-        self.words_left = wire::number(digits)
+        self.words_left = length(digits)
             .filter(|&count| count <= MAX_DECLARED_ARGUMENTS)
             .ok_or(ProtocolError("invalid multibulk length"))?;
         if self.words_left > 0 {
@@ -139,7 +150,7 @@ impl RequestParser {
 
     fn start_word(&mut self, line: &[u8], max: usize) -> Result<Option<Request>, ProtocolError> {
         let digits = line.strip_prefix(b"$").ok_or(ProtocolError("expected '$'"))?;
-        let length = wire::number(digits)
+        let length = length(digits)
             .filter(|&length| length <= MAX_DECLARED_BYTES)
             .ok_or(ProtocolError("invalid bulk length"))?;
         self.state = State::Body(length);
@@ -191,54 +202,19 @@ fn split_word(input: &[u8]) -> Option<(&[u8], &[u8])> {
 /// Five digits are enough for whatever fits in a buffer.
 fn split_length(kind: u8, input: &[u8]) -> Option<(usize, &[u8])> {
     let input = input.strip_prefix(&[kind])?;
-    let end =
-        input.iter().take(6).position(|byte| !byte.is_ascii_digit()).filter(|&end| end > 0)?;
-    let length = input[..end].iter().fold(0, |sum, digit| 10 * sum + usize::from(digit - b'0'));
-    Some((length, input[end..].strip_prefix(b"\r\n")?))
+    let end = input.iter().take(7).position(|&byte| byte == b'\n')?;
+    Some((length(&input[..=end])?, &input[end + 1..]))
 }
 
-/// Splits at white space, except within quotes. Double quotes allow backslash escapes.
-fn split_inline(line: &[u8]) -> Result<Vec<Bytes>, ProtocolError> {
-    const UNBALANCED: ProtocolError = ProtocolError("unbalanced quotes in request");
-    let mut words = Vec::new();
-    let mut bytes = line.iter().copied().peekable();
-    while bytes.peek().is_some() {
-        if bytes.next_if(u8::is_ascii_whitespace).is_some() {
-            continue;
-        }
-        let mut word = Vec::new();
-        if let Some(quote) = bytes.next_if(|byte| b"\"'".contains(byte)) {
-            loop {
-                match bytes.next().ok_or(UNBALANCED)? {
-                    byte if byte == quote => break,
-                    b'\\' if quote == b'"' => word.push(unescape(&mut bytes).ok_or(UNBALANCED)?),
-                    byte => word.push(byte),
-                }
-            }
-            if bytes.peek().is_some_and(|byte| !byte.is_ascii_whitespace()) {
-                return Err(UNBALANCED);
-            }
-        } else {
-            word.extend(bytes.by_ref().take_while(|byte| !byte.is_ascii_whitespace()));
-        }
-        words.push(word.into());
+/// Reads a length and the end of its line. As in Redis, it has no sign and no leading zero.
+fn length(line: &[u8]) -> Option<usize> {
+    let append = |sum: usize, digit: &u8| {
+        sum.checked_mul(10)?.checked_add(char::from(*digit).to_digit(10)? as usize)
+    };
+    match line.strip_suffix(b"\r\n")? {
+        [] | [b'0', _, ..] => None,
+        digits => digits.iter().try_fold(0, append),
     }
-    Ok(words)
-}
-
-fn unescape(bytes: &mut impl Iterator<Item = u8>) -> Option<u8> {
-    Some(match bytes.next()? {
-        b'a' => 0x07,
-        b'b' => 0x08,
-        b'n' => b'\n',
-        b'r' => b'\r',
-        b't' => b'\t',
-        b'x' => {
-            let mut digit = || char::from(bytes.next()?).to_digit(16);
-            (digit()? * 16 + digit()?) as u8
-        }
-        other => other,
-    })
 }
 
 /// Appends a command as a client sends it: its name, then its arguments.

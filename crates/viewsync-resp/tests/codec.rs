@@ -23,11 +23,27 @@ fn command(words: &[&'static str]) -> Request {
 #[test]
 fn commands_parse_however_they_are_split() {
     let wire =
-        b"*3\r\n$3\r\nSET\r\n$0\r\n\r\n$2\r\n\r\n\r\n\r\n*0\r\nsay  \"a b\\n\\x41\\a\\b\" 'c\\'\n";
+        b"*3\r\n$3\r\nSET\r\n$0\r\n\r\n$2\r\n\r\n\r\n\r\n*0\r\nsay  \"a b\\n\\x41\\a\\b\" 'c\\d'\n";
     for piece in 1..=wire.len() {
         let expected =
-            vec![command(&["SET", "", "\r\n"]), command(&["say", "a b\nA\x07\x08", "c\\"])];
+            vec![command(&["SET", "", "\r\n"]), command(&["say", "a b\nA\x07\x08", "c\\d"])];
         assert_eq!(parse(wire, piece), Ok(expected));
+    }
+}
+
+#[test]
+fn inline_words_are_split_as_redis_splits_them() {
+    let cases: [(&str, &[&str]); 7] = [
+        (r#"SET seat:"A1" ann"#, &["SET", "seat:A1", "ann"]),
+        (r"a'b c' 'O\'Brien' '\n'", &["ab c", "O'Brien", r"\n"]),
+        (r#""\x4" "\xzz" "\X41" "\q\"\\""#, &["x4", "xzz", "X41", r#"q"\"#]),
+        (r#"a\n "" '' "'" '"'"#, &[r"a\n", "", "", "'", "\""]),
+        ("\x0b\x0ca\x0bb\x0c c", &["a\x0bb\x0c", "c"]),
+        ("'a'\x0bb", &["a", "b"]),
+        ("a\tb\rc\r", &["a", "b", "c"]),
+    ];
+    for (line, words) in cases {
+        assert_eq!(parse(format!("{line}\r\n").as_bytes(), 1), Ok(vec![command(words)]), "{line}");
     }
 }
 
@@ -54,6 +70,15 @@ fn malformed_commands_are_errors() {
         "*1\r\n$1\r\nab\r\n",
         "say \"open\r\n",
         "say 'a'b\r\n",
+        "say O'Brien\r\n",
+        "say {\"a\":1}\r\n",
+        "say 'c\\'\r\n",
+        "say a\0b\r\n",
+        "*+1\r\n",
+        "*01\r\n",
+        "*1\n",
+        "*1\r\n$01\r\n",
+        "*1\r\n$1\n",
         &endless,
     ];
     for wire in malformed {

@@ -15,6 +15,7 @@ mod overlaps;
 mod overload;
 mod ports;
 mod refill;
+mod refill_files;
 mod relay;
 mod resending;
 mod stalls;

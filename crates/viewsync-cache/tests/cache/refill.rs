@@ -8,12 +8,12 @@ use std::time::Duration;
 use crate::failures::StopOnDrop;
 use crate::fleet::{Client, Fleet, eventually};
 
-const FLEET: &str = "auth.operator_token_file = 'operator.token'
+pub const FLEET: &str = "auth.operator_token_file = 'operator.token'
                      settings.evict_after_ms = 2000
                      groups.g.roster = ['s0', 's1', 's2']";
 const SOLD: usize = 5000;
 
-fn cut_power(fleet: &mut Fleet) {
+pub fn cut_power(fleet: &mut Fleet) {
     cut_power_and(fleet, |_| {});
 }
 
@@ -26,7 +26,7 @@ fn cut_power_and(fleet: &mut Fleet, once_restarted: impl FnOnce(&Fleet)) {
     fleet.until(0..3, "members=3");
 }
 
-fn operator(fleet: &Fleet, server: usize) -> Client {
+pub fn operator(fleet: &Fleet, server: usize) -> Client {
     let mut client = fleet.client(server);
     client.transcript("AUTH operator operator-secret => OK");
     client
@@ -49,7 +49,7 @@ fn refiller(fleet: &Fleet, server: usize, group: &str) -> Client {
     client
 }
 
-fn advised(fleet: &Fleet, start: &str) -> String {
+pub fn advised(fleet: &Fleet, start: &str) -> String {
     let mut command = None;
     eventually("status to give the steps", || {
         command = fleet.status().groups.iter().find_map(|group| {
