@@ -7,6 +7,8 @@
 #   kubectl create secret generic seats-certs --from-file=certs
 #   kubectl create secret generic seats-token --from-file=token
 #   kubectl apply -f kubernetes.yaml
+#
+# After a change to the pods, apply it again and run `./rollout seats`.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -58,6 +60,8 @@ metadata:
   name: seats
 spec:
   maxUnavailable: 1
+  # Never AlwaysAllow. A group with no primary is ready nowhere, and its pods hold its last copies.
+  unhealthyPodEvictionPolicy: IfHealthyBudget
   selector:
     matchLabels: { app: seats }
 ---
@@ -68,18 +72,21 @@ metadata:
 spec:
   serviceName: seats
   replicas: 3
-  # A pod is ready only once its group has formed. Started in order, the first pod would wait
-  # for ever. Updates still go one pod at a time, each waiting for /readyz.
+  # A pod is ready only once its group has formed. Started in order, the first pod would wait for ever.
   podManagementPolicy: Parallel
-  minReadySeconds: 5
+  # A rolling update ignores the disruption budget. It takes a second pod while one is down or, from
+  # Kubernetes 1.37, every pod that is not ready. So pods are replaced by ./rollout, which evicts them.
+  updateStrategy:
+    type: OnDelete
   selector:
     matchLabels: { app: seats }
   template:
     metadata:
       labels: { app: seats }
     spec:
-      # A leave can wait for the other members for about 50 s. Add the time that your application takes to stop.
-      terminationGracePeriodSeconds: 90
+      # A server exits as soon as it has saved its state. One that cannot may hold the last copy, and waits:
+      # this is your time to make room on its disk. Your application must exit on SIGTERM, or it uses all of it.
+      terminationGracePeriodSeconds: 3600
       automountServiceAccountToken: false
       securityContext:
         runAsNonRoot: true
@@ -92,11 +99,19 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: { app: seats }
+      # The server needs the application's snapshot as it stops, so the application must stop last. Kubernetes
+      # does that for an init container that restarts. It also starts it first, so it must keep trying to
+      # connect, and can have no startup probe that waits for its group.
       initContainers:
+        - name: app
+          image: your-service:1.0 # connects to 127.0.0.1:7000 and joins `seats`
+          restartPolicy: Always
+          # Request all that it uses. A node that is short of memory evicts pods that use more, despite the budget.
+          resources:
+            requests: { memory: 512Mi }
+      containers:
         - name: viewsync
           image: viewsync:0.1.0 # from deploy/Dockerfile
-          # Makes it a sidecar, which starts before the application and stops after it.
-          restartPolicy: Always
           args:
             - serve
             - --name=$(POD_NAME)
@@ -111,22 +126,21 @@ spec:
           ports:
             - { name: peer, containerPort: 7001 }
             - { name: operator, containerPort: 9100 }
-          # Not /readyz, which waits for the application to join.
-          startupProbe:
-            httpGet: { path: /healthz, port: operator }
-            periodSeconds: 1
-            failureThreshold: 30
-          livenessProbe:
-            httpGet: { path: /healthz, port: operator }
-            timeoutSeconds: 3
-            failureThreshold: 6
+          # There is no liveness or startup probe. It would kill every copy when all stall for one reason, or
+          # a server that is slow to read its saved state. A group drops a hung member, and a panic exits.
           readinessProbe:
             httpGet: { path: /readyz, port: operator }
-            periodSeconds: 2
+            # The budget counts a pod that has dropped out as ready until this notices.
+            periodSeconds: 1
+            failureThreshold: 2
+          lifecycle:
+            preStop:
+              # Time for the application's own Service to stop sending it requests, which need this server.
+              exec: { command: [sleep, "5"] }
           # No CPU limit: to its group, a throttled member is a paused one.
           resources:
-            requests: { cpu: 500m, memory: 256Mi }
-            limits: { memory: 512Mi }
+            requests: { cpu: 500m, memory: 1Gi }
+            limits: { memory: 1Gi }
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
@@ -135,12 +149,9 @@ spec:
             - { name: fleet, mountPath: /etc/viewsync/fleet }
             - { name: token, mountPath: /etc/viewsync/token }
             # Each pod sees its own key alone, so that it cannot vote as another. Kubernetes does
-            # not refresh such a mount: renew certificates with `kubectl rollout restart`.
+            # not refresh such a mount: renew certificates with `kubectl rollout restart` and ./rollout.
             - { name: certs, mountPath: /etc/viewsync/certs, subPathExpr: $(POD_NAME) }
             - { name: data, mountPath: /var/lib/viewsync }
-      containers:
-        - name: app
-          image: your-service:1.0 # connects to 127.0.0.1:7000 and joins `seats`
       volumes:
         - name: fleet
           configMap: { name: seats-fleet }
@@ -159,8 +170,7 @@ spec:
               - { key: ca.pem, path: seats-2/ca.pem }
               - { key: seats-2.pem, path: seats-2/seats-2.pem }
               - { key: seats-2.key, path: seats-2/seats-2.key }
-  # Holds each group's identity and roster, so that it forms anew by itself when a majority of its pods
-  # restart beside a survivor. If they all restart, it waits for the `force` that `status` prints.
+  # Holds each group's roster, and its state while the pod is stopped. Allow twice the state, and 1 GiB more.
   volumeClaimTemplates:
     - metadata:
         name: data

@@ -28,6 +28,9 @@ export VIEWSYNC_FLEET=$work/fleet/fleet.toml
 "$viewsync" certs
 "$viewsync" check --strict --offline
 
+echo "== neither can stop a group's last copies"
+"$venv/bin/python" tests/deploy-rules.py
+
 echo "== alert rules"
 promtool check rules deploy/alerts.yaml
 promtool test rules deploy/alerts.test.yaml

@@ -100,6 +100,8 @@ fn paths_are_relative_to_the_fleet_file() {
     let token = fleet.auth().client_token().unwrap().unwrap();
     assert!(token.matches(b"sesame") && !token.matches(b"sesam") && !token.matches(b""));
     assert!(!format!("{token:?}").contains("sesame"));
+    std::fs::write(dir.path().join("token"), "\u{feff}sesame\r\n").unwrap();
+    assert!(fleet.auth().client_token().unwrap().unwrap().matches(b"sesame"));
 }
 
 #[test]

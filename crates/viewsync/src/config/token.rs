@@ -15,10 +15,11 @@ use super::error::ConfigError;
 pub struct Token(Arc<str>);
 
 impl Token {
-    /// Reads a token from a file, ignoring white space around it.
+    /// Reads a token from a file, ignoring white space around it and a byte order mark.
     pub fn load(path: &Path) -> Result<Token, ConfigError> {
-        let problem = match std::fs::read_to_string(path) {
-            Ok(text) if !text.trim().is_empty() => return Ok(Token(text.trim().into())),
+        let text = std::fs::read_to_string(path);
+        let problem = match text.as_ref().map(|text| text.trim_start_matches('\u{feff}').trim()) {
+            Ok(token) if !token.is_empty() => return Ok(Token(token.into())),
             Ok(_) => "the token file is empty: put a long random string in it".to_owned(),
             Err(error) => format!("the token file cannot be read: {error}"),
         };
