@@ -1,0 +1,104 @@
+//! Rule 3, "ask before voting", and rule 6's wait for the fleet.
+//!
+//! An answer can only hold a server back. So it may resume if the fewest answers that it must wait
+//! for allow that, and it may give way if any answer at all would make it.
+
+use crate::mistake::Mistake;
+use crate::options::{Network, Options};
+use crate::set::{ServerId, Set};
+use crate::state::{State, ViewId};
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Outcome {
+    Resume,
+    OnlyLearn,
+}
+
+impl Outcome {
+    pub fn tell(self, server: ServerId) -> String {
+        let what = match self {
+            Outcome::Resume => "resumes",
+            Outcome::OnlyLearn => "gives up its place, to learn",
+        };
+        format!("{} has asked, and {what}", Set::only(server))
+    }
+}
+
+impl State {
+    pub(super) fn offer_asking(
+        &self,
+        options: &Options,
+        server: ServerId,
+        mut offer: impl FnMut(Outcome),
+    ) {
+        if self.may_resume(options, server) {
+            offer(Outcome::Resume);
+        }
+        if self.may_give_way(options, server) {
+            offer(Outcome::OnlyLearn);
+        }
+    }
+
+    pub fn finish_asking(&mut self, options: &Options, server: ServerId, outcome: Outcome) {
+        match outcome {
+            Outcome::Resume => self.servers[server].is_asking = false,
+            Outcome::OnlyLearn => self.give_up_place(options, server),
+        }
+    }
+
+    pub fn may_resume(&self, options: &Options, server: ServerId) -> bool {
+        let Some(id) = self.asks_about(server) else { return false };
+        let willing = self.willing_to_answer(options, server);
+        let waits_for_fleet = !self[id].is_durable
+            && !self.is_vouched_for(options, id, willing)
+            && !options.makes(Mistake::NoFleetWait);
+        let reached = match options.asks {
+            _ if waits_for_fleet => options.fleet(),
+            Some(Network::Whole) => self[id].roster,
+            _ => Set::NONE,
+        };
+        (willing.covers(reached) || options.makes(Mistake::RefusalIsSilence))
+            && (!self.know_later_epoch(reached & willing, id)
+                || options.makes(Mistake::IgnoresLaterEpoch))
+    }
+
+    /// A primary whose view lists the server is no reason: that may stop before it has dropped it.
+    fn may_give_way(&self, options: &Options, server: ServerId) -> bool {
+        let Some(own) = self.asks_about(server) else { return false };
+        let has_gone_on = |id: ViewId| {
+            let has_place =
+                id == own || self[own].successor == Some(id) && self[id].members.has(server);
+            self.rank(Some(id)) >= self.rank(Some(own))
+                && (!has_place || options.makes(Mistake::YieldsToOwnView))
+        };
+        self.know_later_epoch(self.willing_to_answer(options, server), own)
+            || self.view_ids().any(|id| self.is_primary(id) && has_gone_on(id))
+    }
+
+    fn asks_about(&self, server: ServerId) -> Option<ViewId> {
+        self.replica(server).view.filter(|_| self.servers[server].is_asking)
+    }
+
+    fn willing_to_answer(&self, options: &Options, asker: ServerId) -> Set {
+        let side = |server: ServerId| self.servers[server].is_turned_away;
+        options.fleet().filter(|it| side(it) == side(asker))
+    }
+
+    fn know_later_epoch(&self, servers: Set, than: ViewId) -> bool {
+        self.newest_known(servers).is_some_and(|id| self[id].epoch > self[than].epoch)
+    }
+
+    /// A `force` would have stopped every member, or taken its place. So one that still votes in this
+    /// epoch shows that there was none.
+    fn is_vouched_for(&self, options: &Options, view: ViewId, willing: Set) -> bool {
+        let mut epoch = self.view_ids().filter(|&id| self[id].epoch == self[view].epoch);
+        epoch.any(|id| {
+            let vouchers = if options.makes(Mistake::AnyMemoryVouches) {
+                self.with_state_of(id, self[id].unresumed)
+            } else {
+                self.voters(id)
+            };
+            !(vouchers & willing).is_empty()
+        })
+    }
+}

@@ -1,0 +1,175 @@
+//! Forming anew, by itself or by `force`. Its two rounds are one step, on the strength of forming.pml.
+//!
+//! It may happen at any moment, so safety owes nothing to rule 8. Orders are true: a server that is
+//! called gone has stopped.
+
+use super::proofs::Answers;
+use crate::mistake::Mistake;
+use crate::options::{Gone, Options};
+use crate::set::{ServerId, Set};
+use crate::state::{Harm, Replica, State, View};
+
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct Plan {
+    pub founder: ServerId,
+    pub participants: Set,
+    pub roster: Set,
+    /// If it is forced, the servers that the order must name.
+    pub gone: Option<Set>,
+    pub nothing_lost: bool,
+    /// The founder restarts before its first view is on its disk.
+    pub is_abandoned: bool,
+}
+
+impl Plan {
+    pub fn tell(self, state: &State) -> String {
+        let order = match self.gone {
+            None => "with no order".into(),
+            Some(Set::NONE) => "by a bare force".into(),
+            Some(gone) => format!("by force --gone {gone}"),
+        };
+        let origin = if self.nothing_lost { "nothing lost" } else { "may have lost" };
+        let view = state.views[state.views.len() - 1];
+        let verb = if self.is_abandoned { "confirm, in vain," } else { "found" };
+        format!("{} {verb} {view} {order}: {origin}", self.participants)
+    }
+}
+
+impl State {
+    pub(super) fn offer_forming(&self, options: &Options, mut offer: impl FnMut(Plan)) {
+        if self.epoch > options.epochs {
+            return;
+        }
+        for participants in options.fleet().subsets().skip(1) {
+            self.offer_unordered(options, participants, |plan| {
+                offer(plan);
+                if options.abandons {
+                    offer(Plan { is_abandoned: true, ..plan });
+                }
+                if options.to_one && plan.roster.len() == 2 && participants.covers(plan.roster) {
+                    offer(Plan { roster: Set::only(plan.founder), ..plan });
+                }
+            });
+            if options.force.is_some() && self.operator_may_force() {
+                self.offer_forced(options, participants, &mut offer);
+            }
+        }
+    }
+
+    pub fn offer_unordered(
+        &self,
+        options: &Options,
+        participants: Set,
+        mut offer: impl FnMut(Plan),
+    ) {
+        let Some(answers) = Answers::gather(self, options, participants) else { return };
+        let roster = self.noted_roster(participants);
+        let proved = answers.founders(false);
+        // Otherwise no note may be missing, which might have told of a move. And the founder's state
+        // must have stayed in memory, since a `force` elsewhere would have stopped it.
+        let may_guess = options.lossy
+            && proved.is_empty()
+            && participants.covers(answers.named())
+            && roster.iter().all(|it| self.servers[it].note.is_some());
+        let founders =
+            if may_guess { answers.best().filter(|it| self.is_survivor(it)) } else { proved };
+        for founder in (founders & roster).iter() {
+            offer(Plan {
+                founder,
+                participants,
+                roster,
+                nothing_lost: !may_guess,
+                ..Plan::default()
+            });
+        }
+    }
+
+    fn offer_forced(&self, options: &Options, participants: Set, offer: &mut impl FnMut(Plan)) {
+        let answers = Answers::gather(self, options, participants);
+        let proved = answers.as_ref().map_or(Set::NONE, |it| it.founders(true));
+        let nothing_lost = !proved.is_empty();
+        let founders = match &answers {
+            _ if nothing_lost || !options.lossy => proved,
+            Some(answers) => answers.best(),
+            None => participants,
+        };
+        // Files prove nothing about a `force` that was given while their servers were down.
+        let spares_fleet = |it: &Answers| {
+            !it.witnesses(false).is_empty()
+                || nothing_lost && options.makes(Mistake::ForceTrustsFiles)
+        };
+        let awaited = answers.filter(spares_fleet).map_or(options.fleet(), |it| it.named());
+        let (gone, roster) = (Some(awaited - participants), self.noted_roster(participants));
+        for founder in founders.iter() {
+            let plan =
+                Plan { founder, participants, roster, gone, nothing_lost, is_abandoned: false };
+            if roster.has(founder) {
+                offer(plan);
+            } else if options.elsewhere && (founders & roster).is_empty() {
+                offer(Plan { roster: participants - roster, ..plan });
+            }
+        }
+    }
+
+    pub fn found(&mut self, options: &Options, plan: Plan) {
+        self.epoch += 1;
+        let id = self.add_view(self.first_view(options, plan));
+        for server in plan.participants.iter() {
+            self.give_up_place(options, server);
+            let replica = &mut self.servers[server].replica;
+            *replica = Replica {
+                accepted: None,
+                confirmed: replica.view.and(Some(id)),
+                ..replica.without_vote()
+            };
+        }
+        for server in plan.gone.unwrap_or_default().iter() {
+            match options.force {
+                Some(Gone::Erased) => self.erase(options, server),
+                _ => self.restart(options, server),
+            }
+            self.servers[server].is_turned_away = options.force == Some(Gone::TurnedAway);
+        }
+        if plan.is_abandoned {
+            self.restart(options, plan.founder);
+        } else {
+            self.replace_replica(options, plan.founder, Replica::member_of(id, self[id].has_send));
+            self.servers[plan.founder].note = Some(id);
+            self.servers[plan.founder].is_active = true;
+        }
+    }
+
+    fn first_view(&self, options: &Options, plan: Plan) -> View {
+        let (last, members) = (self.replica(plan.founder).view, Set::only(plan.founder));
+        let fetchable = last.filter(|_| !self.send.is_freed);
+        let sources = fetchable.map_or(members, |id| self.with_state_of(id, plan.participants));
+        let noted = self.newest_known(plan.participants);
+        View {
+            epoch: self.epoch,
+            number: 1,
+            roster: plan.roster,
+            members,
+            unresumed: members,
+            is_durable: noted.map_or(!options.no_log, |id| self[id].is_durable),
+            has_sole_survivor: plan.gone.is_some() && plan.participants & plan.roster == members,
+            has_send: !self.holders(sources).is_empty(),
+            admits_loss: !plan.nothing_lost || last.is_some_and(|id| self[id].admits_loss),
+            ..View::default()
+        }
+    }
+
+    /// Rule 5 takes the operator's word that no disk was restored. `--in-turn` makes that true.
+    fn operator_may_force(&self) -> bool {
+        self.servers.iter().all(|it| it.harm != Harm::Old)
+    }
+
+    fn noted_roster(&self, servers: Set) -> Set {
+        self.newest_known(servers).map_or(Set::NONE, |id| self[id].roster)
+    }
+
+    /// Whether its state has stayed in memory.
+    fn is_survivor(&self, server: ServerId) -> bool {
+        let replica = self.replica(server);
+        replica.ready_for.or(replica.view).is_some_and(|id| self[id].unresumed.has(server))
+    }
+}
