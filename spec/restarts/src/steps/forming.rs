@@ -65,14 +65,14 @@ impl State {
         let Some(answers) = Answers::gather(self, options, participants) else { return };
         let roster = self.noted_roster(participants);
         let proved = answers.founders(false);
-        // Otherwise no note may be missing, which might have told of a move. And the founder's state
-        // must have stayed in memory, since a `force` elsewhere would have stopped it.
+        // Otherwise no note may be missing, which might have told of a move. And some state must have
+        // stayed in memory, since a `force` elsewhere would have stopped its server.
         let may_guess = options.lossy
             && proved.is_empty()
             && participants.covers(answers.named())
-            && roster.iter().all(|it| self.servers[it].note.is_some());
-        let founders =
-            if may_guess { answers.best().filter(|it| self.is_survivor(it)) } else { proved };
+            && roster.iter().all(|it| self.servers[it].note.is_some())
+            && roster.iter().any(|it| self.is_survivor(it));
+        let founders = if may_guess { answers.best() } else { proved };
         for founder in (founders & roster).iter() {
             offer(Plan {
                 founder,

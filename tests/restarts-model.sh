@@ -1,0 +1,4 @@
+#!/usr/bin/env bash
+# Model-checks restarts at small sizes, and checks that each planted mistake is caught. See spec/README.md.
+set -euo pipefail
+exec cargo run --quiet --locked -p viewsync-restarts -- quick
