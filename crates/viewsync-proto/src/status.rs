@@ -133,7 +133,7 @@ pub enum Why {
     OldNote,
     /// It has lately called a server whose file lacks it, and may be running the group.
     TurnedAway,
-    /// It remembers the group, which `init` says has never run.
+    /// It remembers the group, which `init` says has never run. Or its note may be of a later run than a saved file is.
     Remembers,
     /// It is off the roster, and holds a more advanced state than any server on it.
     HoldsState,

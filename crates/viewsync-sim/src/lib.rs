@@ -24,6 +24,7 @@ mod oracle;
 mod ordeal;
 mod recovery;
 mod refusals;
+mod restarts;
 mod run;
 mod state;
 mod surge;

@@ -9,7 +9,6 @@ use viewsync_proto::{Origin, View};
 use crate::agenda::{MS, Micros, SECOND};
 use crate::calm::Calm;
 use crate::dice::Dice;
-use crate::disk::Disk;
 use crate::exodus::exodus;
 use crate::expectations::{await_everyone, await_plan, come_to_rest};
 use crate::hunt::hunt;
@@ -19,6 +18,7 @@ use crate::nemesis::Nemesis;
 use crate::operator::Operator;
 use crate::ordeal::Ordeal;
 use crate::recovery::{Recovery, heal};
+use crate::restarts::calm_restart;
 use crate::surge::surge;
 use crate::violation::{Checked, Violation, require};
 use crate::world::World;
@@ -252,35 +252,6 @@ fn calm_move(world: &mut World, operators: &mut [Operator], dice: &mut Dice) -> 
     };
     let harmful = world.history(group).find(|view| !is_harmless(view));
     require!(harmful.is_none(), "calm", "an edit alone led to {harmful:?}");
-    Ok(())
-}
-
-/// With no fault, servers are stopped and started in any order and under load, some while they are starting.
-/// Every group comes back with no operator, and with no word of a loss.
-fn calm_restart(world: &mut World, operators: &mut [Operator], dice: &mut Dice) -> Checked {
-    come_to_rest(world, operators)?;
-    world.set_load(Some(Load { gap: 20 * MS, burst: 2, bytes: 200 }));
-    let before: Vec<_> =
-        world.groups().map(|it| world.latest_view(it).map(|it| it.id.epoch)).collect();
-    for _ in 0..dice.between(1, 3) {
-        let (odds, gap) = (dice.pick(&[1, 1, 2]), dice.spread(10, 300 * MS));
-        let servers: Vec<_> = world.servers().filter(|_| dice.one_in(odds)).collect();
-        for act in [World::stop, |world: &mut World, server| world.start(server, Disk::Kept)] {
-            for server in dice.shuffled(servers.clone()) {
-                world.run_for(dice.between(0, gap))?;
-                act(world, server);
-            }
-            world.run_for(dice.spread(MS, 500 * MS))?;
-        }
-    }
-    world.set_load(Some(Load::LIGHT));
-    await_plan(world, "restarts", operators)?;
-    for (group, before) in before.into_iter().enumerate() {
-        let mut since = world.history(group).skip_while(|it| Some(it.id.epoch) != before);
-        let harmful =
-            since.find(|it| Some(it.id.epoch) != before && it.origin != Origin::NothingLost);
-        require!(harmful.is_none(), "restarts", "clean stops alone led to {harmful:?}");
-    }
     Ok(())
 }
 

@@ -56,15 +56,12 @@ fn assert_recovers_in_time(seed: u64) {
 
 /// The leave evicts a server as silent, which keeps itself out because it had lagged shortly before.
 #[test]
-#[should_panic(expected = "is not a primary member")]
-fn known_issue_a_leaver_goes_in_time_although_the_server_that_it_awaits_has_lately_lagged() {
+fn a_leaver_goes_in_time_although_the_server_that_it_awaits_has_lately_lagged() {
     [10_400_151_956, 10_400_281_826, 10_400_287_295].into_iter().for_each(assert_recovers_in_time);
 }
 
-/// These passed before a leaver waited for silent members.
 #[test]
-#[should_panic(expected = "is not a primary member")]
-fn known_issue_every_server_is_in_or_gone_in_time_beside_a_leaver() {
+fn every_server_is_in_or_gone_in_time_beside_a_leaver() {
     [10_800_049_046, 10_800_051_506].into_iter().for_each(assert_recovers_in_time);
 }
 

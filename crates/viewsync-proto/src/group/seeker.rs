@@ -32,8 +32,16 @@ impl Seeker {
         }
     }
 
+    /// What keeps it out of this primary.
+    pub fn waiting_for(&self, cx: &Context, view: &View) -> Vec<Wait> {
+        let apart = Seeker::apart_from(cx, view);
+        let donor =
+            self.tried.last().filter(|it| apart.is_empty() && view.rank_of_server(it).is_some());
+        donor.map_or(apart, |it| vec![Wait { server: it.clone(), why: Why::Donating }])
+    }
+
     /// The members that only outsiders link this server to, if they are so many that it would be dropped again.
-    pub fn apart_from(cx: &Context, view: &View) -> Vec<Wait> {
+    fn apart_from(cx: &Context, view: &View) -> Vec<Wait> {
         let bridged = cx.bridged(view);
         let wait =
             |rank: usize| Wait { server: view.members[rank].server.clone(), why: Why::Silent };

@@ -2,10 +2,9 @@
 
 use super::flush::ClosedView;
 use super::membership::Membership;
-use super::seeker::Seeker;
 use super::{Context, Group, Role, StartQuestion};
 use crate::name::Name;
-use crate::status::{GroupStatus, Need, Phase, Wait, Why};
+use crate::status::{GroupStatus, Need, Phase};
 use crate::time::Time;
 use crate::timing::Timing;
 use crate::view::{Epoch, Member, View, ViewId};
@@ -157,14 +156,16 @@ impl Group {
 
     pub fn status(&self, cx: &Context) -> GroupStatus {
         let (phase, mut waiting_for) = match &self.role {
-            Role::Seeker(_) => {
+            Role::Seeker(seeker) => {
                 let primary = self.recovery.live_primary();
-                (Phase::Seeking, primary.map(|it| Seeker::apart_from(cx, it)).unwrap_or_default())
+                (Phase::Seeking, primary.map(|it| seeker.waiting_for(cx, it)).unwrap_or_default())
             }
             Role::Learner(learner, _) => (Phase::Learning, learner.waiting_for()),
             Role::Installer(_) => (self.app.phase(true), Vec::new()),
             // It has not asked the members for their opinions, so their silence means nothing.
-            Role::Member(_) if self.restart.clearance.is_some() => (self.app.phase(true), Vec::new()),
+            Role::Member(_) if self.restart.clearance.is_some() => {
+                (self.app.phase(true), Vec::new())
+            }
             Role::Member(member) => {
                 (self.app.phase(member.is_wedged()), member.waiting_for(cx, self.app.is_minority()))
             }
@@ -175,11 +176,8 @@ impl Group {
         if !self.has_primary() && phase != Phase::Left && !is_fed {
             let own = self.standing(cx);
             let (mut more, need) = self.recovery.obstacles(&own);
-            let unheard =
-                self.asked_before_voting().filter(|it| more.iter().all(|wait| wait.server != **it));
-            let unheard: Vec<_> =
-                unheard.map(|it| Wait { server: it.clone(), why: Why::Silent }).collect();
-            more.extend(unheard);
+            let asked = self.restart.clearance.iter().flat_map(|it| it.waiting_for());
+            waiting_for.extend(asked.filter(|it| more.iter().all(|wait| wait.server != it.server)));
             is_missed = self.recovery.is_on_agreed_roster(&own) == Some(true);
             more.retain(|wait| waiting_for.iter().all(|known| known.server != wait.server));
             waiting_for.append(&mut more);

@@ -21,6 +21,11 @@ pub(super) enum Save {
 }
 
 impl Save {
+    fn failed(cx: &Context, why: Unsaved) -> Save {
+        warn!(group = %cx.group(), %why, "saved nothing, so this stop is a crash");
+        Save::Over(Err(why))
+    }
+
     pub fn saver(&self) -> Option<&Saver> {
         if let Save::Writing(saver) = self { Some(saver) } else { None }
     }
@@ -91,7 +96,7 @@ impl Group {
             return Save::Over(Ok(()));
         };
         if !cx.keeps_files() {
-            return Save::Over(Err(Unsaved::NoDisk));
+            return Save::failed(cx, Unsaved::NoDisk);
         }
         let has_place = place.is_some();
         let mut records = self.history.closed().map(|it| it.records()).unwrap_or_default();
@@ -131,13 +136,12 @@ impl Group {
         let Some(outcome) = saver.poll(cx, inbox, has_application, is_superseded) else {
             return false;
         };
-        match outcome {
-            Ok(()) => info!(group = %cx.group(), with_place = saver.has_place(), "saved its state"),
-            Err(why) => warn!(group = %cx.group(), %why, "saved nothing, so this stop is a crash"),
+        if outcome.is_ok() {
+            info!(group = %cx.group(), with_place = saver.has_place(), "saved its state");
         }
         inbox.cut_short(cx.now);
         cx.offer_room();
-        self.save = Save::Over(outcome);
+        self.save = outcome.map_or_else(|why| Save::failed(cx, why), |()| Save::Over(Ok(())));
         true
     }
 }

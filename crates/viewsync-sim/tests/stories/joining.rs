@@ -198,7 +198,7 @@ fn a_joiner_with_a_far_smaller_budget_is_never_given_a_cut_that_it_cannot_hold()
     let (mut stage, _) = Stage::from::<2>(layout);
     stage.leave(small, 0);
     stage.wait(SECOND);
-    stage.restart(small, Disk::Kept);
+    stage.restart(small, Disk::LostSave);
     stage.until_it(small, "a learner is ready to be admitted");
 
     // The donor hears that the learner is ready, while a burst is on its way.

@@ -1,6 +1,5 @@
 //! Two members of three leave while the third, which stays, is about to be dropped for lagging.
 
-use viewsync_proto::Origin;
 use viewsync_sim::{MS, Micros, NEVER, SECOND};
 
 use crate::stage::Stage;
@@ -27,9 +26,8 @@ fn assert_nothing_is_lost_if_two_leave_at(leave_at: Micros) {
     stage.set_pace(c, 0, 0);
     stage.wait(25 * SECOND);
     [a, b].into_iter().for_each(|server| stage.join(server, 0));
-    stage.until(|stage| stage.epochs() == 2);
     stage.until_view_of(&[a, b, c]);
-    assert_eq!(stage.view().origin, Origin::NothingLost, "the halt is needless");
+    assert_eq!(stage.epochs(), 1, "the halt is needless");
 }
 
 #[test]
@@ -40,7 +38,6 @@ fn a_laggard_is_kept_if_all_the_others_are_leaving() {
 
 /// They have promised as members that stay, so they alone make up the next view.
 #[test]
-#[should_panic(expected = "the halt is needless")]
-fn known_issue_two_leaves_lose_nothing_while_the_third_is_being_dropped() {
+fn two_leaves_lose_nothing_while_the_third_is_being_dropped() {
     assert_nothing_is_lost_if_two_leave_at(time_of_the_ballot() + 5 * MS);
 }

@@ -109,7 +109,7 @@ fn with_a_cut_that_nobody_holds() -> (Stage, [usize; 2], usize) {
     [d, e].into_iter().for_each(|server| stage.leave(server, 0));
     stage.until_anyone("decided");
     stage.wait(200 * MS);
-    [a, d, e].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
+    [a, d, e].into_iter().for_each(|server| stage.restart(server, Disk::LostSave));
     stage.heal();
     stage.wait(SECOND);
     assert_eq!(stage.epochs(), 1, "the two are waited for");

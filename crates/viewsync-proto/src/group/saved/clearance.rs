@@ -9,6 +9,7 @@ use crate::configuration::SavedNote;
 use crate::group::context::Context;
 use crate::group::recovery::Survey;
 use crate::name::Name;
+use crate::status::{Wait, Why};
 use crate::time::Time;
 use crate::view::View;
 use crate::wire::{Recovery as Message, Standing};
@@ -20,6 +21,8 @@ const MOST_ASKED: usize = 32;
 pub(crate) struct Clearance {
     /// The servers that have answered, and know of nothing that may have followed the view.
     cleared_by: BTreeSet<Name>,
+    /// Those that have answered otherwise.
+    objectors: BTreeSet<Name>,
     asked: Vec<Name>,
     ask_at: Time,
 }
@@ -27,6 +30,11 @@ pub(crate) struct Clearance {
 impl Clearance {
     pub fn asked(&self) -> &[Name] {
         &self.asked
+    }
+
+    pub fn waiting_for(&self) -> Vec<Wait> {
+        let why = |it| if self.objectors.contains(it) { Why::Remembers } else { Why::Silent };
+        self.asked.iter().map(|it| Wait { server: it.clone(), why: why(it) }).collect()
     }
 
     pub fn handle_connected(&self, cx: &mut Context, server: &Name) {
@@ -38,12 +46,12 @@ impl Clearance {
     pub fn record(&mut self, own: &Standing, view: &View, answer: &Standing) {
         // A wrong clock can give a later epoch a lower number.
         let is_earlier = |epoch| epoch == view.id.epoch || own.earlier_epochs().contains(&epoch);
-        if self.asked.contains(&answer.server)
-            && !knows_of_the_end(answer, view)
+        let clears = !knows_of_the_end(answer, view)
             && answer.note != SavedNote::Illegible
-            && answer.notes().all(|note| is_earlier(note.as_of.epoch))
-        {
-            self.cleared_by.insert(answer.server.clone());
+            && answer.notes().all(|note| is_earlier(note.as_of.epoch));
+        if self.asked.contains(&answer.server) {
+            let those = if clears { &mut self.cleared_by } else { &mut self.objectors };
+            those.insert(answer.server.clone());
         }
     }
 

@@ -1,0 +1,67 @@
+//! With no fault, servers are stopped and started in any order and under load, some while they are starting.
+//! Every group must come back with no operator, and with no word of a loss.
+
+use viewsync_proto::{Epoch, Origin};
+
+use crate::agenda::MS;
+use crate::dice::Dice;
+use crate::disk::Disk;
+use crate::expectations::{await_plan, come_to_rest};
+use crate::layout::Load;
+use crate::marks::Mark;
+use crate::operator::Operator;
+use crate::violation::{Checked, require};
+use crate::world::World;
+
+/// In a budget of a few KiB, the views of many leaves can do this. Such a member has no place to save.
+const OVERWHELMED: Mark = "gave up its place: the application is too many views behind";
+
+pub(crate) fn calm_restart(world: &mut World, operators: &[Operator], dice: &mut Dice) -> Checked {
+    come_to_rest(world, operators)?;
+    let views = world.groups().map(|it| world.latest_view(it).expect("it is at rest"));
+    let epochs: Vec<_> = views.map(|view| view.id.epoch).collect();
+    scrap_foreign_notes(world, &epochs);
+    let overwhelmed = world.reached().get(OVERWHELMED).copied();
+    world.set_load(Some(Load { gap: 20 * MS, burst: 2, bytes: 200 }));
+    (0..dice.between(1, 3)).try_for_each(|_| restart_some(world, dice))?;
+
+    world.set_load(Some(Load::LIGHT));
+    match await_plan(world, "restarts", operators) {
+        Err(it)
+            if it.promise == "restarts"
+                && world.reached().get(OVERWHELMED).copied() != overwhelmed =>
+        {
+            return Ok(());
+        }
+        outcome => outcome?,
+    }
+    for (group, epoch) in epochs.into_iter().enumerate() {
+        let mut since = world.history(group).skip_while(|it| it.id.epoch != epoch);
+        let harmful = since.find(|it| it.id.epoch != epoch && it.origin != Origin::NothingLost);
+        require!(harmful.is_none(), "restarts", "clean stops alone led to {harmful:?}");
+    }
+    Ok(())
+}
+
+fn restart_some(world: &mut World, dice: &mut Dice) -> Checked {
+    let (odds, gap) = (dice.pick(&[1, 1, 2]), dice.spread(10, 300 * MS));
+    let servers: Vec<_> = world.servers().filter(|_| dice.one_in(odds)).collect();
+    for act in [World::stop, |world: &mut World, server| world.start(server, Disk::Kept)] {
+        for server in dice.shuffled(servers.clone()) {
+            world.run_for(dice.between(0, gap))?;
+            act(world, server);
+        }
+        world.run_for(dice.spread(MS, 500 * MS))?;
+    }
+    Ok(())
+}
+
+/// Earlier faults can leave a retired server with a note that could be of a later epoch. That calls for `force`.
+fn scrap_foreign_notes(world: &mut World, epochs: &[Epoch]) {
+    for (server, group) in world.seats() {
+        if world.note(server, group).legible().is_none_or(|it| it.as_of.epoch != epochs[group]) {
+            world.scrap_disk(server, group);
+        }
+    }
+    world.declare_whole();
+}

@@ -1,0 +1,123 @@
+//! A disk that was restored from a backup looks honest, and has forgotten its votes and its sends.
+
+use viewsync_proto::{Order, Origin};
+use viewsync_sim::{Disk, MS, MessageId, Path, SECOND};
+
+use crate::stage::Stage;
+
+/// Everyone has resumed. The last has promised, and is cut off before it hears how the flush ends. The rest
+/// go on without it, and make the sale.
+fn go_on_without_the_last<const N: usize>() -> (Stage, [usize; N], MessageId) {
+    let (mut stage, everyone, []) = Stage::with_spares::<N, 0>();
+    stage.shut_down_in_place(&everyone);
+    stage.start_all(&everyone);
+    assert_ne!(stage.until_anyone("decided"), everyone[N - 1]);
+    stage.isolate(everyone[N - 1]);
+    stage.until_view_of(&everyone[..N - 1]);
+    let sale = stage.send_until_stable(everyone[0]);
+    everyone.into_iter().for_each(|server| stage.sever(server, everyone[N - 1]));
+    (stage, everyone, sale)
+}
+
+#[test]
+fn an_old_file_and_a_member_that_slept_are_no_second_primary() {
+    let (mut stage, everyone @ [a, restored, sleeper], sale) = go_on_without_the_last();
+    stage.isolate(a);
+    stage.restart(restored, Disk::OldSave(0));
+    stage.set_paths(&[restored], &[sleeper], Path::Open);
+    stage.until_it(restored, "resumed its place");
+    let views = stage.views();
+    stage.wait(10 * SECOND);
+    assert_eq!(stage.views(), views);
+
+    stage.heal();
+    stage.until_view_of(&everyone);
+    assert!(stage.has(sleeper, sale));
+}
+
+/// The two look just as they would after a stop of both and the loss of one's file.
+#[test]
+fn an_old_file_beside_a_crash_never_says_by_itself_that_nothing_is_lost() {
+    let (mut stage, both @ [a, b], []) = Stage::with_spares();
+    stage.shut_down(&both);
+    stage.start_all(&both);
+    stage.until_view_of(&both);
+    stage.send_until_stable(a);
+    stage.restart(a, Disk::OldSave(0));
+    stage.restart(b, Disk::Kept);
+    stage.wait(30 * SECOND);
+    assert_eq!(stage.epochs(), 1);
+}
+
+#[test]
+fn an_old_file_beside_newer_ones_gives_way_to_them() {
+    for restored in 0..3 {
+        let (mut stage, everyone, []) = Stage::with_spares::<3, 0>();
+        stage.shut_down_in_place(&everyone);
+        stage.start_all(&everyone);
+        stage.until_view_of(&everyone);
+        let sale = stage.send_until_stable(restored);
+        stage.shut_down_in_place(&everyone);
+
+        stage.start(restored, Disk::OldSave(0));
+        stage.start_all(&everyone);
+        stage.until_view_of(&everyone);
+        assert!(stage.has(restored, sale) && stage.view().origin != Origin::MayHaveLost);
+    }
+}
+
+/// Its file is of the view before. It is told how that ended, and so comes into a view that it has been in.
+#[test]
+fn an_old_file_counts_as_resumed_in_the_next_view_too() {
+    let (mut stage, everyone @ [a, restored, sleeper], []) = Stage::with_spares();
+    stage.shut_down_in_place(&everyone);
+    stage.start_all(&everyone);
+    stage.until_it(sleeper, "installed a view");
+    stage.isolate(sleeper);
+    stage.until_view_of(&[a, restored]);
+    let sale = stage.send_until_stable(a);
+    stage.isolate(a);
+    stage.lose_last_words(restored);
+    stage.restart(restored, Disk::OldSave(0));
+    stage.set_paths(&[restored], &[sleeper], Path::Open);
+    stage.until_it(restored, "installed a view");
+    let views = stage.views();
+    stage.wait(10 * SECOND);
+    assert_eq!(stage.views(), views);
+
+    stage.heal();
+    stage.until_view_of(&everyone);
+    assert!(stage.has(sleeper, sale));
+}
+
+#[test]
+fn an_old_file_at_any_step_of_a_resumed_flush_loses_nothing() {
+    for (restored, step) in (0..5).flat_map(|server| (0..30).map(move |step| (server, step))) {
+        let (mut stage, everyone, []) = Stage::with_spares::<5, 0>();
+        let sale = stage.send_until_stable(restored);
+        stage.shut_down_in_place(&everyone);
+        stage.start_all(&everyone);
+        stage.until_anyone("began a ballot");
+        stage.wait(step * MS / 2);
+        stage.restart(restored, Disk::OldSave(0));
+        stage.until_view_of(&everyone);
+        assert!(stage.has(restored, sale) && stage.epochs() == 1);
+    }
+}
+
+#[test]
+fn a_file_from_long_ago_does_not_come_back_by_itself_after_a_crash_of_the_rest() {
+    let (mut stage, everyone @ [a, b, c], []) = Stage::with_spares();
+    let old = stage.send_until_stable(a);
+    stage.shut_down(&[c]);
+    stage.send_until_stable(a);
+    [a, b].into_iter().for_each(|server| stage.crash(server));
+    stage.start_all(&everyone);
+    stage.wait(10 * SECOND);
+    let plan = stage.judge(0, Some(&Order::Force { gone: [].into() })).unwrap();
+    assert!(stage.epochs() == 1 && plan.saved_at_ms.is_some());
+
+    stage.force_as_asked();
+    stage.until_view_of(&everyone);
+    assert!(stage.has(a, old) && stage.view().origin == Origin::MayHaveLost);
+}

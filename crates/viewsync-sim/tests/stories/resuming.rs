@@ -1,0 +1,250 @@
+//! How a group comes back from its saved files: by itself where that is safe, and otherwise by `force`.
+
+use viewsync_proto::{Need, Order, Origin, Phase, Why};
+use viewsync_sim::{Disk, Load, MS, MessageId, Path, SECOND};
+
+use crate::stage::Stage;
+
+const RESUMED: &str = "resumed its place";
+
+/// The sale is committed and not stable, and only the first half of the members and one more hold it.
+fn sell_to_a_bare_majority(stage: &mut Stage, members: &[usize]) -> MessageId {
+    members[members.len() / 2 + 1..].iter().for_each(|&server| stage.isolate(server));
+    let sale = stage.send(members[0]);
+    stage.until(|stage| stage.is_committed(0, sale));
+    sale
+}
+
+fn assert_a_whole_group_resumes<const N: usize>() {
+    for shut_down in [Stage::shut_down, Stage::shut_down_in_place] {
+        let (mut stage, everyone, []) = Stage::with_spares::<N, 0>();
+        stage.set_load(Some(Load { gap: 2 * MS, burst: 3, bytes: 400 }));
+        let sale = stage.send(everyone[0]);
+        stage.wait(100 * MS);
+        shut_down(&mut stage, &everyone);
+
+        stage.start_all(&everyone);
+        stage.until_view_of(&everyone);
+        assert!(stage.epochs() == 1 && everyone.iter().all(|&it| stage.has(it, sale)));
+        stage.until(|stage| everyone.iter().all(|&it| !stage.has_saved_file(it, 0)));
+    }
+}
+
+#[test]
+fn a_group_that_is_stopped_under_load_resumes_in_the_same_epoch() {
+    assert_a_whole_group_resumes::<1>();
+    assert_a_whole_group_resumes::<2>();
+    assert_a_whole_group_resumes::<3>();
+    assert_a_whole_group_resumes::<5>();
+    assert_a_whole_group_resumes::<12>();
+}
+
+#[test]
+fn a_server_that_finds_a_primary_only_learns() {
+    let (mut stage, everyone @ [a, b, c]) = Stage::of();
+    stage.shut_down_in_place(&[a]);
+    stage.until_view_of(&[b, c]);
+    stage.start(a, Disk::Kept);
+    stage.until_view_of(&everyone);
+    assert_eq!(stage.count("loaded its saved state"), 0);
+}
+
+#[test]
+fn a_member_that_stayed_up_vouches_for_one_that_resumes() {
+    let (mut stage, both @ [a, _], [spare]) = Stage::with_spares();
+    stage.vanish(spare);
+    stage.shut_down(&[a]);
+    stage.start(a, Disk::Kept);
+    stage.until_view_of(&both);
+    assert_eq!(stage.epochs(), 1);
+}
+
+#[test]
+fn with_no_state_in_memory_a_group_waits_for_the_whole_fleet_or_for_force() {
+    for is_forced in [false, true] {
+        let (mut stage, everyone @ [a, _, c], [spare]) = Stage::with_spares();
+        let sale = sell_to_a_bare_majority(&mut stage, &everyone);
+        stage.vanish(spare);
+        stage.shut_down_in_place(&everyone);
+        stage.start_all(&everyone);
+        stage.wait(30 * SECOND);
+        let status = stage.status(a, 0).unwrap();
+        assert_eq!(stage.named(&status.waiting_for), [(spare, Why::Silent)]);
+        assert_eq!((status.needs, stage.count(RESUMED)), (Some(Need::Force), 0));
+
+        match is_forced {
+            true => stage.force_as_asked(),
+            false => stage.start(spare, Disk::Kept),
+        }
+        stage.until_view_of(&everyone);
+        assert!(stage.has(c, sale) && stage.view().origin != Origin::MayHaveLost);
+    }
+}
+
+#[test]
+fn a_force_from_files_must_account_for_every_silent_server() {
+    let (mut stage, everyone, [spare]) = Stage::with_spares::<3, 1>();
+    stage.pause(spare, false);
+    stage.shut_down_in_place(&everyone);
+    stage.start_all(&everyone);
+    stage.wait(SECOND);
+    assert!(!stage.force(0, &[]) && stage.force_without(0, &[], &[spare]));
+}
+
+#[test]
+fn a_server_whose_note_cannot_be_read_is_named_as_the_reason_to_wait() {
+    let (mut stage, [a, b, retired], []) = Stage::with_spares();
+    stage.edit(&[a, b]);
+    stage.until(|stage| stage.app(retired, 0).is_none());
+    stage.restart(retired, Disk::Garbled);
+    stage.shut_down(&[a, b]);
+    stage.start_all(&[a, b]);
+    stage.wait(5 * SECOND);
+    let status = stage.status(a, 0).unwrap();
+    assert_eq!(stage.named(&status.waiting_for), [(retired, Why::Remembers)]);
+    assert_eq!(status.needs, Some(Need::Force));
+}
+
+/// Nobody erased their files, as `force` said to.
+#[test]
+fn stopped_servers_do_not_resume_a_group_that_was_forced_onto_others() {
+    for path in [Path::Cut, Path::Open] {
+        let (mut stage, old, new) = Stage::with_spares::<3, 3>();
+        stage.shut_down_in_place(&old);
+        new.into_iter().for_each(|server| stage.set_roster(server, 0, &new));
+        assert!(stage.force(0, &old));
+        stage.until_view_of(&new);
+        stage.wait(SECOND);
+
+        stage.set_paths(&old, &new, path);
+        stage.start_all(&old);
+        stage.wait(30 * SECOND);
+        assert_eq!((stage.count(RESUMED), stage.epochs()), (0, 2));
+        stage.send_until_stable(new[0]);
+    }
+}
+
+#[test]
+fn servers_that_are_turned_away_do_not_resume() {
+    let (mut stage, [a, b, c], []) = Stage::with_spares();
+    stage.isolate(c);
+    stage.until_view_of(&[a, b]);
+    stage.shut_down_in_place(&[a, b]);
+    stage.wait(SECOND);
+    stage.set_roster(c, 0, &[c]);
+    assert!(stage.force(0, &[a, b]));
+    stage.until(|stage| stage.view().configuration.roster.len() == 1);
+    stage.set_fleet(c, &[c]);
+    stage.wait(SECOND);
+
+    stage.start_all(&[a, b]);
+    stage.wait(30 * SECOND);
+    assert_eq!((stage.count(RESUMED), stage.epochs()), (0, 2));
+    stage.send_until_stable(c);
+}
+
+fn assert_that_it_takes<const N: usize>(enough: usize) {
+    let (mut stage, everyone, []) = Stage::with_spares::<N, 0>();
+    // The first stays up, so that nobody waits for the fleet.
+    stage.shut_down_in_place(&everyone[1..]);
+    stage.start_all(&everyone[..enough - 1]);
+    stage.wait(10 * SECOND);
+    assert_eq!((stage.views().len(), stage.count("proposed")), (1, 0), "of {N}");
+
+    stage.start_all(&everyone[..enough]);
+    stage.until_view_of(&everyone[..enough]);
+    assert_eq!(stage.epochs(), 1);
+}
+
+#[test]
+fn a_flush_of_resumed_members_takes_so_many_that_they_meet_every_majority_in_two() {
+    assert_that_it_takes::<2>(2);
+    assert_that_it_takes::<3>(3);
+    assert_that_it_takes::<4>(3);
+    assert_that_it_takes::<5>(4);
+    assert_that_it_takes::<12>(7);
+}
+
+#[test]
+fn force_counts_half_of_a_view_that_has_resumed_as_witnesses() {
+    let (mut stage, everyone @ [a, b, c, d], []) = Stage::with_spares();
+    let sale = sell_to_a_bare_majority(&mut stage, &everyone);
+    stage.shut_down_in_place(&everyone);
+    stage.start_all(&[c, d]);
+    stage.wait(5 * SECOND);
+    let order = Order::Force { gone: stage.names(&[a, b]).into_iter().collect() };
+    let plan = stage.judge(0, Some(&order)).unwrap();
+    assert!(stage.epochs() == 1 && plan.rests_on_files && plan.saved_at_ms.is_some());
+
+    assert!(stage.force(0, &[a, b]));
+    stage.until_view_of(&[c, d]);
+    assert!(stage.has(d, sale) && stage.view().origin == Origin::NothingLost);
+}
+
+#[test]
+fn force_keeps_the_state_of_fewer_than_half_and_says_that_data_may_be_lost() {
+    let (mut stage, everyone @ [a, b, c], []) = Stage::with_spares();
+    let sale = stage.send_until_stable(a);
+    stage.shut_down_in_place(&everyone);
+    stage.start(c, Disk::Kept);
+    stage.wait(SECOND);
+    assert!(stage.force(0, &[a, b]));
+    stage.until_view_of(&[c]);
+    assert!(stage.has(c, sale) && stage.view().origin == Origin::MayHaveLost);
+}
+
+/// The two are a majority in place, and yet too few for a flush.
+#[test]
+fn two_stops_and_a_crash_or_a_bad_file_need_no_operator() {
+    for disk in [Disk::LostSave, Disk::TornSave, Disk::Empty] {
+        let (mut stage, everyone @ [a, _, c], []) = Stage::with_spares();
+        let sale = sell_to_a_bare_majority(&mut stage, &everyone);
+        stage.shut_down_in_place(&everyone);
+        stage.start(a, disk);
+        stage.start_all(&everyone);
+        stage.until_view_of(&everyone);
+        assert!(stage.has(c, sale) && stage.view().origin == Origin::NothingLost);
+    }
+}
+
+#[test]
+fn a_majority_that_is_too_few_to_resume_does_not_stand_in_the_way_of_force() {
+    let (mut stage, [a, b, c], []) = Stage::with_spares();
+    stage.shut_down_in_place(&[b, c]);
+    stage.start(b, Disk::Kept);
+    stage.until_it(b, RESUMED);
+    stage.wait(SECOND);
+    assert_eq!(stage.status(a, 0).unwrap().phase, Phase::Minority);
+    assert!(stage.force(0, &[c]));
+    stage.until_view_of(&[a, b]);
+    assert_eq!(stage.view().origin, Origin::NothingLost);
+}
+
+#[test]
+fn a_stop_and_a_crash_in_a_view_of_two_need_force() {
+    let (mut stage, both @ [a, b], []) = Stage::with_spares();
+    let sale = stage.send_until_stable(a);
+    stage.shut_down(&[a]);
+    stage.crash(b);
+    stage.start_all(&both);
+    stage.wait(10 * SECOND);
+    stage.force_as_asked();
+    stage.until_view_of(&both);
+    assert!(stage.has(b, sale) && stage.view().origin == Origin::NothingLost);
+}
+
+#[test]
+fn a_server_answers_for_its_file_although_its_application_has_not_joined() {
+    let (mut stage, both @ [a, b], []) = Stage::with_spares();
+    let sale = stage.send_until_stable(a);
+    stage.leave(a, 0);
+    stage.until(|stage| stage.app(a, 0).is_none());
+    stage.restart(b, Disk::Kept);
+    stage.wait(SECOND);
+    assert!(!stage.force(0, &[]));
+
+    stage.join(a, 0);
+    stage.force_as_asked();
+    stage.until_view_of(&both);
+    assert!(stage.has(b, sale));
+}
