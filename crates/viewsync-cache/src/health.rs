@@ -2,6 +2,7 @@
 
 use viewsync::{AppState, Epoch, Name};
 
+use crate::group_time::{GroupTime, Moment, REPORTED_SKEW_SECONDS};
 use crate::layout::GroupSettings;
 use crate::op::{Reply, error};
 use crate::state::State;
@@ -31,6 +32,20 @@ pub fn of(group: &Name, epoch: Epoch, state: &State, settings: &GroupSettings) -
     } else {
         AppState::Serving
     }
+}
+
+pub fn of_clocks(time: &GroupTime, now: Moment) -> AppState {
+    let others = time.skewed(now).take(4).map(|(name, ahead)| format!("{name} ({ahead:+.0} s)"));
+    let trouble = match (Vec::from_iter(others).join(", "), time.own_skew(now)) {
+        (others, _) if !others.is_empty() => format!("its clock disagrees with {others}"),
+        (_, own) if own.abs() >= REPORTED_SKEW_SECONDS => {
+            format!("its clock is {own:+.0} s from the time that its keys expire by")
+        }
+        _ => return AppState::Serving,
+    };
+    AppState::Degraded(format!(
+        "{trouble}. Put the wrong clock right: one ends no hold early, but a second could"
+    ))
 }
 
 fn steps_of_a_refill(group: &Name, epoch: Epoch) -> String {

@@ -1,5 +1,6 @@
 //! The cache's own metrics, which the operator port serves beside the library's.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use viewsync::Name;
@@ -20,6 +21,7 @@ pub struct Metrics {
     keys: Family<Label, Gauge>,
     memory: Family<Label, Gauge>,
     memory_limit: Family<Label, Gauge>,
+    clock_skew: Family<Label, Gauge<f64, AtomicU64>>,
     commands: Family<Label<&'static str>, Counter>,
     latency: Family<Label<&'static str>, Histogram>,
     errors: Family<Label, Counter>,
@@ -34,11 +36,21 @@ pub struct GroupGauges<'a> {
 
 impl Metrics {
     pub fn register(registry: &mut Registry) -> Metrics {
-        let (keys, memory, memory_limit, commands, errors, connections) = Default::default();
+        let (keys, memory, memory_limit, clock_skew, commands, errors, connections) =
+            Default::default();
         // From an eighth of a millisecond to 16 s, which is longer than any request is held.
         let latency: Family<_, Histogram> =
             Family::new_with_constructor(|| Histogram::new(exponential_buckets(125e-6, 2.0, 18)));
-        let it = Metrics { keys, memory, memory_limit, commands, latency, errors, connections };
+        let it = Metrics {
+            keys,
+            memory,
+            memory_limit,
+            clock_skew,
+            commands,
+            latency,
+            errors,
+            connections,
+        };
         let registry = registry.sub_registry_with_prefix("viewsync_cache");
         registry.register("keys", "Keys in the group", it.keys.clone());
         registry.register(
@@ -50,6 +62,11 @@ impl Metrics {
             "memory_limit_bytes",
             "The group's max_memory_mib",
             it.memory_limit.clone(),
+        );
+        registry.register(
+            "clock_skew_seconds",
+            "How far this server's clock is ahead of the time that the group's keys expire by",
+            it.clock_skew.clone(),
         );
         registry.register("commands", "Commands started", it.commands.clone());
         registry.register(
@@ -91,6 +108,10 @@ impl GroupGauges<'_> {
         self.metrics.keys.get_or_create(&self.label).set(store.keys() as i64);
         self.metrics.memory.get_or_create(&self.label).set(store.bytes() as i64);
     }
+
+    pub fn set_clock_skew(&self, seconds: f64) {
+        self.metrics.clock_skew.get_or_create(&self.label).set(seconds);
+    }
 }
 
 impl Drop for GroupGauges<'_> {
@@ -98,5 +119,6 @@ impl Drop for GroupGauges<'_> {
         for family in [&self.metrics.keys, &self.metrics.memory, &self.metrics.memory_limit] {
             family.remove(&self.label);
         }
+        self.metrics.clock_skew.remove(&self.label);
     }
 }

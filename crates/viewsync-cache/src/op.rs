@@ -1,9 +1,9 @@
 //! What can be asked of one key, and what Redis would make of it. Nothing here is distributed.
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::group_time::Now;
 
 pub const MAX_KEY_BYTES: usize = 8 << 10;
 pub const MAX_VALUE_BYTES: usize = 120 << 10;
@@ -14,7 +14,7 @@ pub const NOT_AN_INTEGER: &str = "ERR value is not an integer or out of range";
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
     pub value: Bytes,
-    /// In Unix time. Only the key's owner ever compares this with a clock.
+    /// In Unix time. Only the key's owner ever compares this with the [group's time](crate::group_time).
     pub expires_ms: Option<i64>,
 }
 
@@ -69,21 +69,29 @@ impl Op {
         }
     }
 
+    /// Whether what it [comes to](Op::decide) depends on the time.
+    pub fn needs_time(&self, held: Option<&Entry>) -> bool {
+        held.is_some_and(|entry| entry.expires_ms.is_some())
+            || matches!(self, Op::Expire { .. } | Op::Set { ttl_ms: Some(_), .. })
+    }
+
     /// The reply, and what the key holds afterwards. Even a read removes an expired entry, so that
     /// a later owner with a slower clock cannot bring it back.
-    pub fn decide(&self, held: Option<&Entry>, now_ms: i64) -> (Reply, Option<Entry>) {
-        let live = held.filter(|entry| entry.expires_ms.is_none_or(|at| at > now_ms)).cloned();
+    pub fn decide(&self, held: Option<&Entry>, now: Now) -> (Reply, Option<Entry>) {
+        let live =
+            held.filter(|entry| entry.expires_ms.is_none_or(|at| !now.has_reached(at))).cloned();
         let value = live.as_ref().map_or(Reply::Nil, |entry| Reply::Value(entry.value.clone()));
         let found = Reply::Integer(live.is_some().into());
         let expires_ms = live.as_ref().and_then(|entry| entry.expires_ms);
-        let after = |ttl_ms| now_ms.saturating_add(ttl_ms);
+        let after = |ttl_ms| now.deadline_after(ttl_ms);
         match *self {
             Op::Get => (value, live),
             Op::Exists => (found, live),
             Op::Del => (found, None),
             Op::Ttl { in_seconds } => {
                 let unit_ms = if in_seconds { 1000 } else { 1 };
-                let ttl = expires_ms.map_or(-1, |at| (at - now_ms + unit_ms / 2) / unit_ms);
+                let ttl = expires_ms
+                    .map_or(-1, |at| now.ms_until(at).saturating_add(unit_ms / 2) / unit_ms);
                 (Reply::Integer(if live.is_some() { ttl } else { -2 }), live)
             }
             Op::Set { only_if_exists, return_old, .. }
@@ -124,10 +132,6 @@ pub fn parse_integer(text: &[u8]) -> Option<i64> {
     (number.to_string().as_bytes() == text).then_some(number)
 }
 
-pub fn now_ms() -> i64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as i64)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -135,7 +139,11 @@ mod tests {
     #[test]
     fn a_read_that_finds_an_entry_expired_removes_it() {
         let entry = Entry { value: "ann".into(), expires_ms: Some(100) };
-        assert_eq!(Op::Exists.decide(Some(&entry), 99), (Reply::Integer(1), Some(entry.clone())));
-        assert_eq!(Op::Exists.decide(Some(&entry), 100), (Reply::Integer(0), None));
+        let at = |earliest_ms| Now { earliest_ms, latest_ms: 200 };
+        assert_eq!(
+            Op::Exists.decide(Some(&entry), at(99)),
+            (Reply::Integer(1), Some(entry.clone()))
+        );
+        assert_eq!(Op::Exists.decide(Some(&entry), at(100)), (Reply::Integer(0), None));
     }
 }

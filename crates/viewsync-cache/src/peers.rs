@@ -113,6 +113,13 @@ impl Peers {
         self.ask_encoded(peer, encode(&(group, question)).into()).await
     }
 
+    /// What its wall clock says. No client is behind the question, so it does not count as load.
+    pub async fn ask_the_time(&self, peer: &Name) -> Option<i64> {
+        let answer = self.channel.ask(peer, encode(&(None::<Name>, Question::Time))).await.ok()?;
+        let Ok(Answer::Time { wall_us }) = postcard::from_bytes(&answer) else { return None };
+        Some(wall_us)
+    }
+
     pub async fn ask_by_way_of(
         &self,
         third: &Name,

@@ -1,16 +1,20 @@
-//! This server's part in a group, for as long as a roster lists it: feeds the replica its updates, and
-//! tells operators how it is doing.
+//! This server's part in a group, for as long as a roster lists it: feeds the replica its updates and
+//! other servers' clocks, and tells operators how it is doing.
 
 use std::future::poll_fn;
 use std::sync::Mutex;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::time::{MissedTickBehavior, interval};
 use viewsync::owners::Update;
 use viewsync::{AppState, Name, Server};
 
+use crate::clock;
 use crate::finding;
+use crate::group_time::Moment;
 use crate::health;
 use crate::metrics::Metrics;
 use crate::replica::Replica;
@@ -66,18 +70,36 @@ impl Stay<'_> {
         let gauges = metrics.group(&self.shard.name);
         let mut sweeps = interval(SWEEP_EVERY);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let time_wanted = self.with_replica(|replica| replica.time_wanted.clone());
+        let mut readings = FuturesUnordered::new();
         loop {
+            let (now, due) = self.clocks_due();
+            readings.extend(due.into_iter().map(|peer| self.read_clock(peer, now)));
             tokio::select! {
                 () = poll_fn(|cx| self.with_replica(|replica| self.poll(cx, replica))) => return,
+                () = time_wanted.notified() => {}
+                Some(()) = readings.next() => {}
                 _ = sweeps.tick() => self.with_replica(|replica| {
                     if replica.sweep() {
                         sweeps.reset_after(SWEEP_AGAIN_AFTER);
                     }
                     gauges.measure(&replica.state.store, replica.settings.max_memory_mib);
+                    gauges.set_clock_skew(replica.time.own_skew(clock::read()));
                     self.report(replica);
                 }),
             }
         }
+    }
+
+    fn clocks_due(&self) -> (Moment, Vec<Name>) {
+        let now = clock::read();
+        let due = self.with_replica(|it| it.is_in_primary().then(|| it.time.take_due(now)));
+        (now, due.unwrap_or_default())
+    }
+
+    async fn read_clock(&self, peer: Name, asked: Moment) {
+        let wall_us = self.shard.peers.ask_the_time(&peer).await;
+        self.with_replica(|replica| replica.time.hear(&peer, asked, wall_us, clock::read()));
     }
 
     fn poll(&self, cx: &mut Context<'_>, replica: &mut Replica) -> Poll<()> {
@@ -115,7 +137,10 @@ impl Stay<'_> {
         let mut reported = self.reported.lock().expect("nothing panics while holding this lock");
         let (group, state) = (&self.shard.name, &replica.state);
         let now = match replica.view() {
-            Some(view) => health::of(group, view.id.epoch, state, &replica.settings),
+            Some(view) => match health::of(group, view.id.epoch, state, &replica.settings) {
+                AppState::Serving => health::of_clocks(&replica.time, clock::read()),
+                trouble => trouble,
+            },
             None if state.halted == matches!(*reported, AppState::Halted(_)) => return,
             // A joiner counts as ready a moment before it handles its view, unless it has said this.
             None if state.halted => AppState::Halted("it is joining a halted group".into()),

@@ -114,6 +114,10 @@ impl Store {
         self.by_expiry.iter().take_while(move |(at, _)| *at <= now_ms).map(|(_, it)| it.key())
     }
 
+    pub fn next_deadline_ms(&self) -> Option<i64> {
+        self.by_expiry.first().map(|(at, _)| *at)
+    }
+
     /// Everything held now, unaffected by later changes. It lets go of each bucket as it passes it.
     pub fn snapshot(&self) -> impl Iterator<Item = Record> + use<> {
         let buckets = self.root.clone().into_iter().flat_map(|branch| Vec::from(&*branch));

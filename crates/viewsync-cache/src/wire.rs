@@ -85,6 +85,8 @@ pub enum Question {
     PassOn(Name, Bytes),
     /// Refuse the writes of every connection that the operator has open, if this view is still current.
     EndEra(ViewId),
+    /// Say what your wall clock says. It is about no group.
+    Time,
     /// Say `Stays`, unless you have been told to stop.
     Stays,
 }
@@ -103,6 +105,9 @@ pub enum Answer {
     Lost,
     /// Nothing was done, because the group is in this era and the batch was for another.
     OtherEra(EraAge),
+    Time {
+        wall_us: i64,
+    },
     Stays,
 }
 

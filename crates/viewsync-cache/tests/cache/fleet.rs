@@ -32,6 +32,8 @@ pub struct Fleet {
     pub relays: Vec<Relay>,
     /// Arguments for `ulimit`, for the servers that are started from now on.
     pub ulimit: Option<&'static str>,
+    /// `wrong_clock.c` as a library, for the servers that are started from now on.
+    pub wrong_clock: Option<std::path::PathBuf>,
     /// How many of the servers are in the files that are written from now on.
     pub listed: usize,
     first_port: u16,
@@ -62,7 +64,8 @@ impl Fleet {
         let relays = ports.map(|port| Relay::start(port + 2, port + 1)).collect();
         let processes = (0..servers).map(|_| None).collect();
         let (dir, listed) = (TempDir::new().unwrap(), servers.into());
-        let fleet = Fleet { dir, relays, ulimit: None, listed, first_port, processes };
+        let fleet =
+            Fleet { dir, relays, ulimit: None, wrong_clock: None, listed, first_port, processes };
         std::fs::write(fleet.dir.path().join("client.token"), CLIENT_TOKEN).unwrap();
         std::fs::write(fleet.dir.path().join("operator.token"), "operator-secret").unwrap();
         fleet.configure(toml);
@@ -109,6 +112,9 @@ impl Fleet {
         command.args(["-c", &format!("{limit} exec \"$@\""), "sh"]);
         command.arg(env!("CARGO_BIN_EXE_viewsync-cache"));
         command.args(["serve", "--name", &format!("s{server}")]).current_dir(&self.dir);
+        if let Some(library) = &self.wrong_clock {
+            command.env("LD_PRELOAD", library).env("CLOCK_FILE", format!("s{server}.clock"));
+        }
         command.stderr(log);
         self.processes[server] = Some(spawn_from_an_idle_thread(command));
     }

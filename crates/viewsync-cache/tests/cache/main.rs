@@ -2,6 +2,7 @@
 //! own, and are in `viewsync-onsale`.
 
 mod blocked_io;
+mod clocks;
 mod commands;
 mod failures;
 mod fleet;
