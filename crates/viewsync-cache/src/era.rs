@@ -10,25 +10,30 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use viewsync::{Epoch, Name};
 
 use crate::op::{Reply, error};
 
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct EraId {
     /// The latest epoch that may have lost data.
+    #[n(0)]
     lost_in: Option<Epoch>,
+    #[n(1)]
     resumes: u64,
 }
 
 /// An era as one server tells it to another. The age leaves out the time in transit, so the era
 /// seems to have begun later than it did, which is the safe side.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize, Encode, Decode)]
 pub struct EraAge {
-    id: EraId,
-    age: Duration,
+    #[n(0)]
+    pub id: EraId,
+    #[n(1)]
+    pub age: Duration,
 }
 
 #[derive(Clone, Copy)]

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Context;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use viewsync::owners::Stage;
 use viewsync::{Configuration, GroupSpec, Name};
@@ -72,16 +73,20 @@ impl GroupSettings {
 }
 
 /// The keys that one group holds. The default is all of them.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct Share {
+    #[n(0)]
     pub prefix: String,
     /// Longer prefixes, whose keys other groups hold.
+    #[n(1)]
     except: Vec<String>,
     /// Groups with the same prefix divide its keys by hash. This many come before this group in
     /// the order of their names, and this many after.
     #[serde(deserialize_with = "count_of_groups")]
+    #[n(2)]
     before: usize,
     #[serde(deserialize_with = "count_of_groups")]
+    #[n(3)]
     after: usize,
 }
 
@@ -102,6 +107,10 @@ impl Share {
         let before = alike.clone().filter(|name| *name < group).count();
         let after = alike.filter(|name| *name > group).count();
         Share { prefix, except, before, after }
+    }
+
+    pub fn is_possible(&self) -> bool {
+        self.before.max(self.after) < MOST_PARTS
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Instant;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use viewsync::owners::Decision;
 use viewsync::{Uncommitted, ViewId};
@@ -27,12 +28,15 @@ const LARGE_BYTES: usize = 16 << 10;
 const MAX_RECORDS: usize = 1 << 16;
 const RECENT_VIEWS: usize = 8;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize, Encode, Decode)]
 pub struct BatchId {
     /// Random for each queue of each process, which takes another while a batch is in doubt.
+    #[n(0)]
     pub origin: u64,
+    #[n(1)]
     pub partition: u8,
     /// Higher for each batch from an origin.
+    #[n(2)]
     pub number: u64,
 }
 
@@ -54,10 +58,12 @@ pub enum Fate {
 }
 
 /// A piece of a ledger, in a snapshot.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub enum Page {
-    Views(Option<(ViewId, ViewId)>),
-    Record(BatchId, Option<Replies>),
+    #[n(0)]
+    Views(#[n(0)] Option<(ViewId, ViewId)>),
+    #[n(1)]
+    Record(#[n(0)] BatchId, #[n(1)] Option<Replies>),
 }
 
 #[derive(Default)]

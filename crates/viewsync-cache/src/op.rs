@@ -1,6 +1,7 @@
 //! What can be asked of one key, and what Redis would make of it. Nothing here is distributed.
 
 use bytes::Bytes;
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::group_time::Now;
@@ -29,13 +30,31 @@ pub enum Op {
     Expire { ttl_ms: i64 },
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum Reply {
+    #[n(0)]
     Ok,
+    #[n(1)]
     Nil,
-    Integer(i64),
-    Value(Bytes),
-    Error(String),
+    #[n(2)]
+    Integer(#[n(0)] i64),
+    #[n(3)]
+    Value(#[cbor(n(0), encode_with = "encode_value", decode_with = "decode_value")] Bytes),
+    #[n(4)]
+    Error(#[n(0)] String),
+}
+
+fn encode_value<C, W: encode::Write>(
+    value: &[u8],
+    encoder: &mut Encoder<W>,
+    _: &mut C,
+) -> Result<(), encode::Error<W::Error>> {
+    encoder.bytes(value)?.ok()
+}
+
+fn decode_value<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Bytes, decode::Error> {
+    decoder.bytes().map(Bytes::copy_from_slice)
 }
 
 /// For each request of a batch, its reply; or none, if it had no effect and should be made again.

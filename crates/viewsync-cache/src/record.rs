@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use bytes::Bytes;
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use triomphe::ThinArc;
 
@@ -28,6 +29,13 @@ impl Record {
     pub fn new(key: &[u8], entry: &Entry) -> Record {
         let header = Header { expires_ms: entry.expires_ms.unwrap_or(NEVER), key_bytes: key.len() };
         Record(ThinArc::from_header_and_slice(header, &[key, &entry.value].concat()))
+    }
+
+    fn checked(header: Header, bytes: &[u8]) -> Result<Record, &'static str> {
+        if header.key_bytes > bytes.len() {
+            return Err("a record is shorter than its key");
+        }
+        Ok(Record(ThinArc::from_header_and_slice(header, bytes)))
     }
 
     pub fn key(&self) -> &[u8] {
@@ -77,10 +85,37 @@ impl Serialize for Record {
 impl<'de> Deserialize<'de> for Record {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Record, D::Error> {
         let (header, bytes) = <(Header, &[u8])>::deserialize(deserializer)?;
-        if header.key_bytes > bytes.len() {
-            return Err(de::Error::custom("a record is shorter than its key"));
-        }
-        Ok(Record(ThinArc::from_header_and_slice(header, bytes)))
+        Record::checked(header, bytes).map_err(de::Error::custom)
+    }
+}
+
+/// A record in a [snapshot](crate::snapshot).
+#[derive(Encode, Decode)]
+struct Stored<'a> {
+    #[cbor(n(0), with = "minicbor::bytes")]
+    key_and_value: &'a [u8],
+    #[n(1)]
+    key_bytes: usize,
+    #[n(2)]
+    expires_ms: Option<i64>,
+}
+
+impl<C> Encode<C> for Record {
+    fn encode<W: encode::Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        context: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        let (key_bytes, expires_ms) = (self.header().key_bytes, self.expires_ms());
+        Stored { key_and_value: &self.0.slice, key_bytes, expires_ms }.encode(encoder, context)
+    }
+}
+
+impl<C> Decode<'_, C> for Record {
+    fn decode(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Record, decode::Error> {
+        let Stored { key_and_value, key_bytes, expires_ms } = decoder.decode()?;
+        let header = Header { expires_ms: expires_ms.unwrap_or(NEVER), key_bytes };
+        Record::checked(header, key_and_value).map_err(decode::Error::message)
     }
 }
 
@@ -110,7 +145,7 @@ mod tests {
     use crate::state::encode;
 
     #[test]
-    fn a_record_survives_a_snapshot_and_one_that_is_cut_short_is_refused() {
+    fn a_record_survives_an_update_and_one_that_is_cut_short_is_refused() {
         let entry = Entry { value: "ann".into(), expires_ms: Some(-5) };
         let record = Record::new(b"seat", &entry);
         let copy: Record = postcard::from_bytes(&encode(&record)).unwrap();

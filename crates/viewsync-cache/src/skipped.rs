@@ -3,17 +3,19 @@
 //! If another member could, this replica may lack a sale that a refill would not bring back, since an owner
 //! broadcasts only what changes. So it may be resumed only once every member has said that it skipped the same.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use xxhash_rust::xxh3::xxh3_64;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Encode, Decode)]
 pub struct Skipped {
     /// A sum of hashes, since members apply messages in different orders. It is 0 for nothing.
+    #[n(0)]
     digest: u64,
     /// The latest digest that all the members of a view had.
+    #[n(1)]
     agreed: u64,
     /// What each member of this view has last said, by rank.
-    #[serde(skip)]
+    #[cbor(skip)]
     heard: Vec<u64>,
 }
 

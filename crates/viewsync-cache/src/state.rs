@@ -3,20 +3,16 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use viewsync::{Epoch, Origin, SnapshotWriter, View};
+use viewsync::{Epoch, Origin, View};
 
-use crate::era::{Era, EraAge};
+use crate::era::Era;
 use crate::head_count::Count;
 use crate::layout::{GroupSettings, OnLoss, Share};
-use crate::ledger::{BatchId, Ledger, Page};
+use crate::ledger::{BatchId, Ledger};
 use crate::op::Replies;
 use crate::record::Record;
 use crate::skipped::Skipped;
 use crate::store::Store;
-
-const SNAPSHOT_PART_BYTES: usize = 64 << 10;
-/// Covers the encoding of a record.
-const OVERHEAD_BYTES: usize = 16;
 
 /// What members broadcast. Updates carry results rather than commands, so that applying one needs
 /// no clock and no judgement.
@@ -41,15 +37,6 @@ pub enum Message {
     EndEra,
 }
 
-#[derive(Serialize, Deserialize)]
-pub enum SnapshotPart {
-    Header { share: Option<Share>, epoch: Option<Epoch>, halted: bool },
-    Records(Vec<Record>),
-    Ledger(Page),
-    Skipped(Skipped),
-    Era(EraAge),
-}
-
 #[derive(Default)]
 pub struct State {
     pub store: Store,
@@ -60,7 +47,10 @@ pub struct State {
     pub halted: bool,
     pub era: Era,
     pub skipped: Skipped,
-    epoch: Option<Epoch>,
+    /// That of the latest view.
+    pub epoch: Option<Epoch>,
+    /// Why the snapshot that it came from was given up on, if it was.
+    pub unreadable: Option<String>,
 }
 
 impl State {
@@ -101,56 +91,10 @@ impl State {
             Message::Skipped { rank, digest } => self.skipped.hear(rank, digest),
         }
     }
-
-    /// Captures the state now, and streams it while the group goes on.
-    pub fn donate(&self, mut writer: SnapshotWriter) {
-        let share = self.share.clone();
-        let header = SnapshotPart::Header { share, epoch: self.epoch, halted: self.halted };
-        let era = SnapshotPart::Era(self.era.age());
-        let skipped = self.skipped.digest().map(|_| SnapshotPart::Skipped(self.skipped.clone()));
-        let pages = self.ledger.pages().into_iter().map(SnapshotPart::Ledger);
-        let mut records = self.store.snapshot();
-        let parts = std::iter::from_fn(move || {
-            let (mut part, mut bytes) = (Vec::new(), 0);
-            while bytes < SNAPSHOT_PART_BYTES
-                && let Some(record) = records.next()
-            {
-                bytes += record.size() + OVERHEAD_BYTES;
-                part.push(record);
-            }
-            (!part.is_empty()).then_some(SnapshotPart::Records(part))
-        });
-        tokio::spawn(async move {
-            let mut parts = [header, era].into_iter().chain(skipped).chain(pages).chain(parts);
-            while let Some(part) = parts.next() {
-                if writer.write(encode(&part)).await.is_err() {
-                    // The joiner has gone, or has turned to another donor.
-                    return free_elsewhere(parts);
-                }
-                tokio::task::yield_now().await;
-            }
-            writer.finish();
-        });
-    }
-
-    pub fn restore(&mut self, part: &[u8]) -> anyhow::Result<()> {
-        match postcard::from_bytes(part)? {
-            SnapshotPart::Header { share, epoch, halted } => {
-                (self.share, self.epoch, self.halted) = (share, epoch, self.halted || halted);
-            }
-            SnapshotPart::Era(donors) => self.era = Era::heard(donors),
-            SnapshotPart::Skipped(donors) => self.skipped.inherit(&donors),
-            SnapshotPart::Ledger(page) => self.ledger.restore(page),
-            SnapshotPart::Records(records) => {
-                records.into_iter().for_each(|record| self.store.insert(record));
-            }
-        }
-        Ok(())
-    }
 }
 
 /// Freeing a large store on this thread would silence the server for long enough to be evicted.
-fn free_elsewhere(large: impl Send + 'static) {
+pub fn free_elsewhere(large: impl Send + 'static) {
     tokio::task::spawn_blocking(move || drop(large));
 }
 

@@ -124,7 +124,7 @@ impl Stay<'_> {
                 route => route,
             });
         }
-        if replica.state.halted && !was_halted {
+        if replica.state.halted && !was_halted && replica.state.unreadable.is_none() {
             tracing::error!(group = %self.shard.name, "data may have been lost: halted until refilled and resumed");
         }
         if is_view || replica.state.halted != was_halted {
@@ -143,7 +143,12 @@ impl Stay<'_> {
             },
             None if state.halted == matches!(*reported, AppState::Halted(_)) => return,
             // A joiner counts as ready a moment before it handles its view, unless it has said this.
-            None if state.halted => AppState::Halted("it is joining a halted group".into()),
+            None if state.halted => AppState::Halted(match &state.unreadable {
+                Some(why) => format!(
+                    "it cannot read a snapshot, which is damaged or is another build's: {why}"
+                ),
+                None => "it is joining a halted group".into(),
+            }),
             None => AppState::Serving,
         };
         if *reported != now {

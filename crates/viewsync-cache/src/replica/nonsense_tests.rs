@@ -9,7 +9,7 @@ use crate::layout::Share;
 use crate::ledger::Page;
 use crate::plan::Planner;
 use crate::skipped::Skipped;
-use crate::state::SnapshotPart;
+use crate::snapshot::Part;
 
 const FILE: &str = "cluster = 'test'\nauto_init = true\ngroups.g.roster = ['a']\n\
                     servers.a = { address = '127.0.0.1:1', listen = '127.0.0.1:0' }\n";
@@ -54,7 +54,7 @@ async fn a_member_that_has_skipped_a_message_removes_no_expired_key() {
 #[tokio::test]
 async fn a_snapshot_with_a_part_that_cannot_be_read_is_not_served() {
     let mut replica = serving().await;
-    let healthy_header = Bytes::from_static(&[0; 4]);
+    let healthy_header = Part::Header { share: None, epoch: None, halted: false }.to_bytes().into();
     replica.handle(Update::Reset);
     replica.handle(Update::SnapshotPart(Bytes::from_static(b"\x7f")));
     replica.handle(Update::SnapshotPart(healthy_header));
@@ -65,7 +65,9 @@ async fn a_snapshot_with_a_part_that_cannot_be_read_is_not_served() {
 async fn a_snapshot_with_an_impossible_share_halts_the_group_and_not_the_server() {
     let mut replica = serving().await;
     let share = ("", Vec::<String>::new(), u64::MAX, 0_u64);
-    replica.handle(Update::SnapshotPart(encode(&(0_u8, Some(share), None::<u8>, false)).into()));
+    let header = minicbor::to_vec((0, (share, None::<u8>, false))).unwrap();
+    replica.handle(Update::SnapshotPart([&[1], &header[..]].concat().into()));
+    assert_eq!(replica.state.unreadable.as_deref(), Some("no fleet has its share"));
     let requests = vec![Request { by_operator: true, ..Request::new("k".into(), Op::Get) }];
     let term = replica.term_of(b"k").unwrap();
     drop(replica.answer(Question::Execute(term, Batch { id: None, era: None, requests })));
@@ -142,8 +144,8 @@ async fn known_issue_a_donor_that_lies_sends_a_snapshot_beyond_the_limit() {
     replica.handle(Update::Reset);
     let entry = Entry { value: vec![0; 100_000].into(), expires_ms: None };
     for key in 0..1000_u32 {
-        let records = (1u8, vec![Record::new(&key.to_le_bytes(), &entry)]);
-        replica.handle(Update::SnapshotPart(encode(&records).into()));
+        let records = Part::Records(vec![Record::new(&key.to_le_bytes(), &entry)]);
+        replica.handle(Update::SnapshotPart(records.to_bytes().into()));
     }
     assert!(replica.state.store.bytes() < 80 << 20, "a donor exhausted this server's memory");
 }
@@ -153,16 +155,24 @@ async fn a_joiner_cannot_be_resumed_without_what_its_donor_had_skipped() {
     let (mut donors, mut replica) = (Skipped::default(), serving().await);
     donors.add(b"a sale");
     replica.handle(Update::Reset);
-    let header = SnapshotPart::Header { share: None, epoch: None, halted: true };
-    for part in [header, SnapshotPart::Skipped(donors.clone())] {
-        replica.handle(Update::SnapshotPart(encode(&part).into()));
+    let header = Part::Header { share: None, epoch: None, halted: true };
+    for part in [header, Part::Skipped(donors.clone())] {
+        replica.handle(Update::SnapshotPart(part.to_bytes().into()));
     }
     replica.handle(Update::Apply(encode(&Message::Resume).into()));
     assert!(replica.state.halted && replica.state.skipped.digest() == donors.digest());
 }
 
+fn alter(dice: &mut fastrand::Rng, bytes: Vec<u8>) -> Vec<u8> {
+    alter_with(dice, bytes, encode)
+}
+
 /// Replaces a few of its bytes with integers that are small, or at the edge of their types.
-fn alter(dice: &mut fastrand::Rng, mut bytes: Vec<u8>) -> Vec<u8> {
+fn alter_with(
+    dice: &mut fastrand::Rng,
+    mut bytes: Vec<u8>,
+    encode: fn(&u64) -> Vec<u8>,
+) -> Vec<u8> {
     for _ in 0..dice.usize(..3) {
         let numbers = [dice.u64(..8), dice.u64(..8), 1 << 32, 1 << 63, u64::MAX - 1, u64::MAX];
         let (at, number) = (dice.usize(..bytes.len()), dice.choice(numbers).unwrap());
@@ -196,13 +206,13 @@ fn any_message(dice: &mut fastrand::Rng, record: Record, id: BatchId) -> Message
     }
 }
 
-fn any_part(dice: &mut fastrand::Rng, record: Record, id: BatchId, view: ViewId) -> SnapshotPart {
+fn any_part(dice: &mut fastrand::Rng, record: Record, id: BatchId, view: ViewId) -> Part {
     match dice.u8(..8) {
-        0 => SnapshotPart::Header { share: Some(Share::default()), epoch: None, halted: false },
-        1 => SnapshotPart::Skipped(Skipped::default()),
-        2 => SnapshotPart::Ledger(Page::Views(Some((view, view)))),
-        3 => SnapshotPart::Ledger(Page::Record(id, Some(vec![None]))),
-        _ => SnapshotPart::Records(vec![record]),
+        0 => Part::Header { share: Some(Share::default()), epoch: None, halted: false },
+        1 => Part::Skipped(Skipped::default()),
+        2 => Part::Ledger(Page::Views(Some((view, view)))),
+        3 => Part::Ledger(Page::Record(id, Some(vec![None]))),
+        _ => Part::Records(vec![record]),
     }
 }
 
@@ -234,8 +244,9 @@ async fn no_altered_message_snapshot_or_question_panics_a_replica() {
             let message = encode(&any_message(&mut dice, record, id));
             replica.handle(Update::Apply(alter(&mut dice, message).into()));
         } else if dice.u8(..4) == 0 {
-            let part = encode(&any_part(&mut dice, record, id, term.view));
-            replica.handle(Update::SnapshotPart(alter(&mut dice, part).into()));
+            let part = any_part(&mut dice, record, id, term.view).to_bytes();
+            let part = alter_with(&mut dice, part, |number| minicbor::to_vec(number).unwrap());
+            replica.handle(Update::SnapshotPart(part.into()));
         }
         let question = encode(&any_question(&mut dice, term, id));
         if let Ok(question) = postcard::from_bytes(&alter(&mut dice, question)) {

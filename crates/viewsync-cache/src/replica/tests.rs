@@ -300,3 +300,32 @@ async fn a_write_that_names_no_halt_is_refused_before_and_behind_one_that_does()
     let refused = refill::unnamed_error(&"g".parse().unwrap());
     assert_eq!(replies, [refused.clone(), Reply::Ok, refused].map(Some));
 }
+
+#[tokio::test]
+async fn a_joiner_enters_no_view_until_it_has_had_a_snapshot_that_it_can_read() {
+    let fleet = fleet_of_three("");
+    let join = |name| Member::join(fleet.clone(), name);
+    let mut members = [join("a").await, join("b").await, join("c").await];
+    join_all(members.iter_mut().map(|it| it.run_until(has_members(3)))).await;
+    let [mut a, mut b, Member(mut leaver, server)] = members;
+    let rejoin = async {
+        let group = leaver.group().clone();
+        let drain = async { while poll_fn(|cx| leaver.poll_next(cx)).await.is_some() {} };
+        tokio::join!(group.leave(), drain);
+        let (mut joiner, mut snapshots) = (Replica::join(&server, group.name()).unwrap(), 0);
+        while joiner.view().is_none() {
+            let mut update = poll_fn(|cx| joiner.poll_next(cx)).await.unwrap();
+            match &mut update {
+                Update::Reset => snapshots += 1,
+                Update::SnapshotPart(part) if snapshots == 1 => *part = part.slice(1..),
+                _ => {}
+            }
+            joiner.handle(update);
+        }
+        assert_eq!((snapshots, joiner.state.halted), (2, false));
+    };
+    tokio::select! {
+        rejoined = timeout(Duration::from_secs(60), rejoin) => rejoined.unwrap(),
+        _ = async { tokio::join!(a.run(), b.run()) } => {}
+    }
+}

@@ -7,7 +7,7 @@ use viewsync::{Fleet, Origin};
 
 use super::*;
 use crate::peers::Peers;
-use crate::state::{SnapshotPart, encode};
+use crate::snapshot::Part;
 
 async fn shard() -> Shard {
     let fleet = Fleet::builder("test").auto_init(true).group("g", ["a"]);
@@ -25,8 +25,8 @@ async fn a_joiner_reports_a_halt_before_it_is_in_a_view() {
     let shard = &shard().await;
     let stay = Stay { shard, reported: Mutex::default() };
     let mut replica = Replica::join(&shard.server, &shard.name).unwrap();
-    let header = SnapshotPart::Header { share: None, epoch: None, halted: true };
-    stay.handle(&mut replica, Update::SnapshotPart(encode(&header).into()));
+    let header = Part::Header { share: None, epoch: None, halted: true };
+    stay.handle(&mut replica, Update::SnapshotPart(header.to_bytes().into()));
     assert!(has_reported_a_halt(shard));
     stay.handle(&mut replica, Update::Reset);
     assert!(!has_reported_a_halt(shard));

@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
+use super::stored::{self, Early, Payload};
 use super::wire::{Kind, Place};
 
-#[derive(Default, Serialize)]
+#[derive(Default)]
 pub(super) struct Log {
     /// The present term, and the index of its opening. Term 0 has none.
     pub term: u32,
@@ -20,15 +20,12 @@ pub(super) struct Log {
     /// From the index after `applied`.
     entries: VecDeque<Bytes>,
     /// Their cost. It is exact only in a log that began empty, as every member's did.
-    #[serde(skip)]
     unapplied_bytes: usize,
     /// Of later terms. They wait until the log reaches the place where the next one opens.
     early: Vec<(u32, Place, Bytes)>,
     /// The indexes at which the next term opens, and at which one opens that skips it, if those are among
     /// them. They can be too many to search.
-    #[serde(skip)]
     next_opens_at: Option<u64>,
-    #[serde(skip)]
     skip_opens_at: Option<u64>,
 }
 
@@ -36,29 +33,20 @@ fn cost(entry: &Bytes) -> usize {
     size_of_val(entry) + entry.len()
 }
 
-/// Decodes the next value, and moves past it.
-pub(super) fn take<'a, T: Deserialize<'a>>(encoded: &mut &'a [u8]) -> Option<T> {
-    let (value, rest) = postcard::take_from_bytes(encoded).ok()?;
-    *encoded = rest;
-    Some(value)
-}
-
 impl Log {
-    /// Decodes a donor's log, and takes its [size](Log::bytes) from `room_bytes`. An empty entry is one byte in a
-    /// snapshot and many in memory, so this gives up as soon as the room has run out.
-    pub fn decode(encoded: &mut &[u8], room_bytes: &mut usize) -> Option<Log> {
-        let (term, opened_at, settled, applied) = take(encoded)?;
-        let mut log = Log { term, opened_at, settled, applied, ..Log::default() };
-        for _ in 0..take::<usize>(encoded)? {
-            let entry = take(encoded)?;
-            *room_bytes = room_bytes.checked_sub(cost(&entry))?;
-            log.entries.push_back(entry);
-        }
-        for _ in 0..take::<usize>(encoded)? {
-            let early: (u32, Place, Bytes) = take(encoded)?;
-            *room_bytes = room_bytes.checked_sub(size_of_val(&early) + early.2.len())?;
-            log.keep(early.0, early.1, early.2);
-        }
+    pub fn to_stored(&self) -> stored::Log {
+        let &Log { term, opened_at, settled, applied, .. } = self;
+        let entries = self.entries.iter().cloned().map(Payload).collect();
+        let early = self.early.iter().map(|it| Early(it.0, it.1, Payload(it.2.clone()))).collect();
+        stored::Log { term, opened_at, settled, applied, entries, early }
+    }
+
+    /// `None` if no member could have had it.
+    pub fn from_stored(stored: stored::Log) -> Option<Log> {
+        let stored::Log { term, opened_at, settled, applied, entries, early } = stored;
+        let entries = entries.into_iter().map(|Payload(entry)| entry).collect();
+        let mut log = Log { term, opened_at, settled, applied, entries, ..Log::default() };
+        early.into_iter().for_each(|Early(term, place, entry)| log.keep(term, place, entry.0));
         log.is_possible().then_some(log)
     }
 
@@ -146,6 +134,12 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use super::*;
+    use crate::owners::Logs;
+
+    fn through_a_snapshot(log: Log) -> Log {
+        let logs = Logs { by_partition: vec![log], ..Logs::default() };
+        Logs::decode(&logs.encode(), 10_000).unwrap().by_partition.remove(0)
+    }
 
     fn kind(opens: bool) -> Kind {
         if opens { Kind::Opening } else { Kind::Decision }
@@ -164,8 +158,7 @@ mod tests {
             order.splice(skipped_at..skipped_at, [(1, 3, Kind::Opening), (1, 4, Kind::Decision)]);
             for (term, index, kind) in order {
                 log.insert(term.into(), Place { index, settled: 0, kind }, vec![term].into());
-                let encoded = postcard::to_allocvec(&log).unwrap();
-                log = Log::decode(&mut &encoded[..], &mut 1000).unwrap();
+                log = through_a_snapshot(log);
             }
             assert_eq!((log.term, log.opened_at, log.early.len()), (2, 2, 0));
             assert_eq!(log.entries, [[0], [2], [2]].map(|it| Bytes::copy_from_slice(&it)));
@@ -211,8 +204,7 @@ mod tests {
         let place = |index, opens| Place { index, settled: 0, kind: kind(opens) };
         let mut donors = Log::default();
         donors.insert(1, place(2, true), Bytes::new());
-        let encoded = postcard::to_allocvec(&donors).unwrap();
-        let mut log = Log::decode(&mut &encoded[..], &mut 1000).unwrap();
+        let mut log = through_a_snapshot(donors);
         log.insert(0, place(1, false), Bytes::new());
         assert_eq!((log.term, log.opened_at, log.len()), (1, 2, 2));
     }
@@ -264,8 +256,7 @@ mod tests {
                 log.insert(term as u32, place, label(term, place));
                 assert_eq!(log.entries, sorted(&delivered), "{delivered:?}");
                 if below(8) == 0 {
-                    let encoded = postcard::to_allocvec(&log).unwrap();
-                    log = Log::decode(&mut &encoded[..], &mut 10_000).unwrap();
+                    log = through_a_snapshot(log);
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! What the members of a group say to each other about its partitions.
 
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use viewsync_proto::SendError;
 
@@ -23,20 +24,27 @@ pub(super) enum Header {
     Announcement,
 }
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize, Encode, Decode)]
 pub(super) struct Place {
+    #[n(0)]
     pub index: u64,
     /// The log may be applied up to here.
+    #[n(1)]
     pub settled: u64,
+    #[n(2)]
     pub kind: Kind,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(index_only)]
 pub(super) enum Kind {
+    #[n(0)]
     Decision,
     /// It opens its term, and so ends the last one at the index before.
+    #[n(1)]
     Opening,
     /// An opening that ends the last term but one. Nothing of the term between counts, if there is any.
+    #[n(2)]
     Skip,
 }
 

@@ -231,7 +231,7 @@ impl Follower {
         let logs = &self.owners.core.logs;
         let is_behind = logs.by_partition.iter().any(|log| log.settled > log.applied);
         self.snapshots_behind += usize::from(is_behind);
-        let logs = encode(logs, &[]);
+        let logs = logs.encode();
         let preface = logs.chunks(50).map(|part| logs.slice_ref(part)).chain([Bytes::new()]);
         self.snapshot = preface.chain(self.state.concat()).collect();
     }
@@ -457,9 +457,9 @@ async fn no_run_of_absurd_records_panics_a_member_or_a_learner() {
         if dice.u8(..4) > 0 {
             follower.script.send(Step::View(view.clone())).unwrap();
         } else {
-            let mut logs = encode(&follower.owners.core.logs, &[]).to_vec();
+            let mut logs = follower.owners.core.logs.encode().to_vec();
             let at = dice.usize(..logs.len());
-            logs.splice(at..=at, encode(&dice.choice([0, 1, u64::MAX]).unwrap(), &[]));
+            logs.splice(at..=at, minicbor::to_vec(dice.choice([0, 1, u64::MAX])).unwrap());
             let parts = [logs.into(), Bytes::new()].map(Step::SnapshotPart);
             let steps = [Step::Reset].into_iter().chain(parts).chain([Step::SnapshotEnd]);
             steps.for_each(|step| follower.script.send(step).unwrap());
@@ -489,7 +489,7 @@ async fn a_donors_log_that_is_longer_than_any_can_be_is_not_taken_up() {
     let (mut follower, _) = Follower::start().await;
     let mut endless = Log::default();
     endless.applied = u64::MAX;
-    let logs = encode(&Logs { view: ViewId::default(), by_partition: vec![endless] }, &[]);
+    let logs = Logs { view: ViewId::default(), by_partition: vec![endless] }.encode();
     follower.restore(&mut fastrand::Rng::with_seed(1), &[logs, Bytes::new()]);
     assert!(follower.owners.core.logs.by_partition.is_empty());
 }
@@ -525,8 +525,8 @@ async fn a_snapshot_whose_logs_are_missing_or_cannot_be_read_is_given_up_on() {
 #[tokio::test]
 async fn a_donors_logs_that_would_swell_in_memory_are_not_taken_up() {
     let ((mut follower, _), entries) = (Follower::start().await, 8_usize << 20);
-    let head = (ViewId::default(), 1_usize, [0_u8; 4], entries);
-    let logs = encode(&head, &vec![0; entries + 1]);
+    let log = stored::Log { entries: vec![Default::default(); entries], ..Default::default() };
+    let logs = stored::Logs { view: ViewId::default(), by_partition: vec![log] }.to_bytes();
     let parts = logs.chunks(MAX_MESSAGE_BYTES).map(|part| logs.slice_ref(part));
     let parts = parts.chain([Bytes::new()]).map(Step::SnapshotPart);
     follower.catch_up(&Vec::from_iter([Step::Reset].into_iter().chain(parts)), None);
