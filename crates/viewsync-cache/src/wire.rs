@@ -87,8 +87,6 @@ pub enum Question {
     EndEra(ViewId),
     /// Say what your wall clock says. It is about no group.
     Time,
-    /// Say `Stays`, unless you have been told to stop.
-    Stays,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,7 +106,6 @@ pub enum Answer {
     Time {
         wall_us: i64,
     },
-    Stays,
 }
 
 /// Where a server sends a group's requests.

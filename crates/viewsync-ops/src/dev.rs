@@ -5,7 +5,6 @@ use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
-use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
@@ -17,9 +16,6 @@ use crate::error::Error;
 use crate::output::print_line;
 use crate::ports::free_ports;
 use crate::signals::Termination;
-
-/// How long servers get to leave their groups before they are killed.
-const GRACE: Duration = Duration::from_secs(5);
 
 const HEADING: &str = "# Written by `dev`, which replaces it each time it starts.";
 
@@ -88,7 +84,11 @@ impl DevArgs {
             }
         }
         drop(stop);
-        running.join_all().await;
+        // They may be saving. Another signal kills them.
+        tokio::select! {
+            _ = running.join_all() => {}
+            () = termination.requested() => {}
+        }
         Ok(())
     }
 
@@ -168,9 +168,6 @@ async fn supervise(mut child: Child, mut stopping: watch::Receiver<()>) -> io::R
     if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
         let _ = kill_process(pid, Signal::TERM);
         let _ = kill_process(pid, Signal::CONT);
-    }
-    if tokio::time::timeout(GRACE, child.wait()).await.is_err() {
-        child.kill().await?;
     }
     child.wait().await
 }

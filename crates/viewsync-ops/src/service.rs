@@ -1,6 +1,7 @@
 //! A whole server process, from its flags to its last log line.
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::sync::Arc;
 
 use viewsync::Server;
@@ -15,6 +16,9 @@ use crate::operations::Operations;
 use crate::output::flush_output;
 use crate::signals::{Termination, end_on_panic, end_with_parent};
 
+/// The exit status of a stop that was as bad as a crash.
+const NOT_SAVED: u8 = 3;
+
 /// The flags of a `serve` subcommand.
 #[derive(Debug, Clone, clap::Args)]
 pub struct ServeArgs {
@@ -25,7 +29,7 @@ pub struct ServeArgs {
     #[arg(long)]
     pub name: String,
     // `ServerBuilder::data_dir` says what this gains, why it is off, and when to turn it on.
-    /// Where to remember groups, and to spill messages while catching up
+    /// Where to remember groups, to save their states at a stop, and to spill messages while catching up
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
     /// Bind the operator port here instead of at this server's `http` address
@@ -107,9 +111,9 @@ impl Service {
     }
 
     /// Runs until SIGTERM or SIGINT, and then [shuts down](Service::shutdown).
-    pub async fn run(mut self) {
+    pub async fn run(mut self) -> ExitCode {
         self.terminated().await;
-        self.shutdown().await;
+        self.shutdown().await
     }
 
     /// Waits for SIGTERM or SIGINT, after which `/readyz` fails. For a program that has clients to
@@ -119,14 +123,33 @@ impl Service {
         self.operations.begin_leaving();
     }
 
-    /// Leaves every group gracefully, unless another signal says not to wait. The application must
-    /// go on taking its events meanwhile.
-    pub async fn shutdown(mut self) {
+    /// Leaves every group and saves its state, unless another signal says not to wait. The application
+    /// must go on taking its events meanwhile. Returns the status for the process to exit with, which is
+    /// 3 if a state was not saved.
+    pub async fn shutdown(mut self) -> ExitCode {
         self.operations.begin_leaving();
-        tokio::select! {
-            () = self.server.shutdown() => tracing::info!(server = %self.server.name(), "stopped"),
-            () = self.termination.requested() => tracing::warn!("stopped without waiting to leave"),
-        }
+        let status = self.leave().await;
         let _ = tokio::task::spawn_blocking(flush_output).await;
+        status
+    }
+
+    async fn leave(&mut self) -> ExitCode {
+        let server = self.server.name();
+        tokio::select! {
+            () = self.server.shutdown() => {}
+            () = self.termination.requested() => {
+                tracing::warn!(%server, "stopped without waiting to leave or save, which counts as a crash");
+                return NOT_SAVED.into();
+            }
+        }
+        let unsaved = self.server.unsaved();
+        if unsaved.is_empty() {
+            tracing::info!(%server, "stopped");
+            return ExitCode::SUCCESS;
+        }
+        for (group, why) in unsaved {
+            tracing::warn!(%server, %group, "stopped without saving, which counts as a crash: {why}");
+        }
+        NOT_SAVED.into()
     }
 }

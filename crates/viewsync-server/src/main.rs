@@ -31,7 +31,7 @@ fn main() -> ExitCode {
 
 async fn run() -> ExitCode {
     let result = match Cli::parse().command {
-        Command::Serve(args) => sidecar::serve(args).await.map(|()| ExitCode::SUCCESS),
+        Command::Serve(args) => sidecar::serve(args).await,
         Command::Dev(args) => sidecar::dev(args).await.map(|()| ExitCode::SUCCESS),
         Command::Operate(command) => command.run().await,
     };

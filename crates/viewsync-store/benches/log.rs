@@ -55,7 +55,7 @@ fn measure(load: Load, ready: &Barrier, mut commit: impl FnMut(&[u8])) -> Commit
 
 fn bare(dir: &Path, load: Load, ready: &Barrier) -> Commits {
     let (file, mut at) = (tempfile::tempfile_in(dir).unwrap(), 0);
-    (0..RING_BYTES).step_by(4 << 10).for_each(|at| file.write_all_at(&[0; 4 << 10], at).unwrap());
+    file.write_all_at(&vec![0; RING_BYTES as usize], 0).unwrap();
     file.sync_all().unwrap();
     measure(load, ready, |bytes| {
         at = if at + bytes.len() as u64 > RING_BYTES { 0 } else { at };

@@ -53,11 +53,24 @@ pub enum Error {
     #[error("this server's fleet file still puts it in group {0}: take the group out, and reload")]
     StillWanted(Name),
     /// The group has been dropped, but a restart would bring it back.
-    #[error("cannot delete the note of group {0} from the data directory: {1}")]
+    #[error("cannot delete the files of group {0} from the data directory: {1}")]
     NoteRemains(Name, io::Error),
     /// The directory may hold notes, so a server must not start as if it had none.
     #[error("cannot list the data directory {0}: {1}")]
     UnlistedDataDir(std::path::PathBuf, io::Error),
+    /// The file may be the group's only copy, and may be readable later, so a server must not start without it.
+    #[error(
+        "cannot read the saved state of group {group} in {dir} ({error}): mend that or, to start \
+         without the state, move {group}.saved or {group}.spent out of the directory"
+    )]
+    UnreadState {
+        /// Whose state it is.
+        group: Name,
+        /// The data directory.
+        dir: std::path::PathBuf,
+        /// What went wrong. It is not damage, after which a server does start.
+        error: io::Error,
+    },
     /// This server does not take the plan.
     #[error(transparent)]
     Order(#[from] OrderError),

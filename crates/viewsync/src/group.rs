@@ -155,17 +155,19 @@ impl Group {
         }
     }
 
-    /// Leaves gracefully: what has been sent goes out, and the others need no timeout to go on.
-    /// Keep reading [`Events`](crate::Events) meanwhile; they end when this does.
+    /// Leaves gracefully: what has been sent goes out, the others need no timeout to go on, and a server with
+    /// a [data directory](crate::ServerBuilder::data_dir) saves the state. Keep reading
+    /// [`Events`](crate::Events) meanwhile, and answer the `SnapshotWanted` that follows `Excluded`.
+    /// They end when this does.
     ///
-    /// It stops waiting for its sends once none has become stable for a second, and those that
-    /// have not gone out are then refused. After each of a few view changes, that second begins when
-    /// the applications have caught up, though it waits at most 20 s for those of other members. It
-    /// then stays, for at most 20 s more, while the next view is fetching messages from it, or while a
-    /// member whose eviction has left it in a view of two is rejoining. If the others cannot be told,
-    /// or stop fetching, it gives up after at most 5 s, which counts as a crash.
-    /// The second grows with `evict_after_ms`, up to those 5 s. Once it has been polled, the leave
-    /// goes on even if this future is dropped.
+    /// It stops waiting for its sends once none has become stable for a second, or longer with a long
+    /// `evict_after_ms`, and those that have not gone out are then refused.
+    ///
+    /// Nothing is saved if the application drops the snapshot, or makes no progress with it for 20 s
+    /// (3 s once the group has gone on without this server). If the disk fails, it asks for another
+    /// snapshot each second, until that is saved or the group has gone on with two members.
+    /// [`Server::unsaved`](crate::Server::unsaved) tells of both. Once it has been polled, the leave goes on
+    /// even if this future is dropped.
     pub async fn leave(&self) {
         if let Some(mut state) = self.0.server.lock() {
             state.leave(self.0.server.now(), self.0.id);

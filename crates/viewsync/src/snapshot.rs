@@ -1,4 +1,4 @@
-//! Handing the application's state to a server that is joining.
+//! Handing the application's state to a server that is joining, or to the disk.
 
 use std::collections::VecDeque;
 
@@ -7,10 +7,11 @@ use viewsync_proto::{SnapshotError, SnapshotId};
 
 use crate::group::Group;
 
-/// Takes a snapshot to a joiner, part by part. It can be moved to another task, so that the group's
-/// events keep flowing while it is written. Dropping it unfinished makes the joiner start over.
+/// Takes a snapshot to a joiner or to the disk, part by part. It can be moved to another task, so that the
+/// group's events keep flowing while it is written. Dropping it unfinished makes a joiner start over, and
+/// a server that is leaving save nothing.
 #[derive(Debug)]
-#[must_use = "a server cannot join until its snapshot has been written and finished"]
+#[must_use = "a server cannot join, or save its state, until its snapshot has been written and finished"]
 pub struct SnapshotWriter {
     group: Group,
     id: SnapshotId,

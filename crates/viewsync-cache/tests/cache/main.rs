@@ -20,5 +20,6 @@ mod refill_files;
 mod relay;
 mod resending;
 mod stalls;
+mod stops;
 mod turning_tls_on;
 mod two_primaries;

@@ -14,6 +14,7 @@ mod stream;
 mod waiting;
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,7 +56,7 @@ pub struct DevArgs {
     groups: Vec<Name>,
 }
 
-pub async fn serve(args: ServeArgs) -> anyhow::Result<()> {
+pub async fn serve(args: ServeArgs) -> anyhow::Result<ExitCode> {
     let service = args.service.start().await?;
     let server = service.server().clone();
 
@@ -80,17 +81,18 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<()> {
     let seats = Arc::new(Seats::new(server.clone(), limits));
     let channels = Arc::new(Channels::new(seats.clone()));
     let (gate, unread) = (listener.gate(), Unread::new(MAX_UNREAD_BYTES));
+    let mut status = ExitCode::FAILURE;
     tokio::select! {
         biased;
         () = channels.run() => {}
         () = follow_reloads(&server, secrets, gate) => {}
         () = listener.serve(|| Client::new(seats.clone(), channels.clone(), unread.open())) => {}
         () = async {
-            service.run().await;
+            status = service.run().await;
             tokio::time::sleep(FAREWELL).await;
         } => {}
     }
-    Ok(())
+    Ok(status)
 }
 
 pub async fn dev(DevArgs { cluster, groups }: DevArgs) -> anyhow::Result<()> {

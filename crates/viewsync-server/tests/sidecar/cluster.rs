@@ -17,6 +17,7 @@ pub struct Cluster {
     first_port: u16,
     size: u16,
     pub servers: Vec<Child>,
+    has_disks: bool,
 }
 
 impl Cluster {
@@ -26,9 +27,23 @@ impl Cluster {
         cluster
     }
 
+    /// With the data directories `s0.data` and so on.
+    pub fn with_disks(size: u16) -> Cluster {
+        let mut cluster = Cluster::prepare(size, NO_EVICTION);
+        cluster.has_disks = true;
+        cluster.spawn();
+        cluster
+    }
+
     pub fn prepare(size: u16, more_toml: &str) -> Cluster {
         let first_port = viewsync_ops::free_ports(2 * size).unwrap();
-        let cluster = Cluster { dir: TempDir::new().unwrap(), first_port, size, servers: vec![] };
+        let cluster = Cluster {
+            dir: TempDir::new().unwrap(),
+            first_port,
+            size,
+            servers: vec![],
+            has_disks: false,
+        };
         cluster.configure(more_toml);
         cluster
     }
@@ -76,6 +91,9 @@ impl Cluster {
         let mut command = Command::new(env!("CARGO_BIN_EXE_viewsync"));
         command.current_dir(self.dir.path());
         command.args(["serve", "--name", &format!("s{index}"), "--socket", &format!("s{index}")]);
+        if self.has_disks {
+            command.args(["--data-dir", &format!("s{index}.data")]);
+        }
         command.stderr(std::fs::File::create(self.path(&format!("s{index}.log"))).unwrap());
         command
     }

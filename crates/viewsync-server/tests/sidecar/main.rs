@@ -6,5 +6,6 @@ mod cluster;
 mod hostile;
 mod members;
 mod replica;
+mod saving;
 mod security;
 mod waits;

@@ -260,7 +260,7 @@ fn a_snapshot_with_a_part_missing_never_becomes_state() {
 
 #[test]
 fn sigterm_tells_the_member_that_it_has_left() {
-    let mut cluster = Cluster::start(3, NO_EVICTION);
+    let mut cluster = Cluster::with_disks(3);
     let [a, _b, c] = three(&cluster);
     cluster.signal(2, Signal::TERM);
     c.sees("excluded");

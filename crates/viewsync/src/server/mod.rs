@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use viewsync_proto::{
-    Configuration, GroupConfig, GroupStatus, Name, Note, PeerStatus, Phase, SavedNote,
+    Configuration, GroupConfig, GroupStatus, Name, PeerStatus, Phase, SavedNote, Unsaved,
 };
 
 use crate::answer::Answer;
@@ -123,10 +123,13 @@ pub struct ServerStatus {
 impl Server {
     /// The groups that this server should take part in: those whose roster lists it, in its fleet
     /// or as last agreed. So a group that a file leaves out by mistake is still here after a restart.
+    /// So is any group of which it has a saved state, since the others may need that.
     pub fn groups(&self) -> Vec<Name> {
-        let lists_me = |note: &Note| note.configuration.lists(self.name());
-        let noted =
-            self.notes().into_iter().filter(|(_, note)| note.legible().is_some_and(lists_me));
+        let has_saved =
+            |group: &Name| self.0.hold.lock().is_some_and(|it| it.node.has_saved(group));
+        let noted = self.notes().into_iter().filter(|(group, note)| {
+            note.legible().is_some_and(|it| it.configuration.lists(self.name()) || has_saved(group))
+        });
         let mut groups: BTreeSet<Name> = noted.map(|(group, _)| group).collect();
         groups.extend(self.fleet().groups_of(self.name()).map(|spec| spec.name.clone()));
         groups.into_iter().collect()
@@ -305,13 +308,19 @@ impl Server {
         self.0.hold.lock().map_or_else(Vec::new, |state| state.node.turned_away(self.0.hold.now()))
     }
 
-    /// [Leaves](Group::leave) every group, and then closes the server's sockets. Keep reading each
-    /// group's [`Events`] meanwhile.
+    /// [Leaves](Group::leave) every group, which saves its state, and then closes the server's sockets.
+    /// Keep reading each group's [`Events`] meanwhile, and look at [`Server::unsaved`] afterwards.
     pub async fn shutdown(&self) {
         if let Some(mut state) = self.0.hold.lock() {
             state.close(self.0.hold.now());
         }
         self.0.stopped.clone().await;
+    }
+
+    /// The groups that this server has left without saving the state that it held, and has not joined
+    /// since. To such a group, that was a crash.
+    pub fn unsaved(&self) -> BTreeMap<Name, Unsaved> {
+        self.0.hold.unsaved()
     }
 
     /// Whether the server has stopped for good: it has shut down, or has panicked and can no longer be

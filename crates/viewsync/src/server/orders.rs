@@ -98,8 +98,8 @@ impl Server {
         }
     }
 
-    /// Drops a group for good at this server: its [`Events`](crate::Events) end, and its note is
-    /// deleted. To the other servers that is a crash, and once all have done it the group's state is
+    /// Drops a group for good at this server: its [`Events`](crate::Events) end, and its note and saved
+    /// state are deleted. To the other servers that is a crash, and once all have done it the group's state is
     /// gone. It is refused while this server's fleet still puts it in the group.
     pub async fn remove(&self, group: &Name) -> Result<(), Error> {
         if self.fleet().group(group).is_some_and(|spec| spec.lists(self.name())) {
@@ -111,12 +111,8 @@ impl Server {
             self.notes_at_start().remove(group);
             self.brief_node(&mut state, &self.fleet());
         }
-        let Some(notes) = self.0.data_dir.as_ref().map(|dir| dir.notes.clone()) else {
-            return Ok(());
-        };
-        let name = group.clone();
-        let deleted = tokio::task::spawn_blocking(move || notes.delete(&name)).await;
-        deleted.map_err(|_| Error::Stopped)?.map_err(|error| {
+        let Some(dir) = &self.0.data_dir else { return Ok(()) };
+        dir.delete(group).await.map_err(|error| {
             // Whatever is left on the disk must stay in sight, so that the removal is repeated.
             self.notes_at_start().insert(group.clone(), SavedNote::Illegible);
             Error::NoteRemains(group.clone(), error)

@@ -1,5 +1,6 @@
 //! Starting a server.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::TcpListener;
 use std::path::PathBuf;
@@ -7,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
 use tokio::sync::watch;
-use viewsync_proto::{Config, Configuration};
+use viewsync_proto::{Config, Configuration, Name};
 
 use super::past_files::PastFiles;
 use super::roll_call::{self, AreRivals, RollCall};
@@ -56,14 +57,16 @@ impl Server {
 }
 
 impl ServerBuilder {
-    // Gains: groups form anew with fewer orders after restarts, and a survivor keeps its state
-    // until a large snapshot has all come. Neither gain was measured. Off because only the
-    // operator can name a directory. Turn it on for every server that holds real data. See
-    // journal/2027-01-05-w3-survivor-wipes-its-state.md.
-    /// Gives the server a directory of its own, which is made if need be. With one, the server
-    /// remembers its groups across a restart, and a joiner can spill what piles up behind its snapshot.
-    /// No promise rests on it, and nothing in it needs a backup. The server does not start if the
-    /// directory exists and cannot be listed, since it would take that for a first start.
+    // Gains: a stop loses nothing, groups form anew with fewer orders after crashes, and a survivor
+    // can rejoin a group of any size. Off because only the operator can name a directory. Turn it on
+    // for every server that holds real data. See journal/2027-01-08-saving-at-a-stop.md.
+    /// Gives the server a directory of its own, which is made with mode 0700 if need be. With one, the
+    /// server saves a group's state when it [leaves](crate::Group::leave), and loads it when it next
+    /// joins and finds no primary. It also remembers its groups across a crash, and a joiner can spill
+    /// what piles up behind its snapshot.
+    ///
+    /// [`start`](ServerBuilder::start) checks every saved state, and sets a damaged one aside. It fails if
+    /// the directory cannot be listed, or such a file cannot be read.
     pub fn data_dir(self, dir: impl Into<PathBuf>) -> Self {
         ServerBuilder { data_dir: Some(DataDir::new(dir.into())), ..self }
     }
@@ -117,6 +120,10 @@ impl ServerBuilder {
         let wall_clock = UNIX_EPOCH.elapsed().unwrap_or_default();
         let config = Config { cluster, server: name.clone(), seed, wall_clock, settings };
         let shared = Arc::new(Shared::new(config));
+        // Only now that the port is ours, since the last server of this name may have been saving until then.
+        if let Some(dir) = &data_dir {
+            find_saved_states(dir, shared.clone(), notes.keys().cloned().collect()).await?;
+        }
         let (published, fleet) = (watch::Sender::new(fleet.clone()), watch::Sender::new(fleet));
         let network = Arc::new(Network::new(shared.clone(), fleet.subscribe(), credentials));
         let stopped = Answer::new();
@@ -163,6 +170,22 @@ impl ServerBuilder {
         tokio::spawn(roll_call.run());
         Ok(server)
     }
+}
+
+async fn find_saved_states(
+    dir: &DataDir,
+    shared: Arc<Shared>,
+    noted: BTreeSet<Name>,
+) -> Result<(), Error> {
+    shared.lock().ok_or(Error::Stopped)?.node.keep_files();
+    let take = move |group: &Name, head: &[u8], is_spent| {
+        if !noted.contains(group) {
+            return Err("the group's note has been deleted".into());
+        }
+        let mut state = shared.lock().expect("nothing stops a server before it has started");
+        state.node.know_saved(group.clone(), head, is_spent).map_err(|why| why.to_string())
+    };
+    dir.saves.clone().find_all(take).await
 }
 
 fn protocol_settings(settings: &Settings) -> viewsync_proto::Settings {

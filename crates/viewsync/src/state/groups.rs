@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use viewsync_proto::{
     BarrierId, Event, GroupConfig, GroupId, Name, Note, Outcome, Refusal, SendError, Ticket, Time,
-    ViewId,
+    Unsaved, ViewId,
 };
 
 use super::{Chore, State};
@@ -58,6 +58,7 @@ impl State {
         }
         let name = config.name.clone();
         let id = self.node.join(now, config)?;
+        self.unsaved.remove(&name);
         let (room, unread_view) = Default::default();
         let signals = Arc::new(Signals { room, left: Answer::new(), unread_view });
         let slot = GroupSlot {
@@ -99,7 +100,9 @@ impl State {
     /// Drops a group at once, as in a crash, and all memory of it.
     pub fn remove(&mut self, now: Time, group: &Name) {
         let id = self.groups.iter().find(|(_, slot)| slot.name == *group).map(|(&id, _)| id);
+        self.node.discard_saved(group);
         id.into_iter().for_each(|id| self.forget(now, id));
+        self.unsaved.remove(group);
         self.notes.remove(group);
         self.chores
             .retain(|it| !matches!(it, Chore::Remember { group: name, .. } if name == group));
@@ -238,6 +241,9 @@ impl State {
             && by <= now
         {
             self.leaving.pop_front();
+            // If this process has been paused, the node must first see that it is still saving.
+            self.node.leave(now, id);
+            self.node.poll(now);
             let is_read = self.groups.get(&id).is_some_and(|slot| !slot.abandoned);
             match self.node.leave_stuck_since(id).map(|since| since + LEAVE_LIMIT) {
                 Some(by) if is_read && by > now => {
@@ -276,7 +282,10 @@ impl State {
     pub fn forget(&mut self, now: Time, id: GroupId) {
         // Outcomes that the node knows are better than those that dropping the slot would give.
         self.dispatch();
-        if self.groups.remove(&id).is_some() {
+        if let Some(slot) = self.groups.remove(&id) {
+            // An application is asked for its snapshot only after it has been excluded.
+            let why = self.node.unsaved(id).or(slot.in_view.then_some(Unsaved::NoSnapshot));
+            self.unsaved.extend(why.map(|why| (slot.name.clone(), why)));
             self.node.forget(now, id);
             self.wake_driver();
         }
