@@ -537,9 +537,9 @@ impl Timing {
         (200 * self.beat).min(Duration::from_secs(20))
     }
 
-    /// How long it waits after the last, before it goes as if it had crashed (3 s).
+    /// How long it waits after the last, before it saves its place and goes (3 s).
     pub fn leave_timeout(self) -> Duration {
-        30 * self.beat
+        self.drain_timeout() + (20 * self.beat).min(Duration::from_secs(2))
     }
 }
 

@@ -1,11 +1,9 @@
 //! What clients see when servers crash, pause, leave and come back.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use crate::fleet::{CLIENT_TOKEN, Fleet, at_each_stage, eventually};
+use crate::fleet::{Fleet, at_each_stage, eventually};
 
 const THREE: &str = "groups.g.roster = ['s0', 's1', 's2']";
 const ALL_THREE: &str = "members=3";
@@ -62,70 +60,6 @@ fn losing_an_owner_neither_fails_nor_repeats_a_write() {
             }
         });
     });
-}
-
-#[test]
-fn a_server_that_is_stopped_beside_a_paused_member_serves_its_keys_until_that_is_back() {
-    at_each_stage(|stage| {
-        let mut fleet =
-            Fleet::start(3, &format!("{THREE}\n{stage}\nsettings.evict_after_ms = 1500"));
-        fleet.until(0..3, ALL_THREE);
-        fleet.signal(2, "STOP");
-        fleet.signal(0, "TERM");
-        fleet.until([1], "members=2");
-        assert_eq!(fleet.sell(1, "ann"), ["nil"]);
-        fleet.signal(2, "CONT");
-        assert!(fleet.exit_status(0).success());
-        assert_eq!(fleet.sell(1, "bob"), ["ann"]);
-    });
-}
-
-#[test]
-fn two_servers_that_are_stopped_beside_a_paused_member_sell_nothing_that_only_they_would_hold() {
-    let mut fleet = Fleet::start(3, &format!("{THREE}\nsettings.evict_after_ms = 4000"));
-    fleet.until(0..3, ALL_THREE);
-    let connect = |_| {
-        let mut buyer = TcpStream::connect(("127.0.0.1", fleet.port(1))).unwrap();
-        write!(buyer, "AUTH {CLIENT_TOKEN}\r\n").unwrap();
-        buyer.read_exact(&mut [0; b"+OK\r\n".len()]).unwrap();
-        buyer
-    };
-    let buyers = Vec::from_iter((0..40).map(connect));
-    // A server may reset a connection as it exits.
-    let claim = |seat: usize| drop(write!(&buyers[seat], "SET seat:{seat} ann NX\r\n"));
-    fleet.signal(2, "STOP");
-    std::thread::sleep(Duration::from_millis(500));
-    // These are decided before the signal, and cannot be confirmed until the eviction.
-    (0..20).for_each(claim);
-    std::thread::sleep(Duration::from_millis(200));
-    (0..2).for_each(|server| fleet.signal(server, "TERM"));
-    fleet.until([1], "members=2");
-    (20..40).for_each(claim);
-    for (seat, mut buyer) in buyers.into_iter().enumerate() {
-        let mut reply = String::new();
-        drop(buyer.read_to_string(&mut reply));
-        assert!(!reply.starts_with("+OK"), "seat {seat} was sold");
-    }
-    assert!((0..2).all(|server| fleet.exit_status(server).success()));
-}
-
-#[test]
-fn a_server_that_is_stopped_waits_for_a_member_that_one_group_loses_while_it_waits_for_another() {
-    let second = "groups.h.roster = ['s0', 's3', 's4']";
-    let mut fleet = Fleet::start(5, &format!("{THREE}\n{second}\nsettings.evict_after_ms = 1500"));
-    fleet.until(1..5, ALL_THREE);
-    fleet.until_ready(0..5);
-    fleet.signal(3, "STOP");
-    fleet.signal(0, "TERM");
-    fleet.until([4], "members=2");
-    fleet.signal(2, "STOP");
-    fleet.until([1], "members=2");
-    fleet.signal(3, "CONT");
-    // Time for the wait for `h` to end.
-    std::thread::sleep(Duration::from_secs(1));
-    fleet.signal(2, "CONT");
-    assert!(fleet.exit_status(0).success());
-    eventually("both groups to sell", || fleet.sell(1, "ann") == ["ann"]);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use crate::fleet::*;
 
@@ -109,4 +110,67 @@ fn a_server_that_cannot_save_exits_with_3_once_the_others_have_gone_on() {
     assert_eq!(fleet.exit_status(2).code(), Some(3));
     assert!(fleet.log(2).contains("counts as a crash"));
     assert_eq!(fleet.sell(0, "bob"), ["ann"]);
+}
+
+/// Claims a seat on each of forty connections, half before `meanwhile`. Returns those that were confirmed.
+fn claim_around(fleet: &Fleet, server: usize, meanwhile: impl FnOnce()) -> Vec<usize> {
+    let connect = |_| {
+        let mut buyer = TcpStream::connect(("127.0.0.1", fleet.port(server))).unwrap();
+        write!(buyer, "AUTH {CLIENT_TOKEN}\r\n").unwrap();
+        buyer
+    };
+    let buyers = Vec::from_iter((0..40).map(connect));
+    // A server may reset a connection as it exits.
+    let claim = |seat: usize| drop(write!(&buyers[seat], "SET late:{seat} ann NX\r\n"));
+    (0..20).for_each(claim);
+    meanwhile();
+    (20..40).for_each(claim);
+    let reply = |seat: &usize| BufReader::new(&buyers[*seat]).lines().map_while(Result::ok).nth(1);
+    (0..40).filter(|seat| reply(seat).is_some_and(|it| it == "+OK")).collect()
+}
+
+#[test]
+fn servers_that_are_stopped_beside_a_paused_member_come_back_with_all_that_they_sold() {
+    for stopped in [0..1, 0..2] {
+        at_each_stage(|stage| {
+            let mut fleet = selling(&format!("{stage}\nsettings.evict_after_ms = 1500"));
+            fleet.signal(2, "STOP");
+            let sold = claim_around(&fleet, 1, || {
+                std::thread::sleep(Duration::from_millis(200));
+                stopped.clone().for_each(|server| fleet.signal(server, "TERM"));
+            });
+            for server in stopped.clone() {
+                assert!(fleet.exit_status(server).success());
+            }
+            fleet.signal(2, "CONT");
+            stopped.clone().for_each(|server| fleet.restart(server));
+
+            fleet.until_ready(0..3);
+            assert_eq!(fleet.sell(2, "bob"), ["ann"]);
+            for seat in sold {
+                assert_eq!(fleet.client(2).say(&format!("SET late:{seat} bob NX GET")), "ann");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_server_saves_each_of_its_groups_although_each_has_lost_a_member() {
+    let mut fleet = Fleet::start(5, &format!("{THREE}\ngroups.h.roster = ['s0', 's3', 's4']"));
+    fleet.init();
+    fleet.until_ready(0..5);
+    assert_eq!(fleet.sell(0, "ann"), ["nil"]);
+    for server in [2, 3] {
+        fleet.signal(server, "STOP");
+    }
+    stop(&mut fleet, 0..1);
+    let saved = ["g", "h"].map(|group| fleet.dir.path().join(format!("data/s0/{group}.saved")));
+    assert!(saved.iter().all(|file| file.exists()));
+
+    for server in [2, 3] {
+        fleet.signal(server, "CONT");
+    }
+    fleet.restart(0);
+    fleet.until_ready(0..5);
+    assert_eq!(fleet.sell(1, "bob"), ["ann"]);
 }

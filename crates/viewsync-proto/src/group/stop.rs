@@ -132,7 +132,6 @@ impl Group {
             .is_some_and(|it| it.members.len() > 1 && it.rank_of_server(cx.server()).is_none());
         let inbox = &mut self.app.inbox;
         let has_application = !self.departure.is_abandoned() && inbox.state().is_some();
-        self.departure.count_saving(cx.now);
         let Some(outcome) = saver.poll(cx, inbox, has_application, is_superseded) else {
             return false;
         };

@@ -217,6 +217,10 @@ impl Cluster {
 
     pub fn stop(&mut self, server: char, how: Signal) -> ExitStatus {
         self.signal(server, how);
+        self.wait(server)
+    }
+
+    pub fn wait(&mut self, server: char) -> ExitStatus {
         let child = self.running.get_mut(&server).unwrap();
         let status = eventually("the server has ended", || child.try_wait().unwrap());
         self.running.remove(&server);

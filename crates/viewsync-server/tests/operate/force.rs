@@ -262,7 +262,7 @@ fn force_need_not_name_a_server_that_reload_has_seen_the_group_come_back_from() 
 }
 
 #[test]
-fn a_server_that_is_being_stopped_with_the_only_state_takes_a_force() {
+fn a_server_that_was_stopped_with_the_only_state_takes_a_force() {
     let patient = "settings.evict_after_ms = 3000\n";
     let mut cluster = Cluster::formed("abc", &[TOLD_TO_START, patient, &channel("g", "abc")]);
     cluster.signal('c', Signal::STOP);
@@ -271,7 +271,8 @@ fn a_server_that_is_being_stopped_with_the_only_state_takes_a_force() {
     cluster.signal('a', Signal::TERM);
     cluster.stop('b', Signal::KILL);
     cluster.start('b');
-    let is_minority = |(_, status): &(u16, String)| status.contains(r#""phase":"minority""#);
-    eventually("a is a minority", || cluster.get('a', "/status").filter(is_minority));
+    assert!(cluster.wait('a').success());
+    cluster.start('a');
+    cluster.advised("g", "force g --gone c");
     cluster.run("force g --gone c --yes").expect(0, &["It keeps the state at a"]);
 }

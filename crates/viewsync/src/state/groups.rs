@@ -17,8 +17,8 @@ use crate::app_state::AppState;
 use crate::error::Error;
 use crate::unread_view::UnreadView;
 
-/// How long a leave may get nowhere before the group is simply dropped, as in a crash.
-const LEAVE_LIMIT: Duration = Duration::from_secs(5);
+/// How long an application has to read to the end of a group that has been left.
+const LAST_EVENTS_KEPT: Duration = Duration::from_secs(5);
 
 /// What a group's handles wait on.
 #[derive(Debug)]
@@ -231,7 +231,7 @@ impl State {
             && !std::mem::replace(&mut slot.leaving, true)
         {
             self.node.leave(now, id);
-            self.leaving.push_back((now + LEAVE_LIMIT, id));
+            self.leaving.push_back((now + LAST_EVENTS_KEPT, id));
             self.wake_driver();
         }
     }
@@ -241,12 +241,11 @@ impl State {
             && by <= now
         {
             self.leaving.pop_front();
-            // If this process has been paused, the node must first see that it is still saving.
-            self.node.leave(now, id);
-            self.node.poll(now);
-            let is_read = self.groups.get(&id).is_some_and(|slot| !slot.abandoned);
-            match self.node.leave_stuck_since(id).map(|since| since + LEAVE_LIMIT) {
-                Some(by) if is_read && by > now => {
+            // The node has its own deadlines, and must not be cut short while it saves.
+            let left_at = self.node.left_at(id);
+            let by = left_at.unwrap_or(now) + LAST_EVENTS_KEPT;
+            match self.groups.get(&id) {
+                Some(slot) if by > now && !(slot.abandoned && left_at.is_some()) => {
                     let place = self.leaving.partition_point(|&(other, _)| other <= by);
                     self.leaving.insert(place, (by, id));
                 }
@@ -283,9 +282,7 @@ impl State {
         // Outcomes that the node knows are better than those that dropping the slot would give.
         self.dispatch();
         if let Some(slot) = self.groups.remove(&id) {
-            // An application is asked for its snapshot only after it has been excluded.
-            let why = self.node.unsaved(id).or(slot.in_view.then_some(Unsaved::NoSnapshot));
-            self.unsaved.extend(why.map(|why| (slot.name.clone(), why)));
+            self.unsaved.extend(self.node.unsaved(id).map(|why| (slot.name.clone(), why)));
             self.node.forget(now, id);
             self.wake_driver();
         }

@@ -61,13 +61,14 @@ async fn a_note_that_cannot_be_written_is_shown_and_written_as_soon_as_it_can_be
 fn a_disk_that_hangs_holds_the_first_view_back_but_not_for_ever() {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+        let cluster = Cluster::of(&["a"]);
+        let server = Server::builder(cluster.fleet_of("a"), "a").data_dir(cluster.path("a"));
+        let server = server.start().await.unwrap();
         // The write queues behind this, which ends only when the test does.
         let (_until_the_end, hang) = std::sync::mpsc::channel::<()>();
         tokio::task::spawn_blocking(move || hang.recv());
 
-        let (cluster, started) = (Cluster::of(&["a"]), Instant::now());
-        let server = Server::builder(cluster.fleet_of("a"), "a").data_dir(cluster.path("a"));
-        let a = Replica::join(&server.start().await.unwrap(), GROUP);
+        let (started, a) = (Instant::now(), Replica::join(&server, GROUP));
         eventually(|| a.group.try_send(b"").is_ok()).await;
         assert!(a.story().saw("view") && started.elapsed() >= Duration::from_secs(1));
         assert!(!cluster.path("a/g.note").exists());

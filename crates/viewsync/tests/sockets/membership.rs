@@ -88,7 +88,8 @@ async fn a_leaver_loses_no_send_and_can_join_again() {
     let receipts: Vec<_> = (0..500).map(|n| a.group.try_send(&numbered(n, 100)).unwrap()).collect();
     soon(a.group.leave()).await;
     assert!(receipts.iter().all(|receipt| receipt.peek().is_some()));
-    assert!(a.until(|story| story.saw("ended")).await.events.ends_with(&["excluded", "ended"]));
+    let events = a.until(|story| story.saw("ended")).await.events;
+    assert!(events.ends_with(&["excluded", "snapshot wanted", "ended"]));
     b.view_of(&["b", "c"]).await;
     b.story().assert_has("a", 500);
     assert_eq!(last_change(&cluster, "b"), [("a".to_owned(), Change::Left)]);

@@ -91,6 +91,15 @@ async fn servers_that_are_stopped_one_by_one_come_back_with_what_the_last_ones_h
 }
 
 #[tokio::test]
+async fn a_server_that_is_cut_off_saves_however_long_its_group_would_wait_for_it() {
+    let mut cluster = Cluster::of(&ABC).with_proxies().with_settings(30_000, 64);
+    let _replicas: [_; 3] = cluster.form().await;
+    cluster.cut_off("a");
+    assert_eq!(stop(&cluster, &["a"]).await, []);
+    assert_eq!(files(&cluster, "a"), ["note", "saved"]);
+}
+
+#[tokio::test]
 async fn a_group_that_is_left_and_joined_again_in_one_process_keeps_its_state() {
     let mut cluster = Cluster::of(&["a"]);
     let [mut a] = cluster.form().await;
