@@ -528,7 +528,7 @@ impl Timing {
 
     /// How long a leaver waits for the next of its sends to become stable (1 s).
     pub fn drain_timeout(self) -> Duration {
-        10 * self.beat
+        (10 * self.beat).min(Duration::from_secs(5))
     }
 
     /// How long in all it takes the others' word that their applications are catching up, and how long

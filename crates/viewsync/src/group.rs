@@ -160,7 +160,7 @@ impl Group {
     /// [`Events`](crate::Events) meanwhile, and answer the `SnapshotWanted` that follows `Excluded`.
     /// They end when this does.
     ///
-    /// It stops waiting for its sends once none has become stable for a second, or longer with a long
+    /// It stops waiting for its sends once none has become stable for a second, or up to five with a long
     /// `evict_after_ms`, and those that have not gone out are then refused.
     ///
     /// Nothing is saved if the application drops the snapshot, or makes no progress with it for 20 s

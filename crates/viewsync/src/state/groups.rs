@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use viewsync_proto::{
     BarrierId, Event, GroupConfig, GroupId, Name, Note, Outcome, Refusal, SendError, Ticket, Time,
-    Unsaved, ViewId,
+    ViewId,
 };
 
 use super::{Chore, State};
