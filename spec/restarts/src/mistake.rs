@@ -40,7 +40,7 @@ pub enum Mistake {
     ForceTrustsFiles,
     /// Rule 6: nobody waits for the fleet.
     NoFleetWait,
-    /// Rule 6: any state that stayed in memory ends the wait, even that of a server with no place.
+    /// Rule 6: any state that stayed in memory ends the wait, even at a server that has confirmed a founder.
     AnyMemoryVouches,
     /// Rule 6: a member that still waits for the fleet is a witness.
     WitnessSkipsWait,

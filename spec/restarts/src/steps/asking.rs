@@ -88,17 +88,15 @@ impl State {
         self.newest_known(servers).is_some_and(|id| self[id].epoch > self[than].epoch)
     }
 
-    /// A `force` would have stopped every member, or taken its place. So one that still votes in this
-    /// epoch shows that there was none.
+    /// A `force` would have stopped every server of the roster, or had it confirm the founder. So one that
+    /// still votes in this epoch shows that there was none. So does one that has done neither.
     fn is_vouched_for(&self, options: &Options, view: ViewId, willing: Set) -> bool {
+        let was_left_alone =
+            |it| self.replica(it).confirmed.is_none() || options.makes(Mistake::AnyMemoryVouches);
         let mut epoch = self.view_ids().filter(|&id| self[id].epoch == self[view].epoch);
         epoch.any(|id| {
-            let vouchers = if options.makes(Mistake::AnyMemoryVouches) {
-                self.with_state_of(id, self[id].unresumed)
-            } else {
-                self.voters(id)
-            };
-            !(vouchers & willing).is_empty()
+            let survivors = self.with_state_of(id, self[id].unresumed).filter(was_left_alone);
+            !((self.voters(id) | survivors) & self[view].roster & willing).is_empty()
         })
     }
 }
