@@ -24,7 +24,7 @@ Each is a shortest counterexample, and is now a planted mistake. `one --mistake 
 | --- | --- | --- |
 | `backs-resumed-founder` | a stops, its disk is copied, and it founds an epoch with b and c. It sends alone, and is restored. b and c still back "a", so it founds again with nothing lost. **A stable send is lost.** | A witness backs a process, not a name |
 | `yields-to-own-view` | a restarts, finds b and c in a primary, and gives up its place, as rule 3 said. They begin to drop it, and are stopped. **Clean stops need an operator.** | Keep a place in a view that still lists it |
-| `any-memory-vouches` | The view is ab, on roster abcd. `force --gone a,b` founds at d, and c confirms. a and b return, see that c's state stayed in memory, and resume. **Two primaries.** | Only a member that still votes ends the wait. The code also accepts one that has never answered a founder |
+| `any-memory-vouches` | The view is ab, on roster abcd. `force --gone a,b` founds at d, and c confirms. a and b return, see that c's state stayed in memory, and resume. **Two primaries.** | A survivor ends the wait only if it has confirmed no founder |
 | `force-trusts-files` | The group is forced onto c. a returns, and `force --gone b` says nothing lost, so it never asks about c. **Two primaries.** | Such an order names every silent server |
 | `forgets-decision` | a has resumed. b and c accept a view of ab, and only c hears that it was decided. It stops. **Clean stops need an operator.** | A dropped member saves that decision |
 | `skips-confirmed` | ab admit c, and only c installs that. All three found an epoch at c. a and b have now forgotten their votes, and found another on roster ab. **Two primaries, with no bad disk.** | A confirmation names its epoch's roster |
@@ -47,7 +47,16 @@ ab move to bcd, a is restored, b is wiped, and the two found a second primary th
 - I then had only rule 7 wait for accepted and confirmed rosters. The search made the same second primary by way of "may have lost". Naming them in every recovery is one rule in place of two, and it holds.
 - A spent log at first forgot what its server had confirmed. That was the model's own fault, but the code could make it too.
 
-## Rules that are not built
+## What this means for today's code
 
-Rules 1 and 7 wait for durable groups. Until then a standing names neither an accepted successor's roster nor a confirmed epoch's, although the model has every group do so.
-A group that does not log relies instead on its files to name those servers, which is [the assumption about moves](../docs/promises.md#somebody-remembers-a-move).
+Rules 1 and 7 are requirements for durable groups, which are not built. The last seven rows above are theirs, and so is this: when `durable` is turned off, the log is spent and the new note is synced before the member speaks.
+
+**I wrongly reported that `skips-confirmed` also makes two primaries in the released code, with no bad disk.** The model lets a view be decided with nobody knowing. In the code the coordinator knows, and writes a note.
+A story that took that note away did not get there either, since the joiner told the other member of the decision, and the epoch went on.
+
+**Its neighbour `skips-successor` was real**, with one restored disk. ab admit c, and b accepts and is cut off. The group moves on to cd. a is restored from before the move, and both get their old files back.
+b's vote was the only record of the move, and named nobody, so a and b formed a second primary. A standing now names the servers that an accepted successor adds.
+`an_acceptor_of_a_move_founds_nothing_beside_a_restored_server` failed before that. It also failed with my first cure, which read the names from the member's vote: c told b that it was out, and b forgot them.
+That is `quit-forgets-vote`, which I had planted in the model myself. The history now keeps them until it hears of a later view.
+The cost is that a dead newcomer holds up such a recovery even after the files have dropped it, until `force` names it.
+A server that slept through the whole move has no vote, so [the assumption about moves](../docs/promises.md#somebody-remembers-a-move) stays.

@@ -133,6 +133,8 @@ impl Group {
                 me: me.cloned(),
                 primary: self.has_primary() && self.membership().is_some(),
                 testimony: self.testimony(),
+                newcomers: (self.membership())
+                    .map_or_else(|| self.history.newcomers().to_vec(), Membership::newcomers),
             },
             held,
             // One that is going will neither found an epoch nor be a member of it.

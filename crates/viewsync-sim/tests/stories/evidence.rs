@@ -115,6 +115,29 @@ fn known_issue_a_sleeper_beside_servers_restored_from_before_a_move_founds_nothi
     they_wait(&mut stage, old, new);
 }
 
+/// Its vote is the only record of the move that the old roster has left.
+#[test]
+fn an_acceptor_of_a_move_founds_nothing_beside_a_restored_server() {
+    let (mut stage, old @ [a, b], new @ [c, d]) = Stage::with_spares();
+    stage.send_until_stable(a);
+    stage.edit(&[a, b, c]);
+    let coordinator = stage.until_anyone("decided");
+    let acceptor = if coordinator == a { b } else { a };
+    stage.isolate(acceptor);
+    stage.until_view_of(&[coordinator, c]);
+    [coordinator, c, d].into_iter().for_each(|server| stage.set_roster(server, 0, &new));
+    stage.until_view_of(&new);
+    stage.wait(5 * SECOND);
+
+    old.into_iter().for_each(|server| stage.set_roster(server, 0, &old));
+    stage.restore_from_when(coordinator, &old);
+    [coordinator, c, d].into_iter().for_each(|server| stage.sever(acceptor, server));
+    stage.heal();
+    stage.wait(10 * SECOND);
+    assert_eq!(stage.epochs(), 1, "the old servers have formed a second primary");
+    stage.send_until_stable(c);
+}
+
 /// A fleet that sets `auto_init` does not wait for an operator after a reboot, but asks as one would.
 #[test]
 fn a_restored_roster_founds_nothing_under_auto_init() {
