@@ -128,7 +128,7 @@ impl Collector for Scrape {
 
         let is_unwritten = |group| self.status.disk_problems.contains_key(group);
         let rows = groups.iter().map(|g| ([("group", &*g.group)], is_unwritten(&g.group)));
-        let help = "1 if the group's note cannot be written to the data directory";
+        let help = "1 if the group's note or saved state cannot be written to the data directory";
         family(out, "group_note_unwritten", Gauge, help, rows)?;
 
         let needs: Vec<_> =

@@ -156,6 +156,11 @@ impl<'a> Story<'a> {
         self.death_of(member).map_or(NEVER, |fault| fault.at)
     }
 
+    /// Whether SIGTERM ended a member's process.
+    pub fn was_stopped(&self, member: &Member) -> bool {
+        self.death_of(member).is_some_and(|fault| fault.kind == Kind::Stop)
+    }
+
     /// From when a fault had certainly silenced it. One that is told to stop talks until it has left.
     pub fn silent_from(&self, member: &Member) -> Micros {
         let Some(death) = self.death_of(member) else { return NEVER };

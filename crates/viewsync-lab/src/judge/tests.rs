@@ -132,6 +132,24 @@ fn sound_runs_break_nothing() {
 }
 
 #[test]
+fn a_new_process_carries_a_majority_over_only_if_the_last_was_stopped() {
+    let lacks_majority = |ending, is_back: bool| {
+        let broken = broken_by(|run| {
+            run.stay(1).views.pop();
+            run.kill(1, KILL);
+            run.timeline.0[1].kind = ending;
+            run.stay(0).views[1] = view(2, ANSWER, &[0], 30);
+            run.stay(0).views[1]
+                .members
+                .extend(is_back.then(|| Member { process: 9, ..member(1) }));
+        });
+        broken.iter().any(|it| *it == "majority")
+    };
+    assert!(!lacks_majority(Kind::Stop, true));
+    assert!(lacks_majority(Kind::Stop, false) && lacks_majority(Kind::Kill, true));
+}
+
+#[test]
 fn each_check_of_views_can_fail() {
     assert_breaks("view-agreement", |run| run.stay(1).views[1].members.push(member(2)));
     assert_breaks("self-inclusion", |run| run.stay(2).views.push(view(2, ANSWER, &[0, 1], 30)));

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use viewsync::Origin;
+use viewsync::{Member, Origin};
 
 use super::Findings;
 use super::story::{Chapter, Story, Visit};
@@ -69,7 +69,11 @@ fn successions(story: &Story<'_>, findings: &mut Findings) {
     let mut dropped = HashSet::new();
     for (old, new) in story.successions() {
         let gone = old.dropped_by(new);
-        let kept = old.view.members.len() - gone.len();
+        // A member that was stopped votes from its saved file, and goes on under a new name.
+        let is_back =
+            |member: &Member| new.view.members.iter().any(|it| it.server == member.server);
+        let resumed = gone.iter().filter(|it| story.was_stopped(it) && is_back(it)).count();
+        let kept = old.view.members.len() - gone.len() + resumed;
         if new.view.id.number == old.view.id.number + 1 && !old.is_majority(kept) {
             let size = old.view.members.len();
             findings.broken("majority", format!("{new} keeps only {kept} of the {size} before it"));

@@ -82,7 +82,7 @@ pub struct ServerStatus {
     /// What the application has [reported](Group::report), for each group where it is not just serving.
     #[serde(default)]
     pub app_states: BTreeMap<Name, AppState>,
-    /// For each group whose note cannot be written to the data directory, why not. It is being retried.
+    /// For each group whose note or saved state cannot be written to the data directory, why not. It is being retried.
     #[serde(default)]
     pub disk_problems: BTreeMap<Name, String>,
     /// The groups whose latest note has yet to reach the disk.
@@ -270,7 +270,8 @@ impl Server {
         let fleet = self.fleet();
         let (cluster, tls) =
             (fleet.cluster().clone(), fleet.tls_dir().map(|_| fleet.allow_plaintext()));
-        let disk_problems = self.0.data_dir.iter().flat_map(|dir| dir.notes.problems()).collect();
+        let mut disk_problems = self.0.hold.lock().map(|it| it.save_problems()).unwrap_or_default();
+        disk_problems.extend(self.0.data_dir.iter().flat_map(|dir| dir.notes.problems()));
         unwritten_notes.extend(self.0.data_dir.iter().flat_map(|dir| dir.notes.unwritten()));
         let server = self.0.name.clone();
         let mut notes = self.notes();

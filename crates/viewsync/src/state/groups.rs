@@ -45,6 +45,8 @@ pub(super) struct GroupSlot {
     /// The application has dropped its `Events`.
     abandoned: bool,
     app_state: AppState,
+    /// Why the saved file cannot be written, while the node keeps trying.
+    save_problem: Option<String>,
 }
 
 impl State {
@@ -73,6 +75,7 @@ impl State {
             leaving: false,
             abandoned: false,
             app_state: AppState::Serving,
+            save_problem: None,
         };
         self.groups.insert(id, slot);
         Ok((id, signals))
@@ -112,6 +115,19 @@ impl State {
         if let Some(slot) = self.groups.get_mut(&id) {
             slot.app_state = app_state;
         }
+    }
+
+    pub fn set_save_problem(&mut self, group: &Name, error: Option<&String>) {
+        for slot in self.groups.values_mut().filter(|slot| slot.name == *group) {
+            let step = if slot.leaving { "stop" } else { "go on" };
+            slot.save_problem =
+                error.map(|it| format!("cannot {step} until it can write {group}.saved: {it}"));
+        }
+    }
+
+    pub fn save_problems(&self) -> BTreeMap<Name, String> {
+        let slots = self.groups.values();
+        slots.filter_map(|slot| Some((slot.name.clone(), slot.save_problem.clone()?))).collect()
     }
 
     /// The groups whose latest note has yet to have its first attempt at the disk.

@@ -176,6 +176,7 @@ async fn the_last_holder_of_a_state_stays_until_its_disk_takes_it() {
     std::fs::create_dir(cluster.path("a/g.saving")).unwrap();
     let longer_than_any_leave = Duration::from_secs(7);
     assert!(tokio::time::timeout(longer_than_any_leave, stop(&cluster, &["a"])).await.is_err());
+    assert!(cluster.server("a").status().disk_problems[GROUP].contains("cannot stop until"));
 
     std::fs::remove_dir(cluster.path("a/g.saving")).unwrap();
     assert_eq!(stop(&cluster, &["a"]).await, []);
