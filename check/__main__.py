@@ -103,7 +103,8 @@ def _shortfalls(verdicts: dict[str, dict[str, Verdict]], run: dict, whole: bool)
         found += [
             f"{n} had no case" for n, t in totals.items() if not t.checked and not n.startswith("audit")
         ]
-        found += [f"no process of {w} lived long" for w, v in verdicts["no-creep"].items() if not v.checked]
+        lasting = {w: v for w, v in verdicts["no-creep"].items() if not plans.find("full", w).spares_nobody}
+        found += [f"no process of {w} lived long" for w, v in lasting.items() if not v.checked]
         for where, verdict in verdicts["over-rows"].items():
             found += [f"{where} met too few over rows: {kind}" for kind in rows.lacking(verdict)]
         found += [f"{name} left out too many" for name, t in totals.items() if paths.too_many_left_out(t)]

@@ -35,6 +35,11 @@ class Plan:
         return bool(self.spares)
 
     @property
+    def spares_nobody(self) -> bool:
+        """Whether its bouts stop whole rosters, so that no process can live long."""
+        return self.bouts == _STOPS
+
+    @property
     def servers(self) -> list[str]:
         return sorted({server for group in self.groups for server in group.roster}.union(self.spares))
 
@@ -63,6 +68,21 @@ _SIZES = (_group("three", 1, 3), _group("five-safe", 3, 5), _group("eleven-safe"
 _PATIENT = tuple(replace(group, evict_after_ms=10_000) for group in _SIZES)
 _STRAGGLERS = ("straggle", "straggle", "straggle", "dead_path")
 _HARMLESS = ("first_hiccup", "dead_path", "join_past_dead_path", "slow_link", "lose_half")
+_STOPS = (
+    "stop_all",
+    "stop_majority",
+    "stop_twice",
+    "stop_on_full_disks",
+    "crash_then_stop",
+    "stop_then_crash",
+)
+_STOPS += ("saved_file_deleted", "saved_file_damaged", "saved_file_old", "saved_files_lost")
+_STOPS += ("crash_after_resuming", "stop_beside_a_silent_server", "stop_and_lose_a_server", "storm_of_stops")
+_STOPPED = (_group("three", 1, 3), _group("three-safe", 1, 3), _group("five", 4, 5))
+_STOPPING = (
+    Plan("stops", False, _STOPPED, 40, bouts=_STOPS),
+    Plan("cache-stops", True, _stable(_STOPPED, "three"), 60, bouts=_STOPS),
+)
 
 _FULL = (
     Plan("small", False, _SMALL + _MORE, 80),
@@ -81,6 +101,7 @@ _FULL = (
     Plan("patient", False, _PATIENT, 8, bouts=_STRAGGLERS),
     # The other fleets see so many stalls that their servers are seldom at their least patient.
     Plan("quiet", False, (_group("five", 1, 5), _group("three-safe", 1, 3)), 40, bouts=_HARMLESS),
+    *_STOPPING,
     Plan("cache-joins", True, _JOINED, 10, bouts=("join_beside_a_pause",) * 16),
 )
 _OVER_ROWS = ("kill", "pause", "partial", "crash_in_flush", "slow_link")
@@ -123,6 +144,7 @@ _SHORT = (
     Plan("quiet", False, _SMALL, 20, bouts=_HARMLESS, batch=3),
     Plan("quiet-large", False, (_group("eleven", 1, 11),), 5, bouts=_HARMLESS, batch=3),
     replace(_FULL[-1], batch=4),
+    *(replace(plan, batch=5) for plan in _STOPPING),
 )
 # The short form as it was when seed 1215173969 failed. Keep its fleets and decks, or that seed means nothing.
 _CROWDED = (*_UNOPERATED, _SIDECARS, _CACHES)

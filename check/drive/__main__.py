@@ -17,6 +17,7 @@ from .fleet import DRAIN_S, Fleet
 from .network import Network
 from .operator import Operator
 from .recoveries import Recoveries
+from .stops import Stops
 
 SPARE_AFTER = 0.15  # of the run; until then any server may be killed, and all at once
 MOST_EXTRA_BOUTS = 20
@@ -58,7 +59,7 @@ def _play(fleet: Fleet, bouts: Bouts, seconds: float) -> None:
             time.sleep(0.2)
         if not seconds:
             return _reach_every_group(bouts)
-        if time.monotonic() - began > seconds * SPARE_AFTER:
+        if time.monotonic() - began > seconds * SPARE_AFTER and not fleet.plan.spares_nobody:
             bouts.spared = {fleet.plan.servers[2], fleet.plan.servers[-1]}
 
 
@@ -79,7 +80,7 @@ def main(form: str, name: str, folder: str, programs: str, seed: str, seconds: s
         probes.ask(fleet, record)
         fleet.disks.keep_copies()
         injector = Injector(fleet, network, record)
-        kind = Recoveries if plan.operated else Bouts
+        kind = Recoveries if plan.operated else Stops
         _play(fleet, kind(fleet, injector, operator, record, random.Random(seed + name)), float(seconds))
     time.sleep(1)
     waiting = fleet.drain()

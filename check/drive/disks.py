@@ -1,6 +1,7 @@
 """The servers' data directories, which can be emptied, rolled back or filled."""
 
 import json
+import random
 import shutil
 import subprocess
 import zlib
@@ -68,6 +69,31 @@ class Disks:
         if disk in ("old", "recent"):
             shutil.copytree(self._folder / disk / server, self.data_dir(server))
         self.data_dir(server).mkdir(exist_ok=True)
+
+    def damage_saves(self, server: str, how: str, rng: random.Random) -> int:
+        """What it has saved is "deleted", "truncated", "flipped", or "old" as on the recent copy. Counts the files."""
+        source = self._folder / "recent" / server if how == "old" else self.data_dir(server)
+        files = sorted(source.glob("*.saved"))
+        for file in files:
+            contents = bytearray(file.read_bytes())
+            # A header and a trailer are short, and would seldom be hit by chance.
+            at = rng.choice((rng.randrange(32), rng.randrange(len(contents)), -rng.randint(1, 32)))
+            match how:
+                case "deleted":
+                    file.unlink()
+                case "truncated":
+                    file.write_bytes(contents[:at])
+                case "flipped":
+                    contents[at] ^= 1 << rng.randrange(8)
+                    file.write_bytes(contents)
+                case "old":
+                    shutil.copy(file, self.data_dir(server))
+        return len(files)
+
+    def delete_states(self, server: str) -> None:
+        for file in self.data_dir(server).iterdir():
+            if file.suffix in (".saved", ".spent"):
+                file.unlink()
 
     def fill(self) -> None:
         """Of inodes too, since a server that empties its outdated note frees a block for the next."""

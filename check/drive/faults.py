@@ -85,7 +85,7 @@ class Injector:
         for server in fault.servers:
             match fault.kind:
                 case "kill" | "vanish" | "stop":
-                    self._await_exit(fleet.servers[server], server, fault)
+                    self.await_exit(fleet.servers[server], server, fault)
                     if not fleet.plan.cache:
                         with suppress(subprocess.TimeoutExpired):  # one that never connected dials on
                             fleet.clients[server].wait(EXIT_S if fault.kind == "stop" else 0.3)
@@ -96,13 +96,13 @@ class Injector:
                 case "slow":
                     fleet.tell(server, "delay 0")
                 case "leave" | "kill-client":
-                    self._await_exit(fleet.clients[server], server, fault)
+                    self.await_exit(fleet.clients[server], server, fault)
                     fleet.start_client(server)
         do = AS_RECORDED.get(fault.kind, fault.kind)
         self._record.write("undo", id=fault.id, do=do, servers=fault.servers, began=began, disks=disks)
         self.in_force.remove(fault)
 
-    def _await_exit(self, process: subprocess.Popen, server: str, fault: Fault) -> None:
+    def await_exit(self, process: subprocess.Popen, server: str, fault: Fault) -> None:
         try:
             status = process.wait(EXIT_S)
         except subprocess.TimeoutExpired:

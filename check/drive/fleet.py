@@ -36,7 +36,7 @@ class Fleet:
         self._lives = Counter()
         self._logging = {"RUST_LOG": routes.LOGGING} if plan.padding else {}
         (folder / "logs").mkdir(parents=True)
-        self.disks = Disks(folder, plan.servers, fillable=plan.operated)
+        self.disks = Disks(folder, plan.servers, fillable=plan.operated or "stop_on_full_disks" in plan.bouts)
         self.groups = {group.name: group for group in files.first_groups(plan)}  # as the operator wants them
         for server in (None, *plan.servers):
             self.write_file(server, files.text(plan, self.groups.values()))
@@ -137,7 +137,9 @@ class Fleet:
     def epoch(self, server: str, group: Group) -> str:
         """That of the server's view, as `status` prints it. With no view, it is one that no group has."""
         lines = json.loads(self.get(server, "/status") or "{}").get("groups", [])
-        epochs = (line["view"]["id"]["epoch"] for line in lines if line["group"] == group.name and line["view"])
+        epochs = (
+            line["view"]["id"]["epoch"] for line in lines if line["group"] == group.name and line["view"]
+        )
         return next((f"{epoch['round']}-{epoch['nonce']:016x}" for epoch in epochs), "0-0")
 
     def sidecar_groups(self, server: str) -> list[dict]:

@@ -14,7 +14,7 @@ from .history import History
 from .messages import died_untold
 from .timeline import Timeline
 from .verdict import Verdict
-from .views import DEADLINE
+from .views import DEADLINE, resumed
 
 # These take one epoch to end before the next begins, which a mistaken `force` makes untrue of its epoch.
 OF_EPOCHS = "epoch-justified,one-epoch,epoch-keeps-stable"
@@ -72,6 +72,18 @@ def allow_for_the_kill(verdict: Verdict, history: History) -> None:
                 verdict.broken -= 1
 
 
+def allow_for_resuming(verdict: Verdict, history: History) -> None:
+    """The auditor counts a majority by its members' names, and one that resumes from a stop has a new one."""
+    for (epoch, number), (after, *_) in history.views.items():
+        for before in history.views.get((epoch, number - 1), [])[:1]:
+            kept = set(before.members).intersection(after.members)
+            if 2 * len(kept) <= len(before.members) < 2 * len(kept | resumed(history, before, after)):
+                verdict.evidence = [
+                    it for it in verdict.evidence if f"view {number} (epoch {epoch}) keeps" not in it
+                ]
+                verdict.broken -= 1
+
+
 def audit_group(program: Path, group: Group, folder: Path) -> dict[str, Verdict]:
     if group.name == MISFORCED:
         verdicts = _audit_misforced(program, group, folder)
@@ -79,6 +91,8 @@ def audit_group(program: Path, group: Group, folder: Path) -> dict[str, Verdict]
         verdicts = _audit(program, group, folder / "history" / group.name)
     if (refusals := verdicts.get("audit: refused-for-cause", Verdict())).broken:
         allow_for_the_kill(refusals, read_history(group, folder))
+    if (majorities := verdicts.get("audit: majority", Verdict())).broken:
+        allow_for_resuming(majorities, read_history(group, folder))
     return verdicts
 
 

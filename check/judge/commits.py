@@ -54,22 +54,26 @@ def committed_is_delivered(history: History, verdict: Verdict):
         verdict.figures["never stable at the sender"] += send.when("stable") is None
 
 
+def committed_by_the_end(history: History, view: tuple[str, int]) -> Counter:
+    last, owed = history.views[view][0], Counter()
+    for name in (name for name in last.members if name in history.members):
+        sends, views = history.members[name].sends, history.delivered_in[name]
+        latest = max((seq for seq, send in enumerate(sends, 1) if send.commits), default=0)
+        for seq, send in enumerate(sends[:latest], 1):  # each sender's order brings in those before it
+            owed[server_of(name)] += views[seq] == last.view if seq in views else bool(send.commits)
+    return last.counts() + owed
+
+
 def committed_is_not_lost(history: History, verdict: Verdict):
     """An epoch that says `nothing-lost` begins with every committed send of the one before."""
     for old, (founder, *_) in pairwise(history.epochs.values()):
         if founder.origin != "nothing-lost":
             continue
-        last, owed = history.views[last_view(old)][0], Counter()
-        for name in (name for name in last.members if name in history.members):
-            sends, views = history.members[name].sends, history.delivered_in[name]
-            latest = max((seq for seq, send in enumerate(sends, 1) if send.commits), default=0)
-            for seq, send in enumerate(sends[:latest], 1):  # each sender's order brings in those before it
-                owed[server_of(name)] += views[seq] == last.view if seq in views else bool(send.commits)
         process = founder.member.process
         since = max([0, *(stay.t for stay in process.stays if stay.t < founder.t)])
         if not any(since < reset < founder.t for reset in process.resets):
             verdict.figures["replays to founders"] += sum(since < t < founder.t for t, *_ in process.replays)
-        lost = last.counts() + owed - founder.counts()
+        lost = committed_by_the_end(history, last_view(old)) - founder.counts()
         verdict.expect(not lost, "%s says that nothing is lost, and lacks %s", founder, lost)
 
 

@@ -8,7 +8,20 @@ from pathlib import Path
 from ..plans import Group, Plan
 from ..record import read
 from ..routes import Routes
-from . import advice, commits, errors, keys, messages, operations, paths, rows, servers, slow_links, views
+from . import (
+    advice,
+    commits,
+    errors,
+    keys,
+    messages,
+    operations,
+    paths,
+    rows,
+    servers,
+    slow_links,
+    stops,
+    views,
+)
 from .history import History
 from .requests import Requests
 from .timeline import Timeline
@@ -53,7 +66,7 @@ def read_history(group: Group, folder: Path) -> History:
 def judge_group(plan: Plan, group: Group, folder: Path) -> dict[str, Verdict]:
     history = read_history(group, folder)
     verdicts = rule(views.JUDGES + messages.JUDGES + commits.JUDGES + paths.JUDGES, history)
-    verdicts |= rule(operations.GROUP_JUDGES, history)
+    verdicts |= rule(operations.GROUP_JUDGES + stops.GROUP_JUDGES, history)
     history.timeline.lines["path"] = list(_changes_of_path(folder, history.timeline))
     verdicts |= rule(slow_links.JUDGES, history)
     if plan.padding and len(group.roster) >= rows.SMALLEST:
@@ -70,5 +83,6 @@ def judge_cache(plan: Plan, folder: Path) -> dict[str, Verdict]:
     warnings = [(t, server, line["group"]) for t, server, line in _logged(folder, timeline, *TROUBLE)]
     lines = (line for path in folder.glob("requests/*.jsonl") for line in read(path))
     return rule(
-        keys.JUDGES + errors.JUDGES + operations.CACHE_JUDGES, Requests(plan, timeline, lines, warnings)
+        keys.JUDGES + errors.JUDGES + operations.CACHE_JUDGES + stops.CACHE_JUDGES,
+        Requests(plan, timeline, lines, warnings),
     )

@@ -24,10 +24,31 @@ def one_story(history: History, verdict: Verdict):
     verdict.figures["views"] = len(history.views)
 
 
+def resumed(history: History, before: Stay, after: Stay) -> set[str]:
+    """The members of one view that were stopped, saved their place, and are in the next under a new name."""
+
+    def has_saved(name: str) -> bool:
+        if name in history.members:
+            processes = [history.members[name].process]
+        else:  # it was stopped before it had read any view, but not before the view was being agreed on
+            processes = [
+                p for p in history.processes if p.server == server_of(name) and p.last > before.t - DEADLINE
+            ]
+        return any(
+            process.left
+            and process.left < after.t
+            and history.timeline.hits(process.server, process.first, process.left, ("stop",))
+            for process in processes
+        )
+
+    renamed = {server_of(name) for name in after.members if name not in before.members}
+    return {name for name in before.members if server_of(name) in renamed and has_saved(name)}
+
+
 def one_primary(history: History, verdict: Verdict):
     for (epoch, number), (stay, *_) in history.views.items():
         if before := history.views.get((epoch, number - 1)):
-            kept = set(before[0].members).intersection(stay.members)
+            kept = set(before[0].members).intersection(stay.members) | resumed(history, before[0], stay)
             verdict.expect(2 * len(kept) > len(before[0].members), "%s keeps only %s", stay, kept)
     for fault in history.timeline.faults:
         # It counts only if the flush that the victim was seen in had not ended when it died.
@@ -179,8 +200,7 @@ def _given_up(history: History, stay: Stay, last: Stay, founder: Stay) -> bool:
     return forced and retired and not asked and founder.origin == "may-have-lost"
 
 
-def _stable_by_the_end(history: History, epoch: list[Stay]) -> Counter:
-    view = last_view(epoch)
+def stable_by_the_end(history: History, view: tuple[str, int]) -> Counter:
     counts = history.views[view][0].counts()
     for name in history.views[view][0].members:
         sends = history.members[name].sends if name in history.members else []
@@ -199,7 +219,7 @@ def origins(history: History, verdict: Verdict):
             epoch_name, number = last_view(old)
             verdict.figures["founders a view behind"] += before[-1].view == (epoch_name, number - 1)
         if old and founder.origin == "nothing-lost":
-            lost = _stable_by_the_end(history, old) - founder.counts()
+            lost = stable_by_the_end(history, last_view(old)) - founder.counts()
             verdict.expect(not lost, "%s says that nothing is lost, and lacks %s", founder, lost)
         elif old and founder.origin == "first-start":
             restarts = [

@@ -19,9 +19,52 @@ groups.g.roster = ["a"]
 SHAPES = ["SET k v", "SET k v", "SET k v o", "SET k n o", "SETNX k v", "SETEX k t v", "PSETEX k t v", "GET k"]
 SHAPES += ["MGET k k", "DEL k", "DEL k k", "EXISTS k k", "INCR k", "DECR k", "INCRBY k n", "DECRBY k n"]
 SHAPES += ["EXPIRE k t", "PEXPIRE k t", "ECHO v", "PING v"]
-SCRAPS = [b"a", b"b", b"1", b'"', b'"', b"'", b"'", b"\\", b'\\"', b"\\'", b"\\\\", b"\\n", b"\\a", b"\\x41", b"\\x4"]
-SCRAPS += [b"\\xfF", b"\\x00", b"\\xg1", b" ", b"\t", b"\r", b"\x0b", b"\x0c", b"\x1a", b"\x85", b"\xc2\xa0", b"#"]
-SPELLINGS = ["{}"] * 12 + ["-{}", "+{}", "0{}", " {}", "{} ", "{}.0", "{}e0", "0x{}", "{}\0", "-0", "", "{:_}", "١"]
+SCRAPS = [
+    b"a",
+    b"b",
+    b"1",
+    b'"',
+    b'"',
+    b"'",
+    b"'",
+    b"\\",
+    b'\\"',
+    b"\\'",
+    b"\\\\",
+    b"\\n",
+    b"\\a",
+    b"\\x41",
+    b"\\x4",
+]
+SCRAPS += [
+    b"\\xfF",
+    b"\\x00",
+    b"\\xg1",
+    b" ",
+    b"\t",
+    b"\r",
+    b"\x0b",
+    b"\x0c",
+    b"\x1a",
+    b"\x85",
+    b"\xc2\xa0",
+    b"#",
+]
+SPELLINGS = ["{}"] * 12 + [
+    "-{}",
+    "+{}",
+    "0{}",
+    " {}",
+    "{} ",
+    "{}.0",
+    "{}e0",
+    "0x{}",
+    "{}\0",
+    "-0",
+    "",
+    "{:_}",
+    "١",
+]
 NUMBERS = [0, 1, 7, 2**31, 2**63 - 1, 2**63, 2**63 + 1, 2**64 + 1]
 LONG_TIMES = [0, 10**6, 10**7, 2**32, 2**45, 2**54, 2**63 - 1, 2**63, 2**64 + 10**6]
 LINE_ENDS = [b"\r\n"] * 40 + [b"\n", b"\r", b"\r\r\n", b" \r\n", b""]
@@ -59,7 +102,9 @@ def inline(rng, words):
 def oddly_framed(rng, words):
     def head(kind, length):
         spelling = rng.choice(["{}"] * 200 + SPELLINGS)
-        return kind + spelling.format(length + rng.choice([0] * 60 + [-1, 1])).encode() + rng.choice(LINE_ENDS)
+        return (
+            kind + spelling.format(length + rng.choice([0] * 60 + [-1, 1])).encode() + rng.choice(LINE_ENDS)
+        )
 
     return head(b"*", len(words)) + b"".join(head(b"$", len(w)) + w + rng.choice(LINE_ENDS) for w in words)
 
@@ -106,12 +151,16 @@ def compare(rng):
     ours, theirs = (converse(port, framed(b"SET", b"a", before) + wire)[1:] for port in (CACHE, REDIS))
     keys = [b"a", *set(converse(REDIS, framed(b"KEYS", b"*"))[0]) - {b"a"}]
     (values, ttls, strays), (wanted, wanted_ttls, _) = (take_contents(port, keys) for port in (CACHE, REDIS))
-    same_ttls = all(a == b or min(a, b) > 0 and abs(a - b) < 100 for a, b in zip(ttls, wanted_ttls, strict=True))
+    same_ttls = all(
+        a == b or min(a, b) > 0 and abs(a - b) < 100 for a, b in zip(ttls, wanted_ttls, strict=True)
+    )
     if ours == theirs and values == wanted and same_ttls and not strays:
         return "refused by both" if all(reply == Refusal() for reply in ours) else "carried out by both"
     is_unchanged = values == [before] + [None] * (len(keys) - 1) and ttls[0] == -1 and not strays
     if ours and all(reply == Refusal() for reply in ours) and is_unchanged:
-        return "refused by both" if all(reply == Refusal() for reply in theirs) else "refused by the cache alone"
+        return (
+            "refused by both" if all(reply == Refusal() for reply in theirs) else "refused by the cache alone"
+        )
     sys.exit(
         f"FAILED with a = {before}: {wire}\n"
         f"  cache: {ours}, then {values} {ttls} and {strays} other keys\n"
@@ -125,7 +174,10 @@ def main(binaries, inputs="20000", seed=None):
     with tempfile.TemporaryDirectory() as folder:
         with open(f"{folder}/fleet.toml", "w") as file:
             file.write(FLEET)
-        commands = [os.path.abspath(f"{binaries}/viewsync-cache"), "serve", "--name", "a"], ["redis-server", "--save", ""]
+        commands = (
+            [os.path.abspath(f"{binaries}/viewsync-cache"), "serve", "--name", "a"],
+            ["redis-server", "--save", ""],
+        )
         servers = [subprocess.Popen(command, cwd=folder, stdout=subprocess.DEVNULL) for command in commands]
         for _ in range(600):
             try:

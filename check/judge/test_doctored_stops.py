@@ -1,0 +1,117 @@
+"""The judges of stops pass an honest record, and fail each doctored copy."""
+
+from ..record import SECOND
+from . import audit, stops, views
+from .history import History
+from .requests import Requests
+from .test_doctored import GROUP, PLAN, Trial, add, both, change, deliver, drop, fault, line, view
+from .test_doctored_commits import send, told
+from .timeline import Timeline
+from .verdict import Verdict, rule
+
+
+def restart(began, seconds, keepers, lossless):
+    return line(seconds, "restart", group="g", began=began * SECOND, keepers=list(keepers), lossless=lossless)
+
+
+def state(count, total):
+    return {"tally": {"a": [count, total]}}
+
+
+def group_record():
+    """One send is stable, one committed and one neither, when all stop. Two resume, stop, and one forms anew."""
+    a = [
+        send(2, 1),
+        deliver(2.1, 1),
+        told(2.2, "stable", 1),
+        send(3, 2),
+        told(3.1, "committed", 2),
+        send(4, 3),
+    ]
+    resumed = view(8, "", 2, "", 0) | {"members": ["a/2", "b/2"]} | state(2, 1 + 2)
+    record = {"a.3": [view(13, "a/3", 1, "", 0, "two", "may-have-lost") | {"members": ["a/3"]} | state(3, 4)]}
+    for server, lines in zip("abc", (a, [deliver(2.1, 1)], [deliver(2.1, 1)]), strict=True):
+        record[f"{server}.1"] = [
+            view(1, f"{server}/1", 1, "abc", 0),
+            *lines,
+            line(6, "excluded"),
+            line(6.1, "left"),
+        ]
+    for server in "ab":
+        record[f"{server}.2"] = [
+            resumed | {"me": f"{server}/2"},
+            deliver(9.6, 1, "a/2"),
+            line(11, "excluded"),
+            line(11.1, "left"),
+        ]
+    record["a.2"] += [send(9.5, 1), told(9.7, "stable", 1, "a/2")]
+    faults = [fault(5 + number / 10, number, "stop", server) for number, server in enumerate("abc")]
+    return record | {
+        "faults": [*faults, restart(4, 9, "abc", True), restart(10, 14, "b", False), line(15, "end")]
+    }
+
+
+def history_of(record):
+    timeline = Timeline(record.pop("faults"))
+    return History(
+        GROUP, timeline, {name: sorted(lines, key=lambda it: it["t"]) for name, lines in record.items()}
+    )
+
+
+def judge_group(record):
+    return rule([views.one_primary, *stops.GROUP_JUDGES], history_of(record))
+
+
+def resume_with(**fields):
+    return both(change("a.2", 8, **fields), change("b.2", 8, **fields))
+
+
+GROUP_CASES = [
+    ("one-primary", resume_with(members=["a/2"])),
+    ("one-primary", drop("b.1", 6.1)),
+    ("one-primary", change("faults", 5.1, do="kill")),
+    ("resumed-views-lose-nothing", resume_with(**state(0, 0))),
+    ("resumed-views-lose-nothing", resume_with(**state(1, 1))),
+    ("resumed-views-lose-nothing", resume_with(**state(2, 1 + 3))),
+    ("resumed-views-lose-nothing", resume_with(**state(3, 1 + 1 + 2))),
+    ("resumed-views-lose-nothing", both(resume_with(**state(3, 6)), add("a.1", told(4.1, "refused", 3)))),
+    ("stops-lose-no-send", change("faults", 14, lossless=True)),
+    ("stops-lose-no-send", change("a.3", 13, **state(2, 3))),
+]
+
+
+def cache_record():
+    """After the second stop it has halted, and lacks a sale that was made after its one keeper was stopped."""
+    faults = [
+        line(3, "sales", group="g", sold=9, lost={}),
+        restart(1, 4, "abc", True),
+        fault(7, 1, "stop", "a"),
+    ]
+    faults += [line(9, "resume", group="g"), line(10, "sales", group="g", sold=9, lost={"late": 8 * SECOND})]
+    return {"faults": [*faults, restart(5, 11, "a", False), line(12, "end")]}
+
+
+def judge_cache(record):
+    return rule(stops.CACHE_JUDGES, Requests(PLAN, Timeline(record["faults"]), [], []))
+
+
+CACHE_CASES = [
+    ("stops-lose-no-sale", change("faults", 3, lost={"any": 2 * SECOND})),
+    ("stops-lose-no-sale", add("faults", line(2, "resume", group="g"))),
+    ("stops-lose-no-sale", drop("faults", 9)),
+    ("stops-lose-no-sale", change("faults", 10, lost={"early": 6 * SECOND})),
+]
+
+
+class Doctored(Trial):
+    def test_group(self):
+        self.hold(group_record, judge_group, GROUP_CASES)
+
+    def test_cache(self):
+        self.hold(cache_record, judge_cache, CACHE_CASES)
+
+    def test_the_audit_is_overruled_only_for_a_majority_that_saved(self):
+        for doctor, still_broken in ((both(), 0), (drop("b.1", 6.1), 1)):
+            doctor(record := group_record())
+            audit.allow_for_resuming(verdict := Verdict(1, 1), history_of(record))
+            self.assertEqual(verdict.broken, still_broken)
