@@ -82,6 +82,12 @@ impl Group {
             return self.step_load(cx);
         } else if self.restart.clearance.is_some() {
             return self.step_clearance(cx);
+        } else if self.recovery.survey.has_found_no_primary()
+            && self.held_state(cx).is_none()
+            && let Role::Learner(learner, _) = &mut self.role
+        {
+            // Its donor may never finish, and no epoch can begin until the file is loaded.
+            return learner.withdraw();
         }
         false
     }

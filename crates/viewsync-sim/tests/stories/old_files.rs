@@ -5,11 +5,11 @@ use viewsync_sim::{Disk, MS, MessageId, Path, SECOND};
 
 use crate::stage::Stage;
 
-/// Everyone has resumed. The last has promised, and is cut off before it hears how the flush ends. The rest
+/// All but the last have resumed. That one has accepted, and is cut off before it hears how the flush ends. The rest
 /// go on without it, and make the sale.
 fn go_on_without_the_last<const N: usize>() -> (Stage, [usize; N], MessageId) {
     let (mut stage, everyone, []) = Stage::with_spares::<N, 0>();
-    stage.shut_down_in_place(&everyone);
+    stage.shut_down_in_place(&everyone[..N - 1]);
     stage.start_all(&everyone);
     assert_ne!(stage.until_anyone("decided"), everyone[N - 1]);
     stage.isolate(everyone[N - 1]);
@@ -57,6 +57,11 @@ fn an_old_file_beside_newer_ones_gives_way_to_them() {
         stage.start_all(&everyone);
         stage.until_view_of(&everyone);
         let sale = stage.send_until_stable(restored);
+        // So much that the others free the sale.
+        for _ in 0..40 {
+            let filler = stage.send_bytes(restored, 200_000, false).unwrap();
+            stage.until(|stage| stage.is_stable(filler));
+        }
         stage.shut_down_in_place(&everyone);
 
         stage.start(restored, Disk::OldSave(0));
@@ -67,12 +72,11 @@ fn an_old_file_beside_newer_ones_gives_way_to_them() {
 }
 
 /// Its file is of the view before. It is told how that ended, and so comes into a view that it has been in.
-#[test]
-fn an_old_file_counts_as_resumed_in_the_next_view_too() {
+fn come_into_the_next_view_again() -> (Stage, [usize; 3], MessageId) {
     let (mut stage, everyone @ [a, restored, sleeper], []) = Stage::with_spares();
     stage.shut_down_in_place(&everyone);
     stage.start_all(&everyone);
-    stage.until_it(sleeper, "installed a view");
+    stage.until_view_of(&everyone);
     stage.isolate(sleeper);
     stage.until_view_of(&[a, restored]);
     let sale = stage.send_until_stable(a);
@@ -81,6 +85,59 @@ fn an_old_file_counts_as_resumed_in_the_next_view_too() {
     stage.restart(restored, Disk::OldSave(0));
     stage.set_paths(&[restored], &[sleeper], Path::Open);
     stage.until_it(restored, "installed a view");
+    (stage, everyone, sale)
+}
+
+#[test]
+fn an_old_file_is_no_witness_of_the_next_view() {
+    let (mut stage, everyone @ [a, _, _], sale) = come_into_the_next_view_again();
+    stage.lose_last_words(a);
+    stage.restart(a, Disk::Kept);
+    stage.heal();
+    stage.until_view_of(&everyone);
+    assert!(!stage.has(a, sale) && stage.view().origin == Origin::MayHaveLost);
+}
+
+#[test]
+fn an_old_file_does_not_show_that_a_successor_never_ran() {
+    let (mut stage, [a, restored, _], sale) = go_on_without_the_last();
+    stage.restart(a, Disk::Kept);
+    stage.restart(restored, Disk::OldSave(0));
+    stage.heal();
+    stage.wait(5 * SECOND);
+    assert!(stage.count("resumed its place") == 3 && !stage.has(restored, sale));
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+/// The last member has accepted the first value, and the others the second, which is decided.
+#[test]
+fn a_coordinator_with_an_old_file_does_not_use_one_ballot_for_two_values() {
+    let (mut stage, [a, b, c, d, e], []) = Stage::with_spares();
+    stage.shut_down_in_place(&[a, b, c, d, e]);
+    stage.start_all(&[a, b, c, d, e]);
+    stage.until_it(a, "proposed");
+    stage.mute(a, &[b, c, d]);
+    stage.until_it(e, "accepted a proposal");
+    stage.isolate(e);
+    stage.lose_last_words(a);
+    stage.vanish(a);
+    stage.wait(3 * SECOND);
+    stage.start(a, Disk::OldSave(0));
+    stage.unmute(a, &[b, c, d]);
+    let decider = stage.until_anyone("installed a view");
+    let decided = stage.status(decider, 0).unwrap().view;
+    stage.lose_last_words(decider);
+    stage.crash(decider);
+    [a, b, c, d].into_iter().for_each(|server| stage.sever(server, e));
+
+    stage.heal();
+    stage.until_it(d, "installed a view");
+    assert_eq!(stage.status(d, 0).unwrap().view, decided);
+}
+
+#[test]
+fn an_old_file_counts_as_resumed_in_the_next_view_too() {
+    let (mut stage, everyone @ [_, _, sleeper], sale) = come_into_the_next_view_again();
     let views = stage.views();
     stage.wait(10 * SECOND);
     assert_eq!(stage.views(), views);

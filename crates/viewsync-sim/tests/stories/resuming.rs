@@ -1,7 +1,7 @@
 //! How a group comes back from its saved files: by itself where that is safe, and otherwise by `force`.
 
 use viewsync_proto::{Need, Order, Origin, Phase, Why};
-use viewsync_sim::{Disk, Load, MS, MessageId, Path, SECOND};
+use viewsync_sim::{Disk, Load, MS, MessageId, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -163,6 +163,47 @@ fn a_flush_of_resumed_members_takes_so_many_that_they_meet_every_majority_in_two
     assert_that_it_takes::<4>(3);
     assert_that_it_takes::<5>(4);
     assert_that_it_takes::<12>(7);
+}
+
+#[test]
+fn the_votes_of_a_bare_majority_of_resumed_members_decide_nothing() {
+    let (mut stage, everyone @ [_, _, c], []) = Stage::with_spares();
+    stage.shut_down_in_place(&everyone);
+    stage.start_all(&everyone);
+    assert_ne!(stage.until_anyone("proposed"), c);
+    stage.isolate(c);
+    stage.wait(5 * SECOND);
+    assert_eq!((stage.count("accepted a proposal"), stage.count("decided")), (2, 0));
+}
+
+#[test]
+fn members_that_were_stopped_in_a_flush_come_to_the_decision_that_they_had_voted_for() {
+    let (mut stage, [a, b, stopped @ .., crashed], []) = Stage::with_spares::<7, 0>();
+    stage.crash(crashed);
+    stage.until_it(a, "proposed");
+    stage.mute(a, &[b]);
+    assert_eq!(stage.until_anyone("installed a view"), a);
+    let decided = stage.status(a, 0).unwrap().view;
+    stage.lose_last_words(a);
+    stage.crash(a);
+    stage.shut_down_in_place(&stopped);
+
+    stage.start_all(&stopped);
+    stage.until_it(stopped[0], "installed a view");
+    assert_eq!(stage.status(stopped[0], 0).unwrap().view, decided);
+}
+
+/// The donor's application is stuck, so no snapshot ever comes.
+#[test]
+fn a_learner_goes_back_to_its_file_if_the_primary_ends() {
+    let (mut stage, [a, b, c], []) = Stage::with_spares();
+    let sale = stage.send_until_stable(a);
+    stage.shut_down(&[c]);
+    [a, b].into_iter().for_each(|server| stage.set_pace(server, 0, NEVER));
+    stage.start(c, Disk::Kept);
+    let donor = stage.until_anyone("began to feed a learner");
+    stage.restart(a + b - donor, Disk::Kept);
+    stage.until(|stage| stage.has(c, sale));
 }
 
 #[test]

@@ -113,6 +113,22 @@ fn a_member_does_not_vote_until_its_file_is_spent() {
 }
 
 #[test]
+fn a_member_confirms_no_founder_until_its_file_is_spent() {
+    let (mut stage, [a, b, c], []) = Stage::with_spares();
+    stage.shut_down_in_place(&[a, b, c]);
+    stage.start_all(&[a, b]);
+    stage.wait(SECOND);
+    stage.set_health(b, Health::ReadOnly);
+    assert!(stage.force(0, &[c]));
+    stage.wait(3 * SECOND);
+    assert_eq!(stage.epochs(), 1);
+
+    stage.set_health(b, Health::Sound);
+    stage.until_view_of(&[a, b]);
+    assert_eq!(stage.view().origin, Origin::NothingLost);
+}
+
+#[test]
 fn a_spent_file_is_a_state_and_no_vote() {
     let (mut stage, both @ [a, b], []) = Stage::with_spares();
     let sale = stage.send_until_stable(a);
