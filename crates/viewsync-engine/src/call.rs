@@ -1,0 +1,164 @@
+//! What a command works with. It reads the keyspace, writes a reply, and changes things only by making edits.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::commands::{Command, Words};
+use crate::data::{Keyspace, Kind, UndoLog};
+use crate::error::Result;
+use crate::format::{self, edit::Edit};
+use crate::limits::{
+    BYTES_PER_STEP, Budget, MAX_WRITE_BYTES, OUT_OF_MEMORY, REPLY_TOO_LARGE, STEPS_PER_EDIT,
+    WRITE_TOO_LARGE,
+};
+use crate::reply::Reply;
+use crate::script::Scripting;
+use crate::{Context, Host};
+
+/// A buffer that one large request has grown is cut back to this.
+pub const KEPT_BUFFER_BYTES: usize = 2 << 20;
+
+pub struct Call {
+    /// With every edit applied, whether or not it is settled.
+    pub keys: Keyspace,
+    /// Takes back all that is not settled.
+    pub undo: UndoLog,
+    /// The encoded edits that are not yet in a decision.
+    pub edits: Vec<u8>,
+    pub host: Arc<dyn Host>,
+    pub scripting: Scripting,
+
+    // The rest begins anew with each request.
+    pub context: Context,
+    pub reply: Reply,
+    pub budget: Budget,
+    pub random: fastrand::Rng,
+    edits_before: usize,
+}
+
+impl Call {
+    pub fn new(host: Arc<dyn Host>) -> Call {
+        Call {
+            keys: Keyspace::default(),
+            undo: UndoLog::new(),
+            edits: Vec::new(),
+            host: host.clone(),
+            scripting: Scripting::default(),
+            context: Context::at(0),
+            reply: Reply::default(),
+            budget: Budget::new(host),
+            random: fastrand::Rng::with_seed(0),
+            edits_before: 0,
+        }
+    }
+
+    /// Does one request's work. If that fails or passes a limit, it is undone, and the reply is the error.
+    pub fn atomically(
+        &mut self,
+        context: &Context,
+        work: impl FnOnce(&mut Call) -> Result,
+    ) -> Result {
+        self.context = *context;
+        self.reply.bytes.clear();
+        self.reply.bytes.shrink_to(KEPT_BUFFER_BYTES);
+        self.reply.protocol = context.protocol;
+        self.budget.begin(context.time_limit);
+        self.random = fastrand::Rng::with_seed(context.seed ^ self.random.u64(..));
+        self.edits_before = self.edits.len();
+        let (undo, version, bytes) = (self.undo.len(), self.keys.version(), self.keys.bytes());
+
+        let mut outcome = work(self);
+        if self.keys.bytes() > bytes.max(context.max_memory_bytes) {
+            outcome = outcome.and(Err(OUT_OF_MEMORY));
+        }
+        outcome.inspect_err(|error| {
+            self.keys.undo(self.undo.drain(undo..), version);
+            self.edits.truncate(self.edits_before);
+            self.reply.bytes.clear();
+            self.reply.error(error);
+        })
+    }
+
+    /// Runs a command and writes its reply, which may be an error. It fails only if the request is refused.
+    pub fn run(&mut self, command: &Command, words: &Words) -> Result {
+        // So a command never sees a key whose time is up.
+        command.keys(words).try_for_each(|key| self.expire_if_due(key))?;
+        let start = self.reply.bytes.len();
+        if let Err(error) = (command.handler)(self, words) {
+            self.reply.bytes.truncate(start);
+            self.reply.error(&error);
+        }
+        if self.reply.is_too_large() {
+            self.budget.refuse(REPLY_TOO_LARGE);
+        }
+        self.budget.spend(words.len() + (self.reply.bytes.len() - start) / BYTES_PER_STEP)
+    }
+
+    pub fn now_ms(&self) -> i64 {
+        i64::try_from(self.context.now_ms).unwrap_or(i64::MAX)
+    }
+
+    /// Even a read removes a key whose time is up, so that a later owner with a slower clock cannot bring it back.
+    pub fn expire_if_due(&mut self, key: &[u8]) -> Result {
+        let now_ms = self.context.expired_before_ms;
+        if self.keys.has_due(now_ms) && self.keys.get(key).is_some_and(|it| it.is_due(now_ms)) {
+            self.edit(Edit::Expire { key })?;
+        }
+        self.budget.search(key)
+    }
+
+    pub fn written_bytes(&self) -> usize {
+        self.edits.len() - self.edits_before
+    }
+
+    pub fn edit(&mut self, edit: Edit) -> Result {
+        self.budget.spend(STEPS_PER_EDIT)?;
+        format::append(edit, &mut self.edits);
+        if self.written_bytes() > MAX_WRITE_BYTES {
+            return Err(self.budget.refuse(WRITE_TOO_LARGE));
+        }
+        let applied = self.keys.apply(edit, &mut self.undo);
+        applied.map_err(|bug| self.budget.refuse(format!("ERR internal error: {bug}").into()))
+    }
+
+    /// Says whether the key existed.
+    pub fn delete(&mut self, key: &[u8]) -> Result<bool> {
+        let exists = self.keys.get(key).is_some();
+        if exists {
+            self.edit(Edit::Delete { key })?;
+        }
+        Ok(exists)
+    }
+
+    /// Says whether the member existed. The key goes with its last member.
+    pub fn remove(&mut self, key: &[u8], kind: Kind, member: &[u8]) -> Result<bool> {
+        self.budget.search(member)?;
+        let held = self.keys.collection(key, kind)?;
+        let exists = held.get(member).is_some();
+        if exists {
+            self.edit(if held.len() == 1 {
+                Edit::Delete { key }
+            } else {
+                Edit::Remove { key, member }
+            })?;
+        }
+        Ok(exists)
+    }
+
+    /// Takes these ranks from a list or a sorted set.
+    pub fn remove_range(&mut self, key: &[u8], kind: Kind, ranks: Range<usize>) -> Result {
+        let held = self.keys.collection(key, kind)?;
+        match ranks.len() {
+            0 => Ok(()),
+            count if count == held.len() => self.edit(Edit::Delete { key }),
+            count => {
+                for member in held.range(ranks.clone()) {
+                    self.budget.spend(
+                        STEPS_PER_EDIT + (key.len() + member.name().len()) / BYTES_PER_STEP,
+                    )?;
+                }
+                self.edit(Edit::RemoveRange { key, rank: ranks.start, count })
+            }
+        }
+    }
+}

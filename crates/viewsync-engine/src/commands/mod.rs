@@ -1,0 +1,148 @@
+//! The commands: what the table says of each, and how a request is matched to it.
+
+mod algebra;
+mod arguments;
+mod counters;
+mod expiry;
+mod hashes;
+mod keys;
+mod lists;
+mod pops;
+mod ranges;
+mod sampling;
+mod scan;
+mod scripts;
+mod server;
+mod sets;
+mod sorted;
+mod strings;
+mod table;
+
+use std::sync::LazyLock;
+
+use hashbrown::HashMap;
+pub use table::COMMANDS;
+
+use crate::call::Call;
+use crate::error::{Error, Result, quoted};
+use crate::limits::{KEY_TOO_LARGE, MAX_KEY_BYTES, MAX_VALUE_BYTES, VALUE_TOO_LARGE};
+use crate::text::number::integer;
+
+const MAX_NAME_BYTES: usize = 24;
+
+/// A command's name, and then its arguments.
+pub type Words<'a> = [&'a [u8]];
+
+/// It may rely on the table's arity. It makes no edit before it has found every error, other than a refusal.
+type Handler = fn(&mut Call, &Words) -> Result;
+
+/// One row of [the table](COMMANDS). The public fields are what `COMMAND INFO` and `COMMAND DOCS` need.
+#[derive(Debug, Clone, Copy)]
+pub struct Command {
+    /// In lower case.
+    pub name: &'static str,
+    /// As in Redis, and counting the name: `n` means exactly that many words, and `-n` at least that many.
+    pub arity: i64,
+    /// The arguments, for a person.
+    pub syntax: &'static str,
+    /// What it does, in a few words.
+    pub summary: &'static str,
+    /// Whether it may change something. Any other command is safe to send twice.
+    pub writes: bool,
+    /// The first key, the last and the step, counting the name as 0 and the last word as -1. All are 0 if no
+    /// key has a fixed place.
+    pub fixed_keys: [i64; 3],
+    /// Where a router must send it.
+    pub route: Route,
+    /// The word that says how many keys follow it.
+    key_count_at: Option<usize>,
+    /// A script cannot call it, and its arguments may be larger than a value.
+    pub(crate) is_scripting: bool,
+    pub(crate) handler: Handler,
+}
+
+/// Which groups a command concerns.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Route {
+    /// The group of its keys, or any group if it has none. Keys of several groups get [`CROSS_SLOT`](crate::CROSS_SLOT).
+    OneGroup,
+    /// As `OneGroup`, but if its keys are in several groups, each may be sent its own, and the replies joined.
+    EachKey,
+    /// Every group, each of which answers for itself alone.
+    EveryGroup,
+    /// The group that carries the channel which is its first argument.
+    Channel,
+    /// None. The connection keeps the state, and calls [`Engine::watch`](crate::Engine::watch) and
+    /// [`Engine::transact`](crate::Engine::transact).
+    Connection,
+}
+
+impl Command {
+    /// The command with this name, in any case.
+    pub fn named(name: &[u8]) -> Option<&'static Command> {
+        static BY_NAME: LazyLock<HashMap<&[u8], &Command>> =
+            LazyLock::new(|| COMMANDS.iter().map(|it| (it.name.as_bytes(), it)).collect());
+        let mut buffer = [0; MAX_NAME_BYTES];
+        let lower = buffer.get_mut(..name.len())?;
+        lower.copy_from_slice(name);
+        lower.make_ascii_lowercase();
+        BY_NAME.get(&*lower).copied()
+    }
+
+    /// Finds the command for a name and its arguments, with every check that needs no data.
+    ///
+    /// # Errors
+    ///
+    /// If it is not supported, has the wrong number of arguments, or has a key or a value that is too large.
+    pub fn resolve(words: &[impl AsRef<[u8]>]) -> Result<&'static Command> {
+        let name = words.first().map_or(&b""[..], AsRef::as_ref);
+        // Redisson resends for ever if it is told "ERR unknown command".
+        let command = Command::named(name)
+            .ok_or_else(|| format!("ERR unsupported command '{}'", quoted(name)))?;
+        if !command.takes(words.len()) {
+            return Err(Error::arity(command.name));
+        }
+        command.check_sizes(words)?;
+        Ok(command)
+    }
+
+    pub(crate) fn takes(&self, words: usize) -> bool {
+        words as i64 == self.arity || (self.arity < 0 && words as i64 >= -self.arity)
+    }
+
+    pub(crate) fn check_sizes(&self, words: &[impl AsRef<[u8]>]) -> Result {
+        match words.iter().map(|word| word.as_ref().len()).max().unwrap_or(0) {
+            ..=MAX_KEY_BYTES => Ok(()),
+            _ if self.keys(words).any(|key| key.len() > MAX_KEY_BYTES) => Err(KEY_TOO_LARGE),
+            longest if longest > MAX_VALUE_BYTES && !self.is_scripting => Err(VALUE_TOO_LARGE),
+            _ => Ok(()),
+        }
+    }
+
+    /// The keys among a name and its arguments. A count of keys that is wrong gives none, and then an error
+    /// from whichever group runs the command.
+    pub fn keys<'a, W: AsRef<[u8]>>(
+        &self,
+        words: &'a [W],
+    ) -> impl Iterator<Item = &'a [u8]> + use<'a, W> {
+        let [first, last, step] = self.fixed_keys;
+        let last = if last < 0 { words.len() as i64 + last } else { last };
+        let fixed = words.get(first as usize..(last + 1) as usize).filter(|_| first > 0);
+        let counted = self.key_count_at.and_then(|at| {
+            let count = integer(words.get(at)?.as_ref()).ok()?;
+            words[at + 1..].get(..usize::try_from(count).ok()?)
+        });
+        let fixed = fixed.unwrap_or_default().iter().step_by(step.max(1) as usize);
+        fixed.chain(counted.unwrap_or_default()).map(AsRef::as_ref)
+    }
+
+    /// Redis's flags, for `COMMAND INFO`.
+    pub const fn flags(&self) -> &'static [&'static str] {
+        match (self.writes, self.key_count_at.is_some()) {
+            (true, false) => &["write"],
+            (true, true) => &["write", "movablekeys"],
+            (false, false) => &["readonly"],
+            (false, true) => &["readonly", "movablekeys"],
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Taking from either end of a list or a sorted set.
+
+use super::Words;
+use super::arguments::{End, at_least, count, key_count, name, take, take_option};
+use crate::call::Call;
+use crate::data::{Kind, Member};
+use crate::error::{Error, Result, SYNTAX};
+use crate::reply::Reply;
+
+type Popped<'a, 'b> = &'b mut dyn ExactSizeIterator<Item = &'a Member>;
+
+fn pop_with(
+    call: &mut Call,
+    key: &[u8],
+    kind: Kind,
+    end: End,
+    count: usize,
+    answer: impl FnOnce(&mut Reply, Popped),
+) -> Result {
+    let held = call.keys.collection(key, kind)?;
+    let ranks = end.window(0..held.len(), 0, count);
+    call.budget.visit(ranks.len())?;
+    answer(&mut call.reply, &mut held.range(end.walk(ranks.clone())));
+    call.remove_range(key, kind, ranks)
+}
+
+fn write_scored(reply: &mut Reply, member: &Member) {
+    reply.array(2);
+    reply.bulk(member.name());
+    reply.double(member.score());
+}
+
+pub fn pop(call: &mut Call, words: &Words, end: End) -> Result {
+    let count = match words[2..] {
+        [] => None,
+        [word] => Some(count(word)?),
+        _ => return Err(Error::arity(&name(words))),
+    };
+    if count.is_some() && call.keys.get(words[1]).is_none() {
+        call.reply.null_array();
+        return Ok(());
+    }
+    pop_with(call, words[1], Kind::List, end, count.unwrap_or(1), |reply, popped| match count {
+        None => reply.bulk_or_null(popped.next().map(Member::name)),
+        Some(_) => reply.bulks(popped.map(Member::name)),
+    })
+}
+
+pub fn zpop(call: &mut Call, words: &Words, end: End) -> Result {
+    let count = match words[2..] {
+        [] => None,
+        [word] => Some(count(word)?),
+        _ => return Err(SYNTAX),
+    };
+    pop_with(call, words[1], Kind::Sorted, end, count.unwrap_or(1), |reply, popped| match count {
+        None if popped.len() == 1 => popped.for_each(|member| write_scored(reply, member)),
+        _ => reply.scored(popped.map(|it| (it.name(), it.score())), true),
+    })
+}
+
+pub fn mpop(call: &mut Call, words: &Words, kind: Kind) -> Result {
+    let (keys, mut rest) = words[2..].split_at_checked(key_count(words[1])?).ok_or(SYNTAX)?;
+    let end = match kind {
+        Kind::List => End::named(take(&mut rest)?, b"left", b"right")?,
+        _ => End::named(take(&mut rest)?, b"min", b"max")?,
+    };
+    let mut count = None;
+    while let Some(option) = take_option(&mut rest) {
+        if &option[..] != b"count" || count.is_some() {
+            return Err(SYNTAX);
+        }
+        count = Some(at_least(1, take(&mut rest)?, "ERR count should be greater than 0")?);
+    }
+    let Some(key) = keys.iter().find(|key| call.keys.get(key).is_some()) else {
+        call.reply.null_array();
+        return Ok(());
+    };
+    pop_with(call, key, kind, end, count.unwrap_or(1), |reply, popped| {
+        reply.array(2);
+        reply.bulk(key);
+        reply.array(popped.len());
+        popped.for_each(|it| {
+            if kind == Kind::List { reply.bulk(it.name()) } else { write_scored(reply, it) }
+        });
+    })
+}

@@ -1,0 +1,127 @@
+//! Listing keys and members. They are kept in the order of a fixed hash, and a cursor is the next hash, so a
+//! scan gives whatever is there throughout exactly once, whichever members answer it.
+
+use std::ops::Range;
+
+use super::Words;
+use super::arguments::{take, take_option};
+use crate::call::Call;
+use crate::data::{Kind, Tree};
+use crate::error::{Error, Result, SYNTAX, fail};
+use crate::format::edit::Edit;
+use crate::limits::Budget;
+use crate::reply::Reply;
+use crate::text::glob;
+use crate::text::number::{format_float, integer};
+
+/// Redis gives a collection of up to this size in one reply, whatever the count.
+const WHOLE_UP_TO: usize = 128;
+/// `COUNT` is a hint, so a larger one gets a shorter page and no error.
+const MAX_PAGE: usize = 10_000;
+
+#[derive(Default)]
+struct Options<'a> {
+    count: usize,
+    pattern: Option<&'a [u8]>,
+    type_name: Option<&'a [u8]>,
+    omits_values: bool,
+}
+
+impl<'a> Options<'a> {
+    fn parse(mut rest: &Words<'a>, kind: Option<Kind>) -> Result<Options<'a>> {
+        let mut options = Options { count: 10, ..Options::default() };
+        while let Some(option) = take_option(&mut rest) {
+            match (&option[..], kind) {
+                (b"count", _) => match integer(take(&mut rest)?)? {
+                    ..=0 => return Err(SYNTAX),
+                    count => options.count = count as usize,
+                },
+                (b"match", _) => options.pattern = Some(take(&mut rest)?),
+                (b"type", None) => options.type_name = Some(take(&mut rest)?),
+                (b"novalues", Some(Kind::Hash)) => options.omits_values = true,
+                (b"novalues", _) => return fail("ERR NOVALUES option can only be used in HSCAN"),
+                _ => return Err(SYNTAX),
+            }
+        }
+        Ok(options)
+    }
+
+    fn matches(&self, name: &[u8], budget: &mut Budget) -> Result<bool> {
+        self.pattern.map_or(Ok(true), |pattern| glob::matches(pattern, name, budget))
+    }
+}
+
+fn cursor(word: &[u8]) -> Result<u64> {
+    str::from_utf8(word).ok().and_then(|it| it.parse().ok()).ok_or(Error::new("ERR invalid cursor"))
+}
+
+/// Begins the reply with the next cursor, and gives the ranks that come before that.
+fn page<T: Clone>(tree: &Tree<T>, cursor: u64, count: usize, reply: &mut Reply) -> Range<usize> {
+    let start = tree.rank(cursor, |_| false);
+    let order_at = |rank: usize| tree.range(rank..tree.len()).next().map(|it| it.0);
+    // Names with one hash go in one page, since no cursor lies between them.
+    let end = order_at(start + count - 1).map_or(tree.len(), |last| tree.rank(last, |_| true));
+    reply.array(2);
+    reply.bulk(itoa::Buffer::new().format(order_at(end).unwrap_or(0)).as_bytes());
+    start..end
+}
+
+fn list_keys(call: &mut Call, ranks: Range<usize>, options: &Options) -> Result {
+    call.budget.visit(ranks.len())?;
+    let (mut listed, mut due) = (Vec::new(), Vec::new());
+    for (_, entry) in call.keys.entries().range(ranks) {
+        let has_type = |name: &[u8]| name.eq_ignore_ascii_case(entry.type_name().as_bytes());
+        if options.type_name.is_none_or(has_type)
+            && options.matches(entry.key(), &mut call.budget)?
+        {
+            if entry.is_due(call.context.expired_before_ms) {
+                due.push(entry.clone())
+            } else {
+                listed.push(entry.key())
+            }
+        }
+    }
+    call.reply.bulks(listed.into_iter());
+    due.iter().try_for_each(|entry| call.edit(Edit::Expire { key: entry.key() }))
+}
+
+pub fn keys(call: &mut Call, words: &Words) -> Result {
+    let options = Options { pattern: Some(words[1]), ..Options::default() };
+    list_keys(call, 0..call.keys.entries().len(), &options)
+}
+
+pub fn scan(call: &mut Call, words: &Words) -> Result {
+    let (cursor, options) = (cursor(words[1])?, Options::parse(&words[2..], None)?);
+    let ranks = page(call.keys.entries(), cursor, options.count.min(MAX_PAGE), &mut call.reply);
+    list_keys(call, ranks, &options)
+}
+
+pub fn members(call: &mut Call, words: &Words, kind: Kind) -> Result {
+    let (cursor, held) = (cursor(words[2])?, call.keys.collection(words[1], kind)?);
+    let options = Options::parse(if held.is_empty() { &[] } else { &words[3..] }, Some(kind))?;
+    let count = if held.len() <= WHOLE_UP_TO { WHOLE_UP_TO } else { options.count.min(MAX_PAGE) };
+    let ranks = page(held.by_name(), cursor, count, &mut call.reply);
+    call.budget.visit(ranks.len())?;
+    let candidates = if ranks.len() == held.len() {
+        held.listed()
+    } else {
+        held.by_name().range(ranks).map(|it| &it.1).collect()
+    };
+    let mut listed = Vec::new();
+    for member in candidates {
+        if options.matches(member.name(), &mut call.budget)? {
+            listed.push(member);
+        }
+    }
+    let in_pairs = kind != Kind::Set && !options.omits_values;
+    call.reply.array(listed.len() * (1 + usize::from(in_pairs)));
+    for member in listed {
+        call.reply.bulk(member.name());
+        match kind {
+            Kind::Sorted => call.reply.bulk(&format_float(member.score())),
+            _ if in_pairs => call.reply.bulk(member.value()),
+            _ => {}
+        }
+    }
+    Ok(())
+}

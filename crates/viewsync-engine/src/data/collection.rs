@@ -1,0 +1,200 @@
+//! Hashes, sets, sorted sets and lists. They differ only in which of two indexes they keep.
+
+use smallvec::SmallVec;
+use triomphe::ThinArc;
+
+use super::{Tree, joined, order_of_name};
+
+/// What a member counts against the memory limit beyond its bytes: its header, its slots in half-empty
+/// nodes, and the allocator's rounding.
+const MEMBER_OVERHEAD_BYTES: usize = 100;
+
+/// Redis lists a hash or a set of up to this size in the order of arrival, and programs come to rely on it.
+const SMALL: usize = 512;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Hash,
+    Set,
+    Sorted,
+    List,
+}
+
+/// A field with its value, a member with its score, or an element of a list, in one allocation.
+#[derive(Clone)]
+pub struct Member(ThinArc<Header, u8>);
+
+#[derive(Clone, Copy)]
+struct Header {
+    name_bytes: usize,
+    /// In a hash or a set, this rises with the time of arrival.
+    score: f64,
+}
+
+impl Member {
+    pub fn new(name: &[u8], value: &[u8], score: f64) -> Member {
+        Member(joined(Header { name_bytes: name.len(), score }, name, value))
+    }
+
+    pub fn name(&self) -> &[u8] {
+        &self.0.slice[..self.0.header.header.name_bytes]
+    }
+
+    pub fn value(&self) -> &[u8] {
+        &self.0.slice[self.0.header.header.name_bytes..]
+    }
+
+    pub fn score(&self) -> f64 {
+        self.0.header.header.score
+    }
+
+    fn cost(&self) -> usize {
+        self.0.slice.len() + MEMBER_OVERHEAD_BYTES
+    }
+}
+
+#[derive(Clone)]
+pub struct Collection {
+    kind: Kind,
+    cost: usize,
+    /// Empty in a list.
+    by_name: Tree<Member>,
+    /// A list's elements, or a sorted set's members by score and then name. Otherwise empty.
+    in_order: Tree<Member>,
+}
+
+/// Sorts as the score does, with both zeros alike.
+fn order_of_score(score: f64) -> u64 {
+    let bits = (score + 0.0).to_bits();
+    if bits >> 63 == 1 { !bits } else { bits | 1 << 63 }
+}
+
+impl Collection {
+    pub fn new(kind: Kind) -> Collection {
+        Collection { kind, cost: 0, by_name: Tree::default(), in_order: Tree::default() }
+    }
+
+    pub fn kind(&self) -> Kind {
+        self.kind
+    }
+
+    pub fn cost(&self) -> usize {
+        self.cost
+    }
+
+    pub fn len(&self) -> usize {
+        self.ranked().len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn by_name(&self) -> &Tree<Member> {
+        &self.by_name
+    }
+
+    fn ranked(&self) -> &Tree<Member> {
+        match self.kind {
+            Kind::Hash | Kind::Set => &self.by_name,
+            Kind::Sorted | Kind::List => &self.in_order,
+        }
+    }
+
+    pub fn get(&self, name: &[u8]) -> Option<&Member> {
+        find(&self.by_name, order_of_name(name), name).ok().map(|(_, member)| member)
+    }
+
+    pub fn at(&self, rank: usize) -> &Member {
+        self.ranked().get(rank)
+    }
+
+    pub fn range(
+        &self,
+        ranks: impl ExactSizeIterator<Item = usize>,
+    ) -> impl ExactSizeIterator<Item = &Member> {
+        self.ranked().range(ranks).map(|(_, member)| member)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Member> {
+        self.range(0..self.len())
+    }
+
+    fn is_listed_by_arrival(&self) -> bool {
+        matches!(self.kind, Kind::Hash | Kind::Set) && self.len() <= SMALL
+    }
+
+    /// Every member, in the order that clients are shown.
+    pub fn listed(&self) -> SmallVec<[&Member; 32]> {
+        let mut members = SmallVec::<[&Member; 32]>::from_iter(self.iter());
+        if self.is_listed_by_arrival() {
+            members.sort_unstable_by(|one, other| one.score().total_cmp(&other.score()));
+        }
+        members
+    }
+
+    /// As [`Collection::listed`], one at a time.
+    pub fn to_members(&self) -> Box<dyn Iterator<Item = Member> + Send> {
+        if self.is_listed_by_arrival() {
+            Box::new(Vec::from_iter(self.listed().into_iter().cloned()).into_iter())
+        } else {
+            self.ranked().clone().into_items()
+        }
+    }
+
+    /// How many members of a sorted set have a lower score, or have this one and a name that is `before`.
+    pub fn rank(&self, score: f64, before: impl Fn(&[u8]) -> bool) -> usize {
+        self.in_order.rank(order_of_score(score), |it| before(it.name()))
+    }
+
+    /// Adds to anything but a list, and gives back the member that had the same name.
+    pub fn put(&mut self, member: Member) -> Option<Member> {
+        self.cost += member.cost();
+        let sorted = (self.kind == Kind::Sorted).then(|| member.clone());
+        let order = order_of_name(member.name());
+        let old = match find(&self.by_name, order, member.name()) {
+            Ok((rank, _)) => Some(std::mem::replace(self.by_name.get_mut(rank), member)),
+            Err(rank) => {
+                self.by_name.insert(rank, order, member);
+                None
+            }
+        };
+        old.iter().for_each(|old| self.forget(old));
+        if let Some(member) = sorted {
+            let rank = self.rank(member.score(), |name| name < member.name());
+            self.in_order.insert(rank, order_of_score(member.score()), member);
+        }
+        old
+    }
+
+    pub fn remove(&mut self, name: &[u8]) -> Option<Member> {
+        let (rank, _) = find(&self.by_name, order_of_name(name), name).ok()?;
+        let old = self.by_name.remove(rank);
+        self.forget(&old);
+        Some(old)
+    }
+
+    fn forget(&mut self, old: &Member) {
+        self.cost -= old.cost();
+        if self.kind == Kind::Sorted {
+            self.in_order.remove(self.rank(old.score(), |name| name < old.name()));
+        }
+    }
+
+    /// Only for a list.
+    pub fn insert_at(&mut self, rank: usize, element: Member) {
+        self.cost += element.cost();
+        self.in_order.insert(rank, 0, element);
+    }
+
+    /// Only for a list.
+    pub fn remove_at(&mut self, rank: usize) -> Member {
+        let old = self.in_order.remove(rank);
+        self.cost -= old.cost();
+        old
+    }
+}
+
+fn find<'a>(tree: &'a Tree<Member>, order: u64, name: &[u8]) -> Result<(usize, &'a Member), usize> {
+    tree.find(order, |it| it.name().cmp(name))
+}

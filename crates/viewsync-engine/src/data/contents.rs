@@ -1,0 +1,117 @@
+//! The entries, with the index of their deadlines and the count of their memory, which are kept in step.
+
+use std::hint::black_box;
+
+use smallvec::SmallVec;
+
+use super::entry::Change;
+use super::{Entry, PREFETCH_BATCH, Tree, order_of_name};
+
+/// So few keys are probably in the processor's cache already.
+const KEYS_IN_CACHE: usize = 2000;
+
+/// All that `FLUSHDB` removes.
+#[derive(Clone, Default)]
+pub struct Contents {
+    entries: Tree<Entry>,
+    /// Ordered by deadline, and then by item. An item is the order of an entry that has that deadline.
+    deadlines: Tree<u64>,
+    bytes: usize,
+}
+
+/// Where a key is, or would be, until another is added or removed. Undoing those brings the place back.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub order: u64,
+    rank: usize,
+}
+
+impl Contents {
+    pub fn entries(&self) -> &Tree<Entry> {
+        &self.entries
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn find(&self, key: &[u8]) -> (Place, Option<&Entry>) {
+        let order = order_of_name(key);
+        match self.entries.find(order, |it| it.key().cmp(key)) {
+            Ok((rank, entry)) => (Place { order, rank }, Some(entry)),
+            Err(rank) => (Place { order, rank }, None),
+        }
+    }
+
+    pub fn prefetch(&self, orders: impl Iterator<Item = u64>) {
+        if self.entries.len() > KEYS_IN_CACHE {
+            let found = SmallVec::<[_; PREFETCH_BATCH]>::from_iter(self.entries.prefetch(orders));
+            black_box(
+                found.iter().filter_map(|entry| entry.key().last()).fold(0, |all, byte| all ^ byte),
+            );
+        }
+    }
+
+    pub fn next_deadline_ms(&self) -> Option<u64> {
+        self.deadlines.first_order()
+    }
+
+    /// Some of the entries whose time is up, longest overdue first.
+    pub fn longest_due(&self, now_ms: u64) -> Vec<Entry> {
+        let earliest = self.deadlines.range(0..self.deadlines.len().min(PREFETCH_BATCH));
+        let mut due = Vec::from_iter(earliest.take_while(|(at, _)| *at < now_ms));
+        due.dedup();
+        self.prefetch(due.iter().map(|(_, order)| *order));
+        let entries_of = |&(at, order): &(u64, u64)| {
+            let alike = self.entries.rank(order, |_| false)..self.entries.len();
+            let alike =
+                self.entries.range(alike).take_while(move |it| it.0 == order).map(|it| &it.1);
+            alike.filter(move |entry| entry.deadline_ms() == Some(at)).cloned()
+        };
+        due.into_iter().flat_map(entries_of).collect()
+    }
+
+    pub fn insert(&mut self, place: Place, new: Entry) {
+        self.account(place, (0, None), footprint(&new));
+        self.entries.insert(place.rank, place.order, new);
+    }
+
+    pub fn replace(&mut self, place: Place, new: Entry) -> Entry {
+        self.update(place, |entry| std::mem::replace(entry, new))
+    }
+
+    pub fn change(&mut self, place: Place, change: Change, version: u64) -> (Change, u64) {
+        self.update(place, |entry| entry.change(change, version))
+    }
+
+    pub fn remove(&mut self, place: Place) -> Entry {
+        let old = self.entries.remove(place.rank);
+        self.account(place, footprint(&old), (0, None));
+        old
+    }
+
+    fn update<T>(&mut self, place: Place, update: impl FnOnce(&mut Entry) -> T) -> T {
+        let entry = self.entries.get_mut(place.rank);
+        let (before, outcome, after) = (footprint(entry), update(entry), footprint(entry));
+        self.account(place, before, after);
+        outcome
+    }
+
+    fn account(&mut self, place: Place, (old_cost, from): Footprint, (cost, to): Footprint) {
+        self.bytes = self.bytes + cost - old_cost;
+        let before = |order: &u64| *order < place.order;
+        if let Some(at) = from.filter(|_| from != to) {
+            self.deadlines.remove(self.deadlines.rank(at, before));
+        }
+        if let Some(at) = to.filter(|_| from != to) {
+            self.deadlines.insert(self.deadlines.rank(at, before), at, place.order);
+        }
+    }
+}
+
+/// An entry's cost and deadline.
+type Footprint = (usize, Option<u64>);
+
+fn footprint(entry: &Entry) -> Footprint {
+    (entry.cost(), entry.deadline_ms())
+}

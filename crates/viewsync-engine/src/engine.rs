@@ -1,0 +1,258 @@
+//! The interface: requests in, and replies and decisions out.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use crate::call::{Call, KEPT_BUFFER_BYTES};
+use crate::data::Undo;
+use crate::format::edit::Edit;
+use crate::format::{check_sequence, decision};
+use crate::{Command, Context, Error, FormatError, Host, Loader, Snapshot};
+
+/// One call of [`Engine::expire`] stops at this many bytes of edits, which is about a millisecond of work.
+const EXPIRY_BATCH_BYTES: usize = 16 << 10;
+
+/// A point in a group's history, for `WATCH`. It means the same to every member.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Version(pub u64);
+
+/// One member's copy of a group's data. [The crate's page](crate) gives the order of calls.
+pub struct Engine {
+    call: Call,
+    /// The end of the last decision that is settled.
+    settled: Mark,
+    /// The end of each decision that is sealed but not settled, oldest first.
+    in_flight: VecDeque<Mark>,
+    garbage: Vec<Box<dyn Send>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    version: u64,
+    /// How many records the undo log has had up to here, including those since dropped from its front.
+    logged: usize,
+}
+
+impl Engine {
+    /// An engine with no keys.
+    pub fn new(host: Arc<dyn Host>) -> Engine {
+        Engine {
+            call: Call::new(host),
+            settled: Mark::default(),
+            in_flight: VecDeque::new(),
+            garbage: Vec::new(),
+        }
+    }
+
+    /// Says which keys the next requests are for, about [`PREFETCH_BATCH`](crate::PREFETCH_BATCH) at a time. It
+    /// changes nothing, but in a large group it saves up to a third of their cost, which is mostly waiting for memory.
+    pub fn prefetch<'a>(&self, keys: impl IntoIterator<Item = &'a [u8]>) {
+        self.call.keys.prefetch(keys.into_iter());
+    }
+
+    /// Runs a command, given as its name and then its arguments, on top of all that has been run before.
+    /// Gives the reply as it goes on the wire. Any edits join the next decision.
+    pub fn execute(&mut self, context: &Context, words: &[impl AsRef<[u8]>]) -> &[u8] {
+        self.answer(context, |call| run(call, words))
+    }
+
+    /// The engine's part of `WATCH`. Like a reply, the version may be used only once all before it is settled.
+    ///
+    /// # Errors
+    ///
+    /// If there are too many keys for one request.
+    pub fn watch(
+        &mut self,
+        context: &Context,
+        keys: &[impl AsRef<[u8]>],
+    ) -> Result<Version, Error> {
+        self.call.atomically(context, |call| {
+            keys.iter().try_for_each(|key| call.expire_if_due(key.as_ref()))
+        })?;
+        Ok(self.version())
+    }
+
+    /// The engine's part of `EXEC`: runs the commands as one request, unless a watched key has changed since
+    /// its version. As in Redis, a command that fails does not stop the others. But if one cannot be
+    /// [resolved](Command::resolve), or a limit is passed, none has any effect and the reply is one error.
+    pub fn transact<W: AsRef<[u8]>>(
+        &mut self,
+        context: &Context,
+        watched: &[(W, Version)],
+        commands: &[impl AsRef<[W]>],
+    ) -> &[u8] {
+        self.answer(context, |call| {
+            for (key, since) in watched {
+                call.expire_if_due(key.as_ref())?;
+                if call.keys.may_have_changed(key.as_ref(), since.0) {
+                    call.reply.null_array();
+                    return Ok(());
+                }
+            }
+            call.reply.array(commands.len());
+            commands.iter().try_for_each(|words| run(call, words.as_ref()))
+        })
+    }
+
+    fn answer(
+        &mut self,
+        context: &Context,
+        work: impl FnOnce(&mut Call) -> Result<(), Error>,
+    ) -> &[u8] {
+        // A refusal is in the reply.
+        let _ = self.call.atomically(context, work);
+        &self.call.reply.bytes
+    }
+
+    /// Removes a batch of the keys whose time is up, longest overdue first, and counts them. The edits join
+    /// the next decision. The owner calls this, between other work, until it gives 0.
+    pub fn expire(&mut self, context: &Context) -> usize {
+        let before = self.key_count();
+        let batch =
+            self.call.atomically(&Context { time_limit: Duration::MAX, ..*context }, |call| {
+                let now_ms = context.expired_before_ms;
+                while call.written_bytes() < EXPIRY_BATCH_BYTES && call.keys.has_due(now_ms) {
+                    let due = call.keys.longest_due(now_ms);
+                    due.iter()
+                        .try_for_each(|entry| call.edit(Edit::Expire { key: entry.key() }))?;
+                }
+                Ok(())
+            });
+        batch.expect("a batch is far within every limit");
+        before - self.key_count()
+    }
+
+    /// The earliest deadline. [`Engine::expire`] has work from the millisecond after it.
+    pub fn next_deadline_ms(&self) -> Option<u64> {
+        self.call.keys.next_deadline_ms()
+    }
+
+    /// About how large a decision [`Engine::seal`] would give now.
+    pub fn unsealed_bytes(&self) -> usize {
+        self.call.edits.len()
+    }
+
+    /// Makes one decision of all edits since the last, or gives `None` if there were none.
+    pub fn seal(&mut self) -> Option<Vec<u8>> {
+        if self.call.edits.is_empty() {
+            return None;
+        }
+        let (from, to) =
+            (self.in_flight.back().unwrap_or(&self.settled).version, self.call.keys.version());
+        let decision = decision::encode(from, to, &self.call.edits);
+        self.in_flight.push_back(self.present());
+        self.call.edits.clear();
+        self.call.edits.shrink_to(KEPT_BUFFER_BYTES);
+        Some(decision)
+    }
+
+    fn present(&self) -> Mark {
+        Mark {
+            version: self.call.keys.version(),
+            logged: self.settled.logged + self.call.undo.len(),
+        }
+    }
+
+    /// Makes the oldest decision in flight permanent.
+    ///
+    /// # Panics
+    ///
+    /// If none is [in flight](Engine::in_flight).
+    pub fn settle(&mut self) {
+        let end = self.in_flight.pop_front().expect("a decision is in flight");
+        self.settle_to(end);
+    }
+
+    fn settle_to(&mut self, end: Mark) {
+        let spent = self.call.undo.drain(..end.logged - self.settled.logged);
+        self.garbage.extend(spent.filter(Undo::is_slow_to_drop).map(|it| Box::new(it) as _));
+        if self.call.undo.is_empty() {
+            self.call.undo.shrink_to(KEPT_BUFFER_BYTES / size_of::<Undo>());
+        }
+        self.settled = end;
+    }
+
+    /// How many decisions are sealed, and neither settled nor discarded.
+    pub fn in_flight(&self) -> usize {
+        self.in_flight.len()
+    }
+
+    /// Takes back every edit that is not settled. If one of those decisions turns out to be settled after
+    /// all, [apply](Engine::apply) it like anybody else's.
+    pub fn discard(&mut self) {
+        self.call.keys.undo(self.call.undo.drain(..), self.settled.version);
+        self.call.edits.clear();
+        self.in_flight.clear();
+    }
+
+    /// Applies the group's next settled decision. Any unsettled edits of this engine's own are discarded first,
+    /// since they were not built on it.
+    ///
+    /// # Errors
+    ///
+    /// If it is damaged, is from a later build, or is not the next. None of it is then applied.
+    pub fn apply(&mut self, decision: &[u8]) -> Result<(), FormatError> {
+        self.discard();
+        let Call { keys, undo, .. } = &mut self.call;
+        let outcome = decision::read(decision, |after, edits| {
+            check_sequence(keys.version(), after)?;
+            keys.prefetch(edits.iter().filter_map(Edit::key));
+            edits.iter().try_for_each(|&edit| keys.apply(edit, undo))
+        });
+        match outcome {
+            Ok(()) => self.settle_to(self.present()),
+            Err(_) => self.discard(),
+        }
+        outcome
+    }
+
+    /// The data as the settled decisions left it. This takes time for each unsettled edit, but none for each key.
+    pub fn snapshot(&self) -> Snapshot {
+        let mut keys = self.call.keys.clone();
+        keys.undo(self.call.undo.iter().cloned(), self.settled.version);
+        Snapshot::of(keys)
+    }
+
+    /// Replaces all that is held, settled or not, with a snapshot.
+    ///
+    /// # Errors
+    ///
+    /// If the loader is not [whole](Loader::is_whole). Nothing is then changed.
+    pub fn install(&mut self, loader: Loader) -> Result<(), FormatError> {
+        let keys = loader.finish()?;
+        let mut new = Engine::new(self.call.host.clone());
+        (new.settled.version, new.call.keys) = (keys.version(), keys);
+        let old = std::mem::replace(self, new);
+        self.garbage.push(Box::new(old));
+        Ok(())
+    }
+
+    /// Large values that are no longer needed. Take them after settling, applying or installing, and drop them
+    /// on another thread: freeing a gigabyte would silence a server for long enough to be evicted.
+    pub fn take_garbage(&mut self) -> Option<impl Send + use<>> {
+        (!self.garbage.is_empty()).then(|| std::mem::take(&mut self.garbage))
+    }
+
+    /// How many edits the group has made, settled or not. A request wrote if and only if this rose.
+    pub fn version(&self) -> Version {
+        Version(self.call.keys.version())
+    }
+
+    /// How many keys are held, with unsettled edits counted.
+    pub fn key_count(&self) -> usize {
+        self.call.keys.entries().len()
+    }
+
+    /// What counts against [`Context::max_memory_bytes`], with unsettled edits counted.
+    pub fn memory_bytes(&self) -> usize {
+        self.call.keys.bytes()
+    }
+}
+
+fn run(call: &mut Call, words: &[impl AsRef<[u8]>]) -> Result<(), Error> {
+    let words = SmallVec::<[&[u8]; 16]>::from_iter(words.iter().map(AsRef::as_ref));
+    call.run(Command::resolve(&words)?, &words)
+}

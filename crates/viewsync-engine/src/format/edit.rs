@@ -1,0 +1,117 @@
+//! The small changes that commands are turned into.
+
+use minicbor::{Decode, Encode};
+
+/// A result, and never a command: applying one needs no clock, no randomness and no script.
+#[derive(Debug, Clone, Copy, PartialEq, Encode, Decode)]
+#[cbor(map)]
+#[rustfmt::skip]
+pub enum Edit<'a> {
+    /// Makes the key a string, whatever it was.
+    #[n(0)] Set {
+        #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
+        #[cbor(b(1), with = "minicbor::bytes")] value: &'a [u8],
+        #[n(2)] deadline_ms: Option<u64>,
+    },
+    /// Overwrites part of a string, which is padded with zeros if it is too short.
+    #[n(1)] Patch {
+        #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
+        #[n(1)] offset: usize,
+        #[cbor(b(2), with = "minicbor::bytes")] bytes: &'a [u8],
+    },
+    /// Also stands for the removal of a collection's last member.
+    #[n(2)] Delete {
+        #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
+    },
+    /// Deletes a key because the owner found that its time was up.
+    #[n(3)] Expire {
+        #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
+    },
+    /// Sets or clears the last millisecond of Unix time in which the key exists.
+    #[n(4)] Deadline {
+        #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
+        #[n(1)] deadline_ms: Option<u64>,
+    },
+    /// Copies a value and its deadline.
+    #[n(5)] Copy {
+        #[cbor(b(0), with = "minicbor::bytes")] from: &'a [u8],
+        #[cbor(b(1), with = "minicbor::bytes")] to: &'a [u8],
+    },
+    /// Moves a value and its deadline.
+    #[n(6)] Rename {
+        #[cbor(b(0), with = "minicbor::bytes")] from: &'a [u8],
+        #[cbor(b(1), with = "minicbor::bytes")] to: &'a [u8],
+    },
+    /// Sets a field of a hash. Like the next three, it creates the key if need be.
+    #[n(7)] PutField {
+        #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
+        #[cbor(b(1), with = "minicbor::bytes")] field: &'a [u8],
+        #[cbor(b(2), with = "minicbor::bytes")] value: &'a [u8],
+    },
+    /// Adds to a set.
+    #[n(8)] PutMember {
+        #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
+        #[cbor(b(1), with = "minicbor::bytes")] member: &'a [u8],
+    },
+    /// Adds to a sorted set, or changes a score.
+    #[n(9)] PutScore {
+        #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
+        #[cbor(b(1), with = "minicbor::bytes")] member: &'a [u8],
+        #[n(2)] score: f64,
+    },
+    /// Adds to a list.
+    #[n(10)] Insert {
+        #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
+        #[n(1)] rank: usize,
+        #[cbor(b(2), with = "minicbor::bytes")] element: &'a [u8],
+    },
+    /// Takes from a hash, a set or a sorted set, and leaves something there.
+    #[n(11)] Remove {
+        #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
+        #[cbor(b(1), with = "minicbor::bytes")] member: &'a [u8],
+    },
+    /// Takes from a list or a sorted set, and leaves something there.
+    #[n(12)] RemoveRange {
+        #[cbor(b(0), with = "minicbor::bytes")] key: &'a [u8],
+        #[n(1)] rank: usize,
+        #[n(2)] count: usize,
+    },
+    /// Deletes every key.
+    #[n(13)] Flush,
+    /// Changes nothing, but reaches every member in order with the changes.
+    #[n(14)] Publish {
+        #[cbor(b(0), with = "minicbor::bytes")] channel: &'a [u8],
+        #[cbor(b(1), with = "minicbor::bytes")] message: &'a [u8],
+        #[n(2)] is_sharded: bool,
+    },
+    /// Keeps a script for any later owner. A replica does not compile it.
+    #[n(15)] LoadScript {
+        #[cbor(b(0), with = "minicbor::bytes")] source: &'a [u8],
+    },
+    /// Forgets every script.
+    #[n(16)] FlushScripts,
+}
+
+impl<'a> Edit<'a> {
+    /// The key that it writes.
+    pub fn key(&self) -> Option<&'a [u8]> {
+        match *self {
+            Edit::Set { key, .. }
+            | Edit::Patch { key, .. }
+            | Edit::Delete { key }
+            | Edit::Expire { key }
+            | Edit::Deadline { key, .. }
+            | Edit::Copy { to: key, .. }
+            | Edit::Rename { to: key, .. }
+            | Edit::PutField { key, .. }
+            | Edit::PutMember { key, .. }
+            | Edit::PutScore { key, .. }
+            | Edit::Insert { key, .. }
+            | Edit::Remove { key, .. }
+            | Edit::RemoveRange { key, .. } => Some(key),
+            Edit::Flush | Edit::Publish { .. } | Edit::LoadScript { .. } | Edit::FlushScripts => {
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! All that the engine is told about the world.
+
+use std::time::Duration;
+
+use crate::Protocol;
+
+/// What comes with each request.
+#[derive(Debug, Clone, Copy)]
+pub struct Context {
+    /// The group's time, in milliseconds since 1970. New deadlines are counted from it.
+    pub now_ms: u64,
+    /// A key is gone if its deadline is before this. Where clocks disagree it is earlier than `now_ms`, so
+    /// that no key expires early. Either may go backwards.
+    pub expired_before_ms: u64,
+    /// Is mixed into the randomness of `SPOP`, `math.random` and the like. Many requests may share one.
+    pub seed: u64,
+    /// How to write the reply.
+    pub protocol: Protocol,
+    /// A request that would grow the data beyond this is refused.
+    pub max_memory_bytes: usize,
+    /// How long the request may run, by [`Host::stopwatch`]. Undoing it can take as long again, so keep this
+    /// below half of the time after which a silent member is evicted.
+    pub time_limit: Duration,
+}
+
+impl Context {
+    /// At this time, which is also the seed, in RESP2, with 1 GiB of memory and 80 ms to run.
+    pub fn at(now_ms: u64) -> Context {
+        Context {
+            now_ms,
+            expired_before_ms: now_ms,
+            seed: now_ms,
+            protocol: Protocol::Resp2,
+            max_memory_bytes: 1 << 30,
+            time_limit: Duration::from_millis(80),
+        }
+    }
+}
+
+/// What the engine has to ask in the middle of a request. Only the owner asks, so servers need not agree.
+pub trait Host: Send + Sync {
+    /// The time since any fixed moment. It is read only during scripts and long requests, and only to
+    /// refuse them. A simulator can give a constant, and a count of steps still ends every request.
+    fn stopwatch(&self) -> Duration;
+
+    /// Whether this key belongs to this group. A script that touches another is refused with `CROSSSLOT`.
+    /// The keys of other commands are for the router to check.
+    fn serves(&self, key: &[u8]) -> bool;
+
+    /// What `PUBLISH` or `SPUBLISH` should answer.
+    fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize;
+}

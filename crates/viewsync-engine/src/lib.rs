@@ -1,0 +1,26 @@
+#![doc = include_str!("../README.md")]
+
+mod call;
+mod commands;
+mod data;
+mod engine;
+mod error;
+mod format;
+mod host;
+mod limits;
+mod reply;
+mod script;
+mod slot;
+mod text;
+
+pub use commands::{COMMANDS, Command, Route};
+pub use data::{CURSOR_BITS, PREFETCH_BATCH};
+pub use engine::{Engine, Version};
+pub use error::{CROSS_SLOT, Error};
+pub use format::FormatError;
+pub use format::decision::{Effect, effects};
+pub use format::snapshot::{Loader, MAX_PART_BYTES, Snapshot};
+pub use host::{Context, Host};
+pub use limits::{MAX_KEY_BYTES, MAX_REPLY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES};
+pub use reply::Protocol;
+pub use slot::{SLOTS, slot};

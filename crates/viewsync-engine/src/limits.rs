@@ -1,0 +1,116 @@
+//! What one request may cost. There is one rule: a command, a transaction or a script that passes any
+//! limit is refused whole, and has no effect.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::Host;
+use crate::error::{Error, Result};
+
+/// The longest key.
+pub const MAX_KEY_BYTES: usize = 8 << 10;
+/// The longest string, field, member, element or message.
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// The most that one request adds to a decision. That is room for 8 MiB of values, with their keys.
+pub const MAX_WRITE_BYTES: usize = 12 << 20;
+/// The longest reply.
+pub const MAX_REPLY_BYTES: usize = 16 << 20;
+/// The most that a running script may add to Lua's heap, garbage included.
+pub const MAX_SCRIPT_MEMORY_BYTES: usize = 32 << 20;
+
+/// The work of one request. A step is one instruction of Lua, or up to about 10 ns of anything else.
+const MAX_STEPS: usize = 10_000_000;
+/// A request of fewer steps never reads the stopwatch.
+const STEPS_PER_CHECK: usize = 20_000;
+const SHORT_STEPS: usize = MAX_STEPS / 50;
+/// To look at a key or a member that is probably not in the processor's cache.
+const STEPS_PER_VISIT: usize = 20;
+/// To find one by name or by rank.
+pub const STEPS_PER_SEARCH: usize = 25;
+/// To add, change or remove one.
+pub const STEPS_PER_EDIT: usize = 50;
+/// Copying, comparing or hashing this much is one step.
+pub const BYTES_PER_STEP: usize = 32;
+
+pub const KEY_TOO_LARGE: Error = Error::new("ERR key is larger than 8 KiB");
+pub const VALUE_TOO_LARGE: Error = Error::new("ERR value is larger than 1 MiB");
+pub const WRITE_TOO_LARGE: Error =
+    Error::new("ERR request writes more than 12 MiB, counting keys, and had no effect");
+pub const REPLY_TOO_LARGE: Error =
+    Error::new("ERR reply is larger than 16 MiB, so the request had no effect");
+pub const TOO_MUCH_WORK: Error =
+    Error::new("ERR request takes too long, and had no effect: do the work in smaller parts");
+pub const SCRIPT_TOO_LARGE: Error =
+    Error::new("ERR script uses more than 32 MiB of memory, and had no effect");
+pub const OUT_OF_MEMORY: Error =
+    Error::new("OOM command not allowed when used memory > 'maxmemory'.");
+
+/// What the present request has spent. Once it is refused it stays so, whatever catches the error.
+pub struct Budget {
+    host: Arc<dyn Host>,
+    time_limit: Duration,
+    time_used: Duration,
+    last_reading: Option<Duration>,
+    steps: usize,
+    next_check: usize,
+    refusal: Option<Error>,
+}
+
+impl Budget {
+    pub fn new(host: Arc<dyn Host>) -> Budget {
+        let (time_limit, time_used, last_reading, steps, next_check, refusal) = Default::default();
+        Budget { host, time_limit, time_used, last_reading, steps, next_check, refusal }
+    }
+
+    pub fn begin(&mut self, time_limit: Duration) {
+        (self.time_used, self.last_reading, self.steps, self.refusal) = Default::default();
+        (self.time_limit, self.next_check) = (time_limit, STEPS_PER_CHECK);
+    }
+
+    pub fn spend(&mut self, steps: usize) -> Result {
+        self.steps = self.steps.saturating_add(steps);
+        if self.steps < self.next_check { Ok(()) } else { self.check_now() }
+    }
+
+    /// Checks the steps and the stopwatch, which starts with the first call.
+    pub fn check_now(&mut self) -> Result {
+        let now = self.host.stopwatch();
+        let lap = now.saturating_sub(self.last_reading.replace(now).unwrap_or(now));
+        // One long lap may be the server's own pause, for which a short request should not be refused.
+        self.time_used +=
+            if self.steps < SHORT_STEPS { lap.min(self.time_limit / 4 * 3) } else { lap };
+        if self.steps > MAX_STEPS || self.time_used > self.time_limit {
+            return Err(self.refuse(TOO_MUCH_WORK));
+        }
+        self.next_check = self.steps + STEPS_PER_CHECK;
+        Ok(())
+    }
+
+    pub fn spend_each(&mut self, count: usize, steps: usize) -> Result {
+        self.spend(count.saturating_mul(steps))
+    }
+
+    pub fn spend_on_bytes(&mut self, bytes: usize) -> Result {
+        self.spend(bytes / BYTES_PER_STEP)
+    }
+
+    /// Pays for looking at this many keys or members.
+    pub fn visit(&mut self, count: usize) -> Result {
+        self.spend_each(count, STEPS_PER_VISIT)
+    }
+
+    /// Pays for finding or comparing this name.
+    pub fn search(&mut self, name: &[u8]) -> Result {
+        self.spend(STEPS_PER_SEARCH + name.len() / BYTES_PER_STEP)
+    }
+
+    /// Gives the first reason for which the request was refused.
+    pub fn refuse(&mut self, why: Error) -> Error {
+        self.steps = usize::MAX;
+        self.refusal.get_or_insert(why).clone()
+    }
+
+    pub fn refusal(&self) -> Result {
+        self.refusal.clone().map_or(Ok(()), Err)
+    }
+}

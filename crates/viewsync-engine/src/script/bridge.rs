@@ -1,0 +1,130 @@
+//! The library `redis`, through which a script runs commands.
+
+use mlua::{FromLua, Lua, Value, Variadic};
+use smallvec::SmallVec;
+
+use super::library::{Library, number, raise};
+use super::running::{Running, running, spend};
+use super::{Access, replies};
+use crate::Protocol;
+use crate::commands::{Command, Route};
+use crate::data::digest;
+use crate::error::{CROSS_SLOT, Error, Result, fail};
+use crate::text::number::{Short, format_float};
+
+/// An argument of a command, unless it was neither a string nor a number. It is copied out at once, since
+/// mlua can refer to only a few thousand values at a time.
+struct Word(Option<Short>);
+
+impl FromLua for Word {
+    fn from_lua(value: Value, lua: &Lua) -> mlua::Result<Word> {
+        let Value::String(string) = value else {
+            return Ok(Word(number(&value).map(format_float)));
+        };
+        let word = Short::from_slice(&string.as_bytes());
+        if word.spilled() {
+            // One string may be passed many times, so this also bounds the memory of the copies.
+            running(lua).call.budget.spend(word.len() / 4)?;
+        }
+        Ok(Word(Some(word)))
+    }
+}
+
+pub fn install(lua: &Lua) -> mlua::Result<()> {
+    let redis = Library::named(lua, "redis")?;
+    redis.add("call", |lua, words| call(lua, words, true))?;
+    redis.add("pcall", |lua, words| call(lua, words, false))?;
+    redis.add("status_reply", |lua, text: Value| match text {
+        Value::String(text) => replies::tagged(lua, "ok", text),
+        _ => error_table(lua, b"ERR wrong number or type of arguments"),
+    })?;
+    redis.add("error_reply", |lua, text: Value| match text {
+        Value::String(text) => error_table(lua, &text.as_bytes()),
+        _ => error_table(lua, b"ERR wrong number or type of arguments"),
+    })?;
+    redis.add("sha1hex", |lua, words: Variadic<Word>| {
+        let [Word(word)] = &words[..] else {
+            return Err(Error::new("ERR wrong number of arguments").into());
+        };
+        let bytes = word.as_deref().unwrap_or_default();
+        spend(lua, bytes.len() / 4)?;
+        lua.create_string(digest(bytes))
+    })?;
+    redis.add("setresp", |lua, version: f64| {
+        running(lua).protocol = match version {
+            2.0 => Protocol::Resp2,
+            3.0 => Protocol::Resp3,
+            _ => return raise("RESP version must be 2 or 3."),
+        };
+        Ok(())
+    })?;
+    // A script's effects are always what is replicated, and the engine has no log to write to.
+    redis.add("replicate_commands", |_, ()| Ok(true))?;
+    redis.add("log", |_, ()| Ok(()))?;
+    for (level, name) in
+        ["LOG_DEBUG", "LOG_VERBOSE", "LOG_NOTICE", "LOG_WARNING"].into_iter().enumerate()
+    {
+        redis.set(name, level)?;
+    }
+    Ok(())
+}
+
+/// A text of one word is given the code `ERR`.
+fn error_table(lua: &Lua, text: &[u8]) -> mlua::Result<Value> {
+    let text = text.strip_prefix(b"-").unwrap_or(text);
+    let code: &[u8] = if text.contains(&b' ') { b"" } else { b"ERR " };
+    replies::tagged(lua, "err", lua.create_string([code, text].concat())?)
+}
+
+fn call(lua: &Lua, words: Variadic<Word>, raises: bool) -> mlua::Result<Value> {
+    let mut guard = running(lua);
+    let running = &mut *guard;
+    // The command's reply is written after the client's, and taken away again.
+    let start = running.call.reply.bytes.len();
+    let clients = std::mem::replace(&mut running.call.reply.protocol, running.protocol);
+    let outcome = run(running, &words);
+    let call = &mut running.call;
+    call.reply.protocol = clients;
+    call.budget.refusal()?;
+    outcome.unwrap_or_else(|error| call.reply.error(&error));
+    let is_long = call.reply.bytes.len() - start > 4096;
+    let value = match &call.reply.bytes[start..] {
+        [b'-', text @ .., b'\r', b'\n'] if raises => {
+            Err(Error::from(String::from_utf8_lossy(text).into_owned()).into())
+        }
+        mut reply => replies::read(lua, &mut reply),
+    };
+    call.reply.bytes.truncate(start);
+    drop(guard);
+    if is_long {
+        spend(lua, 0)?;
+    }
+    value
+}
+
+fn run(running: &mut Running, words: &[Word]) -> Result {
+    let words =
+        words.iter().map(|word| word.0.as_deref()).collect::<Option<SmallVec<[&[u8]; 16]>>>();
+    let words = words
+        .ok_or(Error::new("ERR Lua redis lib command arguments must be strings or integers"))?;
+    let name = words
+        .first()
+        .ok_or(Error::new("ERR Please specify at least one argument for this redis lib call"))?;
+    let command =
+        Command::named(name).ok_or(Error::new("ERR Unknown Redis command called from script"))?;
+    if !command.takes(words.len()) {
+        return fail("ERR Wrong number of args calling Redis command from script");
+    }
+    if command.is_scripting || command.route == Route::Connection {
+        return fail("ERR This Redis command is not allowed from script");
+    }
+    if command.writes && running.access == Access::OnlyReads {
+        return fail("ERR Write commands are not allowed from read-only scripts.");
+    }
+    let call = &mut running.call;
+    command.check_sizes(&words).map_err(|why| call.budget.refuse(why))?;
+    if !command.keys(&words).all(|key| call.host.serves(key)) {
+        return Err(call.budget.refuse(CROSS_SLOT));
+    }
+    call.run(command, &words)
+}

@@ -1,0 +1,184 @@
+//! The interpreter, and the scripts that it has compiled.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use mlua::chunk::ChunkMode;
+use mlua::{Function, Lua, LuaOptions, StdLib, Table, Value};
+
+use super::running::{Raised, Running, pace_hook, running};
+use super::{Access, bridge, library, replies};
+use crate::call::Call;
+use crate::commands::Words;
+use crate::data::Digest;
+use crate::error::{Error, Result};
+use crate::limits::MAX_SCRIPT_MEMORY_BYTES;
+use crate::{Host, Protocol};
+
+const CHUNK_NAME: &str = "@user_script";
+
+// Beyond either of these, the script that has gone unused for longest is forgotten.
+const MAX_COMPILED: usize = 500;
+const MAX_COMPILED_SOURCE_BYTES: usize = 4 << 20;
+
+/// More garbage than this is collected before the next script, so that it does not count against that one.
+const MAX_GARBAGE_BYTES: usize = 2 << 20;
+
+pub struct Machine {
+    lua: Lua,
+    /// Every script's globals, which none can change.
+    environment: Table,
+    /// The `run` of sandbox.lua.
+    runner: Function,
+    compiled: BTreeMap<Digest, Compiled>,
+    uses: u64,
+}
+
+struct Compiled {
+    function: Function,
+    source_bytes: usize,
+    last_use: u64,
+}
+
+impl Machine {
+    pub fn new(host: Arc<dyn Host>) -> mlua::Result<Machine> {
+        let lua = Lua::new_with(StdLib::MATH | StdLib::STRING | StdLib::TABLE, LuaOptions::new())?;
+        library::install(&lua)?;
+        bridge::install(&lua)?;
+        let helpers = (
+            lua.create_function(caught)?,
+            lua.create_function(note_line)?,
+            lua.create_function(super::running::spend)?,
+        );
+        let (environment, runner) =
+            lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call(helpers)?;
+        lua.set_app_data(Running {
+            call: Call::new(host),
+            access: Access::OnlyReads,
+            protocol: Protocol::Resp2,
+            failed_at_line: None,
+            idle_bytes: lua.used_memory(),
+            instructions_per_hook: 0,
+        });
+        Ok(Machine { lua, environment, runner, compiled: BTreeMap::new(), uses: 0 })
+    }
+
+    pub fn has_compiled(&self, digest: &Digest) -> bool {
+        self.compiled.contains_key(digest)
+    }
+
+    pub fn forget(&mut self) {
+        self.compiled.clear();
+    }
+
+    pub fn compile(&mut self, digest: &Digest, source: &[u8]) -> Result {
+        // Lua does not check bytecode, which could therefore do anything.
+        let chunk = self.lua.load(source).set_name(CHUNK_NAME).set_mode(ChunkMode::Text);
+        let function =
+            chunk.set_environment(self.environment.clone()).into_function().map_err(|error| {
+                let why = match error {
+                    mlua::Error::SyntaxError { message, .. } => message,
+                    other => other.to_string(),
+                };
+                format!("ERR Error compiling script (new function): {why}")
+            })?;
+        while (self.compiled.len() >= MAX_COMPILED
+            || self.compiled.values().map(|it| it.source_bytes).sum::<usize>()
+                > MAX_COMPILED_SOURCE_BYTES)
+            && let Some((&oldest, _)) = self.compiled.iter().min_by_key(|(_, it)| it.last_use)
+        {
+            self.compiled.remove(&oldest);
+        }
+        self.uses += 1;
+        self.compiled.insert(
+            *digest,
+            Compiled { function, source_bytes: source.len(), last_use: self.uses },
+        );
+        Ok(())
+    }
+
+    pub fn run(
+        &mut self,
+        call: &mut Call,
+        digest: &Digest,
+        keys: &Words,
+        arguments: &Words,
+        access: Access,
+    ) -> Result {
+        let script = self.compiled.get_mut(digest).expect("the script has been compiled");
+        self.uses += 1;
+        script.last_use = self.uses;
+        let lua = &self.lua;
+        {
+            let mut running = running(lua);
+            (running.access, running.protocol, running.failed_at_line) =
+                (access, Protocol::Resp2, None);
+            std::mem::swap(&mut running.call, call);
+        }
+        let outcome = within_limits(lua, || {
+            let (keys, arguments) = (sequence(lua, keys)?, sequence(lua, arguments)?);
+            pace_hook(lua)?;
+            self.runner.call((&script.function, keys, arguments))
+        });
+        let outcome = outcome.and_then(|(has_returned, value): (bool, Value)| match has_returned {
+            true => replies::write(lua, &value).map(Ok),
+            false => Ok(Err(value)),
+        });
+        let outcome = outcome.unwrap_or_else(|error| Err(Value::Error(Box::new(error))));
+        let outcome = outcome.map_err(|raised| failure(lua, digest, &raised));
+        std::mem::swap(&mut running(lua).call, call);
+        outcome
+    }
+}
+
+fn within_limits<T>(lua: &Lua, work: impl FnOnce() -> mlua::Result<T>) -> mlua::Result<T> {
+    if lua.used_memory() > running(lua).idle_bytes + MAX_GARBAGE_BYTES {
+        lua.gc_collect()?;
+        running(lua).idle_bytes = lua.used_memory();
+    }
+    lua.set_memory_limit(lua.used_memory() + MAX_SCRIPT_MEMORY_BYTES)?;
+    let outcome = work();
+    lua.set_memory_limit(0)?;
+    outcome
+}
+
+fn sequence(lua: &Lua, words: &Words) -> mlua::Result<Table> {
+    lua.create_sequence_from(words.iter().map(mlua::LuaString::wrap))
+}
+
+fn failure(lua: &Lua, digest: &Digest, raised: &Value) -> Error {
+    let text = match Raised::read(lua, raised) {
+        Raised::Reply(text) => text,
+        Raised::Message(text) => format!("ERR {text}"),
+    };
+    match running(lua).failed_at_line {
+        Some(line) => {
+            format!("{text} script: {}, on {CHUNK_NAME}:{line}.", digest.escape_ascii()).into()
+        }
+        None => text.into(),
+    }
+}
+
+/// What `pcall` gives for an error. A refusal cannot be caught.
+fn caught(lua: &Lua, value: Value) -> mlua::Result<Value> {
+    let (Raised::Reply(text) | Raised::Message(text)) = Raised::read(lua, &value);
+    super::running::spend(lua, 100)?;
+    match &value {
+        Value::Error(_) => lua.create_string(text).map(Value::String),
+        Value::Table(table) => {
+            Ok(Some(table.raw_get("err")?).filter(Value::is_string).unwrap_or(value))
+        }
+        _ => Ok(value),
+    }
+}
+
+/// Is called where an error is raised that nothing will catch.
+fn note_line(lua: &Lua, raised: Value) -> mlua::Result<Value> {
+    let line_at = |level| {
+        lua.inspect_stack(level, |frame| {
+            frame.current_line().filter(|_| frame.source().source.as_deref() == Some(CHUNK_NAME))
+        })
+    };
+    running(lua).failed_at_line = (1..10).map_while(line_at).flatten().next();
+    Ok(raised)
+}

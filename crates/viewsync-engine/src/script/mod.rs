@@ -1,0 +1,77 @@
+//! Lua scripts. Only an owner runs them, and their commands make edits like any others.
+
+mod bridge;
+mod library;
+mod machine;
+mod replies;
+mod running;
+
+use machine::Machine;
+
+use crate::call::Call;
+use crate::commands::Words;
+use crate::data::Digest;
+use crate::error::{Error, Result};
+
+const MAX_SOURCE_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Access {
+    OnlyReads,
+    Writes,
+}
+
+/// What this server keeps for scripts. None of it is replicated.
+#[derive(Default)]
+pub struct Scripting {
+    /// Made for the first script, so a member that has never been an owner has none.
+    machine: Option<Box<Machine>>,
+}
+
+impl Scripting {
+    pub fn has_compiled(&self, digest: &Digest) -> bool {
+        self.machine.as_ref().is_some_and(|it| it.has_compiled(digest))
+    }
+
+    pub fn forget(&mut self) {
+        self.machine.iter_mut().for_each(|it| it.forget());
+    }
+}
+
+fn with_machine(call: &mut Call, work: impl FnOnce(&mut Machine, &mut Call) -> Result) -> Result {
+    let mut machine = match call.scripting.machine.take() {
+        Some(machine) => machine,
+        None => Box::new(
+            Machine::new(call.host.clone())
+                .map_err(|error| format!("ERR Lua did not start: {error}"))?,
+        ),
+    };
+    let outcome = work(&mut machine, call);
+    call.scripting.machine = Some(machine);
+    outcome
+}
+
+pub fn compile(call: &mut Call, digest: &Digest, source: &[u8]) -> Result {
+    if source.len() > MAX_SOURCE_BYTES {
+        return Err(call.budget.refuse(Error::new("ERR script is larger than 256 KiB")));
+    }
+    // Nothing can interrupt the compiler, which walks the whole of a chain of jumps to add one.
+    let count = |word: &str| memchr::memmem::find_iter(source, word).count();
+    let jumps: usize = ["and", "or", "elseif", "break"].into_iter().map(count).sum();
+    call.budget.spend(1000 + 4 * source.len() + jumps * jumps / 8)?;
+    with_machine(call, |machine, _| machine.compile(digest, source))
+}
+
+/// Runs a script that has been compiled, and writes its reply.
+pub fn run(
+    call: &mut Call,
+    digest: &Digest,
+    keys: &Words,
+    arguments: &Words,
+    access: Access,
+) -> Result {
+    call.budget.spend(100)?;
+    call.budget.check_now()?;
+    call.budget.visit(keys.len() + arguments.len())?;
+    with_machine(call, |machine, call| machine.run(call, digest, keys, arguments, access))
+}

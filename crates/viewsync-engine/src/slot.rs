@@ -1,0 +1,22 @@
+//! Redis Cluster's division of keys.
+
+/// How many slots there are.
+pub const SLOTS: u16 = 16_384;
+
+/// The slot of a key or a channel. If it has a `{tag}` that is not empty, only the first tag counts.
+///
+/// ```
+/// use viewsync_engine::slot;
+///
+/// assert_eq!(slot(b"123456789"), 0x31c3);
+/// assert_eq!(slot(b"seat:{gala}:A1"), slot(b"gala"));
+/// assert_eq!(slot(b"a{{b}}{c}"), slot(b"{b"));
+/// assert_ne!(slot(b"a{}{gala}"), slot(b"gala"));
+/// ```
+pub fn slot(key: &[u8]) -> u16 {
+    let tag = memchr::memchr(b'{', key).and_then(|open| {
+        let rest = &key[open + 1..];
+        Some(&rest[..memchr::memchr(b'}', rest).filter(|&len| len > 0)?])
+    });
+    crc16::State::<crc16::XMODEM>::calculate(tag.unwrap_or(key)) % SLOTS
+}

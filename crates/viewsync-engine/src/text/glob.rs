@@ -1,0 +1,62 @@
+//! The patterns of `KEYS` and `SCAN`.
+
+use crate::error::Result;
+use crate::limits::Budget;
+
+/// On a mismatch only the last star takes more, so the work is at most the product of the lengths.
+pub fn matches(pattern: &[u8], text: &[u8], budget: &mut Budget) -> Result<bool> {
+    let (mut rest, mut at) = (pattern, 0);
+    let mut last_star = None;
+    let mut work = 0;
+    let is_match = loop {
+        work += 1;
+        if work > 4096 {
+            budget.spend(std::mem::take(&mut work) / 4)?;
+        }
+        let (fits, after) = match (rest, text.get(at)) {
+            ([b'*'], _) | ([], None) => break true,
+            ([b'*', after @ ..], _) => {
+                (rest, last_star) = (after, Some((after, at)));
+                continue;
+            }
+            (_, None) => break false,
+            ([], _) => (false, rest),
+            ([b'?', after @ ..], _) => (true, after),
+            ([b'[', class @ ..], Some(&byte)) => {
+                let (fits, after) = match_class(class, byte);
+                work += class.len() - after.len();
+                (fits, after)
+            }
+            ([b'\\', literal, after @ ..] | [literal, after @ ..], Some(byte)) => {
+                (literal == byte, after)
+            }
+        };
+        match &mut last_star {
+            _ if fits => (rest, at) = (after, at + 1),
+            Some((after_star, taken)) => {
+                *taken += 1;
+                (rest, at) = (*after_star, *taken);
+            }
+            None => break false,
+        }
+    };
+    budget.spend(work / 4)?;
+    Ok(is_match)
+}
+
+/// Takes what follows a `[`. Says whether the byte is in the class, and gives what follows its `]`.
+fn match_class(class: &[u8], byte: u8) -> (bool, &[u8]) {
+    let (is_negated, mut rest) =
+        class.strip_prefix(b"^").map_or((false, class), |rest| (true, rest));
+    let mut is_in = false;
+    loop {
+        let (one, other, after) = match rest {
+            [b'\\', literal, after @ ..] => (literal, literal, after),
+            [b']', after @ ..] | after @ [] => return (is_in != is_negated, after),
+            [from, b'-', to, after @ ..] => (from, to, after),
+            [literal, after @ ..] => (literal, literal, after),
+        };
+        is_in |= (one.min(other)..=one.max(other)).contains(&&byte);
+        rest = after;
+    }
+}

@@ -1,0 +1,5 @@
+//! Numbers and patterns, as Redis reads and writes them.
+
+pub mod extended;
+pub mod glob;
+pub mod number;

@@ -1,0 +1,324 @@
+//! Random commands get the same replies as from a real Redis. `tests/engine-beside-redis.sh` runs this.
+
+use std::io::{BufReader, Write};
+use std::os::unix::net::UnixStream;
+use std::time::{Duration, SystemTime};
+
+use viewsync_engine::{Command, Context, Protocol, Version};
+
+use crate::support::generator::{Generator, Words, show};
+use crate::support::resp::Resp;
+use crate::support::{Member, contents};
+
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+struct Redis(BufReader<UnixStream>);
+
+impl Redis {
+    fn ask(&mut self, words: &[impl AsRef<[u8]>]) -> Resp {
+        let mut request = format!("*{}\r\n", words.len()).into_bytes();
+        for word in words.iter().map(AsRef::as_ref) {
+            request.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
+        }
+        self.0.get_mut().write_all(&request).unwrap();
+        Resp::read(&mut self.0)
+    }
+}
+
+struct Pair {
+    redis: Redis,
+    owner: Member,
+    replica: Member,
+    generator: Generator,
+    is_redis_8: bool,
+    /// The most by which the two can have disagreed about when a command ran.
+    lag_ms: u64,
+    compared: usize,
+    errors: usize,
+    differences: usize,
+}
+
+fn name(words: &Words) -> String {
+    String::from_utf8_lossy(&words[0]).to_lowercase()
+}
+
+/// The crate's README lists each of these, but for those in which Redis 7 differs from 8.
+fn is_known_to_differ(command: &Words, is_redis_8: bool) -> bool {
+    let has = |options: [&str; 2]| {
+        command.iter().any(|word| options.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes())))
+    };
+    match &*name(command) {
+        "set" => has(["ifeq", "ifne"]) && has(["nx", "xx"]),
+        "lset" => command.get(2).is_some_and(|index| index.len() > 9),
+        "delex" => command.len() == 4 && !matches!(&command[2][..], b"IFEQ" | b"IFNE"),
+        "zrank" | "zrevrank" => command.len() == 4 && !is_redis_8,
+        _ => command.windows(2).any(|it| it[0] == b"AGGREGATE" && it[1] == b"COUNT"),
+    }
+}
+
+/// Takes from a reply whatever Redis leaves open. `sampling_gives_...` checks what is drawn at random.
+fn settled(command: &Words, mut reply: Resp) -> Resp {
+    fn shape(reply: Resp) -> Resp {
+        Resp { text: Vec::new(), items: reply.items.into_iter().map(shape).collect(), ..reply }
+    }
+    match &*name(command) {
+        _ if reply.kind == b'-' => reply,
+        "keys" | "hkeys" | "hvals" | "smembers" | "sinter" | "sunion" | "sdiff" => reply.sorted(1),
+        "hgetall" => reply.sorted(2),
+        "randomkey" | "hrandfield" | "srandmember" | "zrandmember" | "spop" => shape(reply),
+        name @ ("scan" | "sscan" | "hscan" | "zscan") => {
+            let in_pairs =
+                matches!(name, "hscan" | "zscan") && !command.contains(&b"NOVALUES".into());
+            reply.items[1] = reply.items[1].clone().sorted(1 + usize::from(in_pairs));
+            reply
+        }
+        _ => reply,
+    }
+}
+
+/// Redis sometimes writes a score with more digits than it needs.
+fn have_same_scores(ours: &Resp, theirs: &Resp) -> bool {
+    let score = |reply: &Resp| reply.to_string().parse::<f64>().unwrap_or(f64::NAN);
+    (ours.kind, ours.is_null, ours.items.len()) == (theirs.kind, theirs.is_null, theirs.items.len())
+        && (ours.text == theirs.text || (theirs.text.len() >= 16 && score(ours) == score(theirs)))
+        && ours.items.iter().zip(&theirs.items).all(|(ours, theirs)| have_same_scores(ours, theirs))
+}
+
+impl Pair {
+    fn compare(&mut self, sent: &Words, command: &Words, ours: Resp, theirs: Resp) {
+        self.lag_ms = self.lag_ms.max(now_ms() - self.owner.context.now_ms);
+        let slack = match &*name(command) {
+            "ttl" | "expiretime" => 1 + self.lag_ms / 1000,
+            "pttl" | "pexpiretime" => 1 + self.lag_ms,
+            _ => 0,
+        };
+        let is_close = |(ours, theirs): (i64, i64)| {
+            let has_overflowed_in_lua =
+                name(sent).starts_with("eval") && (ours, theirs) == (i64::MAX, i64::MIN);
+            has_overflowed_in_lua || (ours.min(theirs) > 0 && ours.abs_diff(theirs) <= slack)
+        };
+        let (ours, theirs) = (settled(command, ours), settled(command, theirs));
+        self.compared += 1;
+        self.errors += usize::from(theirs.kind == b'-');
+        let is_same = if name(command).starts_with('z') {
+            have_same_scores(&ours, &theirs)
+        } else {
+            ours == theirs
+        };
+        if !is_same && !ours.integer().zip(theirs.integer()).is_some_and(is_close) {
+            self.differ(&show(sent), &ours, &theirs);
+        }
+    }
+
+    fn differ(&mut self, what: &str, ours: &Resp, theirs: &Resp) {
+        println!(
+            "{what:.300}\n   ours: {:.300}\n  Redis: {:.300}",
+            format!("{ours:?}"),
+            format!("{theirs:?}")
+        );
+        self.differences += 1;
+        self.tell_both(&["FLUSHALL"]);
+    }
+
+    fn tell_both(&mut self, words: &[impl AsRef<[u8]>]) -> (Resp, Resp) {
+        (self.owner.ask(words), self.redis.ask(words))
+    }
+
+    /// `sent` is `command`, or a script that runs it.
+    fn check(&mut self, sent: &Words, command: &Words) {
+        if is_known_to_differ(command, self.is_redis_8) {
+            return;
+        }
+        let (ours, theirs) = self.tell_both(sent);
+        if name(command) == "spop" && theirs.kind != b'-' {
+            // Each drew other members.
+            for (cure, drawn) in [(b"SADD", &theirs), (b"SREM", &ours)] {
+                for member in
+                    drawn.items.iter().chain([drawn]).filter(|it| it.kind == b'$' && !it.is_null)
+                {
+                    self.redis.ask(&[cure, &command[1][..], &member.text]);
+                }
+            }
+        }
+        self.compare(sent, command, ours, theirs);
+    }
+
+    fn check_rule(&mut self, rule: &str) {
+        let command = self.generator.make(rule);
+        self.check(&command, &command);
+    }
+
+    fn check_mistake(&mut self) {
+        let command = self.generator.mistake();
+        // A scan's pages are not Redis's, and a range of names needs all scores to be equal.
+        if name(&command).ends_with("scan") || (name(&command) == "zadd" && command[1] == b"names")
+        {
+            return;
+        }
+        self.check(&command, &command);
+        // A deadline that is near would race with later commands.
+        if self.owner.engine.next_deadline_ms().is_some_and(|at| at < now_ms() + 10_000_000)
+            && command.len() > 1
+        {
+            self.tell_both(&[b"DEL", &command[1][..]]);
+        }
+    }
+
+    fn check_lapse(&mut self) {
+        let lapse = self.generator.make("lapse");
+        self.check(&lapse, &lapse);
+        std::thread::sleep(Duration::from_millis(3));
+        self.read_clock();
+        let command = std::iter::repeat_with(|| self.generator.make("command"))
+            .find(|it| it.contains(&lapse[1]))
+            .unwrap();
+        // Both count a key that has expired until they come across it.
+        for command in [command, vec![b"EXISTS".into(), lapse[1].clone()]] {
+            self.check(&command, &command);
+        }
+    }
+
+    fn read_clock(&mut self) {
+        self.owner.context =
+            Context { protocol: self.owner.context.protocol, seed: 0, ..Context::at(now_ms()) };
+    }
+
+    fn repeatable_command(&mut self) -> Words {
+        std::iter::repeat_with(|| self.generator.make("command"))
+            .find(|it| name(it) != "spop" && !is_known_to_differ(it, self.is_redis_8))
+            .unwrap()
+    }
+
+    fn check_transaction(&mut self) {
+        let mut story = String::new();
+        let mut watched = Vec::<(Vec<u8>, Version)>::new();
+        for _ in 0..self.generator.random.u8(..4) {
+            let key = self.generator.make("key").remove(0);
+            story += &format!("WATCH {}, ", key.escape_ascii());
+            self.redis.ask(&[b"WATCH", &key[..]]);
+            watched
+                .push((key.clone(), self.owner.engine.watch(&self.owner.context, &[key]).unwrap()));
+            let command = self.repeatable_command();
+            // These can be writes that change nothing, which only Redis takes for a change.
+            if name(&command) != "ltrim" && !command.iter().any(|it| it.ends_with(b"XAT")) {
+                story += &format!("{:.60}, ", show(&command));
+                self.check(&command, &command);
+            }
+        }
+        let commands =
+            Vec::from_iter((0..self.generator.random.u8(..5)).map(|_| self.repeatable_command()));
+        self.redis.ask(&["MULTI"]);
+        for command in &commands {
+            assert_eq!(self.redis.ask(command).text, b"QUEUED");
+        }
+        let theirs = self.redis.ask(&["EXEC"]);
+        let ours =
+            Resp::whole(self.owner.engine.transact(&self.owner.context, &watched, &commands));
+        if (ours.kind, ours.is_null, ours.items.len())
+            != (theirs.kind, theirs.is_null, theirs.items.len())
+        {
+            return self.differ(&(story + "EXEC"), &ours, &theirs);
+        }
+        for (command, (ours, theirs)) in
+            commands.iter().zip(ours.items.into_iter().zip(theirs.items))
+        {
+            self.compare(command, command, ours, theirs);
+        }
+    }
+
+    fn check_contents(&mut self) {
+        let (ours, theirs) =
+            (contents(|it| self.owner.ask(it), false), contents(|it| self.redis.ask(it), false));
+        match ours.iter().zip(&theirs).find(|(ours, theirs)| !have_same_scores(ours, theirs)) {
+            Some((ours, theirs)) => self.differ("the contents", ours, theirs),
+            None => assert_eq!(ours.len(), theirs.len()),
+        }
+        self.replicate();
+        assert_eq!(self.replica.contents(), self.owner.contents());
+        self.replica = Member::loaded(self.replica.engine.snapshot());
+        assert_eq!(self.replica.contents(), self.owner.contents());
+    }
+
+    fn check_keys(&mut self) {
+        let command = self.generator.make("command");
+        let theirs =
+            self.redis.ask(&[&[b"COMMAND".into(), b"GETKEYS".into()], &command[..]].concat()).items;
+        let ours = Command::resolve(&command).unwrap().keys(&command);
+        assert!(
+            name(&command) == "spublish" || ours.eq(theirs.iter().map(|it| &it.text)),
+            "{}",
+            show(&command)
+        );
+    }
+
+    fn replicate(&mut self) {
+        if self.owner.engine.unsealed_bytes() > 0 {
+            self.replica.engine.apply(&self.owner.decide()).unwrap();
+            drop((self.owner.engine.take_garbage(), self.replica.engine.take_garbage()));
+        }
+    }
+
+    fn step(&mut self) {
+        self.read_clock();
+        match self.generator.random.u16(..1000) {
+            0..2 => self.check_contents(),
+            2..6 => self.check_rule("flush"),
+            6..10 => self.check_lapse(),
+            10..20 => {
+                let (version, protocol) = self
+                    .generator
+                    .random
+                    .choice([("2", Protocol::Resp2), ("3", Protocol::Resp3)])
+                    .unwrap();
+                self.redis.ask(&["HELLO", version]);
+                self.owner.context.protocol = protocol;
+            }
+            20..40 => self.check_keys(),
+            40..80 => self.check_transaction(),
+            80..180 => self.check_mistake(),
+            180..280 => self.check_rule("scripted"),
+            280..380 => {
+                let command = self.generator.make("command");
+                let sent = [self.generator.make("relayed"), command.clone()].concat();
+                self.check(&sent, &command);
+            }
+            _ => self.check_rule("command"),
+        }
+        self.replicate();
+    }
+}
+
+#[test]
+#[ignore = "needs a Redis server, which tests/engine-beside-redis.sh starts"]
+fn random_commands_get_the_replies_that_redis_gives() {
+    let setting = |name| std::env::var(name).unwrap_or_else(|_| panic!("{name} is not set"));
+    let mut redis =
+        Redis(BufReader::new(UnixStream::connect(setting("SCRATCH_REDIS_SOCKET")).unwrap()));
+    let is_redis_8 = redis.ask(&["DELEX", "key"]).kind != b'-';
+    for ours in viewsync_engine::COMMANDS.iter().filter(|_| is_redis_8) {
+        let theirs = redis.ask(&["COMMAND", "INFO", ours.name]).items.remove(0).items;
+        let [arity, keys @ ..] = [1, 3, 4, 5].map(|at| theirs[at].integer().unwrap());
+        assert_eq!((ours.arity, ours.fixed_keys), (arity, keys), "{}", ours.name);
+    }
+    let generator = Generator::new(setting("SEED").parse().unwrap(), is_redis_8);
+    let (owner, replica) = (Member::new(), Member::new());
+    let mut pair = Pair {
+        redis,
+        owner,
+        replica,
+        generator,
+        is_redis_8,
+        lag_ms: 0,
+        compared: 0,
+        errors: 0,
+        differences: 0,
+    };
+    let wanted = setting("COMMANDS").parse().unwrap();
+    while pair.compared < wanted && pair.differences < 40 {
+        pair.step();
+    }
+    println!("{} replies compared, of which {} were errors", pair.compared, pair.errors);
+    assert_eq!(pair.differences, 0);
+}

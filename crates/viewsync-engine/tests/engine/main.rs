@@ -1,0 +1,11 @@
+//! The engine, through its public interface.
+
+mod beside_redis;
+mod expiry;
+mod formats;
+mod limits;
+mod replication;
+mod routing;
+mod scripts;
+mod support;
+mod transactions;
