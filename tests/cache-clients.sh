@@ -1,16 +1,18 @@
 #!/usr/bin/env bash
 # redis-cli, redis-benchmark, redis-py, Jedis and Lettuce work, unmodified, against `viewsync-cache dev`.
-# needs: default-jdk-headless iproute2 maven python3 python3-venv redis-tools
+# needs: default-jdk-headless iproute2 maven python3 python3-venv redis-tools util-linux
 set -euo pipefail
 
 deps=$PWD/target/cache-clients
-[ -d "$deps/venv" ] || python3 -m venv "$deps/venv"
-"$deps/venv/bin/pip" install -q --disable-pip-version-check 'redis==8.2.1'
-mvn -q -B -f tests/cache-clients -Dmaven.repo.local="$deps/maven" \
-  dependency:copy-dependencies -DoutputDirectory="$deps/jars"
+if [ "${1:-}" != --prepared ]; then
+  [ -d "$deps/venv" ] || python3 -m venv "$deps/venv"
+  "$deps/venv/bin/pip" install -q --disable-pip-version-check 'redis==8.2.1'
+  mvn -q -B -f tests/cache-clients -Dmaven.repo.local="$deps/maven" \
+    dependency:copy-dependencies -DoutputDirectory="$deps/jars"
+  exec tests/lib/private-network "$0" --prepared
+fi
 
-port=$((10000 + RANDOM % 20000))
-while [ -n "$(ss -Htln "sport >= $port and sport <= $((port + 2))")" ]; do port=$((port + 3)); done
+port=7000
 target/release/viewsync-cache dev --servers 3 --port $port >"$deps/dev.log" 2>&1 &
 trap 'status=$?; kill $!; wait; [ $status = 0 ] || tail -n 40 "$deps/dev.log"' EXIT
 

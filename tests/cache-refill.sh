@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # After a power cut, the commands that `viewsync status` prints refill a cache group from a file, while a buyer retries.
-# needs: iproute2 redis-tools
+# needs: iproute2 redis-tools util-linux
 set -euo pipefail
+[ "${1:-}" = --prepared ] || exec tests/lib/private-network "$0" --prepared
 
 PATH=$PWD/target/release:$PATH
 dir=$(mktemp -d)
@@ -9,8 +10,7 @@ cd "$dir"
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -r "$dir"' EXIT
 until_true() { timeout 60 bash -c "until $1; do sleep 0.1; done"; }
 
-port=$((10000 + RANDOM % 20000))
-while [ -n "$(ss -Htln "sport >= $port and sport <= $((port + 8))")" ]; do port=$((port + 9)); done
+port=7000
 echo operator-secret >operator.token
 cat >fleet.toml <<EOT
 cluster = "refill"

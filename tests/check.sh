@@ -1,5 +1,15 @@
 #!/usr/bin/env bash
 # The short form of check/: sidecars and the cache under each kind of fault, judged from their clients' records.
+# It runs its fleets in batches, which are dealt out to the parts.
 # needs: iproute2 nftables python3 python3-venv util-linux
+# cores: 4
+# minutes: 3
+# parts: 4
 set -euo pipefail
-check/run short
+
+fleets=$(python3 -B -c "from check.plans import FORMS
+print(*(plan.name for plan in FORMS['short'] if (plan.batch - ${1:-1}) % ${2:-1} == 0))")
+# The parts share the clients that this installs.
+flock target/check.lock check/run --help >/dev/null
+# shellcheck disable=SC2086
+check/run short --only $fleets

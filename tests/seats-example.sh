@@ -3,7 +3,7 @@
 # Its ports are fixed, so it runs in a network namespace of its own.
 # needs: iproute2 python3 util-linux
 set -euo pipefail
-[ $# = 1 ] || cargo build -q --locked -p viewsync --example seats
+[ $# = 1 ] || cargo build -q --locked --workspace --example seats
 exec unshare -rnpf --kill-child python3 -B - "${1:-target/debug/examples/seats}" <<'PYTHON'
 import re, signal, subprocess, sys, tempfile, time
 

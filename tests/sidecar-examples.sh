@@ -1,15 +1,18 @@
 #!/usr/bin/env bash
 # The Python and Java examples share a group while members are killed and come back, and two
 # redis-cli terminals talk through a channel.
-# needs: curl default-jdk-headless maven python3 python3-venv redis-tools
+# needs: curl default-jdk-headless iproute2 maven python3 python3-venv redis-tools util-linux
 set -euo pipefail
 
 deps=$PWD/target/sidecar-examples
-[ -d "$deps/venv" ] || python3 -m venv "$deps/venv"
-"$deps/venv/bin/pip" install -q --disable-pip-version-check -r examples/python/requirements.txt
-mvn -q -B -f examples/java -Dmaven.repo.local="$deps/maven" \
-  dependency:copy-dependencies -DoutputDirectory="$deps/jars"
-javac -Xlint:all -Werror -cp "$deps/jars/*" -d "$deps/classes" examples/java/src/main/java/Tally.java
+if [ "${1:-}" != --prepared ]; then
+  [ -d "$deps/venv" ] || python3 -m venv "$deps/venv"
+  "$deps/venv/bin/pip" install -q --disable-pip-version-check -r examples/python/requirements.txt
+  mvn -q -B -f examples/java -Dmaven.repo.local="$deps/maven" \
+    dependency:copy-dependencies -DoutputDirectory="$deps/jars"
+  javac -Xlint:all -Werror -cp "$deps/jars/*" -d "$deps/classes" examples/java/src/main/java/Tally.java
+  exec tests/lib/private-network "$0" --prepared
+fi
 
 run=$(mktemp -d)
 finish() {
@@ -31,19 +34,8 @@ eventually() {
   done
 }
 
-# Six free ports: three for the sidecars, then three for the examples' HTTP.
-port=$(python3 - <<'PYTHON'
-import random, socket
-while True:
-    first = random.randrange(10000, 32000)
-    try:
-        held = [socket.create_server(("127.0.0.1", first + n)) for n in range(6)]
-        break
-    except OSError:
-        pass
-print(first)
-PYTHON
-)
+# Six ports: three for the sidecars, then three for the examples' HTTP.
+port=7000
 url() { echo "http://127.0.0.1:$((port + 3 + $1))"; }
 show() { curl -fsS --noproxy '*' -m 20 "$(url "$1")"; }
 

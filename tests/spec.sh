@@ -1,5 +1,7 @@
 #!/usr/bin/env bash
 # Model-checks the protocol at small sizes, and checks that removing any one of its rules breaks it. See spec/README.md.
 # needs: spin gcc
+# cores: 4
+# minutes: 2
 set -euo pipefail
-exec spec/check quick
+JOBS=$(nproc) exec spec/check quick

@@ -1,0 +1,55 @@
+"""What there is to run. A lane is one command, which gets cores of its own."""
+
+import json
+import re
+import subprocess
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+
+BUILD_TESTS = ["cargo", "test", "--workspace", "--locked", "--no-run"]
+BUILD_RELEASE = ["cargo", "build", "--workspace", "--locked", "--release"]
+MANY_TESTS = 50
+
+
+@dataclass
+class Lane:
+    name: str
+    command: list[str]
+    cores: int = 2
+    minutes: float = 1  # a rough length, so that the longest lanes can start first
+    needs: list[str] = field(default_factory=list)  # Debian packages
+    folder: Path = Path()
+    env: dict[str, str] = field(default_factory=dict)
+
+
+DOC_TESTS = Lane("rust/doc", ["cargo", "test", "--workspace", "--locked", "--doc", "--no-fail-fast"])
+
+
+def of_script(path: Path) -> list[Lane]:
+    """One lane, or one for each of its parts. docs/testing.md explains the header."""
+    header = dict(re.findall(r"^# (needs|cores|minutes|parts):(.*)$", path.read_text(), re.MULTILINE))
+    cores, minutes = int(header.get("cores", Lane.cores)), float(header.get("minutes", Lane.minutes))
+    whole = Lane(str(path), [str(path)], cores, minutes, header.get("needs", "").split())
+    if "parts" not in header:
+        return [whole]
+    parts = int(header["parts"])
+    return [
+        replace(whole, name=f"{path}/{part}", command=[str(path), str(part), str(parts)])
+        for part in range(1, parts + 1)
+    ]
+
+
+def test_binaries() -> list[Lane]:
+    """Every binary that `cargo test --workspace` would run, in the folder where it would run it."""
+    built = subprocess.check_output([*BUILD_TESTS, "--quiet", "--message-format=json"], text=True)
+    lanes = []
+    for message in map(json.loads, built.splitlines()):
+        if (binary := message.get("executable")) and message["profile"]["test"]:
+            crate, target = Path(message["manifest_path"]).parent, message["target"]
+            name = f"rust/{crate.name}/{'lib' if 'lib' in target['kind'] else target['name']}"
+            # A binary runs one test for each core, and most tests of real servers spend their time waiting.
+            count = subprocess.check_output([binary, "--list"], text=True).count(": test\n")
+            cores, minutes = (6, 3) if "test" in target["kind"] and count >= MANY_TESTS else (4, 0.5)
+            env = {"CARGO_MANIFEST_DIR": str(crate)}
+            lanes.append(Lane(name, [binary], cores, minutes, folder=crate, env=env))
+    return lanes
