@@ -99,9 +99,8 @@ class Operator:
         whole = [name for name in self._fleet.groups if name not in short]
         self.run("init", *short, *BRIEFLY, expect=FAILED, why="a server is absent, and has not been named")
         self.run("init", *short, "--absent", ",".join(late), expect=OK, why="the absent are named")
-        absent = ("--absent", ",".join(late)) if self._fleet.plan.cache else ()
-        if absent:
-            self.run("init", *whole, *BRIEFLY, expect=FAILED, why="a silent server may hold the same keys")
+        absent = ("--absent", ",".join(late))
+        self.run("init", *whole, *BRIEFLY, expect=FAILED, why="a silent server may hold the same data")
         self.run("init", *whole, *absent, expect=OK, why="the whole roster waits for it")
 
     def await_applications(self, running: list[str]) -> None:

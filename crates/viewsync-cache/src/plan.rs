@@ -5,12 +5,12 @@
 //! 2. **A group starts only if no other holds any of its keys.** An operator's command brings a
 //!    [`Census`] of the whole fleet to judge by. Under `auto_init` the servers ask each other instead.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{bail, ensure};
 use viewsync::{Configuration, Fleet, GroupSpec, Name, Order, toml};
-use viewsync_ops::{Application, Census, few};
+use viewsync_ops::{Application, Census};
 
 use crate::layout::{GroupSettings, Share};
 
@@ -38,11 +38,17 @@ impl Application for Planner {
     }
 
     fn are_rivals(&self, new: &Configuration, other: &Configuration) -> bool {
-        match (GroupSettings::agreed(new), GroupSettings::agreed(other)) {
-            (Ok(new), Ok(other)) => new.share.overlaps(&other.share),
-            // A share that cannot be read may hold any key.
-            _ => true,
-        }
+        may_overlap(&share_of(new), &share_of(other))
+    }
+
+    fn rival_pairs(&self, new: &[&Configuration], others: &[Configuration]) -> Vec<(usize, usize)> {
+        let others: Vec<_> = others.iter().map(share_of).collect();
+        let shares = new.iter().filter(|_| !others.is_empty()).map(|it| share_of(it));
+        let rivals_of = |(it, share)| {
+            let rivals = (0..others.len()).filter(|&other| may_overlap(&share, &others[other]));
+            Vec::from_iter(rivals.map(|other| (it, other)))
+        };
+        shares.enumerate().flat_map(rivals_of).collect()
     }
 
     fn conflicts(&self, census: &Census) -> BTreeMap<Name, String> {
@@ -58,6 +64,15 @@ impl Application for Planner {
         };
         shares.iter().filter_map(conflict).collect()
     }
+}
+
+fn share_of(configuration: &Configuration) -> Option<Share> {
+    GroupSettings::agreed(configuration).ok().map(|it| it.share)
+}
+
+/// A share that cannot be read may hold any key.
+fn may_overlap(one: &Option<Share>, other: &Option<Share>) -> bool {
+    one.as_ref().zip(other.as_ref()).is_none_or(|(one, other)| one.overlaps(other))
 }
 
 /// The first of these groups, other than this one, that has some key of this share.
@@ -140,7 +155,6 @@ impl<'a> Plan<'a> {
 
     fn start_vetoes(&self, running: &'a Fleet) -> anyhow::Result<BTreeMap<Name, String>> {
         let (silent, rivals) = (self.silent_groups(running)?, self.rivals(running)?);
-        let (unheard, former) = (self.unheard_servers(running), self.former_groups());
         let mut shares: BTreeMap<&Name, &Share> = self.shares.iter().collect();
         shares.extend(self.planned.iter().map(|(group, share)| (*group, share)));
         let veto = |group: &Name, share: &Share| {
@@ -148,16 +162,10 @@ impl<'a> Plan<'a> {
             if let Some(holder) = holder.or_else(|| overlapping(&self.planned, group, share)) {
                 return Some(format!("group {group} would take keys that {holder} holds"));
             } else if self.held.iter().any(|(it, held)| *it == group && held == share) {
-                // It takes no key that it did not have, but it may have been given up since.
-                return doubt(&self.successors(&silent, &rivals, share), group, share)
-                    .or_else(|| self.rollback(&former, group, share))
-                    // A successor need not be on the roster that this server's file gives it.
-                    .or_else(|| overlapping(&rivals, group, share).and(unheard.clone()));
+                // It takes no key that it did not have, and the order vouches for the silent servers.
+                return None;
             }
-            doubt(&silent, group, share)
-                .or_else(|| rivalry(&rivals, group, share))
-                .or(unheard.clone())
-                .or_else(|| self.rollback(&former, group, share))
+            doubt(&silent, group, share).or_else(|| rivalry(&rivals, group, share))
         };
         let vetoes = shares.into_iter().map(|(group, share)| (group, veto(group, share)));
         Ok(vetoes.filter_map(|(group, why)| Some((group.clone(), why?))).collect())
@@ -177,70 +185,11 @@ impl<'a> Plan<'a> {
         specs.map(|spec| Ok((&spec.name, GroupSettings::wanted(spec)?.prefix))).collect()
     }
 
-    /// Of these silent groups, those to which the operator's file, or this server's own, gives some keys
-    /// of this share.
-    fn successors(
-        &self,
-        silent: &[(&'a Name, String)],
-        in_own_file: &[(&Name, Share)],
-        share: &Share,
-    ) -> Vec<(&'a Name, String)> {
-        let described =
-            self.shares.iter().chain(in_own_file.iter().map(|(group, it)| (*group, it)));
-        let overlapping: BTreeSet<_> =
-            described.filter(|(_, it)| it.overlaps(share)).map(|(group, _)| group).collect();
-        silent.iter().filter(|(group, _)| overlapping.contains(group)).cloned().collect()
-    }
-
     /// The groups of this server's own file that another operator may be starting just now. Each of
     /// two such orders asks the other's servers, so at least the later one is refused.
     fn rivals(&self, running: &'a Fleet) -> anyhow::Result<Vec<(&'a Name, Share)>> {
         let specs = running.groups().iter().filter(|spec| !self.census.has_started(&spec.name));
         specs.map(|spec| Ok((&spec.name, GroupSettings::wanted(spec)?.share))).collect()
-    }
-
-    /// A server that does not answer may be running a group that no file describes any more.
-    fn unheard_servers(&self, running: &'a Fleet) -> Option<String> {
-        let servers = self.file.servers().iter().chain(running.servers()).map(|spec| &spec.name);
-        let unheard = self.unheard_among(servers)?;
-        Some(format!(
-            "{unheard} did not answer, and may be running a group with the same keys: bring them back, \
-             or name them with --absent if they are not. If your file has deleted them, reload first"
-        ))
-    }
-
-    /// Those of these servers that have neither answered nor been named to the order, if there are any.
-    fn unheard_among(&self, servers: impl Iterator<Item = &'a Name>) -> Option<String> {
-        let Census { answered, absent, order, .. } = self.census;
-        let heard = [answered, absent, order.as_ref()?.excused()];
-        let unheard = servers.filter(|it| heard.iter().all(|heard| !heard.contains(*it)));
-        Some(few(unheard.collect::<BTreeSet<_>>(), 8)).filter(|it| !it.is_empty())
-    }
-
-    /// The groups of earlier files, with their shares and rosters there.
-    fn former_groups(&self) -> Vec<(&'a Name, Share, &'a [Name])> {
-        let read = |(group, it): &'a (Name, Configuration)| {
-            Some((group, GroupSettings::agreed(it).ok()?.share, &it.roster[..]))
-        };
-        self.census.former.iter().filter_map(read).collect()
-    }
-
-    /// Files have no order, so one that gave these keys to another group may have been the later.
-    /// That goes for a group of the same name too, which a note from before a removal does not tell of.
-    fn rollback(
-        &self,
-        former: &[(&Name, Share, &'a [Name])],
-        group: &Name,
-        share: &Share,
-    ) -> Option<String> {
-        let mut rivals = former.iter().filter(|(_, theirs, _)| theirs.overlaps(share));
-        rivals.find_map(|(other, _, roster)| {
-            let unheard = self.unheard_among(roster.iter())?;
-            Some(format!(
-                "an earlier file gave some keys of {group} to {other}, and {unheard} did not answer: \
-                 bring them back, or name them with --absent if they are not running {other}"
-            ))
-        })
     }
 
     fn unstarted(&self) -> impl Iterator<Item = &Name> {

@@ -44,10 +44,17 @@ pub trait Application: Send + Sync + 'static {
 
     /// Whether a `new` group may not start by itself, under `auto_init`, while some server of the fleet
     /// has a part in the `other`. This one is also called on the server's own runtime.
-    /// An order starts a group that is its own rival only once most of the fleet's files have it.
+    /// An order must also account for every server to which an earlier file gave a rival.
     fn are_rivals(&self, new: &Configuration, other: &Configuration) -> bool {
         let _ = (new, other);
         false
+    }
+
+    /// The indices of each pair that [are rivals](Application::are_rivals). There may be hundreds on each
+    /// side, so an application whose settings are slow to read should read each only once.
+    fn rival_pairs(&self, new: &[&Configuration], others: &[Configuration]) -> Vec<(usize, usize)> {
+        let pairs = (0..new.len()).flat_map(|it| (0..others.len()).map(move |other| (it, other)));
+        pairs.filter(|&(it, other)| self.are_rivals(new[it], &others[other])).collect()
     }
 
     /// Of the groups in a census, which are all running, those that should not run side by side. Each

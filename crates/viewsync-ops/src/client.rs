@@ -24,8 +24,8 @@ use viewsync::{Fleet, Name, Plaintext, Plan, Server, ServerStatus, Standing, Tok
 use crate::census::Census;
 use crate::error::Error;
 use crate::reload::{Preview, Reloaded};
-use crate::requests::{DryRun, Founding, Inquiry, Layout, Removal};
-use crate::start_vetoes::{foreseen_vetoes, vetoed_for_silence};
+use crate::requests::{DryRun, Founding, Inquiry, Layout, Own, Removal, Sought};
+use crate::start_vetoes::foreseen_vetoes;
 use crate::survey::Survey;
 
 /// Few enough to fit a limit of 1,024 open files, and enough that 600 dead servers take five
@@ -100,7 +100,8 @@ impl Client {
     }
 
     /// As [`Client::survey`], for a server that need not ask itself.
-    pub(crate) async fn survey_knowing(&self, me: Option<&Server>, also: Option<&Name>) -> Survey {
+    pub(crate) async fn survey_knowing(&self, own: Option<Own<'_>>, also: Option<&Name>) -> Survey {
+        let me = own.map(|it| it.server);
         let mut survey = self.statuses(me.map(Server::status)).await;
         survey.conflicts = self.conflicts(&survey).await;
         let mut groups = survey.groups();
@@ -112,7 +113,7 @@ impl Client {
         let first =
             Inquiry { groups: groups.into_iter().cloned().collect(), only_with_trace: true };
         self.ask_for_other_layouts(&mut survey).await;
-        self.ask_for_past_rosters(&mut survey, &first.groups, me).await;
+        self.ask_for_past_rosters(&mut survey, &first.groups, own).await;
         let mut inquiries: BTreeMap<_, _> =
             survey.answers.keys().map(|server| (server.clone(), first.clone())).collect();
         let mut asked = BTreeSet::new();
@@ -131,11 +132,7 @@ impl Client {
                 }
             }
         }
-        let stopped = first.groups.iter().cloned().collect();
-        (survey.vetoed, survey.vetoed_for_silence) = tokio::join!(
-            foreseen_vetoes(self, &survey, &first.groups),
-            vetoed_for_silence(self, &survey, stopped)
-        );
+        survey.vetoed = foreseen_vetoes(self, &survey, &first.groups).await;
         survey
     }
 
@@ -146,16 +143,13 @@ impl Client {
         let differing = differing.map(|status| &status.server);
         for (server, reply) in self.ask_each(differing, Method::GET, "/layout", Bytes::new()).await
         {
-            let Layout { servers, rosters } =
+            let Layout { servers, .. } =
                 reply.unwrap_or_else(|why| survey.lose(server.clone(), &why));
             let listed: BTreeSet<_> = servers.iter().collect();
             let lacking = survey.answers.keys().filter(|it| !listed.contains(it)).cloned();
             survey.lacking.insert(server.clone(), lacking.collect());
             let unlisted = servers.into_iter().filter(|it| self.fleet.server(it).is_none());
             survey.unlisted.extend(unlisted.map(|it| (it, server.clone())));
-            for (group, roster) in rosters {
-                survey.other_rosters.entry(group).or_default().extend(roster);
-            }
         }
     }
 
@@ -164,11 +158,26 @@ impl Client {
         &self,
         survey: &mut Survey,
         groups: &[Name],
-        me: Option<&Server>,
+        own: Option<Own<'_>>,
     ) {
-        let others = survey.answers.keys().filter(|it| me.is_none_or(|me| me.name() != *it));
-        let mut replies = self.ask_each(others, Method::POST, "/rosters", to_body(&groups)).await;
-        replies.extend(me.map(|me| (me.name().clone(), Ok(me.past_rosters(groups)))));
+        let describe = |group: &Name| {
+            let all = survey.descriptions(group).into_iter();
+            Vec::from_iter(all.map(|it| Sought::Described(group.clone(), it)))
+        };
+        let sought: Vec<_> = groups.iter().flat_map(describe).collect();
+        let (named, described) = (to_body(&groups), to_body(&sought));
+        // Descriptions are long, so of the servers that remember the same rivals, only one is sent them.
+        let mut digests = BTreeSet::from([0]);
+        let others = survey
+            .answers
+            .values()
+            .filter(|it| own.is_none_or(|me| *me.server.name() != it.server));
+        let requests = Vec::from_iter(others.map(|it| {
+            let body = if digests.insert(it.past_digest) { &described } else { &named };
+            (it.server.clone(), it.server.clone(), body.clone())
+        }));
+        let mut replies = self.ask_all(AT_ONCE, Method::POST, "/rosters", requests).await;
+        replies.extend(own.map(|me| (me.server.name().clone(), Ok(me.past_rosters(&sought)))));
         for (server, reply) in replies {
             let by_group = match reply {
                 Ok(by_group) => by_group,
@@ -177,7 +186,7 @@ impl Client {
                 Err(error) => survey.lose(server, &error),
             };
             for (group, rosters) in by_group {
-                survey.past_rosters.entry(group).or_default().push(rosters);
+                survey.past_servers.entry(group).or_default().extend(rosters.servers().cloned());
             }
         }
     }
@@ -222,26 +231,40 @@ impl Client {
 
         let mut survey = Survey::default();
         for (server, reply) in replies {
-            let problem = match reply {
-                Ok(status)
-                    if status.server == server && status.cluster == *self.fleet.cluster() =>
-                {
-                    survey.answers.insert(server, status);
-                    continue;
-                }
-                Ok(other) => {
-                    format!("{} of cluster {} is at its address", other.server, other.cluster)
-                }
-                Err(error) => error.to_string(),
-            };
-            survey.unreachable.insert(server, problem);
+            match reply
+                .and_then(|it| self.check_sender(&server, &it.server, &it.cluster).and(Ok(it)))
+            {
+                Ok(status) => _ = survey.answers.insert(server, status),
+                Err(error) => _ = survey.unreachable.insert(server, error.to_string()),
+            }
         }
         survey
     }
 
+    /// A wrong address in the file can lead to another server, which would answer for itself.
+    fn check_sender(
+        &self,
+        dialled: &Name,
+        server: &Name,
+        cluster: &Name,
+    ) -> Result<(), RequestError> {
+        match server == dialled && cluster == self.fleet.cluster() {
+            true => Ok(()),
+            false => {
+                Err(unreachable(format_args!("{server} of cluster {cluster} is at its address")))
+            }
+        }
+    }
+
     /// Tells each of these servers to read its own copy of the fleet file again.
     pub async fn reload(&self, servers: &[Name]) -> BTreeMap<Name, Result<Reloaded, RequestError>> {
-        self.ask_each(servers, Method::POST, "/reload", Bytes::new()).await
+        let replies = self.ask_each::<Reloaded>(servers, Method::POST, "/reload", Bytes::new());
+        let check = |(at, reply): (Name, Result<Reloaded, _>)| {
+            let reply =
+                reply.and_then(|it| self.check_sender(&at, &it.server, &it.cluster).and(Ok(it)));
+            (at, reply)
+        };
+        replies.await.into_iter().map(check).collect()
     }
 
     /// Tells the servers that answered this survey which of these groups it found running with no member
@@ -270,22 +293,8 @@ impl Client {
         servers: impl IntoIterator<Item = &Name>,
         census: &Census,
     ) -> BTreeMap<Name, Result<Preview, RequestError>> {
-        let servers = Vec::from_iter(servers);
-        let mut previews = BTreeMap::<Name, Result<Preview, RequestError>>::new();
-        for part in census.in_parts() {
-            let body = to_body(&DryRun { fleet: self.fleet.to_toml(), census: Some(part) });
-            let unfailed =
-                servers.iter().copied().filter(|it| !matches!(previews.get(*it), Some(Err(_))));
-            let unfailed = Vec::from_iter(unfailed);
-            let replies = self.ask_each::<Preview>(unfailed, Method::POST, "/check", body).await;
-            for (server, mut reply) in replies {
-                if let (Ok(preview), Some(Ok(earlier))) = (&mut reply, previews.remove(&server)) {
-                    preview.start_vetoes.extend(earlier.start_vetoes);
-                }
-                previews.insert(server, reply);
-            }
-        }
-        previews
+        let body = to_body(&DryRun { fleet: self.fleet.to_toml(), census: Some(census.clone()) });
+        self.ask_each(servers, Method::POST, "/check", body).await
     }
 
     /// Gives each group's plan to its founder, which answers once it is in the new primary or has

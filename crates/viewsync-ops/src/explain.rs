@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use viewsync::{Answers, Cause, Name, Obstacle, Origin, Plan, UNVERIFIED_CALLER, Wait, Why};
+use viewsync::{Answers, Cause, Name, Obstacle, Order, Origin, Plan, UNVERIFIED_CALLER, Wait, Why};
 
-use crate::words::few;
+use crate::words::{age_ms, duration, few};
 
 /// Why no new epoch may begin: the rule, and then each server concerned, with the cure.
 pub fn explain_obstacle(obstacle: &Obstacle) -> String {
@@ -19,10 +19,12 @@ pub fn explain_obstacle(obstacle: &Obstacle) -> String {
             "Too few of its servers remember it to be sure that it has not moved to others."
         }
         Cause::NoSurvivor => {
-            "None of its servers still has its state, so they cannot be sure that it has not gone \
-             on without them."
+            "None of its servers has kept its state in memory, so they cannot be sure that it has \
+             not gone on without them."
         }
-        Cause::StateOffRoster => "Its most advanced state is off its roster.",
+        Cause::StateOffRoster => {
+            "Its most advanced state is off its roster, or at a server that is leaving."
+        }
     };
     let mut sentences = BTreeMap::<_, Vec<&Name>>::new();
     for Wait { server, why } in &obstacle.waiting_for {
@@ -49,7 +51,7 @@ fn sentence(why: Why) -> &'static str {
         }
         Why::NotJoined => {
             "No application has joined it at {}. Start it there, or have a sidecar's client send JOIN. \
-             If it is `learning`, it is loading what may be the only state: wait, since a restart discards that."
+             If it has a saved state or is `learning`, it is loading what may be the only state: wait, since a restart discards that."
         }
         Why::FileDiffers => {
             "The file at {} has another roster or other settings. If it is wrong, correct it and reload."
@@ -61,7 +63,8 @@ fn sentence(why: Why) -> &'static str {
         Why::Remembers => "It is remembered by {}.",
         Why::HoldsState => {
             "That state is at {}. `force` keeps it, by putting its holder back on the roster if there \
-             is room. To discard it instead, restart its holder first. A holder that is still \
+             is room. If that is being stopped, start it again. To discard the state instead, restart its \
+             holder, and delete the group's .saved file while it is stopped. A holder that is still \
              `learning` has to finish loading it."
         }
         Why::Diverged => "Its states are at {}.",
@@ -95,6 +98,28 @@ pub fn explain_loss(plan: &Plan, participants: &Answers) -> String {
         text += &format!(" Whatever only {gone} had is lost, even if it was stable.");
     }
     text + " Applications are told that data may have been lost."
+}
+
+/// What a `force` takes the operator's word for, of disks. Empty if there is nothing.
+pub fn explain_disks(group: &Name, plan: &Plan, participants: &Answers) -> String {
+    let mut sentences = Vec::new();
+    let ages = participants.iter().filter_map(|it| {
+        Some(format!("{} ({} ago)", it.server(), duration(age_ms(it.saved_at_ms()?))))
+    });
+    let ages = few(ages, usize::MAX);
+    if !ages.is_empty() {
+        sentences.push(format!(
+            "States were saved at {ages}. This order is your word that none of those disks was \
+             restored from an older copy."
+        ));
+    }
+    if let Some(Order::Force { gone }) = &plan.order {
+        let gone = few(gone.iter().filter(|it| &***it != UNVERIFIED_CALLER), usize::MAX);
+        sentences.extend((!gone.is_empty()).then(|| {
+            format!("Delete {group}.note and {group}.saved at {gone} before they ever run again.")
+        }));
+    }
+    sentences.join(" ")
 }
 
 #[cfg(test)]

@@ -96,6 +96,7 @@ impl OperationsBuilder {
                 }
                 if let Some(listener) = listener {
                     tokio::spawn(http::serve(listener.try_into()?, served.clone()));
+                    tokio::spawn(served.clone().look_around());
                 }
                 let _ = report.send(());
                 keep_house(&served, stopped).await;

@@ -17,7 +17,7 @@ pub(crate) struct Part {
     /// Whether the server knows of no time at which the group has run.
     is_blank: bool,
     /// Whether the whole roster has answered that it knows of none either.
-    awaits_init: bool,
+    pub awaits_init: bool,
 }
 
 impl Part {

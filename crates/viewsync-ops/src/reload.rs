@@ -1,6 +1,6 @@
 //! Reading a running server's fleet file again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,13 +19,17 @@ use crate::error::Error;
 use crate::files::{self, Secrets};
 
 /// What came of a reload that was not refused.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reloaded {
+    pub(crate) cluster: Name,
+    pub(crate) server: Name,
     /// Of the servers, groups and settings in the file that was read, before the application prepared it.
     fingerprint: u32,
     /// The [checksums](Token::checksum) of the tokens that it now demands of clients and of operators.
     #[serde(default)]
     pub token_checksums: [Option<String>; 2],
+    /// The [digest](viewsync::tls::authorities_digest) of the authorities that it now trusts, if it has TLS.
+    pub authorities: Option<String>,
 }
 
 impl Reloaded {
@@ -46,15 +50,6 @@ pub struct Preview {
     pub configurations: BTreeMap<Name, Configuration>,
     /// The groups that its application would not let an operator start, and why.
     pub start_vetoes: BTreeMap<Name, String>,
-    /// The groups that an order would give data to which no other group may have.
-    #[serde(default)]
-    pub given_data: BTreeSet<Name>,
-    /// Of those, the groups to which this server's own file does not give it.
-    #[serde(default)]
-    pub not_in_its_file: BTreeSet<Name>,
-    /// If there are any such groups: the servers in its own file.
-    #[serde(default)]
-    pub its_servers: BTreeSet<Name>,
 }
 
 /// FNV-1a, because unlike the standard library's hash it is the same in every build.
@@ -175,7 +170,13 @@ impl Reloader {
         let _home = self.home.enter();
         self.server.reload_with(wanted, credentials)?;
         self.secrets.send_replace(secrets);
-        Ok(Reloaded { fingerprint: fingerprint(&file), token_checksums })
+        Ok(Reloaded {
+            cluster: file.cluster().clone(),
+            server: self.server.name().clone(),
+            fingerprint: fingerprint(&file),
+            token_checksums,
+            authorities: self.server.credentials().map(|it| it.authorities_digest()),
+        })
     }
 
     /// The fleet that this server would run if it took the file now.
@@ -197,33 +198,15 @@ impl Reloader {
         let listed = fleet.groups_of(self.server.name()).map(|spec| spec.name.clone());
         let configuration = |group: Name| Some((group.clone(), fleet.configuration(&group)?));
         let vetoes = self.application.start_vetoes(&file, &self.server.fleet(), &census);
-        let (given, running) = (self.given_data(&census), self.server.fleet());
-        let is_missing = |(group, planned): &(&Name, &Configuration)| {
-            let own = running.configuration(group);
-            !own.is_some_and(|own| self.application.are_rivals(planned, &own))
-        };
-        let not_in_its_file: BTreeSet<_> =
-            given.iter().copied().filter(is_missing).map(|(group, _)| group.clone()).collect();
-        let its_servers = running.servers().iter().filter(|_| !not_in_its_file.is_empty());
         Ok(Preview {
             refusal: self.check(&fleet).err().map(|error| error.to_string()),
             configurations: known.chain(listed).filter_map(configuration).collect(),
             start_vetoes: vetoes.map_err(Error::Vetoed)?,
-            its_servers: its_servers.map(|spec| spec.name.clone()).collect(),
-            given_data: given.into_iter().map(|(group, _)| group.clone()).collect(),
-            not_in_its_file,
         })
     }
 
-    /// A group that could run beside a copy of itself has nothing that others must keep off.
-    fn given_data<'a>(&self, census: &'a Census) -> Vec<(&'a Name, &'a Configuration)> {
-        let new = census.planned.iter().filter(|(group, _)| !census.has_started(group));
-        let new = new.map(|(group, planned)| (group, &**planned));
-        new.filter(|(_, planned)| self.application.are_rivals(planned, planned)).collect()
-    }
-
-    pub(crate) fn conflicts(&self, census: &Census) -> BTreeMap<Name, String> {
-        self.application.conflicts(census)
+    pub(crate) fn application(&self) -> &dyn Application {
+        &*self.application
     }
 
     /// Has the application prepare the running fleet again. The file is not read, since it may hold

@@ -1,10 +1,12 @@
 //! The bodies of requests to the operator port, and of one answer.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Fleet, Name, Plan, Server, Standing};
+use viewsync::{Configuration, Fleet, Name, PastRosters, Plan, Server, Standing};
 
+use crate::application::Application;
 use crate::census::Census;
 
 /// A plan for a new epoch, on its way to its founder.
@@ -35,6 +37,39 @@ impl Inquiry {
             }
         }
         Ok(standings)
+    }
+}
+
+/// A group that a server is asked to look for in its earlier files.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub(crate) enum Sought {
+    Named(Name),
+    /// Likewise, and any other that had some of this configuration's data.
+    Described(Name, Arc<Configuration>),
+}
+
+/// The server of this process, which can be asked without a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Own<'a> {
+    pub server: &'a Server,
+    pub application: &'a dyn Application,
+}
+
+impl Own<'_> {
+    pub fn past_rosters(self, sought: &[Sought]) -> BTreeMap<Name, PastRosters> {
+        let names = sought.iter().map(|(Sought::Named(it) | Sought::Described(it, _))| it.clone());
+        let mut found = self.server.past_rosters(&Vec::from_iter(names));
+        let described = sought.iter().filter_map(|it| match it {
+            Sought::Named(_) => None,
+            Sought::Described(group, configuration) => Some((group, &**configuration)),
+        });
+        let (groups, described): (Vec<_>, Vec<_>) = described.unzip();
+        let former = self.server.groups_on_deleted_servers();
+        for (new, rival) in self.application.rival_pairs(&described, &former) {
+            found.entry(groups[new].clone()).or_default().add(&former[rival].roster);
+        }
+        found
     }
 }
 

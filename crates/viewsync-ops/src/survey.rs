@@ -1,10 +1,11 @@
 //! What every server said of itself, when all were asked at once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use viewsync::{
-    Answers, Cause, Configuration, Epoch, Fleet, GroupStatus, Name, Obstacle, Order, Origin,
-    PastRosters, Phase, Plan, ServerStatus, Standing, View, Wait, Why,
+    Answers, Cause, Configuration, Epoch, Fleet, GroupStatus, Name, Obstacle, Order, Phase, Plan,
+    ServerStatus, Standing, View, Wait, Why,
 };
 
 use crate::words::few;
@@ -20,8 +21,6 @@ pub struct Survey {
     pub standings: BTreeMap<Name, Vec<Standing>>,
     /// The running groups that their application says should not run side by side, and why.
     pub conflicts: BTreeMap<Name, String>,
-    /// The groups that their application lets `force` start only if it names every silent server.
-    pub vetoed_for_silence: BTreeSet<Name>,
     /// The groups whose `force` would be refused although it named every silent server, and why.
     pub vetoed: BTreeMap<Name, String>,
     /// If some group is not running: the servers that could not be asked, since only other files list them.
@@ -29,10 +28,8 @@ pub struct Survey {
     pub unlisted: BTreeMap<Name, Name>,
     /// Likewise, for each server with another file, the servers that answer and that its file lacks.
     pub lacking: BTreeMap<Name, BTreeSet<Name>>,
-    /// Likewise, for each group, the servers that other files put on its roster.
-    pub other_rosters: BTreeMap<Name, BTreeSet<Name>>,
-    /// Likewise, for each group, what each server remembers of its rosters in earlier files.
-    pub past_rosters: BTreeMap<Name, Vec<PastRosters>>,
+    /// Likewise, for each group, the servers to which earlier files gave it, or some of its data.
+    pub past_servers: BTreeMap<Name, BTreeSet<Name>>,
 }
 
 impl Survey {
@@ -135,44 +132,40 @@ impl Survey {
         waits.filter(|wait| matches!(wait.why, Why::Silent | Why::TurnedAway)).collect()
     }
 
-    /// The servers that `force` would have to be told are absent: those that might be running the group
-    /// unseen, although no participant names them.
+    /// The servers that an order would have to be told are absent: those that might be running the group
+    /// unseen, although no participant names them. No present file need list them.
     pub fn unheard(&self, group: &Name, plan: &Plan) -> BTreeSet<&Name> {
-        let most_have_answered = self.answers.len() > self.silent().count();
-        let is_listed = |it| self.other_rosters.get(group).is_some_and(|all| all.contains(it));
-        let is_force = matches!(plan.order, Some(Order::Force { .. }));
-        let suspects =
-            self.silent().filter(|it| is_force && (!most_have_answered || is_listed(*it)));
-        let mut unheard = plan.unheard(suspects);
-        if let Some(Order::Force { gone }) = &plan.order
-            && plan.origin != Origin::NothingLost
-        {
-            unheard.extend(self.on_past_rosters(group).filter(|it| !gone.contains(*it)));
-        }
-        unheard
+        let listed = self.unreachable.keys().chain(self.unlisted.keys());
+        let known = listed.chain(self.past_servers.get(group).into_iter().flatten());
+        plan.unheard(known.filter(|it| !self.answers.contains_key(*it)))
     }
 
-    /// The servers that have not answered, and that an earlier file may have moved the group to.
-    /// No present file need list them.
-    fn on_past_rosters(&self, group: &Name) -> impl Iterator<Item = &Name> {
-        let past = self.past_rosters.get(group).into_iter().flatten();
-        let mut servers: BTreeSet<_> = past.flat_map(PastRosters::servers).collect();
-        if self.answers.values().any(|it| it.has_unread_list) {
-            servers.extend(self.silent());
-        }
-        servers.into_iter().filter(|it| !self.answers.contains_key(*it))
+    /// The servers whose answers the holders of saved states say that they lack.
+    pub(crate) fn awaited_after_a_stop(&self, group: &Name) -> BTreeSet<&Name> {
+        let holders = self.statuses(group).filter(|(_, it)| it.saved_at_ms.is_some());
+        let waits = holders.flat_map(|(_, it)| &it.waiting_for);
+        waits.filter(|wait| wait.why == Why::Silent).map(|wait| &wait.server).collect()
     }
 
-    /// All that `--absent` could have to name: the silent, and those who may run a group of an earlier file.
-    pub fn unaccounted_for(&self) -> BTreeSet<&Name> {
-        let rosters = self.former_groups().flat_map(|(_, it)| &it.roster);
-        self.silent().chain(rosters.filter(|it| !self.answers.contains_key(*it))).collect()
+    /// What an order might start this group with: a configuration for each `app` table in a file or a note.
+    pub(crate) fn descriptions(&self, group: &Name) -> Vec<Arc<Configuration>> {
+        let joined =
+            self.statuses(group).flat_map(|(_, it)| it.wanted.iter().chain(&it.configuration));
+        let notes = self.answers.values().filter_map(|it| it.notes.get(group)?.legible());
+        let all = joined.chain(notes.map(|note| &note.configuration));
+        BTreeMap::from_iter(all.map(|it| (&it.app, it))).into_values().cloned().collect()
     }
 
-    /// The groups of earlier files, as often as servers remember them.
-    pub(crate) fn former_groups(&self) -> impl Iterator<Item = (&Name, &Configuration)> {
-        let groups = self.answers.values().flat_map(|status| &status.former_groups);
-        groups.flat_map(|(group, all)| all.iter().map(move |it| (group, it)))
+    /// Why a later order, given with another server's file, would not know to ask this plan's servers.
+    pub(crate) fn unknown_roster(&self, plan: &Plan) -> Option<String> {
+        let lacks_one =
+            |servers: &BTreeSet<Name>| servers.iter().any(|it| plan.configuration.lists(it));
+        let files = few(self.lacking.iter().filter(|(_, it)| lacks_one(it)).map(|(at, _)| at), 8);
+        (!files.is_empty()).then(|| {
+            format!(
+                "the files at {files} lack some of its servers: copy this one there, and reload"
+            )
+        })
     }
 
     /// Why the founder could not ask every participant, if it has no address for one and no sign of it.
@@ -209,11 +202,6 @@ impl Survey {
     pub(crate) fn fullest_force(&self, group: &Name, fleet: &Fleet) -> Order {
         let silent = self.missing(group, fleet).into_iter().filter(|wait| wait.why == Why::Silent);
         Order::Force { gone: silent.map(|wait| wait.server).collect() }
-    }
-
-    /// The servers of any file that have given no answer.
-    pub(crate) fn silent(&self) -> impl Iterator<Item = &Name> {
-        self.unreachable.keys().chain(self.unlisted.keys())
     }
 }
 

@@ -133,12 +133,28 @@ pub enum SavedNote {
     Illegible,
     /// A note.
     Legible(Note),
+    /// A note, beside the record of a move that this server had asked for before it restarted. The move may
+    /// have happened, and the power have failed before a later note reached the disk.
+    Moving {
+        /// The latest that it has.
+        note: Note,
+        /// The servers that it had asked to add. Until it has been a member again, it names them too.
+        newcomers: Vec<Name>,
+    },
 }
 
 impl SavedNote {
     /// The note, if there is one that can be read.
     pub fn legible(&self) -> Option<&Note> {
-        if let SavedNote::Legible(note) = self { Some(note) } else { None }
+        match self {
+            SavedNote::Legible(note) | SavedNote::Moving { note, .. } => Some(note),
+            SavedNote::Blank | SavedNote::Illegible => None,
+        }
+    }
+
+    /// The servers that the group may have moved to, although the note does not say so.
+    pub fn newcomers(&self) -> &[Name] {
+        if let SavedNote::Moving { newcomers, .. } = self { newcomers } else { &[] }
     }
 
     /// Whether there is no sign that the group has ever run.

@@ -173,7 +173,7 @@ fn with_a_silent_successor() -> (Fleet, String) {
 fn force_of_a_remembered_group_is_refused_if_the_file_gives_its_keys_to_a_silent_one() {
     let (fleet, new) = with_a_silent_successor();
     fleet.configure(&new);
-    assert_says(fleet.veto(&force(), &["g"]), "group h may hold some of the keys of g");
+    assert_says(fleet.veto(&force(), &["g"]), "s1, s2 did not answer");
 }
 
 #[test]
@@ -183,17 +183,7 @@ fn force_of_a_remembered_group_is_refused_if_a_servers_file_gives_its_keys_to_a_
     fleet.restart(2);
     fleet.client(2);
     fleet.configure(&format!("{TOLD}{}", group("g", 0, "x:")));
-    assert_says(fleet.veto(&force(), &["g"]), "group h may hold some of the keys of g");
-
-    // A silent group with other keys is no reason to wait, whoever's file has it.
-    fleet.kill(2);
-    // It would remember that h has had these keys, if it has had the time to write that down.
-    let _ = std::fs::remove_file(fleet.dir.path().join("data/s2/known-groups.json"));
-    fleet.configure(&new.replace("x:", "y:"));
-    fleet.restart(2);
-    fleet.client(2);
-    fleet.configure(&format!("{TOLD}{}", group("g", 0, "x:")));
-    assert_eq!(fleet.veto(&force(), &["g"]), None);
+    assert_says(fleet.veto(&force(), &["g"]), "s1 did not answer");
 }
 
 /// Most of the fleet is silent, so no file that tells of h need be among the answers.
@@ -207,30 +197,12 @@ fn force_of_a_remembered_group_is_refused_while_a_successor_in_no_answering_file
 /// Most of the fleet was down when h started, and is back with the old file. All who answer see just what
 /// they see in an ordinary recovery of g while an unrelated server is down.
 #[test]
-#[should_panic(expected = "a group may not start on keys that a silent group holds")]
-fn known_issue_force_overlooks_a_silent_successor_that_most_files_lack() {
+fn force_overlooks_no_silent_successor_that_most_files_lack() {
     let (mut fleet, _) = with_a_silent_successor();
     fleet.restart(2);
     fleet.client(2);
     let veto = fleet.veto(&force(), &["g"]);
     assert!(veto.is_some(), "a group may not start on keys that a silent group holds");
-}
-
-#[test]
-fn a_group_is_given_keys_only_once_most_files_have_it() {
-    let mut fleet = Fleet::start(3, &format!("{TOLD}{}", group("g", 1, "y:")));
-    (0..3).for_each(|server| drop(fleet.client(server)));
-    let file = format!("{TOLD}{}{}", group("g", 1, "y:"), group("h", 0, "x:"));
-    start(&mut fleet, 0, &file, "h");
-    for order in [init(&[]), force()] {
-        assert_says(fleet.veto(&order, &["h"]), "the files at s1, s2 do not have it yet");
-    }
-    fleet.reload([1], &file);
-    assert_eq!(fleet.veto(&init(&[]), &["h"]), None);
-    fleet.kill(1);
-    assert_says(fleet.veto(&init(&["s1"]), &["h"]), "the files at s2 do not have it yet");
-    fleet.kill(2);
-    assert_says(fleet.veto(&init(&["s1", "s2"]), &["h"]), "at least half of the fleet");
 }
 
 #[test]
@@ -342,9 +314,9 @@ fn a_retired_server_that_was_off_through_a_force_forwards_to_the_new_group() {
     assert!(began.elapsed() < Duration::from_secs(8), "{:?}", began.elapsed());
 }
 
-/// A later `force` with an old file would ask only the servers in that, and be content if most answered.
+/// A later `force` with an old file would not know to ask them.
 #[test]
-fn servers_that_the_old_files_lack_do_not_count_as_their_memory_of_a_new_group() {
+fn no_group_starts_on_servers_that_an_answering_file_lacks() {
     let mut fleet = Fleet::stopped(7, 0, "");
     let old = format!("{TOLD}{}", group("g", 1, "y:"));
     let new = format!("{old}{}", group("h", 3, "x:"));
@@ -359,7 +331,10 @@ fn servers_that_the_old_files_lack_do_not_count_as_their_memory_of_a_new_group()
             fleet.client(server);
         }
     }
-    assert_says(fleet.veto(&init(&["s0"]), &["h"]), "the files at s1, s2 do not have it yet");
+    assert_says(fleet.veto(&init(&["s0"]), &["h"]), "the files at s1, s2 lack some of its");
+    let Remedy { advice, command, .. } = remedy(&fleet, "h");
+    assert_says(Some(advice), "the files at s1, s2 lack some of its");
+    assert_eq!(command, None);
     fleet.reload([1, 2], &new);
     assert_eq!(fleet.veto(&init(&["s0"]), &["h"]), None);
 }
@@ -402,17 +377,18 @@ fn remedy(fleet: &Fleet, group: &str) -> Remedy {
 /// The files differ in nothing but a prefix.
 #[test]
 fn status_gives_the_reason_in_place_of_a_force_that_any_file_would_refuse() {
-    let mut fleet = Fleet::start(3, &format!("{TOLD}{}", group("h", 0, "y:")));
+    let mut fleet =
+        Fleet::start(3, &format!("{TOLD}{}{}", group("g", 0, "x:"), group("h", 0, "y:")));
     (0..3).for_each(|server| drop(fleet.client(server)));
-    let file = format!("{TOLD}{}", group("h", 0, "x:"));
+    let file = format!("{TOLD}{}{}", group("g", 0, "y:"), group("h", 0, "x:"));
     fleet.kill(0);
     start(&mut fleet, 0, &file, "h");
-    assert_says(fleet.veto(&force(), &["h"]), "the files at s1, s2 do not have it yet");
+    assert_says(fleet.veto(&force(), &["h"]), "its file gives some keys of h to g");
     let Remedy { advice, command, .. } = remedy(&fleet, "h");
-    assert_says(Some(advice), "the files at s1, s2 do not have it yet");
+    assert_says(Some(advice), "its file gives some keys of h to g");
     assert_eq!(command, None);
 
-    fleet.reload([1], &file);
+    fleet.reload([1, 2], &file);
     assert_eq!(remedy(&fleet, "h").command.as_deref(), Some("viewsync force h"));
 }
 
@@ -435,7 +411,7 @@ fn force_waits_for_a_silent_successor_although_every_file_has_been_put_back() {
     fleet.configure(&format!("{TOLD}{}", group("g", 0, "x:")));
     fleet.restart(2);
     fleet.client(2);
-    assert_says(fleet.veto(&force(), &["g"]), "gave some keys of g to h, and s1 did not answer");
+    assert_says(fleet.veto(&force(), &["g"]), "s1 did not answer");
     assert_eq!(remedy(&fleet, "g").command.as_deref(), Some("viewsync force g --absent s1"));
     assert_eq!(fleet.veto_without(&["s1"], &force(), &["g"]), None);
 }
@@ -480,7 +456,7 @@ fn assert_h_is_remembered_after(earlier: &str, last: &str) {
     for groups in [earlier, last] {
         fleet.reload([2], &format!("{TOLD}{groups}"));
     }
-    assert_says(fleet.veto(&force(), &["g"]), "gave some keys of g to h, and s1 did not answer");
+    assert_says(fleet.veto(&force(), &["g"]), "s1 did not answer");
 }
 
 #[test]
@@ -511,7 +487,7 @@ fn with_a_successor_on_a_deleted_server(present: &str) -> Fleet {
 fn a_group_with_no_note_waits_for_a_successor_on_servers_that_only_an_earlier_file_lists() {
     let fleet = with_a_successor_on_a_deleted_server(&group("g", 0, "x:"));
     for order in [force(), Order::Init { absent: [].into() }] {
-        assert_says(fleet.veto(&order, &["g"]), "gave some keys of g to h, and s1 did not answer");
+        assert_says(fleet.veto(&order, &["g"]), "s1 did not answer");
     }
     assert_eq!(fleet.veto_without(&["s1"], &force(), &["g"]), None);
     assert_eq!(fleet.veto(&Order::Init { absent: ["s1".parse().unwrap()].into() }, &["g"]), None);
@@ -578,7 +554,7 @@ fn force_doubts_a_file_that_was_put_back_at_servers_that_never_had_it() {
 }
 
 #[test]
-fn a_damaged_list_of_groups_is_kept_and_has_force_name_every_silent_server_until_it_is_deleted() {
+fn a_damaged_list_of_groups_is_kept_and_warned_of_until_it_is_deleted() {
     let (mut fleet, new) = with_a_silent_successor();
     let list = fleet.dir.path().join("data/s2/known-groups.json");
     fleet.configure(&new);
@@ -598,15 +574,16 @@ fn a_damaged_list_of_groups_is_kept_and_has_force_name_every_silent_server_until
     assert_eq!(std::fs::read(&list).unwrap(), damaged);
 
     std::fs::remove_file(&list).unwrap();
-    eventually("a new list", || list.exists());
-    assert_eq!(fleet.veto(&force(), &["g"]), None);
+    eventually("a new list", || list.exists() && fleet.status().warnings.is_empty());
 }
 
 #[test]
 fn a_successor_that_is_still_in_the_file_is_remembered_with_the_servers_that_the_file_has_lost() {
-    let fleet = with_a_successor_on_a_deleted_server(&group("h", 0, "x:"));
-    let status = fleet.get(0, "/status");
-    assert!(status.contains(r#""former_groups":{"h":[{"roster":["s0","s1"]"#), "{status}");
+    let mut fleet = with_a_successor_on_a_deleted_server(&group("h", 0, "x:"));
+    fleet.kill(0);
+    std::fs::write(fleet.dir.path().join("data/s0/known-rosters.json"), "{}").unwrap();
+    start(&mut fleet, 0, &format!("{TOLD}{}", group("h", 0, "x:")), "h");
+    assert_says(fleet.veto(&force(), &["h"]), "s1 did not answer");
 }
 
 /// Gives s0 a memory of so many more groups, with 4 KiB of settings each, on a server that is gone.
@@ -630,14 +607,15 @@ fn remember_more_groups(fleet: &mut Fleet, count: usize) {
 fn an_order_heeds_every_former_group_although_they_are_more_than_one_request_holds() {
     let mut fleet = with_a_successor_on_a_deleted_server(&group("g", 0, "x:"));
     remember_more_groups(&mut fleet, 360);
-    assert!(fleet.get(0, "/status").len() > 4 << 20);
-    assert_says(fleet.veto(&force(), &["g"]), "gave some keys of g to h, and s1 did not answer");
+    let list = fleet.dir.path().join("data/s0/known-groups.json");
+    assert!(list.metadata().unwrap().len() > 4 << 20);
+    assert_eq!(remedy(&fleet, "g").command.as_deref(), Some("viewsync force g --absent s1"));
+    assert_says(fleet.veto(&force(), &["g"]), "s1 did not answer");
     assert_eq!(fleet.veto_without(&["s1"], &force(), &["g"]), None);
 }
 
 #[test]
-#[should_panic(expected = "a running server is taken for silent")]
-fn known_issue_a_server_answers_however_many_former_groups_it_remembers() {
+fn a_server_answers_however_many_former_groups_it_remembers() {
     let mut fleet = with_a_successor_on_a_deleted_server(&group("g", 0, "x:"));
     remember_more_groups(&mut fleet, 1400);
     assert!(fleet.status().unreachable.is_empty(), "a running server is taken for silent");
@@ -674,26 +652,25 @@ fn status_offers_no_force_that_the_silent_servers_of_another_stopped_group_rule_
 }
 
 #[test]
-fn force_does_not_wait_for_a_silent_group_of_an_earlier_file_that_had_other_keys() {
-    let (mut fleet, new) = with_a_silent_successor();
-    fleet.configure(&new.replace("x:", "y:"));
-    fleet.restart(2);
-    fleet.client(2);
-    fleet.reload([2], &format!("{TOLD}{}", group("g", 0, "x:")));
+fn force_does_not_wait_for_a_deleted_server_of_an_earlier_file_that_had_other_keys() {
+    let fleet = with_a_successor_on_a_deleted_server(&group("g", 0, "y:"));
     assert_eq!(fleet.veto(&force(), &["g"]), None);
     assert_eq!(remedy(&fleet, "g").command.as_deref(), Some("viewsync force g"));
 }
 
-/// They could come back with their old files, and be all that a `force` of an older group hears.
+/// They may come back with their old files, but a `force` of an older group must then account for s0.
 #[test]
-fn no_group_is_given_keys_while_most_of_the_fleet_is_absent() {
+fn a_group_is_given_keys_while_most_of_the_fleet_is_silent_only_if_all_of_those_are_named() {
     let (mut fleet, file) = (Fleet::stopped(3, 0, ""), format!("{TOLD}{}", group("h", 0, "x:")));
     start(&mut fleet, 0, &file, "h");
-    assert_says(fleet.veto(&init(&["s1", "s2"]), &["h"]), "at least half of the fleet");
-    assert_says(fleet.veto_without(&["s1", "s2"], &force(), &["h"]), "at least half of the fleet");
-    assert_eq!(remedy(&fleet, "h").command, None);
+    assert_says(fleet.veto(&init(&["s1"]), &["h"]), "s2 did not answer");
+    assert_says(fleet.veto_without(&["s1"], &force(), &["h"]), "s2 did not answer");
+    assert_eq!(fleet.veto(&init(&["s1", "s2"]), &["h"]), None);
+    fleet.init();
 
-    fleet.listed = 2;
-    fleet.reload([0], &file);
-    assert_eq!(fleet.veto(&init(&["s1"]), &["h"]), None);
+    fleet.signal(0, "STOP");
+    start(&mut fleet, 1, &format!("{TOLD}{}", group("g", 1, "x:")), "g");
+    fleet.restart(2);
+    fleet.client(2);
+    assert_says(fleet.veto(&force(), &["g"]), "s0 did not answer");
 }

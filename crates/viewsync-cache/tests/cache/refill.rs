@@ -139,7 +139,7 @@ fn an_outsider_that_was_idle_through_the_loss_resumes_the_group_at_the_first_try
     fleet.client(3).transcript("SET seat ann => OK");
     // With no request under way, it does not look for a newer route.
     fleet.signal(3, "STOP");
-    cut_power_and(&mut fleet, |fleet| fleet.force_as_advised("g"));
+    cut_power_and(&mut fleet, |fleet| fleet.force_as_advised_without("g", 3));
     let resume = advised_resume(&fleet);
     fleet.signal(3, "CONT");
     operator(&fleet, 3).transcript(&format!("{resume} => OK"));
@@ -211,7 +211,7 @@ fn a_refill_that_is_accepted_only_after_the_resume_overwrites_no_sale() {
 #[test]
 fn a_refill_that_is_accepted_only_in_the_next_halt_overwrites_no_sale() {
     let (mut fleet, late) = resell_beside_a_refill_that_waits_to_be_accepted();
-    cut_power_and(&mut fleet, |fleet| fleet.force_as_advised("g"));
+    cut_power_and(&mut fleet, |fleet| fleet.force_as_advised_without("g", 3));
     let resume = advised_resume(&fleet);
     refiller(&fleet, 0, "g").transcript("SET seat bob => OK");
     deliver(&fleet, late);

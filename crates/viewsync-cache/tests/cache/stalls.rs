@@ -139,7 +139,7 @@ fn wake_two_epochs_later(stage: &str, first: impl FnOnce(&Fleet)) {
     fleet.signal(3, "STOP");
     (0..3).for_each(|server| fleet.kill(server));
     (0..3).for_each(|server| fleet.restart(server));
-    fleet.force_as_advised("g");
+    fleet.force_as_advised_without("g", 3);
     fleet.until(0..3, "members=3");
     fleet.kill(2);
     fleet.until([0], "members=2");

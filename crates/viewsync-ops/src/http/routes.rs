@@ -1,8 +1,7 @@
 //! What the operator port answers.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use http_body_util::{BodyExt, Full, Limited};
@@ -13,7 +12,7 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
-use viewsync::{AppState, Name, Server};
+use viewsync::{Name, Server};
 
 use super::access;
 use super::callers::Caller;
@@ -23,9 +22,9 @@ use crate::metrics::{self, Scrape, Waited};
 use crate::output::lost_log_lines;
 use crate::overview::Overview;
 use crate::part::Part;
+use crate::readiness::Readiness;
 use crate::reload::Reloader;
-use crate::requests::{DryRun, Founding, Inquiry, Layout, Removal};
-use crate::words::few;
+use crate::requests::{DryRun, Founding, Inquiry, Layout, Own, Removal};
 
 const JSON: &str = "application/json";
 const TEXT: &str = "text/plain; charset=utf-8";
@@ -35,11 +34,6 @@ const POLICY: &str =
 const MAX_BODY_BYTES: usize = 4 << 20;
 /// How long the server's runtime may take to run a task before it counts as stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
-/// A server may be on a roster that it knows nothing of. This is time for the members to dial it
-/// again, even after a dial that timed out, and to say so.
-const LISTEN_BEFORE_READY: Duration = Duration::from_secs(3);
-/// Patient members keep a dead connection for longer, and call less often, up to this much.
-const LISTEN_FOR_THE_PATIENT: Duration = Duration::from_secs(4);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// However many pages are open, a server makes no more than 200 requests a second for them.
 const SURVEY_REST_PER_SERVER: Duration = Duration::from_millis(5);
@@ -51,17 +45,14 @@ type Response = hyper::Response<Full<Bytes>>;
 #[derive(Debug)]
 pub(crate) struct Port {
     server: Server,
-    groups_at_start: Vec<Name>,
-    started_at: Instant,
     /// The runtime that the server runs on.
     home: Handle,
     reloader: Reloader,
     waited: Mutex<Waited>,
     app_metrics: Mutex<Registry>,
-    leaving: AtomicBool,
-    has_been_ready: AtomicBool,
+    readiness: Readiness,
     /// Whether the server is ready. Finding out takes the lock that the groups work under.
-    readiness: Glance,
+    glance: Glance,
     /// The latest overview as JSON, and when it goes stale. Locked while a new one is gathered.
     survey: tokio::sync::Mutex<Option<(Bytes, Instant)>>,
 }
@@ -69,16 +60,13 @@ pub(crate) struct Port {
 impl Port {
     pub(crate) fn new(server: Server, home: Handle, reloader: Reloader) -> Port {
         Port {
-            groups_at_start: server.groups(),
-            started_at: Instant::now(),
+            readiness: Readiness::new(&server),
             server,
             home,
             reloader,
             waited: Mutex::default(),
             app_metrics: Mutex::default(),
-            leaving: AtomicBool::new(false),
-            has_been_ready: AtomicBool::new(false),
-            readiness: Glance::default(),
+            glance: Glance::default(),
             survey: tokio::sync::Mutex::default(),
         }
     }
@@ -92,7 +80,23 @@ impl Port {
     }
 
     pub(crate) fn begin_leaving(&self) {
-        self.leaving.store(true, Ordering::Relaxed);
+        self.readiness.begin_leaving();
+    }
+
+    /// Must be run once, or a server that started with no note is never ready.
+    pub(crate) async fn look_around(self: Arc<Self>) {
+        self.readiness.look_around(|| self.look()).await;
+    }
+
+    fn own(&self) -> Own<'_> {
+        Own { server: &self.server, application: self.reloader.application() }
+    }
+
+    async fn look(&self) -> Overview {
+        let fleet = self.server.fleet();
+        let (token, authority) = (self.reloader.token(), self.reloader.authority());
+        let client = Client::with_secrets(fleet.clone(), token, authority, SURVEY_TIMEOUT);
+        Overview::of(&fleet, &client.survey_knowing(Some(self.own()), None).await)
     }
 
     /// To be called once every `period`.
@@ -136,11 +140,11 @@ impl Port {
             },
             (("POST", "/check"), _) => with_body(body, async |it| self.check(it)).await,
             (("POST", "/conflicts"), _) => {
-                with_body(body, async |it| json(&self.reloader().conflicts(&it))).await
+                with_body(body, async |it| json(&self.reloader.application().conflicts(&it))).await
             }
             (("POST", "/standings"), _) => with_body(body, async |it| self.standings(&it)).await,
             (("POST", "/rosters"), _) => {
-                with_body(body, async |it: Vec<_>| json(&self.server.past_rosters(&it))).await
+                with_body(body, async |it: Vec<_>| json(&self.own().past_rosters(&it))).await
             }
             (("POST", "/settled"), _) => with_body(body, async |it| self.settled(&it)).await,
             (("POST", "/found"), _) => with_body(body, |it| self.found(it)).await,
@@ -166,50 +170,14 @@ impl Port {
 
     async fn readiness(&self, may_see_why: bool) -> Response {
         let problems = match may_see_why {
-            true => self.reasons_not_ready(),
-            false if self.readiness.take(|| self.reasons_not_ready().is_empty()).await => {
-                Vec::new()
-            }
+            true => self.readiness.problems(),
+            false if self.glance.take(|| self.readiness.problems().is_empty()).await => Vec::new(),
             false => vec!["not ready".to_owned()],
         };
         match problems.is_empty() {
             true => say(StatusCode::OK, "ready"),
             false => say(StatusCode::SERVICE_UNAVAILABLE, problems.join("\n")),
         }
-    }
-
-    fn reasons_not_ready(&self) -> Vec<String> {
-        let status = self.server.status();
-        let problem = |part: Part| match status.app_states.get(&part.group) {
-            _ if !part.in_primary => Some(format!("{}: {}", part.group, part.phase)),
-            Some(AppState::Halted(why)) => Some(format!("{}: halted: {why}", part.group)),
-            _ => None,
-        };
-        let mut parts = Part::all(&self.server, &status);
-        if parts.iter().any(|part| part.in_primary) {
-            parts.retain(|part| !part.is_new(&self.groups_at_start));
-        }
-        let mut problems: Vec<_> = parts.into_iter().filter_map(problem).collect();
-        // One caller's word holds up a rolling restart, but takes no running server out of service.
-        let missed_by = match self.has_been_ready.load(Ordering::Relaxed) {
-            true => &status.missed_by,
-            false => &status.claimed_by,
-        };
-        if !missed_by.is_empty() {
-            problems.push(format!(
-                "missed by {}: an agreed roster lists this server, and its file and notes do not",
-                few(missed_by, 8)
-            ));
-        }
-        if self.leaving.load(Ordering::Relaxed) {
-            problems.push("shutting down".into());
-        } else if problems.is_empty()
-            && self.started_at.elapsed() < time_to_listen(&self.server.fleet())
-        {
-            problems.push("starting".into());
-        }
-        self.has_been_ready.fetch_or(problems.is_empty(), Ordering::Relaxed);
-        problems
     }
 
     fn metrics(&self) -> Response {
@@ -233,10 +201,7 @@ impl Port {
         if let Some((body, _)) = survey.as_ref().filter(|(_, stale)| Instant::now() < *stale) {
             return reply(StatusCode::OK, JSON, body.clone());
         }
-        let fleet = self.server.fleet();
-        let (token, authority) = (self.reloader.token(), self.reloader.authority());
-        let client = Client::with_secrets(fleet.clone(), token, authority, SURVEY_TIMEOUT);
-        let overview = Overview::of(&fleet, &client.survey_knowing(Some(&self.server), None).await);
+        let overview = self.look().await;
         let rest = (SURVEY_REST_PER_SERVER * overview.servers as u32).max(SURVEY_LEAST_REST);
         let (body, _) = survey.insert((to_json(&overview), Instant::now() + rest));
         reply(StatusCode::OK, JSON, body.clone())
@@ -334,25 +299,4 @@ fn reply(status: StatusCode, kind: &'static str, body: impl Into<Bytes>) -> Resp
         response.headers_mut().insert(name, HeaderValue::from_static(value));
     }
     response
-}
-
-fn time_to_listen(fleet: &viewsync::Fleet) -> Duration {
-    let of_groups = fleet.groups().iter().filter_map(|it| it.evict_after_ms);
-    let evict_after =
-        Duration::from_millis(of_groups.fold(fleet.settings().evict_after_ms, u64::max));
-    LISTEN_BEFORE_READY + evict_after.min(LISTEN_FOR_THE_PATIENT)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Their first claim was seen to take up to 5.9 s.
-    #[test]
-    fn a_server_listens_for_longer_if_any_group_is_patient() {
-        let fleet = viewsync::Fleet::builder("test").server("a", "127.0.0.1:1").group("g", ["a"]);
-        let listens_for =
-            |ms| time_to_listen(&fleet.clone().evict_after_ms("g", ms).build().unwrap());
-        assert_eq!([200, 30_000].map(listens_for), [3200, 7000].map(Duration::from_millis));
-    }
 }

@@ -14,6 +14,7 @@ use super::moves::Move;
 use super::remedy::Remedy;
 use super::sides::Side;
 use crate::survey::{Survey, in_primary};
+use crate::words::age_ms;
 
 /// How far behind an application must be before it is called hung.
 const HUNG_AFTER_MS: u64 = 2000;
@@ -113,6 +114,8 @@ pub struct ServerInGroup {
     pub memory_bytes: u64,
     /// The last view that its application's state reflects, if it has any state.
     pub state_as_of: Option<String>,
+    /// How long ago that state was saved, if it is from a stop and has entered no view since.
+    pub saved_age_ms: Option<u64>,
     /// Whether its own file asks for another roster or other settings than the agreed ones.
     pub file_differs: bool,
     /// Why it cannot write its note of the group to its data directory, if it cannot.
@@ -234,7 +237,7 @@ impl GroupOverview {
             _ if primary.is_empty() => Remedy::name_the_founder(group, fleet, survey)
                 .or_else(|| Remedy::hand_out_the_roster(group, &overview.roster, survey))
                 .or_else(|| Some(Remedy::mend_links(&overview.waiting_for))),
-            _ => Remedy::discard_leftovers(leftovers.into_iter().map(|(server, _)| server))
+            _ => Remedy::discard_leftovers(group, leftovers.into_iter().map(|(server, _)| server))
                 .or_else(|| Remedy::hand_out_the_roster(group, &overview.roster, survey))
                 .or_else(|| Remedy::make_room(group, survey)),
         };
@@ -284,6 +287,7 @@ impl GroupOverview {
 }
 
 /// A group that lacks only an order waits for whomever that order would, such as those that an old note names.
+/// After a stop it also waits for the rest of the fleet.
 fn with_what_holds_up_force(
     obstacle: Obstacle,
     group: &Name,
@@ -295,7 +299,11 @@ fn with_what_holds_up_force(
     }
     match survey.judge(group, fleet, Some(&Order::Force { gone: BTreeSet::new() })) {
         Err(Obstacle { cause: Cause::Absent, waiting_for }) => Obstacle { waiting_for, ..obstacle },
-        _ => obstacle,
+        _ => {
+            let silent = |server: &Name| Wait { server: server.clone(), why: Why::Silent };
+            let waiting_for = survey.awaited_after_a_stop(group).into_iter().map(silent).collect();
+            Obstacle { waiting_for, ..obstacle }
+        }
     }
 }
 
@@ -333,6 +341,10 @@ impl ServerInGroup {
         agreed: Option<&Arc<Configuration>>,
     ) -> ServerInGroup {
         let (answer, status) = (survey.answers.get(server), survey.status(server, group));
+        // A server with no application has no status of the group, but it has a standing.
+        let mut standings = survey.standings.get(group).into_iter().flatten();
+        let on_disk = || standings.find(|it| it.server() == server)?.saved_at_ms();
+        let saved_at_ms = status.and_then(|it| it.saved_at_ms).or_else(on_disk);
         ServerInGroup {
             server: server.clone(),
             role: match (answer, status) {
@@ -346,6 +358,7 @@ impl ServerInGroup {
             lag_ms: status.map_or(0, |status| status.lag_ms),
             memory_bytes: status.map_or(0, |status| status.memory_bytes),
             state_as_of: status.and_then(|status| status.state_as_of).map(|id| id.to_string()),
+            saved_age_ms: saved_at_ms.map(age_ms),
             file_differs: agreed.is_some() && status.is_some_and(|it| it.wanted.as_ref() != agreed),
             disk_problem: answer.and_then(|it| it.disk_problems.get(group).cloned()),
             waiting_for: status.map_or_else(Vec::new, |status| status.waiting_for.clone()),

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 use viewsync::{Cause, Fleet, Name, Need, Obstacle, View, Wait};
 
 use super::sides::Side;
-use crate::explain::{explain_loss, explain_obstacle};
+use crate::explain::{explain_disks, explain_loss, explain_obstacle};
 use crate::survey::Survey;
-use crate::words::few;
+use crate::words::{as_argument, few};
 
 /// Why a group is waiting, and how to end that. The terminal and the page show the same words.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +38,7 @@ impl Remedy {
         }
         let order = survey.fullest_force(group, fleet);
         let (gone, forced) = (order.excused(), survey.judge(group, fleet, Some(&order)));
-        let names = as_argument(gone.iter());
+        let names = as_argument(gone);
         let advice = explain_obstacle(&obstacle);
         let Ok(plan) = forced else { return Remedy { advice, command: None, risk: None } };
         if let Some(why) = survey.vetoed.get(group) {
@@ -46,13 +46,11 @@ impl Remedy {
             return Remedy { advice, command: None, risk: None };
         }
 
-        let mut absent = survey.unheard(group, &plan);
-        if survey.vetoed_for_silence.contains(group) {
-            absent.extend(survey.unaccounted_for().into_iter().filter(|it| !gone.contains(*it)));
-        }
-        let absent = as_argument(absent.into_iter());
+        let absent = as_argument(survey.unheard(group, &plan));
         let mut risk = explain_loss(&plan, &survey.participants(group));
         risk += " If it is still running out of reach, there will be two primaries.";
+        let disks = explain_disks(group, &plan, &survey.participants(group));
+        risk.extend((!disks.is_empty()).then(|| format!(" {disks}")));
         let mut condition = "it is not running on other servers".to_owned();
         let mut command = format!("viewsync force {group}");
         if !names.is_empty() {
@@ -67,7 +65,13 @@ impl Remedy {
             condition = format!("it has run before, and {condition}");
             risk += &format!(" Only a group that has never run takes `viewsync init {group}`.");
         }
-        let advice = format!("{advice} If {condition}:");
+        let patience = match plan.rests_on_files && !survey.awaited_after_a_stop(group).is_empty() {
+            true => {
+                " Stopped members resume only once every server of the fleet has answered them."
+            }
+            false => "",
+        };
+        let advice = format!("{advice}{patience} If {condition}:");
         Remedy { advice, command: Some(command), risk: Some(risk) }
     }
 
@@ -103,8 +107,8 @@ impl Remedy {
         advice.extend(unseen_members(group, survey));
         advice += &format!(
             " Choose the side to keep, and leave it running. Restart the servers of the other side \
-             one at a time. While each is stopped, delete only {group}.note from its data directory. \
-             Before the next, wait until `viewsync status` shows it back in all its other groups."
+             one at a time. While each is stopped, delete only {group}.note and {group}.saved from its \
+             data directory. Before the next, wait until `viewsync status` shows it back in all its other groups."
         );
         advice.extend(sides.iter().filter_map(|side| other_groups(group, side, survey)));
         advice += " Then run `viewsync status` again, which may ask for `force`.";
@@ -139,12 +143,16 @@ impl Remedy {
     }
 
     /// For servers that will not follow the primary, because that would overwrite their state.
-    pub(super) fn discard_leftovers<'a>(holders: impl Iterator<Item = &'a Name>) -> Option<Remedy> {
+    pub(super) fn discard_leftovers<'a>(
+        group: &Name,
+        holders: impl Iterator<Item = &'a Name>,
+    ) -> Option<Remedy> {
         let holders = Some(few(holders, 8)).filter(|it| !it.is_empty())?;
         let advice = format!(
             "It is running. The state at {holders} is from an earlier group of the same name, so \
-             they cannot follow this one. Restart them one at a time to discard that state, \
-             and let each rejoin its other groups before the next."
+             they cannot follow this one. To discard that state, restart them one at a time, and delete \
+             {group}.saved from each one's data directory while it is stopped. \
+             Let each rejoin its other groups before the next."
         );
         let risk = format!("Whatever only {holders} had of the earlier group is lost.");
         Some(Remedy { advice, command: None, risk: Some(risk) })
@@ -199,10 +207,6 @@ impl Remedy {
         let risk = format!("A restart loses whatever only {founder} holds.");
         Remedy { advice, command: None, risk: Some(risk) }
     }
-}
-
-fn as_argument<'a>(servers: impl Iterator<Item = &'a Name>) -> String {
-    servers.map(|server| &**server).collect::<Vec<_>>().join(",")
 }
 
 /// A warning of the silent servers that may belong to a side. Those that answer and have stopped cannot speak for

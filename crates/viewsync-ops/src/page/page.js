@@ -12,7 +12,7 @@ const WHY = {
   diverged: "holds the state of one of two primaries",
   old_note: "remembers an earlier roster",
   turned_away: "has been turned away, and may be running the group",
-  holds_state: "has the best state, but is off the roster",
+  holds_state: "has the best state, but is off the roster or stopping",
   donating: "is sending its state",
 };
 const ADVICE = {
@@ -188,6 +188,7 @@ function serverRow(group, server) {
     overview.unreachable[server.server],
     server.app.state !== "serving" && `${server.app.state}: ${server.app.reason}`,
     waits.length && `waiting for ${few(waits, 3).join("")}`,
+    server.saved_age_ms != null && `saved its state ${duration(server.saved_age_ms)} ago`,
     !server.on_roster && "not on the roster",
     server.file_differs && "its file differs from what is agreed",
     server.disk_problem,

@@ -135,7 +135,7 @@ impl Group {
         self.role = match place {
             Place::Member(view, me, streams, votes) => {
                 let mut member = Membership::resume(cx, view, me, name.clone(), *streams, *votes);
-                member.set_wanted(cx, self.wanted.as_ref());
+                member.set_wanted(cx, self.wanted.as_ref(), &self.newcomers);
                 Role::Member(Box::new(member))
             }
             Place::Installer(me) => {

@@ -21,8 +21,8 @@ pub struct Args {
     /// The servers that are gone for good: switched off, and not just out of reach
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     gone: Vec<Name>,
-    /// Other servers that do not answer, where `status` asks for them: your word that they are
-    /// running neither this group nor another with the same data
+    /// Every other server that does not answer, as `status` lists them: your word that they have
+    /// neither this group nor another with the same data
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     absent: Vec<Name>,
     // Gains: runs with no terminal. Off because a false order starts a second primary. Turn it on
@@ -54,7 +54,7 @@ pub async fn run(
         "If {name} can still run on {place}servers that it has moved to since, there will be two \
          primaries, each taking sends. Make sure that they are switched off."
     ));
-    say_the_silent(&name, &plan, &survey, &gone);
+    say_the_silent(&name, &plan, &survey);
     if !yes {
         confirm(&name)?;
     }
@@ -91,14 +91,13 @@ pub async fn run(
 }
 
 /// No answer can show what a silent server runs, so the operator should see whom the order vouches for.
-fn say_the_silent(group: &Name, plan: &Plan, survey: &Survey, gone: &[Name]) {
-    let silent = survey.unaccounted_for().into_iter().filter(|it| !gone.contains(it));
-    let silent = few(silent, usize::MAX);
-    if !silent.is_empty() && plan.origin != Origin::NothingLost {
+fn say_the_silent(group: &Name, plan: &Plan, survey: &Survey) {
+    let silent = few(survey.unheard(group, plan), usize::MAX);
+    if !silent.is_empty() {
         say(format_args!(
             "{silent} did not answer. This order is your word that they run neither {group} nor \
-             another group with the same data. Nothing here can check that, so be sure that this \
-             fleet file is the newest, or switch them off."
+             another group with the same data, and have saved neither. Nothing here can check that, so \
+             be sure that this fleet file is the newest, or switch them off."
         ));
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use viewsync::{Cause, Configuration, Fleet, Name, Order, Plan};
-use viewsync_ops::{Client, Survey, differences, explain_obstacle, start_vetoes};
+use viewsync_ops::{Client, Survey, differences, explain_obstacle, start_vetoes, veto_for_silence};
 
 use super::order::{SECOND_LOOK_AFTER, check_names, say_plan};
 use super::target::{self, LOOK_EVERY, RunningFleet};
@@ -19,7 +19,8 @@ use super::text::{few, say, say_problems};
 pub struct Args {
     /// The groups that are new. Without any: every group, in a fleet that has never run one
     groups: Vec<Name>,
-    /// Servers to start without. Each must be stopped, and stay so until this command ends
+    /// Every server that does not answer: your word that they have no group with this name or data.
+    /// Those on a roster must be stopped, and stay so until this command ends
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     absent: Vec<Name>,
     /// How long to wait for servers that are still starting
@@ -189,7 +190,8 @@ fn examine(group: &Name, fleet: &Fleet, survey: &Survey, order: &Order) -> Findi
     let ours = fleet.configuration(group).expect("only the file's groups are examined");
     let ours = Configuration { app: plan.configuration.app.clone(), ..ours };
     match differences(&plan.configuration, &ours).join("; ") {
-        same if same.is_empty() => Finding::Ready(plan),
+        same if same.is_empty() => veto_for_silence(survey, group, &plan, &[])
+            .map_or(Finding::Ready(plan), Finding::NotYet),
         changes => Finding::Refused(format!(
             "its servers have another file. This one would {changes}: copy it there, and reload"
         )),

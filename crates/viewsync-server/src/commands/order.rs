@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use viewsync::{Fleet, Name, Order, Plan, UNVERIFIED_CALLER};
-use viewsync_ops::{Survey, explain_loss};
+use viewsync_ops::{Survey, explain_disks, explain_loss};
 
 use super::text::{few, say};
 
@@ -21,6 +21,8 @@ pub fn check_names(
     for server in order.excused().iter().filter(|server| fleet.server(server).is_none()) {
         let is_known = |group: &Name| {
             !survey.primaries(group).is_empty()
+                || survey.unlisted.contains_key(server)
+                || survey.past_servers.get(group).is_some_and(|it| it.contains(server))
                 || survey.participants(group).iter().any(|it| it.names(server))
                 || survey.missing(group, fleet).iter().any(|it| it.server == *server)
         };
@@ -47,6 +49,10 @@ pub fn say_plan(group: &Name, plan: &Plan, survey: &Survey) {
         }
     }
     say(format_args!("  State:        {}", explain_loss(plan, &answers)));
+    let disks = explain_disks(group, plan, &answers);
+    if !disks.is_empty() {
+        say(format_args!("  Disks:        {disks}"));
+    }
     if plan.app_settings_in_doubt {
         say(
             "  Settings:     A file's `app` table differs from the note's. Applications are told so.",

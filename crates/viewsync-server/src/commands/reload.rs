@@ -35,6 +35,8 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let client = args.target.client()?;
     let servers = target::servers(client.fleet(), &args.servers)?;
+    let authorities =
+        client.fleet().tls_dir().map(viewsync::tls::authorities_digest).transpose()?;
     let plan = Plan::make(&client).await;
     plan.say();
     anyhow::ensure!(!plan.is_refused_whole(), "no server was told to reload");
@@ -42,16 +44,18 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let replies = client.reload(&servers).await;
     let (mut refused, mut unreachable, mut differing) = (Vec::new(), Vec::new(), Vec::new());
     let (tokens, mut other_tokens) = (expected_tokens(client.fleet(), &replies), Vec::new());
+    let mut other_authorities = Vec::new();
     for (server, reply) in &replies {
         match reply {
             Ok(reloaded) if !reloaded.agrees_with(client.fleet()) => differing.push(server),
             Ok(reloaded) if reloaded.token_checksums != tokens => other_tokens.push(server),
+            Ok(reloaded) if reloaded.authorities != authorities => other_authorities.push(server),
             Ok(_) => {}
             Err(RequestError::Refused(why)) => refused.push((server, why)),
             Err(RequestError::Unreachable(why)) => unreachable.push((server, why)),
         }
     }
-    let failed = refused.len() + differing.len() + other_tokens.len();
+    let failed = refused.len() + differing.len() + other_tokens.len() + other_authorities.len();
     let reloaded = replies.len() - failed - unreachable.len();
     say(format_args!("{reloaded} of {} reloaded", count(replies.len(), "server")));
     if !differing.is_empty() {
@@ -63,6 +67,10 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     if !other_tokens.is_empty() {
         let servers = few(&other_tokens, 8);
         say(format_args!("{servers} read another token: give every machine the same token files"));
+    }
+    if !other_authorities.is_empty() {
+        let servers = few(&other_authorities, 8);
+        say(format_args!("{servers} read other authorities: give every machine the same ca.pem"));
     }
     say_problems("refused by", refused.iter().copied());
     say_problems("no answer from", unreachable.iter().copied());
@@ -193,6 +201,14 @@ fn progress(client: &Client, survey: &Survey, name: &Name, target: &Target) -> P
         } else {
             saving(&group, keepers, survey)
         };
+    }
+    let adds_servers = target.roster.iter().any(|it| !group.roster.contains(it));
+    let members = group.servers.iter().filter(|it| it.in_view && adds_servers);
+    let failing =
+        members.filter_map(|it| Some(format!("{} ({})", it.server, it.disk_problem.as_ref()?)));
+    let failing = few(failing, 8);
+    if !failing.is_empty() {
+        return Progress::Blocked(format!("its move cannot be written to disk at {failing}"));
     }
     let wanting = |server: &Name| {
         survey.status(server, name).filter(|status| status.wanted.as_deref() == Some(target))

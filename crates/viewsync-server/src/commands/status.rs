@@ -111,6 +111,7 @@ fn notes(overview: &Overview, group: &GroupOverview, server: &ServerInGroup) -> 
     if let (Role::Joined(Phase::Seeking), Some(view)) = (server.role, &server.state_as_of) {
         notes.push(format!("has state as of {view}"));
     }
+    notes.extend(server.saved_age_ms.map(|age| format!("saved its state {} ago", duration(age))));
     if !server.on_roster {
         notes.push("not on the roster".into());
     }

@@ -5,8 +5,8 @@ use std::fmt::{self, Display};
 use std::io::{self, Write};
 
 use viewsync::{Name, Wait};
-pub use viewsync_ops::few;
 use viewsync_ops::word;
+pub use viewsync_ops::{duration, few};
 
 /// Unlike `println!`, carries on when the reader has gone, so that `| head` keeps the exit code.
 pub fn say(text: impl Display) {
@@ -37,15 +37,6 @@ impl<const COLUMNS: usize> Display for Table<COLUMNS> {
 /// "1 group", "2 groups".
 pub fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
-}
-
-pub fn duration(ms: u64) -> String {
-    match ms {
-        0..1_000 => format!("{ms}ms"),
-        1_000..90_000 => format!("{:.1}s", ms as f64 / 1e3),
-        90_000..5_400_000 => format!("{}min", ms / 60_000),
-        _ => format!("{}h", ms / 3_600_000),
-    }
 }
 
 /// One line for each different problem, however many servers have it.

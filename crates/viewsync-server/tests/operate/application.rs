@@ -44,7 +44,7 @@ async fn an_application_adds_to_the_file_and_can_refuse_it_or_an_init() {
 
     let operate = move || {
         let mut cluster = cluster;
-        cluster.run("init --wait 0").expect(0, &["started g"]);
+        cluster.run("init --absent b --wait 0").expect(0, &["started g"]);
         cluster.run("check").expect(0, &["no group will change"]);
 
         let h = group("h", "b") + "groups.h.app.channel = true\n";

@@ -57,13 +57,14 @@ fn force_must_account_for_the_agreed_roster_and_for_the_operators_file() {
 }
 
 #[test]
-fn force_says_that_it_vouches_for_a_silent_server_that_it_does_not_wait_for() {
+fn force_must_name_a_silent_server_that_nothing_puts_in_the_group_and_says_what_that_means() {
     let mut cluster = Cluster::formed("abcde", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
     cluster.kill_together("abce");
     "abc".chars().for_each(|server| cluster.start(server));
     let phrases =
         ["e did not answer. This order is your word that they run neither g", "not confirmed"];
-    cluster.run_typing(cluster.advised("g", "force g"), "n\n").expect(1, &phrases);
+    cluster.run("force g --yes").expect(1, &["e did not answer", "add --absent e"]);
+    cluster.run_typing(cluster.advised("g", "force g --absent e"), "n\n").expect(1, &phrases);
 }
 
 #[test]
@@ -142,7 +143,7 @@ fn one_force_makes_one_primary_when_the_survivors_have_different_files() {
     let mut cluster = Cluster::new("abcde", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
     "abc".chars().for_each(|server| cluster.copy_fleet_to(server));
     cluster.start_all("abc");
-    cluster.run("init").expect(0, &["started g"]);
+    cluster.run("init --absent d,e").expect(0, &["started g"]);
     cluster.wait_until_whole();
     cluster.kill_together("bc");
     cluster.write_fleet("abcde", &[TOLD_TO_START, NO_EVICTION, &channel("g", "cde")]);
@@ -202,6 +203,8 @@ fn force_waits_for_a_silent_server_that_only_an_outsiders_file_puts_in_the_group
     cluster.wait_for("g", |g| g.health == Health::Ok && members(g) == "b");
     cluster.signal('b', Signal::STOP);
     cluster.stop('a', Signal::KILL);
+    cluster.wipe('a');
+    std::fs::create_dir(cluster.path("data-a")).unwrap();
     std::fs::write(&note, backup).unwrap();
 
     // With the second file, only c knows that there is a b.
@@ -247,7 +250,7 @@ fn force_waits_for_a_silent_server_that_only_an_earlier_file_put_in_the_group() 
 }
 
 #[test]
-fn force_need_not_name_a_server_that_reload_has_seen_the_group_come_back_from() {
+fn force_need_not_name_a_deleted_server_that_reload_has_seen_the_group_come_back_from() {
     let mut cluster = Cluster::formed("abc", &[TOLD_TO_START, &channel("g", "a")]);
     for roster in ["b", "a"] {
         cluster.write_fleet("abc", &[TOLD_TO_START, &channel("g", roster)]);
@@ -257,6 +260,8 @@ fn force_need_not_name_a_server_that_reload_has_seen_the_group_come_back_from() 
     let list = cluster.path("data-a/known-rosters.json");
     eventually("the list", || std::fs::read_to_string(&list).ok().filter(lacks_b));
     cluster.kill_together("ab");
+    cluster.write_fleet("ac", &[TOLD_TO_START, &channel("g", "a")]);
+    cluster.run("reload c --no-wait").expect(0, &[]);
     cluster.start('a');
     cluster.force_as_advised("g");
 }

@@ -147,13 +147,14 @@ fn adding_a_group_does_not_restart_another_that_has_lost_its_disks() {
 }
 
 #[test]
-fn a_server_that_never_answers_fails_only_its_own_groups_and_init_says_how_to_finish() {
+fn a_silent_server_that_is_named_fails_only_its_own_groups_and_init_says_how_to_finish() {
     let groups = [TOLD_TO_START, NO_EVICTION, &channel("g", "ab"), &channel("h", "bc")];
     let mut cluster = Cluster::new("abc", &groups);
     cluster.start_all("abc");
     cluster.signal('c', Signal::STOP);
     let phrases = ["started g", "not started h: It waits for c.", "named: viewsync init h"];
-    cluster.run("init --wait 1").expect(1, &phrases);
+    cluster.run("init --wait 1").expect(1, &["not started g: c did not answer", "add --absent c"]);
+    cluster.run("init --absent c --wait 1").expect(1, &phrases);
     cluster.signal('c', Signal::CONT);
     cluster.run("init h").expect(0, &["started h"]);
 }
@@ -209,4 +210,27 @@ fn a_group_that_waits_for_init_leaves_servers_ready_but_a_lost_disk_does_not() {
     cluster.start('a');
     eventually("a is back in g", || (cluster.send('a', "g") == "STABLE").then_some(()));
     assert_eq!(readiness(&cluster, 'a'), (503, "h: seeking\n".into()));
+}
+
+#[test]
+fn init_waits_for_a_silent_server_that_only_an_earlier_file_put_in_the_group() {
+    let mut cluster = Cluster::formed("ab", &[TOLD_TO_START, &channel("g", "b")]);
+    cluster.kill_together("ab");
+    cluster.write_fleet("a", &[TOLD_TO_START, &channel("g", "a")]);
+    cluster.start('a');
+    cluster.run("init g --wait 1").expect(1, &["b did not answer", "add --absent b"]);
+    cluster.run("init g --absent b").expect(0, &["started g"]);
+}
+
+#[test]
+fn a_data_directory_behind_a_dangling_link_is_not_taken_for_an_empty_one() {
+    let mut cluster = Cluster::new("a", &[&channel("g", "a")]);
+    std::os::unix::fs::symlink(cluster.path("disk"), cluster.path("data-a")).unwrap();
+    for dir in ["data-a", "data-a/", "data-a/below"] {
+        let serve = format!("serve --name a --data-dir {dir}");
+        cluster.run(&serve).expect(1, &["the link data-a leads nowhere"]);
+    }
+    std::fs::create_dir(cluster.path("disk")).unwrap();
+    cluster.start('a');
+    eventually("the note", || cluster.path("disk/g.note").exists().then_some(()));
 }

@@ -57,7 +57,7 @@ fn a_retired_server_with_the_state_of_an_earlier_life_is_no_second_primary() {
 fn a_stale_file_that_names_a_dead_server_is_named_and_correcting_it_ends_the_wait() {
     let mut cluster = Cluster::new("abcdef", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
     cluster.start_all("abc");
-    cluster.run("init").expect(0, &["started g"]);
+    cluster.run("init --absent d,e,f").expect(0, &["started g"]);
     cluster.wait_until_whole();
     cluster.kill_together("abc");
     write_roster(&cluster, "abcf");

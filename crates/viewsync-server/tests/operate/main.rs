@@ -1,5 +1,6 @@
 //! What an operator does, done to real processes with the real commands.
 
+mod after_a_stop;
 mod application;
 mod check;
 mod cluster;
@@ -10,6 +11,7 @@ mod leftovers;
 mod load;
 mod moves;
 mod port;
+mod power_loss;
 mod reload;
 mod remove;
 mod rolling_restart;

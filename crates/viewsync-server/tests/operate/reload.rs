@@ -380,3 +380,34 @@ fn reload_tells_apart_two_tokens_whose_hashes_begin_alike() {
     cluster.write_fleet("a", &["auth.client_token_file = 'operators.token'\n", &channel("g", "a")]);
     cluster.run("reload").expect(1, &["a read another token"]);
 }
+
+#[test]
+fn reload_fails_if_a_server_has_missed_a_new_authority() {
+    let mut cluster = Cluster::new("ab", &[SECURED, NO_EVICTION, &channel("g", "ab")]);
+    fs::create_dir(cluster.path("own")).unwrap();
+    for file in ["ca.pem", "b.pem", "b.key"] {
+        fs::copy(cluster.path("certs").join(file), cluster.path("own").join(file)).unwrap();
+    }
+    cluster.edit_fleet("'certs'", "'own'");
+    cluster.copy_fleet_to('b');
+    cluster.edit_fleet("'own'", "'certs'");
+    cluster.start_all("ab");
+    cluster.wait_for("g", |g| g.members == 2);
+
+    let authority = |of: &Cluster| fs::read_to_string(of.path("certs/ca.pem")).unwrap();
+    let (old, new) = (authority(&cluster), authority(&Cluster::new("a", &[SECURED])));
+    fs::write(cluster.path("certs/ca.pem"), format!("{old}{new}")).unwrap();
+    cluster.run("reload").expect(1, &["1 of 2 servers reloaded", "b read other authorities"]);
+    fs::write(cluster.path("own/ca.pem"), format!("{new}\n{old}").replace('\n', "\r\n")).unwrap();
+    cluster.run("reload").expect(0, &["2 of 2 servers reloaded"]);
+}
+
+#[test]
+fn reload_does_not_count_an_answer_from_another_server() {
+    let mut cluster = Cluster::new("ab", &[&channel("g", "a")]);
+    cluster.start('a');
+    let [a, b] = ['a', 'b'].map(|server| cluster.http_port(server));
+    cluster.edit_fleet(&format!("127.0.0.1:{b}"), &format!("localhost:{a}"));
+    let phrases = ["0 of 1 server reloaded", "a of cluster test is at its address"];
+    cluster.run("reload b --no-wait").expect(3, &phrases);
+}

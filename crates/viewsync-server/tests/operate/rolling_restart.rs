@@ -107,27 +107,68 @@ fn a_rebuilt_server_believes_the_only_member_of_a_group_that_misses_it() {
 
 #[test]
 fn one_callers_word_does_not_make_a_server_unready_once_it_has_been_ready() {
-    let cluster = with_one_of_two_rebuilt(Signal::STOP);
+    // The note of another group spares it a look at the fleet.
+    let h = channel("h", "acd");
+    let mut cluster = Cluster::formed("abcd", &[TOLD_TO_START, &channel("g", "ab"), &h]);
+    cluster.stop('a', Signal::KILL);
+    std::fs::remove_file(cluster.path("data-a/g.note")).unwrap();
+    cluster.write_fleet("abcd", &[TOLD_TO_START, &channel("g", "cd"), &h]);
+    cluster.signal('b', Signal::STOP);
+    cluster.start('a');
     eventually("it is ready", || cluster.get('a', "/readyz").filter(|it| it.0 == 200));
     cluster.signal('b', Signal::CONT);
     wait_until_claimed(&cluster);
     assert_eq!(cluster.get('a', "/readyz").unwrap().0, 200);
 }
 
-/// This is just what a spare server sees while an unrelated one is down.
 #[test]
-#[should_panic(expected = "the next restart would lose the data")]
-fn known_issue_a_rebuilt_server_waits_for_a_silent_member_of_a_group_that_misses_it() {
+fn a_rebuilt_server_waits_for_a_silent_member_of_a_group_that_misses_it() {
     let cluster = with_one_of_two_rebuilt(Signal::STOP);
     let has_listened = |(_, why): &(u16, String)| !why.starts_with("starting");
-    let (code, _) = eventually("its verdict", || cluster.get('a', "/readyz").filter(has_listened));
+    let (code, why) =
+        eventually("its verdict", || cluster.get('a', "/readyz").filter(has_listened));
     assert_eq!(code, 503, "the next restart would lose the data");
+    assert!(why.starts_with("no answer from b:"), "{why}");
+}
+
+#[test]
+fn a_rebuilt_server_finds_a_roster_that_lists_it_although_no_member_can_call_it() {
+    let (old, new) = (channel("g", "ab"), channel("g", "cd"));
+    let mut cluster = Cluster::formed("abcd", &[TOLD_TO_START, &old]);
+    cluster.stop('a', Signal::KILL);
+    cluster.wipe('a');
+    cluster.write_fleet("abcd", &[TOLD_TO_START, &new]);
+    cluster.edit_fleet("a.address = '127.0.0.1", "a.address = '127.0.0.2");
+    cluster.start('a');
+    let has_listened = |(_, why): &(u16, String)| !why.starts_with("starting");
+    let (code, why) =
+        eventually("its verdict", || cluster.get('a', "/readyz").filter(has_listened));
+    assert!(code == 503 && why.starts_with("missed in g:"), "{code} {why}");
+}
+
+#[test]
+fn one_dead_machine_does_not_keep_a_rebuilt_server_from_being_ready() {
+    let mut cluster = Cluster::formed("abcd", &[TOLD_TO_START, &channel("g", "abc")]);
+    cluster.kill_together("ad");
+    cluster.wipe('a');
+    cluster.start('a');
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn the_members_of_a_first_start_are_ready_beside_a_silent_group() {
+    let mut cluster =
+        Cluster::new("abc", &[TOLD_TO_START, &channel("g", "ab"), &channel("h", "c")]);
+    cluster.start_all("ab");
+    cluster.run("init g --absent c").expect(0, &["started g"]);
+    eventually("it is ready", || cluster.get('a', "/readyz").filter(|it| it.0 == 200));
 }
 
 #[test]
 fn a_server_is_not_ready_before_the_members_have_had_time_to_call_it() {
     for (settings, seconds) in [("", 3), (NO_EVICTION, 7)] {
         let mut cluster = Cluster::new("ab", &[settings, &channel("g", "b")]);
+        cluster.start('b');
         let began = Instant::now();
         cluster.start('a');
         eventually("it is ready", || cluster.get('a', "/readyz").filter(|it| it.0 == 200));

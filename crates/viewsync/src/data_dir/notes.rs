@@ -128,6 +128,12 @@ impl Notes {
         if self.dir.is_dir() { sync(&self.dir) } else { Ok(()) }
     }
 
+    /// Whether the disk has this very note, and has synced it. Blocks on the disk.
+    pub fn is_on_disk(&self, group: &Name, note: &Note) -> bool {
+        read(&self.path(group)).is_ok_and(|it| it == *note)
+            && !lock(&self.unwritten).contains_key(group)
+    }
+
     /// The groups whose latest note has yet to reach the disk.
     pub fn unwritten(&self) -> Vec<Name> {
         lock(&self.unwritten).keys().cloned().collect()

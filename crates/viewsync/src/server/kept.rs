@@ -45,7 +45,7 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
         });
         if let Some(error) = error {
             kept.note_problem(format_args!(
-                "it could not be read ({error}), so `force` must name every silent server. Mend it \
+                "it could not be read ({error}), so an order may overlook a deleted server. Mend it \
                  and restart this server or, to forget what it held, delete it"
             ));
             kept.save_soon();
@@ -57,7 +57,7 @@ impl<T: Default + Serialize + DeserializeOwned + Send + 'static> Kept<T> {
         lock(&self.list)
     }
 
-    pub fn is_unread(&self) -> bool {
+    fn is_unread(&self) -> bool {
         self.is_unread.load(Ordering::Relaxed)
     }
 

@@ -1,6 +1,7 @@
 //! One process's part in a fleet.
 
 mod kept;
+mod moves;
 mod orders;
 mod past_files;
 mod past_rosters;
@@ -30,7 +31,7 @@ use crate::group::Group;
 use crate::net::Network;
 use crate::state::{Hold, State};
 use crate::tls::Credentials;
-use past_files::PastFiles;
+use past_files::{PastFiles, Summary};
 pub use past_rosters::PastRosters;
 pub use start::ServerBuilder;
 
@@ -50,6 +51,8 @@ struct Inner {
     network: Arc<Network>,
     data_dir: Option<DataDir>,
     notes_at_start: NotesAtStart,
+    started_blank: bool,
+    moves: Arc<moves::Moves>,
     past_files: PastFiles,
     /// Tells the roll call that a group has been joined, or that the fleet has changed.
     news: Arc<Notify>,
@@ -82,7 +85,7 @@ pub struct ServerStatus {
     /// What the application has [reported](Group::report), for each group where it is not just serving.
     #[serde(default)]
     pub app_states: BTreeMap<Name, AppState>,
-    /// For each group whose note or saved state cannot be written to the data directory, why not. It is being retried.
+    /// For each group whose note, move or saved state cannot be written to the data directory, why not. It is being retried.
     #[serde(default)]
     pub disk_problems: BTreeMap<Name, String>,
     /// The groups whose latest note has yet to reach the disk.
@@ -104,20 +107,15 @@ pub struct ServerStatus {
     /// The [`Fleet::layout_digest`] of its fleet.
     #[serde(default)]
     pub layout_digest: u32,
-    /// The groups that an earlier fleet of this server had and its present one lacks, gives other data to,
-    /// or lacks some servers of, if they are their own [rivals](ServerBuilder::rivals). Each is here once for every `app` table that it
-    /// had, with all the servers that were ever on its roster. They are kept in the data directory.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub former_groups: BTreeMap<Name, Vec<Configuration>>,
-    /// Why a list of the groups or rosters that its fleets have had cannot be written there, if it cannot.
+    /// Why a list of the groups or rosters that its fleets have had cannot be written to disk, if it cannot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub known_groups_problem: Option<String>,
-    /// Such a list could not be read, so its earlier fleets may have put any group on any server.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_unread_list: bool,
     /// It differs between servers that have other `app` tables for groups which are their own rivals.
     #[serde(default)]
     pub apps_digest: u32,
+    /// It differs between servers with other [`Server::groups_on_deleted_servers`], and is 0 if there are none.
+    #[serde(default)]
+    pub past_digest: u32,
 }
 
 impl Server {
@@ -199,6 +197,9 @@ impl Server {
         let first_start = fleet.first_start(group);
         let config = GroupConfig { name: name.clone(), wanted, note, first_start, spill };
         let (id, signals) = state.join(self.0.hold.now(), config)?;
+        if self.0.data_dir.is_some() {
+            state.node.allow_newcomers(self.0.hold.now(), id, self.0.moves.allowed(&name));
+        }
         self.0.news.notify_one();
         let group = Group::new(self.0.hold.clone(), id, name, signals);
         Ok((group.clone(), Events::new(group)))
@@ -226,6 +227,11 @@ impl Server {
     /// This server's name.
     pub fn name(&self) -> &Name {
         &self.0.name
+    }
+
+    /// Whether it found no legible note when it started, and so may have been in groups that it knows nothing of.
+    pub fn started_blank(&self) -> bool {
+        self.0.started_blank
     }
 
     /// Where it listens for peers.
@@ -271,9 +277,11 @@ impl Server {
         let (cluster, tls) =
             (fleet.cluster().clone(), fleet.tls_dir().map(|_| fleet.allow_plaintext()));
         let mut disk_problems = self.0.hold.lock().map(|it| it.save_problems()).unwrap_or_default();
+        disk_problems.extend(self.0.moves.problems());
         disk_problems.extend(self.0.data_dir.iter().flat_map(|dir| dir.notes.problems()));
         unwritten_notes.extend(self.0.data_dir.iter().flat_map(|dir| dir.notes.unwritten()));
         let server = self.0.name.clone();
+        let Summary { apps_digest, past_digest, .. } = *self.0.past_files.summary();
         let mut notes = self.notes();
         notes.retain(|group, _| !groups.iter().any(|it| it.group == *group && it.view.is_some()));
         ServerStatus {
@@ -290,10 +298,9 @@ impl Server {
             missed_by: self.missed_by(),
             claimed_by: self.claimed_by(),
             layout_digest: fleet.layout_digest(),
-            former_groups: self.0.past_files.dropped(),
             known_groups_problem: self.0.past_files.problem(),
-            has_unread_list: self.0.past_files.is_unread(),
-            apps_digest: self.0.past_files.digest(),
+            apps_digest,
+            past_digest,
         }
     }
 

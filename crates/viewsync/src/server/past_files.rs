@@ -1,12 +1,12 @@
 //! What a server keeps of the fleet files that it has had: every group's rosters, and the whole description
 //! of those that hold data which no other may.
 //!
-//! An order hears of a silent group from the files of the servers that answer. A file can be put back, and
-//! this makes sure that the group is not forgotten with it.
+//! An order must account for every silent server. A file that is put back may lack some, and this makes sure
+//! that they are not forgotten with it.
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use viewsync_proto::{Configuration, Name};
 
@@ -23,8 +23,18 @@ pub(super) struct PastFiles {
     are_rivals: AreRivals,
     known: Arc<Kept<Groups>>,
     pub rosters: Arc<Kept<BTreeMap<Name, PastRosters>>>,
-    /// What the present file makes of them: [`PastFiles::dropped`] and [`PastFiles::digest`].
-    summary: Mutex<(Groups, u32)>,
+    summary: Mutex<Summary>,
+}
+
+/// What the present file makes of the groups that are their own rivals.
+#[derive(Default)]
+pub(super) struct Summary {
+    /// It tells whether two servers' present files have the same `app` tables for them.
+    pub apps_digest: u32,
+    /// The earlier descriptions that have a server which the present file lacks.
+    pub on_deleted_servers: Vec<Configuration>,
+    /// It tells whether two servers have the same such descriptions.
+    pub past_digest: u32,
 }
 
 impl PastFiles {
@@ -46,7 +56,15 @@ impl PastFiles {
             has_news |= merge(known.entry(name.clone()).or_default(), it);
             hash.update(&it.app);
         }
-        *lock(&self.summary) = (self.lacking_in(fleet, &present, known.clone()), hash.finalize());
+        let has_other_servers =
+            |it: &&Configuration| it.roster.iter().any(|server| fleet.server(server).is_none());
+        let past: Vec<_> = known.values().flatten().filter(has_other_servers).cloned().collect();
+        let json = serde_json::to_vec(&past).expect("a configuration has no maps");
+        *self.summary() = Summary {
+            apps_digest: hash.finalize(),
+            past_digest: if past.is_empty() { 0 } else { crc32fast::hash(&json).max(1) },
+            on_deleted_servers: past,
+        };
         if has_news {
             self.known.save_soon();
         }
@@ -64,43 +82,12 @@ impl PastFiles {
         }
     }
 
-    fn lacking_in(
-        &self,
-        fleet: &Fleet,
-        present: &BTreeMap<Name, Configuration>,
-        mut known: Groups,
-    ) -> Groups {
-        let has_other_servers =
-            |it: &Configuration| it.roster.iter().any(|server| fleet.server(server).is_none());
-        for (name, now) in present {
-            let has_other_data =
-                |it: &Configuration| it.app != now.app && !(self.are_rivals)(it, now);
-            known
-                .entry(name.clone())
-                .or_default()
-                .retain(|it| has_other_data(it) || has_other_servers(it));
-        }
-        known.retain(|_, descriptions| !descriptions.is_empty());
-        known
-    }
-
-    /// The groups that an earlier file had, and that the present one lacks, gives other data to, or
-    /// lacks some servers of.
-    pub fn dropped(&self) -> Groups {
-        lock(&self.summary).0.clone()
-    }
-
-    /// A number that tells whether two servers' present files have the same `app` tables for such groups.
-    pub fn digest(&self) -> u32 {
-        lock(&self.summary).1
+    pub fn summary(&self) -> MutexGuard<'_, Summary> {
+        lock(&self.summary)
     }
 
     pub fn problem(&self) -> Option<String> {
         self.known.problem().or_else(|| self.rosters.problem())
-    }
-
-    pub fn is_unread(&self) -> bool {
-        self.known.is_unread() || self.rosters.is_unread()
     }
 }
 

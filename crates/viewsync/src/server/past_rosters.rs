@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use viewsync_proto::Name;
+use viewsync_proto::{Configuration, Name};
 
 use super::Server;
 
@@ -21,8 +21,8 @@ impl PastRosters {
         self.0.iter().flatten()
     }
 
-    /// Returns whether that has changed anything.
-    pub(super) fn add(&mut self, roster: &[Name]) -> bool {
+    /// Makes this the latest roster. Returns whether that has changed anything.
+    pub fn add(&mut self, roster: &[Name]) -> bool {
         let has_news = !self.ends_with(roster);
         if has_news {
             self.0.retain(|it| it != roster);
@@ -50,6 +50,13 @@ impl Server {
     pub fn past_rosters(&self, groups: &[Name]) -> BTreeMap<Name, PastRosters> {
         let all = self.0.past_files.rosters.list();
         groups.iter().filter_map(|it| Some((it.clone(), all.get(it)?.clone()))).collect()
+    }
+
+    /// The groups that its earlier fleets put on servers which the present one lacks, if they are their own
+    /// [rivals](super::ServerBuilder::rivals). Each is here once for every `app` table that it had, with all
+    /// the servers that were ever on its roster. They are kept in the data directory.
+    pub fn groups_on_deleted_servers(&self) -> Vec<Configuration> {
+        self.0.past_files.summary().on_deleted_servers.clone()
     }
 
     /// Says that each of these groups has just been seen to run with this roster, and no member to want

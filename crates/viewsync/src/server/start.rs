@@ -10,6 +10,7 @@ use std::time::UNIX_EPOCH;
 use tokio::sync::watch;
 use viewsync_proto::{Config, Configuration, Name};
 
+use super::moves::{MoveWriter, Moves};
 use super::past_files::PastFiles;
 use super::roll_call::{self, AreRivals, RollCall};
 use super::{Inner, Server};
@@ -97,11 +98,15 @@ impl ServerBuilder {
             let (fleet, name, data_dir, are_rivals) = read;
             let own = fleet.tls_dir().map(|dir| Credentials::load(dir, fleet.cluster(), &name));
             let credentials = own.transpose()?;
-            let notes = data_dir.as_ref().map(DataDir::read_notes).transpose()?.unwrap_or_default();
+            let mut notes =
+                data_dir.as_ref().map(DataDir::read_notes).transpose()?.unwrap_or_default();
+            let moves = data_dir.as_ref().map(|dir| Moves::recall(&name, dir, &mut notes));
+            let moves = Arc::new(moves.unwrap_or_default());
             let past_files = PastFiles::open(data_dir.as_ref().map(DataDir::path), are_rivals);
-            Ok::<_, Error>((credentials, notes, past_files))
+            Ok::<_, Error>((credentials, notes, moves, past_files))
         });
-        let (credentials, notes, past_files) = read.await.map_err(|_| Error::Stopped)??;
+        let (credentials, notes, moves, past_files) = read.await.map_err(|_| Error::Stopped)??;
+        let started_blank = notes.values().all(|it| it.legible().is_none());
 
         let address = spec.listen_address();
         let cannot_listen = |error| Error::Listen { address: address.to_owned(), error };
@@ -145,6 +150,17 @@ impl ServerBuilder {
             stamp: Default::default(),
             process: roll_call::draw(),
         };
+        if let Some(dir) = data_dir.clone() {
+            let writer = MoveWriter {
+                me: name.clone(),
+                hold: Hold::weak(shared.clone()),
+                dir,
+                fleet: fleet.subscribe(),
+                notes_at_start: notes_at_start.clone(),
+                moves: moves.clone(),
+            };
+            tokio::spawn(writer.run());
+        }
         let hold = Hold::new(shared);
         let server = Server(Arc::new(Inner {
             name,
@@ -155,6 +171,8 @@ impl ServerBuilder {
             network,
             data_dir,
             notes_at_start,
+            started_blank,
+            moves,
             past_files,
             news,
             stopped,

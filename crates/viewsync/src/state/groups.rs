@@ -107,6 +107,7 @@ impl State {
         id.into_iter().for_each(|id| self.forget(now, id));
         self.unsaved.remove(group);
         self.notes.remove(group);
+        self.noted.send_replace(());
         self.chores
             .retain(|it| !matches!(it, Chore::Remember { group: name, .. } if name == group));
     }

@@ -1,5 +1,6 @@
 //! One server's certificates in use, and replacing them while it runs.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, LazyLock, PoisonError, RwLock};
@@ -45,6 +46,7 @@ pub struct Credentials {
 struct Loaded {
     key: Arc<CertifiedKey>,
     expires: SystemTime,
+    authorities: String,
     accepting: Arc<ServerConfig>,
     dialing: Arc<ClientConfig>,
 }
@@ -70,6 +72,11 @@ impl Credentials {
     /// When the current certificate runs out.
     pub fn expires(&self) -> SystemTime {
         self.current().expires
+    }
+
+    /// The [`authorities_digest`] of those that it now trusts.
+    pub fn authorities_digest(&self) -> String {
+        self.current().authorities.clone()
     }
 
     /// Uses what `new` has read, for handshakes from now on.
@@ -125,6 +132,7 @@ impl ResolvesServerCert for Credentials {
 impl Loaded {
     fn read(dir: &Path, cluster: &Name, server: &Name) -> Result<Loaded, TlsError> {
         let roots = Arc::new(read_roots(dir)?);
+        let authorities = digest_of(&roots);
         let (path, key_path) = (files::certificate_path(dir, server), files::key_path(dir, server));
         let chain = files::read_certificates(&path)?;
         let key = PrivateKeyDer::from_pem_file(&key_path)
@@ -170,7 +178,13 @@ impl Loaded {
         dialing.resumption = Resumption::disabled();
         // Never negotiated. It shows a server whose handshake fails that the caller was one of its kind.
         dialing.alpn_protocols = vec![viewsync_proto::MAGIC.to_vec()];
-        Ok(Loaded { key, expires, accepting: Arc::new(accepting), dialing: Arc::new(dialing) })
+        Ok(Loaded {
+            key,
+            expires,
+            authorities,
+            accepting: Arc::new(accepting),
+            dialing: Arc::new(dialing),
+        })
     }
 }
 
@@ -187,6 +201,19 @@ pub fn client_config(dir: &Path) -> Result<Arc<ClientConfig>, TlsError> {
         .with_custom_certificate_verifier(Arc::new(ShortChains(verifier)))
         .with_no_client_auth();
     Ok(Arc::new(config))
+}
+
+/// Tells whether two directories' `ca.pem` trust the same authorities, in whatever order and layout.
+pub fn authorities_digest(dir: &Path) -> Result<String, TlsError> {
+    Ok(digest_of(&read_roots(dir)?))
+}
+
+fn digest_of(store: &RootCertStore) -> String {
+    let roots = store.roots.iter();
+    let roots: BTreeSet<_> = roots.map(|it| [&*it.subject, &*it.subject_public_key_info]).collect();
+    let mut hash = ring::digest::Context::new(&ring::digest::SHA256);
+    roots.into_iter().flatten().for_each(|part| hash.update(part));
+    hash.finish().as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 fn read_roots(dir: &Path) -> Result<RootCertStore, TlsError> {
@@ -262,14 +289,19 @@ mod tests {
 
     /// The same certificate, shown with needless intermediates.
     fn padded(ours: &Credentials, intermediates: usize) -> Credentials {
-        let Loaded { key, expires, accepting, dialing } = &*ours.current();
+        let Loaded { key, expires, accepting, dialing, .. } = &*ours.current();
         let chain = vec![key.cert[0].clone(); 1 + intermediates];
         let key = Arc::new(CertifiedKey::new(chain, key.key.clone()));
         let resolver = Arc::new(SingleCertAndKey::from(key.clone()));
         let (mut accepting, mut dialing) = ((**accepting).clone(), (**dialing).clone());
         (accepting.cert_resolver, dialing.client_auth_cert_resolver) = (resolver.clone(), resolver);
-        let loaded =
-            Loaded { key, expires: *expires, accepting: accepting.into(), dialing: dialing.into() };
+        let loaded = Loaded {
+            key,
+            expires: *expires,
+            authorities: ours.authorities_digest(),
+            accepting: accepting.into(),
+            dialing: dialing.into(),
+        };
         Credentials { current: Arc::new(RwLock::new(loaded.into())), ..ours.clone() }
     }
 

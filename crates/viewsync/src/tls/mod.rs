@@ -13,7 +13,7 @@ mod short_chains;
 mod turns;
 
 pub use authority::{Authority, Certificate, DEFAULT_VALIDITY, issue_missing};
-pub use credentials::{Credentials, client_config};
+pub use credentials::{Credentials, authorities_digest, client_config};
 pub use files::TlsError;
 pub use plaintext::{HOW_TO_TURN_ON, answered_in_plaintext, met_plaintext};
 pub use {rustls, tokio_rustls};

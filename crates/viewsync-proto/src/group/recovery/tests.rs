@@ -570,3 +570,21 @@ fn a_learner_has_moved_if_it_has_begun_to_load_another_snapshot_of_the_same_view
     assert!(idle().unjoined().has_moved_since(&idle()));
     assert!(!idle().has_moved_since(&idle().unjoined()));
 }
+
+#[test]
+fn a_move_that_no_note_has_is_still_waited_for_and_its_servers_must_have_their_notes() {
+    let SavedNote::Legible(note) = rebooted("b", "abc").note else { unreachable!() };
+    let moving = SavedNote::Moving { note, newcomers: vec![name("x")] };
+    let (a, c) = (witness("a", "abc", "abc"), rebooted("c", "abc"));
+    assert_eq!(plan(&[a.clone(), rebooted("b", "abc"), c.clone()], None).founder, name("a"));
+
+    let mut answers = vec![a, rebooted("b", "abc").with(|it| it.note = moving), c];
+    for order in [None, force("")] {
+        assert_eq!(obstacle(&answers, order), absent("x Silent"));
+    }
+    assert_eq!(plan(&answers, force("x")).founder, name("a"));
+
+    answers.push(blank("x", "").unjoined());
+    assert_eq!(obstacle(&answers, None).0, Cause::FewNotes);
+    assert_eq!(plan(&answers, force("")).founder, name("a"));
+}

@@ -1,0 +1,71 @@
+//! What the commands say of states that were saved at a stop, and do with them.
+
+use rustix::process::Signal;
+use viewsync::Origin;
+
+use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, members};
+
+/// The group ran on a, b and c. They were stopped in that order, after d, which is in no group.
+fn stopped_in_turn() -> Cluster {
+    let mut cluster = Cluster::formed("abcd", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    assert_eq!(cluster.send('a', "g"), "STABLE");
+    "dabc".chars().for_each(|server| assert!(cluster.stop(server, Signal::TERM).success()));
+    cluster
+}
+
+#[test]
+fn status_names_the_outsider_that_a_stopped_group_waits_for_and_its_return_ends_the_wait() {
+    let mut cluster = stopped_in_turn();
+    cluster.start_all("abc");
+    cluster.advised("g", "force g --absent d");
+    let why = "Stopped members resume only once every server of the fleet has answered";
+    let phrases = ["waiting for d (silent): g", why, "saved its state", "Risk: Nothing is lost"];
+    cluster.run("status").expect(3, &phrases);
+
+    cluster.start('d');
+    let view = cluster.wait_for("g", |g| members(g) == "abc").view.unwrap();
+    assert_eq!(view.origin, Origin::FirstStart, "it is the same epoch");
+}
+
+#[test]
+fn a_force_that_rests_on_saved_states_names_every_silent_server_and_says_what_it_vouches_for() {
+    let mut cluster = stopped_in_turn();
+    cluster.start_all("ac");
+    let force = cluster.advised("g", "force g --gone b --absent d");
+    cluster.run("force g --gone b --yes").expect(1, &["add --absent d"]);
+    let phrases = [
+        "Disks: States were saved at a (",
+        "ago), c (",
+        "none of those disks was restored from an older copy",
+        "Delete g.note and g.saved at b before they ever run again",
+        "nothing was lost",
+    ];
+    cluster.run_typing(force, "g\n").expect(0, &phrases);
+    cluster.wait_for("g", |g| members(g) == "ac");
+
+    for file in ["data-b/g.note", "data-b/g.saved"] {
+        std::fs::remove_file(cluster.path(file)).unwrap();
+    }
+    cluster.start('b');
+    cluster.wait_for("g", |g| members(g) == "abc");
+}
+
+#[test]
+fn remove_deletes_the_saved_states_of_a_group_that_is_still_waiting() {
+    let mut cluster = stopped_in_turn();
+    cluster.write_fleet("abcd", &[TOLD_TO_START, NO_EVICTION, &channel("h", "d")]);
+    cluster.start_all("ac");
+    cluster.run("remove g --yes").expect(3, &["removed g at a, c", "no answer from b, d"]);
+    for server in "ac".chars() {
+        assert!(cluster.stop(server, Signal::TERM).success());
+        let files = cluster.path(&format!("data-{server}")).read_dir().unwrap();
+        let files: Vec<_> =
+            files.map(|it| it.unwrap().file_name().into_string().unwrap()).collect();
+        assert!(files.iter().all(|it| !it.starts_with("g.")), "{files:?}");
+    }
+
+    // The one that was away still has its file, and cannot bring the group back by itself.
+    cluster.start_all("abcd");
+    cluster.run("remove g --yes").expect(0, &["g has no primary", "removed g at b"]);
+    eventually("its file is gone", || (!cluster.path("data-b/g.saved").exists()).then_some(()));
+}
