@@ -32,6 +32,15 @@ The waits are deleted. In the simulator that broke 19 stories, which asserted th
 - `Plan::rests_on_files` first meant "no state in memory". The model showed that an evicted server's memory proves nothing once it has confirmed another founder. It now means "nothing is lost only because `force` trusts the files".
 - A witness went by its listed name. An old copy of a founder's file would then have inherited that founder's backers, and lost its lone sends in silence. It goes by its new name.
 
+## What review and real processes found
+
+| find | cure |
+| --- | --- |
+| Stop all, copy one file, start, sell, crash all, put the copy back and `force`: "nothing lost", and seats were sold twice. The design allows that, on the operator's word. | A view that follows a restart is written to the note. Any other member's note then shows the copy to be old. It costs one write for each restart. |
+| A file that could not be set aside stopped counting as a vote, so its server confirmed a founder with the place unspent. | It is a vote until the disk says otherwise. |
+| A read-only disk keeps its server from voting or confirming, and nothing said so. | `status` names it as `broken_disk`. To confirm anyway would turn a failing disk into an old copy that nobody knows of. |
+| Any caller's `Confirm` spent the file of a server that had not loaded it. | A saved state screens founders as one in memory does. |
+
 ## Left out
 
 - "A server that is turned away does not resume" needs no rule of its own yet: whoever turns it away does not answer, so the wait for the fleet covers it. Durable groups skip that wait, and will need the rule.

@@ -70,6 +70,9 @@ fn sentence(why: Why) -> &'static str {
         Why::Diverged => "Its states are at {}.",
         Why::Lagging => "The application at {} is behind.",
         Why::Donating => "The state is on its way from {}.",
+        Why::BrokenDisk => {
+            "The saved file at {} cannot be changed. Mend that disk, or stop the server and name it with --gone."
+        }
     }
 }
 

@@ -139,6 +139,8 @@ pub enum Why {
     HoldsState,
     /// It is the donor, or a survivor that a founder is fetching from, and the state has not all arrived.
     Donating,
+    /// Its disk will not mark its saved file as spent, so it can neither vote nor confirm a founder.
+    BrokenDisk,
 }
 
 /// Running totals for one group.

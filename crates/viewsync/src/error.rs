@@ -99,6 +99,7 @@ fn waiting_for(waits: &[Wait]) -> String {
         Why::Remembers => format!("{server} remembers the group"),
         Why::HoldsState => format!("{server} has a more advanced state, but is off the roster"),
         Why::NotJoined => format!("no application has joined the group at {server}"),
+        Why::BrokenDisk => format!("{server} cannot change its saved file"),
         Why::Crashed | Why::Silent => format!("{server} does not answer"),
     };
     let reasons: Vec<_> = waits.iter().map(reason).collect();

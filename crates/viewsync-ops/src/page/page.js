@@ -14,6 +14,7 @@ const WHY = {
   turned_away: "has been turned away, and may be running the group",
   holds_state: "has the best state, but is off the roster or stopping",
   donating: "is sending its state",
+  broken_disk: "cannot change its saved file",
 };
 const ADVICE = {
   no_primary: "Sends are refused.",

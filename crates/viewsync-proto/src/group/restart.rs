@@ -147,7 +147,7 @@ impl Group {
         (self.restart.name, self.restart.clearance) = (Some(name), Some(Clearance::default()));
         // As a learner, it may have seen the group go on without it.
         let has_gone_on = self.history.newest().is_some_and(|newest| newest.id != head.view.id);
-        if cx.file().is_spent() || has_gone_on {
+        if !cx.file().is_a_vote() || has_gone_on {
             self.give_up(cx);
         }
     }

@@ -4,7 +4,7 @@ use super::flush::ClosedView;
 use super::membership::Membership;
 use super::{Context, Group, Role, StartQuestion};
 use crate::name::Name;
-use crate::status::{GroupStatus, Need, Phase};
+use crate::status::{GroupStatus, Need, Phase, Wait, Why};
 use crate::time::Time;
 use crate::timing::Timing;
 use crate::view::{Epoch, Member, View, ViewId};
@@ -180,6 +180,9 @@ impl Group {
             let (mut more, need) = self.recovery.obstacles(&own);
             let asked = self.restart.clearance.iter().flat_map(|it| it.waiting_for());
             waiting_for.extend(asked.filter(|it| more.iter().all(|wait| wait.server != it.server)));
+            if cx.cannot_spend_file() {
+                waiting_for.push(Wait { server: cx.server().clone(), why: Why::BrokenDisk });
+            }
             is_missed = self.recovery.is_on_agreed_roster(&own) == Some(true);
             more.retain(|wait| waiting_for.iter().all(|known| known.server != wait.server));
             waiting_for.append(&mut more);

@@ -50,6 +50,22 @@ fn an_old_file_beside_a_crash_never_says_by_itself_that_nothing_is_lost() {
 }
 
 #[test]
+fn a_force_sees_through_an_old_file_if_a_server_that_resumed_with_it_still_has_its_note() {
+    let (mut stage, both @ [a, b], []) = Stage::with_spares();
+    stage.shut_down(&both);
+    stage.start_all(&both);
+    stage.until_view_of(&both);
+    stage.send_until_stable(a);
+    stage.restart(a, Disk::OldSave(0));
+    stage.restart(b, Disk::Kept);
+    stage.wait(5 * SECOND);
+    assert!(stage.force(0, &[]));
+    stage.until(|stage| stage.epochs() == 2);
+    stage.until_view_of(&both);
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+#[test]
 fn an_old_file_beside_newer_ones_gives_way_to_them() {
     for restored in 0..3 {
         let (mut stage, everyone, []) = Stage::with_spares::<3, 0>();

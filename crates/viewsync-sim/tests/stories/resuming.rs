@@ -1,7 +1,7 @@
 //! How a group comes back from its saved files: by itself where that is safe, and otherwise by `force`.
 
 use viewsync_proto::{Need, Order, Origin, Phase, Why};
-use viewsync_sim::{Disk, Load, MS, MessageId, NEVER, Path, SECOND};
+use viewsync_sim::{Disk, Health, Load, MS, MessageId, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
 
@@ -288,4 +288,24 @@ fn a_server_answers_for_its_file_although_its_application_has_not_joined() {
     stage.force_as_asked();
     stage.until_view_of(&both);
     assert!(stage.has(b, sale));
+}
+
+#[test]
+fn a_server_that_cannot_spend_its_file_is_named_and_votes_once_its_disk_works() {
+    for health in [Health::ReadOnly, Health::Dead] {
+        let (mut stage, both @ [a, _], []) = Stage::with_spares();
+        let sale = stage.send_until_stable(a);
+        stage.shut_down(&[a]);
+        stage.start(a, Disk::Kept);
+        stage.set_health(a, health);
+        stage.wait(10 * SECOND);
+        assert_eq!(stage.views().len(), 1);
+        let waits = stage.status(a, 0).unwrap().waiting_for;
+        assert!(stage.named(&waits).contains(&(a, Why::BrokenDisk)));
+
+        stage.set_health(a, Health::Sound);
+        stage.until(|stage| stage.views().len() > 1);
+        stage.until_view_of(&both);
+        assert!(stage.has(a, sale) && stage.view().origin != Origin::MayHaveLost);
+    }
 }

@@ -22,6 +22,7 @@ enum Purpose {
     Reply,
     /// Likewise, and the file then has this head.
     Replace(Box<Head>),
+    /// The file is then no vote: it has been spent or set aside.
     Spend,
     Nothing,
 }
@@ -29,8 +30,10 @@ enum Purpose {
 pub(crate) struct SavedFile {
     group: Name,
     head: Option<Head>,
-    is_spent: bool,
-    spend_at: Time,
+    /// Whether a restart would resume a place from it. That outlasts the head of a file that cannot be set aside.
+    is_a_vote: bool,
+    /// When to try again, if spending it has failed.
+    spend_at: Option<Time>,
     unsent: VecDeque<FileRequest>,
     unanswered: VecDeque<Purpose>,
     reply: Option<Reply>,
@@ -39,15 +42,20 @@ pub(crate) struct SavedFile {
 impl SavedFile {
     pub fn new(group: Name, head: Option<Head>, is_spent: bool) -> SavedFile {
         let (spend_at, unsent, unanswered, reply) = Default::default();
-        SavedFile { group, head, is_spent, spend_at, unsent, unanswered, reply }
+        let is_a_vote = head.as_ref().is_some_and(|head| head.has_place) && !is_spent;
+        SavedFile { group, head, is_a_vote, spend_at, unsent, unanswered, reply }
     }
 
     pub fn head(&self) -> Option<&Head> {
         self.head.as_ref()
     }
 
-    pub fn is_spent(&self) -> bool {
-        self.is_spent
+    pub fn is_a_vote(&self) -> bool {
+        self.is_a_vote
+    }
+
+    pub fn cannot_be_spent(&self) -> bool {
+        self.is_a_vote && self.spend_at.is_some()
     }
 
     fn ask(&mut self, request: FileRequest, purpose: Purpose) {
@@ -66,11 +74,12 @@ impl SavedFile {
         }
         match self.unanswered.pop_front() {
             Some(Purpose::Replace(head)) if reply.is_ok() => {
-                (self.head, self.is_spent, self.reply) = (Some(*head), false, Some(reply));
+                (self.is_a_vote, self.spend_at) = (head.has_place, None);
+                (self.head, self.reply) = (Some(*head), Some(reply));
             }
             Some(Purpose::Reply | Purpose::Replace(_)) => self.reply = Some(reply),
-            Some(Purpose::Spend) if reply.is_ok() => self.is_spent = true,
-            Some(Purpose::Spend) => self.spend_at = now + FILE_RETRY_INTERVAL,
+            Some(Purpose::Spend) if reply.is_ok() => self.is_a_vote = false,
+            Some(Purpose::Spend) => self.spend_at = Some(now + FILE_RETRY_INTERVAL),
             Some(Purpose::Nothing) | None => {}
         }
     }
@@ -104,27 +113,28 @@ impl SavedFile {
     pub fn spend(&mut self, now: Time) -> bool {
         let may_gain_a_place =
             |it: &Purpose| matches!(it, Purpose::Replace(head) if head.has_place);
-        let is_a_vote = self.head.as_ref().is_some_and(|head| head.has_place) && !self.is_spent;
         let has_asked = self.unanswered.iter().any(|it| matches!(it, Purpose::Spend));
-        if is_a_vote && !has_asked && now >= self.spend_at {
+        if self.is_a_vote && !has_asked && Some(now) >= self.spend_at {
             self.ask(FileRequest::Spend, Purpose::Spend);
         }
-        !is_a_vote && !self.unanswered.iter().any(may_gain_a_place)
+        !self.is_a_vote && !self.unanswered.iter().any(may_gain_a_place)
     }
 
+    /// Its view is over for good, so it is no vote even if the disk keeps it.
     pub fn delete(&mut self) {
-        self.get_rid_of(FileRequest::Delete);
+        self.is_a_vote = false;
+        self.get_rid_of(FileRequest::Delete, Purpose::Nothing);
     }
 
     pub fn set_aside(&mut self) {
-        self.get_rid_of(FileRequest::SetAside);
+        self.get_rid_of(FileRequest::SetAside, Purpose::Spend);
     }
 
-    fn get_rid_of(&mut self, how: FileRequest) {
+    fn get_rid_of(&mut self, how: FileRequest, purpose: Purpose) {
         if self.head.take().is_some() || !self.is_idle() {
             self.unanswered.iter_mut().for_each(|it| *it = Purpose::Nothing);
             self.reply = None;
-            self.ask(how, Purpose::Nothing);
+            self.ask(how, purpose);
         }
     }
 }
