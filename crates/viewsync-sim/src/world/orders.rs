@@ -32,6 +32,12 @@ impl World {
         if taken {
             let gone = plan.order.iter().flat_map(Order::excused).cloned().collect();
             self.process(founder).orders.insert(group, gone);
+            let is_given_up = |it| {
+                !self.is_running(it)
+                    && (self.has_saved_file(it, group) || self.app(it, group).is_some())
+            };
+            let gives_up_a_state = self.servers().any(is_given_up);
+            self.oracles[group].is_harmed |= gives_up_a_state;
         }
         taken
     }

@@ -752,9 +752,9 @@ fn change_views_beside_a_narrow_path(one_way: Micros, changes: u64) -> (Stage, [
 fn assert_a_narrow_path_costs_nobody_a_place(one_way: Micros, changes: u64) {
     let (stage, pair) = change_views_beside_a_narrow_path(one_way, changes);
     let views = stage.views();
-    assert!(views.len() as u64 >= changes, "there were only {} views", views.len());
     let have_stayed = views.iter().all(|view| pair.iter().all(|it| view.contains(it)));
     assert!(have_stayed, "a healthy member was dropped, {one_way} µs from the others");
+    assert!(views.len() as u64 >= changes, "there were only {} views", views.len());
 }
 
 /// The two keep returning to their path, often with a ping on its way through the relay.
