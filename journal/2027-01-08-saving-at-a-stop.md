@@ -45,4 +45,5 @@ The files were in the page cache at the start. They are read twice, once to chec
 ## What it costs
 
 A group of three in which one member is stalled can now be down until a stopped server returns, where the cache's wait kept it up for as much as 25 s.
-A program that does not read its events during a shutdown is waited for, since it may have the last copy: 3 s more than before if the group has gone on, and 20 s if not.
+A program that does not read its events during a shutdown is waited for, since it may have the last copy: for 3 s if the group has gone on, and 20 s if not.
+The library at first gave it 5 s more to read its last events, which made such a stop take 30 s at a long `evict_after_ms`.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use viewsync_proto::{
     BarrierId, Event, GroupConfig, GroupId, Name, Note, Outcome, Refusal, SendError, Ticket, Time,
-    ViewId,
+    Unsaved, ViewId,
 };
 
 use super::{Chore, State};
@@ -248,27 +248,20 @@ impl State {
             && !std::mem::replace(&mut slot.leaving, true)
         {
             self.node.leave(now, id);
-            self.leaving.push_back((now + LAST_EVENTS_KEPT, id));
             self.wake_driver();
         }
     }
 
-    pub(super) fn end_overdue_leaves(&mut self, now: Time) {
-        while let Some(&(by, id)) = self.leaving.front()
-            && by <= now
-        {
-            self.leaving.pop_front();
-            // The node has its own deadlines, and must not be cut short while it saves.
-            let left_at = self.node.left_at(id);
-            let by = left_at.unwrap_or(now) + LAST_EVENTS_KEPT;
-            match self.groups.get(&id) {
-                Some(slot) if by > now && !(slot.abandoned && left_at.is_some()) => {
-                    let place = self.leaving.partition_point(|&(other, _)| other <= by);
-                    self.leaving.insert(place, (by, id));
-                }
-                _ => self.forget(now, id),
-            }
-        }
+    /// The next group to be dropped although its application has not read to the end, and when.
+    /// Until the node has left a group it has its own deadlines, and may be saving.
+    pub(super) fn next_to_drop(&self) -> Option<(Time, GroupId)> {
+        let leaving = self.groups.iter().filter(|(_, slot)| slot.leaving);
+        let due = leaving.filter_map(|(&id, slot)| {
+            let is_read = !slot.abandoned && self.node.unsaved(id) != Some(Unsaved::NoSnapshot);
+            let left_at = self.node.left_at(id)?;
+            Some((if is_read { left_at + LAST_EVENTS_KEPT } else { left_at }, id))
+        });
+        due.min()
     }
 
     /// Leaves a group whose events nobody will take.
@@ -277,21 +270,7 @@ impl State {
             slot.abandoned = true;
             self.node.abandon(now, id);
             self.leave(now, id);
-            self.offer_events(id);
             self.wake_driver();
-        }
-    }
-
-    pub(super) fn offer_events(&mut self, id: GroupId) {
-        let Some(slot) = self.groups.get_mut(&id) else { return };
-        slot.wake();
-        // Taken only to find the end. They are never acknowledged, since nobody has seen them.
-        while slot.abandoned
-            && let Some(event) = self.node.poll_event(id)
-        {
-            if let Event::Left = event {
-                self.leaving.push_front((Time::default(), id));
-            }
         }
     }
 
