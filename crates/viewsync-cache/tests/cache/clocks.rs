@@ -8,6 +8,7 @@ use std::time::Duration;
 use viewsync_ops::Health;
 
 use crate::fleet::{Fleet, at_each_stage, eventually};
+use crate::stops::stop;
 
 const HOUR: i64 = 3600;
 const THREE: &str = "settings.evict_after_ms = 2000\ngroups.g.roster = ['s0', 's1', 's2']";
@@ -105,6 +106,25 @@ fn holds_keep_their_time_through_joins_with_a_wrong_clock_at_the_joiner_or_the_d
             assert_a_short_hold_ends(&fleet, server);
             assert_has_its_ten_minutes(&fleet, server, "row");
         }
+    }
+}
+
+#[test]
+fn holds_keep_their_time_through_a_stop_of_the_fleet_though_a_clock_comes_back_wrong() {
+    let mut fleet = start(&[0; 3], THREE);
+    fleet.until(0..3, "members=3");
+    hold(&fleet, 0, "row");
+    for clocks in [[HOUR, 0, 0], [0, -HOUR, 0], [0, 0, HOUR]] {
+        assert_eq!(for_each_seat(&fleet, 0, "SET short:# ann PX 500"), ["OK"]);
+        stop(&mut fleet, 0..3);
+        sleep(Duration::from_millis(600));
+        for (server, seconds) in clocks.into_iter().enumerate() {
+            set_clock(&fleet, server, seconds);
+            fleet.restart(server);
+        }
+        fleet.until(0..3, "members=3");
+        assert_has_its_ten_minutes(&fleet, 0, "row");
+        fleet.until(0..3, &format!("keys={SEATS},"));
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::failures::StopOnDrop;
 use crate::fleet::{Client, Fleet, eventually};
+use crate::stops::stop;
 
 pub const FLEET: &str = "auth.operator_token_file = 'operator.token'
                      settings.evict_after_ms = 2000
@@ -309,6 +310,25 @@ fn a_resume_with_half_of_its_guard_opens_nothing() {
         operator.transcript(&format!("RESUME g EPOCH => {error} \n RESUME g 1-1 => {error}"));
         fleet.client(1).transcript("GET seat => HALTED...");
     }
+}
+
+#[test]
+fn a_stop_of_the_fleet_neither_ends_a_halt_nor_brings_one_back() {
+    let mut fleet = Fleet::start(3, FLEET);
+    let stop_and_start = |fleet: &mut Fleet| {
+        stop(fleet, 0..3);
+        (0..3).for_each(|server| fleet.restart(server));
+        fleet.until(0..3, "members=3");
+    };
+    fleet.until(0..3, "members=3");
+    cut_power(&mut fleet);
+    refiller(&fleet, 0, "g").transcript("SET first ann => OK");
+    stop_and_start(&mut fleet);
+    (0..3).for_each(|server| fleet.client(server).transcript("SET second bob NX => HALTED..."));
+    refiller(&fleet, 1, "g").transcript("SET second ann => OK \n RESUME g => OK");
+    stop_and_start(&mut fleet);
+    fleet.client(2).transcript("MGET first second => ann,ann");
+    assert_eq!(fleet.sell(0, "bob"), ["nil"]);
 }
 
 #[test]

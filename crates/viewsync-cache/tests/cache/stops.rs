@@ -19,7 +19,7 @@ fn selling(toml: &str) -> Fleet {
 }
 
 #[track_caller]
-fn stop(fleet: &mut Fleet, servers: Range<usize>) {
+pub fn stop(fleet: &mut Fleet, servers: Range<usize>) {
     servers.clone().for_each(|server| fleet.signal(server, "TERM"));
     servers.for_each(|server| assert!(fleet.exit_status(server).success(), "s{server}"));
 }
