@@ -25,17 +25,19 @@ And promise 5 is demanded of the larger quorum, or of the whole fleet if every m
 | --- | --- |
 | A stop that came while the file was being spent took the file to be still good, and saved nothing. Two clean stops then needed `force`. | 3 of the first 1,500 seeds |
 | A learner answered for a saved file that it would not load while its donor said nothing, and so kept the group from forming anew until the snapshot timed out. | 2 of 20,000 seeds |
+| A server that rejoined as a learner kept its file unspent until the new view had settled. If that file was an old copy, a crash just then left it a vote after the assumption had lapsed. A second old disk then gave a view two successors, and a `force` falsely said that nothing was lost. A learner now spends its file first. To lengthen the assumption instead would have left it no end that an operator can see, since a delete can fail. | 2 of 32,000 seeds |
 | `status` called a server silent although it answered, if its note kept a member from resuming. It said the same of members that had not been asked. | reading the traces of other seeds |
 | A stop with no data directory did not log that it was a crash. | a new story |
 | A forced founder still waited 3 s to serve the cut of its old epoch, and a server that a donor kept declining named nobody. | the old stories |
 
-None lost data or made a second primary.
+Only the third could lose data or make a second primary.
 
 ## Where the simulator was wrong
 
 - It restored an old file in a roster of one, and got two successors of one view in 5 of the first 400 seeds. Nothing can detect that, so it is now part of the assumption.
 - It healed a majority of resumed members and demanded a view, though they rightly wait for the whole fleet. That was most of the first failures.
 - It held an epoch to a file from several epochs before, whose loss had long been declared. It also demanded the sends of a stopped server that a `force` had left out.
+- It let a server that `force` had called absent come back with its saved file, after every note of the forced epoch had been wiped. The old epoch resumed. Nothing could tell, so the files of an absent server are erased too, by assumption.
 - It demanded a restart with no operator beside a retired server whose note was illegible, or of an epoch that nobody remembered. That could be the note of a later epoch, so `force` is right, and loses nothing.
 - With a budget of a few KiB, the views of a dozen leaves made the last member give up its place before it was stopped. That is excused, and only when the mark was reached.
 
@@ -46,6 +48,6 @@ Now the leaver has gone. One file is no proof, since it may be an old copy, so w
 
 ## Planted mistakes
 
-There are 23, each caught by a story. To find out which needed one, all were compiled into one scratch build behind an environment variable, which made a trial take 3 s.
+There are 24, each caught by a story. To find out which needed one, all were compiled into one scratch build behind an environment variable, which made a trial take 3 s.
 The first stories caught 16 of 25. Two of the rest were dropped: one could not differ from the real quorum, and for the other (confirming a founder while a place is being saved) no story was found.
 Of three that were also tried on 1,500 seeds, two were caught once each. So seeds alone are weak on old files, and the stories carry those rules.

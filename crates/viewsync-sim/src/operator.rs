@@ -158,6 +158,7 @@ impl Operator {
             let may_found =
                 |it: &GroupStatus| it.state_as_of.is_some() && last_roster.contains(&server);
             world.holds_order(server, self.group)
+                || world.is_alive(server) && world.has_saved_file(server, self.group)
                 || world
                     .status(server, self.group)
                     .is_some_and(|it| is_member(&it) || is_new_member(&it) || may_found(&it))
@@ -178,7 +179,11 @@ impl Operator {
         let is_started =
             !world.has_run(self.group) && world.init_without(self.group, &gone, &paused);
         let is_taken = is_started || world.force_without(self.group, &gone, &paused);
-        gone.iter().filter(|_| is_taken).for_each(|it| world.erase_saved_files(*it, self.group));
+        for server in paused {
+            if is_taken && !world.is_alive(server) {
+                world.erase_saved_files(server, self.group);
+            }
+        }
         is_taken.then_some(gone)
     }
 

@@ -178,6 +178,27 @@ fn an_old_file_at_any_step_of_a_resumed_flush_loses_nothing() {
     }
 }
 
+/// The first has been in a new view before the second is restored, so only one disk is old at a time.
+#[test]
+fn an_old_file_has_no_vote_once_its_server_has_rejoined() {
+    let (mut stage, everyone @ [a, b, c], []) = Stage::with_spares();
+    stage.shut_down(&[c]);
+    stage.shut_down(&[a, b]);
+    stage.start_all(&everyone);
+    stage.until_view_of(&everyone);
+    stage.restart(a, Disk::OldSave(0));
+    stage.until_it(a, "installed a view");
+    everyone.into_iter().for_each(|server| stage.crash(server));
+    assert!(stage.has_saved_file(a, 0));
+
+    let ballots = stage.count("began a ballot");
+    stage.start(b, Disk::OldSave(0));
+    stage.start(c, Disk::Empty);
+    stage.start(a, Disk::Kept);
+    stage.wait(10 * SECOND);
+    assert_eq!(stage.count("began a ballot"), ballots);
+}
+
 #[test]
 fn a_file_from_long_ago_does_not_come_back_by_itself_after_a_crash_of_the_rest() {
     let (mut stage, everyone @ [a, b, c], []) = Stage::with_spares();
