@@ -67,6 +67,10 @@ fn sentence(why: Why) -> &'static str {
              holder, and delete the group's .saved file while it is stopped. A holder that is still \
              `learning` has to finish loading it."
         }
+        Why::KnowsRival => {
+            "A rival group, such as one with the same keys, is known at {}. It may have run while this \
+             one was stopped. If so, `remove` the group that is not wanted."
+        }
         Why::Diverged => "Its states are at {}.",
         Why::Lagging => "The application at {} is behind.",
         Why::Donating => "The state is on its way from {}.",

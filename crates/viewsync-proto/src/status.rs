@@ -141,6 +141,8 @@ pub enum Why {
     Donating,
     /// Its disk will not mark its saved file as spent, so it can neither vote nor confirm a founder.
     BrokenDisk,
+    /// It knows of another group that may have taken this one's place while it was stopped.
+    KnowsRival,
 }
 
 /// Running totals for one group.

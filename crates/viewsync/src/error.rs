@@ -98,6 +98,7 @@ fn waiting_for(waits: &[Wait]) -> String {
         Why::TurnedAway => format!("{server} has called a server whose fleet file lacks it"),
         Why::Remembers => format!("{server} remembers the group"),
         Why::HoldsState => format!("{server} has a more advanced state, but is off the roster"),
+        Why::KnowsRival => format!("{server} knows of a rival group"),
         Why::NotJoined => format!("no application has joined the group at {server}"),
         Why::BrokenDisk => format!("{server} cannot change its saved file"),
         Why::Crashed | Why::Silent => format!("{server} does not answer"),

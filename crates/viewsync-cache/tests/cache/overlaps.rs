@@ -674,3 +674,57 @@ fn a_group_is_given_keys_while_most_of_the_fleet_is_silent_only_if_all_of_those_
     fleet.client(2);
     assert_says(fleet.veto(&force(), &["g"]), "s0 did not answer");
 }
+
+/// Stops g, on s0, and gives its keys to h on s2. The order is true, since s0 stays stopped until it has
+/// ended. Then s0 starts with its saved state and its old file, which has this many servers.
+fn assert_a_stopped_group_gives_way(servers_in_old_file: usize) {
+    let mut fleet = Fleet::stopped(3, 0, "");
+    let [old, new] =
+        [("g", 0), ("h", 2)].map(|(name, at)| format!("{TOLD}{}", group(name, at, "x:")));
+    start(&mut fleet, 0, &old, "g");
+    fleet.init_group("g");
+    fleet.until([0], "members=1");
+    fleet.signal(0, "TERM");
+    assert!(fleet.exit_status(0).success());
+
+    start(&mut fleet, 2, &new, "h");
+    fleet.restart(1);
+    fleet.client(1);
+    assert_eq!(fleet.veto(&init(&["s0"]), &["h"]), None);
+    fleet.init_group("h");
+    eventually("h to sell", || fleet.client(2).say("SET x:1 ann NX") == "OK");
+
+    fleet.listed = servers_in_old_file;
+    start(&mut fleet, 0, &old, "g");
+    let is_held_back = || fleet.get(0, "/status").contains("knows_rival");
+    let has_resumed = || fleet.log(0).contains("resumed its place");
+    eventually("s0 to have asked the fleet", || is_held_back() || has_resumed());
+    assert_ne!(fleet.client(0).say("SET x:1 bob NX"), "OK", "a seat was sold twice");
+    assert!(is_held_back() && !has_resumed());
+}
+
+#[test]
+fn a_stopped_group_does_not_resume_with_keys_that_were_given_away() {
+    assert_a_stopped_group_gives_way(3);
+}
+
+#[test]
+fn a_stopped_group_does_not_resume_with_keys_that_went_to_servers_which_its_file_lacks() {
+    assert_a_stopped_group_gives_way(2);
+}
+
+#[test]
+fn a_stopped_group_resumes_beside_a_rival_that_has_never_run() {
+    let mut fleet = Fleet::stopped(2, 0, "");
+    let [old, new] =
+        [("g", 0), ("h", 1)].map(|(name, at)| format!("{TOLD}{}", group(name, at, "x:")));
+    start(&mut fleet, 0, &old, "g");
+    fleet.init_group("g");
+    eventually("g to sell", || fleet.client(0).say("SET x:1 ann NX") == "OK");
+    fleet.signal(0, "TERM");
+    assert!(fleet.exit_status(0).success());
+
+    start(&mut fleet, 1, &new, "h");
+    start(&mut fleet, 0, &old, "g");
+    eventually("g to resume", || fleet.client(0).say("GET x:1") == "ann");
+}

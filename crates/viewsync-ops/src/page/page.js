@@ -13,6 +13,7 @@ const WHY = {
   old_note: "remembers an earlier roster",
   turned_away: "has been turned away, and may be running the group",
   holds_state: "has the best state, but is off the roster or stopping",
+  knows_rival: "knows of a group with the same keys",
   donating: "is sending its state",
   broken_disk: "cannot change its saved file",
 };

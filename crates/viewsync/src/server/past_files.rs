@@ -8,11 +8,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use viewsync_proto::{Configuration, Name};
+use viewsync_proto::{AreRivals, Configuration, Name};
 
 use super::kept::{Kept, lock};
 use super::past_rosters::PastRosters;
-use super::roll_call::AreRivals;
 use crate::config::Fleet;
 
 /// Each `app` table that a group has had, with every server that was ever on its roster under that table.

@@ -19,7 +19,8 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use viewsync_proto::{
-    Configuration, Epoch, GroupId, MAX_MESSAGE_BYTES, Name, Note, SavedNote, StartQuestion,
+    AreRivals, Configuration, Epoch, GroupId, MAX_MESSAGE_BYTES, Name, Note, SavedNote,
+    StartQuestion,
 };
 
 use super::NotesAtStart;
@@ -46,9 +47,6 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(30);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// How long a server goes by a roll that it has been sent.
 const ROLL_LASTS: Duration = Duration::from_secs(15);
-
-/// Whether a group with the first configuration may not start beside another group with the second.
-pub(super) type AreRivals = Arc<dyn Fn(&Configuration, &Configuration) -> bool + Send + Sync>;
 
 /// A group that a server remembers or is about to join, and its configuration if that is known.
 type Trace = (Name, Option<Configuration>);

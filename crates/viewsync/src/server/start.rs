@@ -8,11 +8,11 @@ use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
 use tokio::sync::watch;
-use viewsync_proto::{Config, Configuration, Name};
+use viewsync_proto::{AreRivals, Config, Configuration, Name};
 
 use super::moves::{MoveWriter, Moves};
 use super::past_files::PastFiles;
-use super::roll_call::{self, AreRivals, RollCall};
+use super::roll_call::{self, RollCall};
 use super::{Inner, Server};
 use crate::answer::Answer;
 use crate::config::{Fleet, Settings};
@@ -78,8 +78,9 @@ impl ServerBuilder {
         ServerBuilder { listener: Some(listener), ..self }
     }
 
-    /// Keeps a group from starting [by itself](Fleet::auto_init) while a server of the fleet has a part
-    /// in a rival. The test is given the new group's configuration, and then the other's.
+    /// Keeps a group from starting [by itself](Fleet::auto_init), or from resuming after all its servers have
+    /// stopped, while a server of the fleet has a part in a rival. The test is given that group's configuration,
+    /// and then the other's. It must be quick, and must not call the server.
     pub fn rivals(
         self,
         test: impl Fn(&Configuration, &Configuration) -> bool + Send + Sync + 'static,
@@ -125,6 +126,7 @@ impl ServerBuilder {
         let wall_clock = UNIX_EPOCH.elapsed().unwrap_or_default();
         let config = Config { cluster, server: name.clone(), seed, wall_clock, settings };
         let shared = Arc::new(Shared::new(config));
+        shared.lock().ok_or(Error::Stopped)?.node.set_rivals(are_rivals.clone());
         // Only now that the port is ours, since the last server of this name may have been saving until then.
         if let Some(dir) = &data_dir {
             find_saved_states(dir, shared.clone(), notes.keys().cloned().collect()).await?;

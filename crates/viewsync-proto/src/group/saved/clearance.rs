@@ -1,9 +1,10 @@
 //! Asking before voting: whether a member that has loaded its place may resume it.
 //!
-//! While all of a group's servers were down, an operator may have forced it onto others. Their files
-//! cannot tell. So it takes the word of a server that was never down, or else that of the whole fleet.
+//! While all of a group's servers were down, an operator may have forced it onto others, or started a rival
+//! in its place. Their files cannot tell. So it takes the word of a server that was never down, or else that
+//! of the whole fleet.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::configuration::SavedNote;
 use crate::group::context::Context;
@@ -12,7 +13,7 @@ use crate::name::Name;
 use crate::status::{Wait, Why};
 use crate::time::Time;
 use crate::view::View;
-use crate::wire::{Recovery as Message, Standing};
+use crate::wire::{Recovery as Message, Rivals, Standing};
 
 /// How many servers of the fleet it asks at a time. Each takes a connection.
 const MOST_ASKED: usize = 32;
@@ -23,6 +24,8 @@ pub(crate) struct Clearance {
     cleared_by: BTreeSet<Name>,
     /// Those that have answered otherwise.
     objectors: BTreeSet<Name>,
+    /// For each server that has said, whether it gives reason to fear that a rival has run.
+    fears_rival: BTreeMap<Name, bool>,
     asked: Vec<Name>,
     ask_at: Time,
 }
@@ -33,14 +36,30 @@ impl Clearance {
     }
 
     pub fn waiting_for(&self) -> Vec<Wait> {
-        let why = |it| if self.objectors.contains(it) { Why::Remembers } else { Why::Silent };
+        let why = |it| match self.fears_rival.get(it) {
+            Some(true) => Why::KnowsRival,
+            _ if self.objectors.contains(it) => Why::Remembers,
+            _ => Why::Silent,
+        };
         self.asked.iter().map(|it| Wait { server: it.clone(), why: why(it) }).collect()
     }
 
-    pub fn handle_connected(&self, cx: &mut Context, server: &Name) {
+    pub fn handle_connected(&self, cx: &mut Context, view: &View, server: &Name) {
         if self.asked.contains(server) {
-            cx.send_recovery(server, Message::Inquire);
+            ask(cx, view, server);
         }
+    }
+
+    /// A rival that is only in a file may never have run. Its own servers will say, if this one can ask them.
+    pub fn record_rivals(&mut self, cx: &Context, from: &Name, rivals: &Rivals) {
+        if self.asked.contains(from) {
+            let are_all_asked = rivals.servers.iter().all(|it| cx.is_in_fleet(it));
+            self.fears_rival.insert(from.clone(), rivals.is_noted || !are_all_asked);
+        }
+    }
+
+    fn is_cleared_by(&self, server: &Name) -> bool {
+        self.cleared_by.contains(server) && self.fears_rival.get(server) == Some(&false)
     }
 
     pub fn record(&mut self, own: &Standing, view: &View, answer: &Standing) {
@@ -60,12 +79,12 @@ impl Clearance {
         let is_barred = own.note.legible().is_none()
             || survey.answers().chain([own]).any(|it| knows_of_the_end(it, view));
         let is_vouched_for = survey.answers().any(|it| vouches_for(it, view));
-        let unheard = cx.fleet().filter(|it| **it != own.server && !self.cleared_by.contains(*it));
+        let unheard = cx.fleet().filter(|it| **it != own.server && !self.is_cleared_by(it));
         let most = if is_barred || is_vouched_for { 0 } else { MOST_ASKED };
         let asked: Vec<Name> = unheard.take(most).cloned().collect();
         let is_due = cx.every(cx.timing().inquiry_interval(), &mut self.ask_at);
         for server in asked.iter().filter(|it| is_due || !self.asked.contains(it)) {
-            cx.send_recovery(server, Message::Inquire);
+            ask(cx, view, server);
             cx.watch(server);
         }
         if asked != self.asked {
@@ -74,6 +93,11 @@ impl Clearance {
         }
         !is_barred && self.asked.is_empty()
     }
+}
+
+fn ask(cx: &mut Context, view: &View, server: &Name) {
+    cx.send_recovery(server, Message::Inquire);
+    cx.send_recovery(server, Message::AnyRivals(view.configuration.clone()));
 }
 
 /// The next view is not the end, since it may list this member, or need its vote to be known.

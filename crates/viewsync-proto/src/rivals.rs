@@ -1,0 +1,25 @@
+//! Groups that the application does not allow beside each other, such as two caches of the same keys.
+
+use std::sync::Arc;
+
+use crate::configuration::{Configuration, Records};
+use crate::wire::Rivals;
+
+/// Whether a group with the first configuration may not start beside another group with the second.
+pub type AreRivals = Arc<dyn Fn(&Configuration, &Configuration) -> bool + Send + Sync>;
+
+/// What a server with these records of other groups knows of this one's rivals.
+pub(crate) fn rivals_of(
+    group: &Configuration,
+    others: impl Iterator<Item = Records>,
+    are_rivals: &AreRivals,
+) -> Rivals {
+    let mut rivals = Rivals { is_noted: false, servers: Default::default() };
+    for Records { note, wanted } in others {
+        rivals.is_noted |= note.legible().is_some_and(|it| are_rivals(group, &it.configuration));
+        if let Some(wanted) = wanted.filter(|it| are_rivals(group, it)) {
+            rivals.servers.extend(wanted.roster.iter().cloned());
+        }
+    }
+    rivals
+}
