@@ -9,5 +9,7 @@ From outside nobody can tell which view a group stopped in, since leaves shrink 
 Counting by server would have let a crashed and restarted server pass for its old self, which is the very fault that they look for. So a new name counts only if the old member was stopped and read `left`. Three doctored records hold that.
 
 **What the first run found** (seed 313693073). One bout put an old saved file back after the whole roster had crashed, and then gave the `force` that `status` printed. The old file was half of a view of two, so the plan said "Nothing is lost", the cache did not halt, and seats were sold twice.
-The promises exclude that: `force` is the operator's word that no disk is old. So the bout was wrong to give the order, and now deletes the file first, having given the group 3 s to go wrong by itself.
-But neither `status` nor the plan told the operator of that word, which was reported as a fault of the product.
+The promises exclude that, since `force` is the operator's word that no disk is old, and for a while the bout deleted the file first. But neither `status` nor the plan told the operator of that word.
+Members now write their note in the view after a restart, which exposes such a file, and the bout again gives the order as it is printed.
+
+**What twelve minutes found** (seed 2818933016, 533 stops). Nothing was lost in silence, or where nothing may be. But `one-story` failed nine times: a member that resumed had a new name and its old rank, so one that had never stopped saw a newcomer ahead of it, though members are promised oldest first.

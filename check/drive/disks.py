@@ -90,11 +90,6 @@ class Disks:
                     shutil.copy(file, self.data_dir(server))
         return len(files)
 
-    def delete_states(self, server: str) -> None:
-        for file in self.data_dir(server).iterdir():
-            if file.suffix in (".saved", ".spent"):
-                file.unlink()
-
     def fill(self) -> None:
         """Of inodes too, since a server that empties its outdated note frees a block for the next."""
         for server in self._servers:

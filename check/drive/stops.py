@@ -91,15 +91,6 @@ class Stops(Bouts):
         harmed = self.fleet.disks.damage_saves(server, how, self.rng)
         self.record.write("probe", name="stops-leave-files", ok=harmed > 0, detail=f"{server}: to be {how}")
 
-    def _own_up_to_restoring(self, server: str) -> None:
-        """`force` is the operator's word that no disk is old. So if a group needs it, the old files go first."""
-        time.sleep(HELD_S)
-        if not all(any(self.fleet.view_size(s, group) for s in group.roster) for group in self._twins()):
-            crash = self.inject("kill", [server])
-            self._await_exits([crash])
-            self.fleet.disks.delete_states(server)
-            self._start([crash])
-
     def _force_as_advised(self, gone: Sequence[str] = ()) -> None:
         """Until then the groups must wait."""
         time.sleep(HELD_S)
@@ -172,8 +163,6 @@ class Stops(Bouts):
             stops = (self._stop_apart if apart else self._stop)(self._roster())
             self._damage(victim, how)
             self._start(stops)
-            if how == "old" and not apart:
-                self._own_up_to_restoring(victim)
 
     def saved_file_deleted(self) -> None:
         self._stop_and_damage(self._roster()[0], "deleted")
@@ -210,7 +199,6 @@ class Stops(Bouts):
             self._await_exits([crash])
             self._damage(crash.servers[0], "old")
             self._start([crash])
-            self._own_up_to_restoring(crash.servers[0])
 
     def stop_beside_a_silent_server(self) -> None:
         """A server of another group is down, and for all they know the group has gone on there."""
