@@ -3,6 +3,9 @@
 A model that had not written the code read the protocol's part, and the library's file handling, against the design and [the model of restarts](2027-01-08-modelling-restarts.md). It looked for a second primary or a silent loss.
 Within one group, and within the assumptions, it found neither. Four stories that were aimed at the model's counterexamples passed, and were not kept: a restored founder, a restarted founder, an old file beside a crash, and gone servers that return.
 
+**It missed one**, which [the simulator](2027-01-08-simulating-stops.md) then found: a learner kept its file unspent until its new view had settled. I saw that, and judged it harmless because the file's view was over.
+But if the file is an old copy, a crash brings it back after the assumption about old disks has lapsed. The model spends every file as its server restarts, so I should have reported the difference, and not argued it away.
+
 ## A stopped group came back with keys that had been given away
 
 **The problem.** Cache group g is stopped. `init h --absent`, which is true, gives its keys to h. Then g's servers start with their old fleet file. Before saved files, g waited for a `force`, and that refused the overlap.
