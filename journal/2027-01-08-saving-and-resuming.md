@@ -40,6 +40,9 @@ The waits are deleted. In the simulator that broke 19 stories, which asserted th
 | A file that could not be set aside stopped counting as a vote, so its server confirmed a founder with the place unspent. | It is a vote until the disk says otherwise. |
 | A read-only disk keeps its server from voting or confirming, and nothing said so. | `status` names it as `broken_disk`. To confirm anyway would turn a failing disk into an old copy that nobody knows of. |
 | Any caller's `Confirm` spent the file of a server that had not loaded it. | A saved state screens founders as one in memory does. |
+| A resumed member kept its rank under its new name, which broke "the oldest first". | It ranks after those that never stopped. |
+| I had argued that a learner need not spend its file, since its votes stay true. But the assumption about old disks ends once a server is in a new view, and the file outlived that: two successors in 3 seeds of 55,000. | It spends the file before it learns. |
+| A stopped cache group resumed beside a group that had since been given its keys. | [The fleet is asked for rivals too](2027-01-08-review-of-resuming.md). |
 
 ## Left out
 
@@ -52,3 +55,14 @@ The waits are deleted. In the simulator that broke 19 stories, which asserted th
 `a_path_that_loses_large_packets_costs_nobody_a_place_at_a_flush` failed at its round trip of 100 ms with this change, and passed again once the simulator drew dice for disks.
 The story was not changed. Over 24 latencies from 47.7 to 50 ms, of 200 view changes each, a member was dropped in one run at 9cd1684 and in two with this change.
 So the known issue about that path reaches down to 100 ms, and the story passes by luck. Padded pings are its cure.
+
+## What it costs the main job
+
+Nothing that shows. `scenarios/judge fast hot-churn` on a quiet machine of 32 cores, in turn. Times are in ms.
+
+| | p99.9 | longest stall | slowest rejoin | cores | seconds waited for the host's CPUs | limits held |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9cd1684 | 15.2, 6.7, 11.1 | 33, 23, 42 | 136, 137, 192 | 9.7, 9.4, 10.1 | 19.0, 3.9, 5.4 | 1 run of 3 |
+| af02dde1 | 6.6, 7.4, 6.7 | 21, 21, 19 | 168, 170, 169 | 9.6, 9.4, 9.3 | 3.1, 1.8, 1.2 | 3 of 3 |
+
+The old build's two bad runs had the busier host, so this shows no gain either.

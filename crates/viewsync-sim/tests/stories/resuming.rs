@@ -309,3 +309,12 @@ fn a_server_that_cannot_spend_its_file_is_named_and_votes_once_its_disk_works() 
         assert!(stage.has(a, sale) && stage.view().origin != Origin::MayHaveLost);
     }
 }
+
+#[test]
+fn a_member_that_resumes_ranks_after_those_that_never_stopped() {
+    let (mut stage, [a, b], []) = Stage::with_spares();
+    stage.shut_down(&[a]);
+    stage.start(a, Disk::Kept);
+    stage.until(|stage| stage.views().len() > 1);
+    assert_eq!((stage.epochs(), stage.servers_of(&stage.view())), (1, vec![b, a]));
+}
