@@ -42,6 +42,10 @@ The file itself needs no barrier: a wish counts only in a promise, so a member t
 
 **Evidence.** `operate/power_loss.rs` plays it on six processes. With only the notes put back they form a second primary, and with `g.moving` too they wait. The simulator's disks take each note at once, so it does not play this.
 
+**A test that had to be replaced.** The outside check's `full_disks` failed (seed 990167799): it demanded that a move to new servers finish while every disk is full, which is just what this rule refuses.
+It now demands that no newcomer comes in while the disks are full, that the group serves meanwhile, and that the move finishes unaided once there is room.
+It then plays its old demands on a move that only takes a server off, which full disks do not hold up. `power_loss_after_reload` is unchanged, but its first `reload` now fails for this rule, and not for the notes.
+
 ## A rebuilt server looks before it is ready
 
 It waited 3 to 7 s for a member to call, and no time is enough for a paused one. It now surveys the fleet until all have answered or every group has a primary.

@@ -311,18 +311,33 @@ class Operations(Bouts):
         self.record.write("rivals", group=MISFORCED, alone=alone, gone=gone, **times)
         self.undo(self.inject("kill", self.rng.choice(([alone], gone))), f"without {MISFORCED}")
 
-    def full_disks(self) -> None:
-        """No server can write down a move. Once there is room they must, for they then all crash."""
-        self._make_mortal()
+    def _grow_on_full_disks(self) -> None:
+        """No member can write the new servers down, so none may come in. Once there is room they must, unaided."""
+        self._make_mortal(SMALLEST)
         mortal = sorted(set(self.fleet.plan.servers) - self.spared)
+        wanted = replace(self.group, roster=tuple(self.rng.sample(mortal, SMALLEST + 1)))
+        newcomers = sorted(set(wanted.roster) - set(self.group.roster))
         self.fleet.disks.fill()
-        wanted = replace(self.group, roster=tuple(self.rng.sample(mortal, SMALLEST)))
-        moves = set(wanted.roster) != set(self.group.roster)
         with self._serving(edit_alone=True):
             self.operator.edit(wanted)
             self.operator.run("check", expect=OK, why="the file is valid")
-            expect = UNFINISHED if moves else None
-            self.operator.run("reload", "--wait", "5", expect=expect, why="no note can be written")
+            self.operator.run("reload", "--wait", "5", expect=UNFINISHED, why="no move can be written")
+            early = [server for server in newcomers if self.fleet.view_size(server, wanted)]
+            self.record.write("probe", name="move-is-written-first", ok=not early, detail=f"{early} came in")
+            self.fleet.disks.free()
+            self.operator.settle()
+            time.sleep(0.3)
+        self.group = wanted
+
+    def full_disks(self) -> None:
+        """No server can note that one has left. Once there is room they must, for they then all crash."""
+        self._grow_on_full_disks()
+        self.fleet.disks.fill()
+        wanted = replace(self.group, roster=tuple(self.rng.sample(self.group.roster, SMALLEST)))
+        with self._serving(edit_alone=True):
+            self.operator.edit(wanted)
+            self.operator.run("check", expect=OK, why="the file is valid")
+            self.operator.run("reload", "--wait", "5", expect=UNFINISHED, why="no note can be written")
             self.operator.settle()
             time.sleep(0.3)
         self.group = wanted
