@@ -59,10 +59,8 @@ impl<'a> Cut<'a> {
             _ if set.is_empty() => 0,
             Cut::Start => 0,
             Cut::Score { score, is_after } => set.rank(score, |_| is_after),
-            // As in Redis, this has a meaning only if all members have one score.
-            Cut::Name { name, is_after } => {
-                set.rank(set.at(0).score(), |it| it < name || (is_after && it == name))
-            }
+            // As in Redis, this has a meaning only if the names ascend, as they do if all scores are equal.
+            Cut::Name { name, is_after } => set.bisect(|it| it < name || (is_after && it == name)),
             Cut::Finish => set.len(),
         }
     }

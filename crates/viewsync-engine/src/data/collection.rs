@@ -147,6 +147,20 @@ impl Collection {
         self.in_order.rank(order_of_score(score), |it| before(it.name()))
     }
 
+    /// The first rank whose name is not `before`, if all those that are come first.
+    pub fn bisect(&self, before: impl Fn(&[u8]) -> bool) -> usize {
+        let mut ranks = 0..self.len();
+        while !ranks.is_empty() {
+            let middle = ranks.start.midpoint(ranks.end);
+            ranks = if before(self.at(middle).name()) {
+                middle + 1..ranks.end
+            } else {
+                ranks.start..middle
+            };
+        }
+        ranks.start
+    }
+
     /// Adds to anything but a list, and gives back the member that had the same name.
     pub fn put(&mut self, member: Member) -> Option<Member> {
         self.cost += member.cost();

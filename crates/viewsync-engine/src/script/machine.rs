@@ -7,7 +7,7 @@ use mlua::chunk::ChunkMode;
 use mlua::{Function, Lua, LuaOptions, StdLib, Table, Value};
 
 use super::running::{Raised, Running, pace_hook, running};
-use super::{Access, bridge, library, replies};
+use super::{Access, bridge, library, replies, shebang};
 use crate::call::Call;
 use crate::commands::Words;
 use crate::data::Digest;
@@ -36,6 +36,7 @@ pub struct Machine {
 
 struct Compiled {
     function: Function,
+    access: Access,
     source_bytes: usize,
     last_use: u64,
 }
@@ -72,6 +73,7 @@ impl Machine {
     }
 
     pub fn compile(&mut self, digest: &Digest, source: &[u8]) -> Result {
+        let (access, source) = shebang::split(source)?;
         // Lua does not check bytecode, which could therefore do anything.
         let chunk = self.lua.load(source).set_name(CHUNK_NAME).set_mode(ChunkMode::Text);
         let function =
@@ -92,7 +94,7 @@ impl Machine {
         self.uses += 1;
         self.compiled.insert(
             *digest,
-            Compiled { function, source_bytes: source.len(), last_use: self.uses },
+            Compiled { function, access, source_bytes: source.len(), last_use: self.uses },
         );
         Ok(())
     }
@@ -108,7 +110,7 @@ impl Machine {
         let script = self.compiled.get_mut(digest).expect("the script has been compiled");
         self.uses += 1;
         script.last_use = self.uses;
-        let lua = &self.lua;
+        let (lua, access) = (&self.lua, access.min(script.access));
         {
             let mut running = running(lua);
             (running.access, running.protocol, running.failed_at_line) =

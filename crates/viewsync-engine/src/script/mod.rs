@@ -5,6 +5,7 @@ mod library;
 mod machine;
 mod replies;
 mod running;
+mod shebang;
 
 use machine::Machine;
 
@@ -15,7 +16,7 @@ use crate::error::{Error, Result};
 
 const MAX_SOURCE_BYTES: usize = 256 << 10;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Access {
     OnlyReads,
     Writes,

@@ -5,6 +5,10 @@ use crate::limits::Budget;
 
 /// On a mismatch only the last star takes more, so the work is at most the product of the lengths.
 pub fn matches(pattern: &[u8], text: &[u8], budget: &mut Budget) -> Result<bool> {
+    if text.is_empty() {
+        // In Redis, two stars do not match an empty name.
+        return Ok(matches!(pattern, b"" | b"*"));
+    }
     let (mut rest, mut at) = (pattern, 0);
     let mut last_star = None;
     let mut work = 0;

@@ -54,7 +54,7 @@ impl Generator {
             return vec![match token {
                 "''" => Vec::new(),
                 "<binary>" => b"\0\xff\r\n \"/\x7f".into(),
-                word => word.into(),
+                word => word.replace("<newline>", "\n").into(),
             }];
         };
         if let Some(parts) = token.strip_suffix('~') {

@@ -22,7 +22,7 @@ local p = struct.pack('>i2<I4bHd', ARGV[1], ARGV[2], ARGV[1], ARGV[2], ARGV[1]) 
 local p = struct.pack('!4bi8xhfs', 1, ARGV[1], ARGV[2], ARGV[2], ARGV[1]) return {p, struct.size('!4bi8xhf'), struct.unpack('!4bi8xhfs', p)}
 local j = cjson.encode({ARGV[1] + 0, ARGV[1] * ARGV[2], ARGV[2] / 7}) return {j, tostring(cjson.decode(j)[3])}
 return {ARGV[1] + 0, tostring(ARGV[1] / 3), string.format('%d %5.2f', ARGV[1], ARGV[2]), math.floor(ARGV[2])}
-return redis.call('echo', ARGV[1] / 8) --8
+return {redis.call('echo', math.floor(ARGV[1]) / 8), redis.call('echo', ARGV[2] / 7) + 0 == ARGV[2] / 7}
 
 -- $script
 if redis.call('get', KEYS[1]) == ARGV[1] then return redis.call('del', KEYS[1]) else return 0 end
@@ -71,3 +71,9 @@ local t = {} t[1] = t return cmsgpack.pack(t)
 local v = ARGV[1] or '' local p = struct.pack('dLc0', 1.5, #v, v) return {p, struct.unpack('dLc0', p)}
 local t = {3, 1, 2} table.insert(t, 9) table.insert(t, 1, 5) table.remove(t, 2) table.sort(t) return {table.concat(t, ','), table.remove(t), unpack(t, 2)}
 local t = {'b', 'c', 'a'} table.sort(t, function(a, b) return a > b end) return {t, ('ab'):rep(3), ('x'):rep(-1), table.getn(t)}
+#!lua<newline>return redis.call('incr', KEYS[1])
+#!lua flags=no-writes,allow-stale<newline>return redis.call('incr', KEYS[1])
+#!lua flags=junk<newline>return 1
+#!lua junk<newline>return 1
+#!junk<newline>return 1
+#!lua return 1
