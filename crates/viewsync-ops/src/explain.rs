@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use viewsync::{Answers, Cause, Name, Obstacle, Order, Origin, Plan, UNVERIFIED_CALLER, Wait, Why};
 
+use crate::survey::Survey;
 use crate::words::{age_ms, duration, few};
 
 /// Why no new epoch may begin: the rule, and then each server concerned, with the cure.
@@ -108,8 +109,8 @@ pub fn explain_loss(plan: &Plan, participants: &Answers) -> String {
 }
 
 /// What a `force` takes the operator's word for, of disks. Empty if there is nothing.
-pub fn explain_disks(group: &Name, plan: &Plan, participants: &Answers) -> String {
-    let mut sentences = Vec::new();
+pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
+    let (participants, mut sentences) = (survey.participants(group), Vec::new());
     let ages = participants.iter().filter_map(|it| {
         Some(format!("{} ({} ago)", it.server(), duration(age_ms(it.saved_at_ms()?))))
     });
@@ -121,9 +122,10 @@ pub fn explain_disks(group: &Name, plan: &Plan, participants: &Answers) -> Strin
         ));
     }
     if let Some(Order::Force { gone }) = &plan.order {
-        let gone = few(gone.iter().filter(|it| &***it != UNVERIFIED_CALLER), usize::MAX);
-        sentences.extend((!gone.is_empty()).then(|| {
-            format!("Delete {group}.note and {group}.saved at {gone} before they ever run again.")
+        let named = gone.iter().chain(survey.unheard(group, plan));
+        let named = few(named.filter(|it| &***it != UNVERIFIED_CALLER), usize::MAX);
+        sentences.extend((!named.is_empty()).then(|| {
+            format!("Delete any {group}.note and {group}.saved at {named} before they next start.")
         }));
     }
     sentences.join(" ")

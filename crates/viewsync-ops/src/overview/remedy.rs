@@ -49,7 +49,7 @@ impl Remedy {
         let absent = as_argument(survey.unheard(group, &plan));
         let mut risk = explain_loss(&plan, &survey.participants(group));
         risk += " If it is still running out of reach, there will be two primaries.";
-        let disks = explain_disks(group, &plan, &survey.participants(group));
+        let disks = explain_disks(group, &plan, survey);
         risk.extend((!disks.is_empty()).then(|| format!(" {disks}")));
         let mut condition = "it is not running on other servers".to_owned();
         let mut command = format!("viewsync force {group}");

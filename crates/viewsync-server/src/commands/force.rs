@@ -96,7 +96,7 @@ fn say_the_silent(group: &Name, plan: &Plan, survey: &Survey) {
     if !silent.is_empty() {
         say(format_args!(
             "{silent} did not answer. This order is your word that they run neither {group} nor \
-             another group with the same data, and have saved neither. Nothing here can check that, so \
+             another group with the same data. Nothing here can check that, so \
              be sure that this fleet file is the newest, or switch them off."
         ));
     }

@@ -49,7 +49,7 @@ pub fn say_plan(group: &Name, plan: &Plan, survey: &Survey) {
         }
     }
     say(format_args!("  State:        {}", explain_loss(plan, &answers)));
-    let disks = explain_disks(group, plan, &answers);
+    let disks = explain_disks(group, plan, survey);
     if !disks.is_empty() {
         say(format_args!("  Disks:        {disks}"));
     }

@@ -37,7 +37,7 @@ fn a_force_that_rests_on_saved_states_names_every_silent_server_and_says_what_it
         "Disks: States were saved at a (",
         "ago), c (",
         "none of those disks was restored from an older copy",
-        "Delete g.note and g.saved at b before they ever run again",
+        "Delete any g.note and g.saved at b, d before they next start",
         "nothing was lost",
     ];
     cluster.run_typing(force, "g\n").expect(0, &phrases);
