@@ -14,6 +14,9 @@ Later joins of the same server took up to 4.9 s in both builds with no more proc
 The cache used to skip it, halt, and join all the same. That served no buyer, but the partial state counted as a state: the operator could read it, and a joiner could be given it. Now that a stop saves, it would also
 have replaced the good file after a mistaken downgrade. So the cache calls `Owners::refuse_snapshot`, as `owners` itself already did. The server then claims no state, and the file is set aside.
 
+To try that, three caches whose version had been raised to 2 saved 20,000 sales, and the ordinary build was started on their files. It answered `LOADING`, and the log and `status` named both versions.
+With the files renamed back, the first build served the sales again. With a `force` instead, the group started empty and halted.
+
 ## What is not tagged yet
 
 A saved state is followed by messages to replay, and those are still postcard: the header of `owners`, and the cache's `Message`. Tests pin their bytes, so that a change cannot pass unnoticed.

@@ -140,7 +140,7 @@ class Fleet:
         epochs = (
             line["view"]["id"]["epoch"] for line in lines if line["group"] == group.name and line["view"]
         )
-        return next((f"{epoch['round']}-{epoch['nonce']:016x}" for epoch in epochs), "0-0")
+        return next((f"{epoch['round']}-{epoch['nonce']:x}" for epoch in epochs), "0-0")
 
     def sidecar_groups(self, server: str) -> list[dict]:
         with self.redis(server, protocol=3, decode_responses=True) as client:
