@@ -2,16 +2,17 @@
 
 use viewsync_sim::{Campaign, Options, hunted_marks, run};
 
-fn campaign(seeds: u64, members: Option<usize>) -> Campaign {
+fn campaign(seeds: u64, members: Option<usize>, without_stops: bool) -> Campaign {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
-    let campaign = Campaign::run(0..seeds, threads, 3, Options { members, ..Options::default() });
-    assert!(campaign.failures.is_empty(), "with --members {members:?}:\n{campaign}");
+    let options = Options { members, without_stops, ..Options::default() };
+    let campaign = Campaign::run(0..seeds, threads, 3, options);
+    assert!(campaign.failures.is_empty(), "with {options:?}:\n{campaign}");
     campaign
 }
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_branches() {
-    let campaign = campaign(2_000, None);
+    let campaign = campaign(2_000, None, false);
     for branch in hunted_marks().chain(["took an operator's plan"]) {
         assert!(campaign.reached.contains_key(branch), "never reached {branch:?}:\n{campaign}");
     }
@@ -19,7 +20,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_branches() {
 
 #[test]
 fn large_groups_keep_every_promise() {
-    let sixteen = campaign(40, Some(16));
+    let sixteen = campaign(40, Some(16), false);
     for branch in [
         "turned to another source of a stream",
         "went back to the usual source of a stream",
@@ -31,7 +32,15 @@ fn large_groups_keep_every_promise() {
     ] {
         assert!(sixteen.reached.contains_key(branch), "never reached {branch:?}:\n{sixteen}");
     }
-    campaign(6, Some(40));
+    campaign(6, Some(40), false);
+}
+
+/// Stops take the place of some other faults, and change every draw that follows.
+#[test]
+fn the_same_seeds_keep_every_promise_without_stops() {
+    for (seeds, members) in [(2_000, None), (40, Some(16)), (6, Some(40))] {
+        campaign(seeds, members, true);
+    }
 }
 
 #[test]

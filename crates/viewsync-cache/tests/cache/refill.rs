@@ -180,7 +180,7 @@ fn what_is_left_of_an_abandoned_refill_overwrites_no_later_sale() {
 
 /// Starts a refill that gives the seat to ann, through an outsider that is paused and so has yet to accept
 /// the connection. Another refill replaces it, and the seat is then sold again to bob.
-fn resell_beside_a_refill_that_waits_to_be_accepted() -> (Fleet, TcpStream) {
+fn resell_beside_a_refill_that_waits_to_be_accepted(names_its_halt: bool) -> (Fleet, TcpStream) {
     let mut fleet = Fleet::start(4, FLEET);
     fleet.until(0..3, "members=3");
     cut_power(&mut fleet);
@@ -188,7 +188,8 @@ fn resell_beside_a_refill_that_waits_to_be_accepted() -> (Fleet, TcpStream) {
     fleet.client(3);
     fleet.signal(3, "STOP");
     let mut late = TcpStream::connect(("127.0.0.1", fleet.port(3))).unwrap();
-    write!(late, "AUTH operator operator-secret\r\n{head}\r\nSET seat ann\r\n").unwrap();
+    let line = if names_its_halt { &head } else { "PING" };
+    write!(late, "AUTH operator operator-secret\r\n{line}\r\nSET seat ann\r\n").unwrap();
     operator(&fleet, 0)
         .transcript(&format!("{head} => OK \n SET seat ann => OK \n {resume} => OK"));
     fleet.client(0).transcript("DEL seat => :1 \n SET seat bob NX => OK");
@@ -199,25 +200,29 @@ fn resell_beside_a_refill_that_waits_to_be_accepted() -> (Fleet, TcpStream) {
 fn deliver(fleet: &Fleet, late: TcpStream) -> String {
     fleet.signal(3, "CONT");
     late.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    BufReader::new(late).lines().nth(1).unwrap().unwrap()
+    BufReader::new(late).lines().nth(2).unwrap().unwrap()
 }
 
 #[test]
 fn a_refill_that_is_accepted_only_after_the_resume_overwrites_no_sale() {
-    let (fleet, late) = resell_beside_a_refill_that_waits_to_be_accepted();
-    let answer = deliver(&fleet, late);
-    assert_eq!(fleet.client(0).say("GET seat"), "bob", "{answer}");
+    for names_its_halt in [false, true] {
+        let (fleet, late) = resell_beside_a_refill_that_waits_to_be_accepted(names_its_halt);
+        let answer = deliver(&fleet, late);
+        assert_eq!(fleet.client(0).say("GET seat"), "bob", "{answer}");
+    }
 }
 
 #[test]
 fn a_refill_that_is_accepted_only_in_the_next_halt_overwrites_no_sale() {
-    let (mut fleet, late) = resell_beside_a_refill_that_waits_to_be_accepted();
-    cut_power_and(&mut fleet, |fleet| fleet.force_as_advised_without("g", 3));
-    let resume = advised_resume(&fleet);
-    refiller(&fleet, 0, "g").transcript("SET seat bob => OK");
-    deliver(&fleet, late);
-    operator(&fleet, 0).transcript(&format!("{resume} => OK"));
-    assert_eq!(fleet.client(0).say("GET seat"), "bob", "a late refill overwrites no sale");
+    for names_its_halt in [false, true] {
+        let (mut fleet, late) = resell_beside_a_refill_that_waits_to_be_accepted(names_its_halt);
+        cut_power_and(&mut fleet, |fleet| fleet.force_as_advised_without("g", 3));
+        let resume = advised_resume(&fleet);
+        refiller(&fleet, 0, "g").transcript("SET seat bob => OK");
+        deliver(&fleet, late);
+        operator(&fleet, 0).transcript(&format!("{resume} => OK"));
+        assert_eq!(fleet.client(0).say("GET seat"), "bob", "a late refill overwrites no sale");
+    }
 }
 
 /// A file gives the seat to ann. It is resold to bob, the group halts again and is refilled, and only then does

@@ -156,9 +156,13 @@ impl<'a> Story<'a> {
         self.death_of(member).map_or(NEVER, |fault| fault.at)
     }
 
-    /// Whether SIGTERM ended a member's process.
+    /// Whether SIGTERM ended a member's process, and no kill or crash cut its stop short.
     pub fn was_stopped(&self, member: &Member) -> bool {
         self.death_of(member).is_some_and(|fault| fault.kind == Kind::Stop)
+            && self
+                .actors
+                .iter()
+                .all(|it| it.stay.me != *member || it.life.ending == Ending::Stopped)
     }
 
     /// From when a fault had certainly silenced it. One that is told to stop talks until it has left.

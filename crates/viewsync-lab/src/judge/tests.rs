@@ -133,11 +133,11 @@ fn sound_runs_break_nothing() {
 
 #[test]
 fn a_new_process_carries_a_majority_over_only_if_the_last_was_stopped() {
-    let lacks_majority = |ending, is_back: bool| {
+    let lacks_majority = |kind, ending, is_back: bool| {
         let broken = broken_by(|run| {
             run.stay(1).views.pop();
             run.kill(1, KILL);
-            run.timeline.0[1].kind = ending;
+            (run.timeline.0[1].kind, run.lives[1].ending) = (kind, ending);
             run.stay(0).views[1] = view(2, ANSWER, &[0], 30);
             run.stay(0).views[1]
                 .members
@@ -145,8 +145,10 @@ fn a_new_process_carries_a_majority_over_only_if_the_last_was_stopped() {
         });
         broken.iter().any(|it| *it == "majority")
     };
-    assert!(!lacks_majority(Kind::Stop, true));
-    assert!(lacks_majority(Kind::Stop, false) && lacks_majority(Kind::Kill, true));
+    assert!(!lacks_majority(Kind::Stop, Ending::Stopped, true));
+    assert!(lacks_majority(Kind::Stop, Ending::Stopped, false));
+    assert!(lacks_majority(Kind::Stop, Ending::Abrupt, true));
+    assert!(lacks_majority(Kind::Kill, Ending::Abrupt, true));
 }
 
 #[test]

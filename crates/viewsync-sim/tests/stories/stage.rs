@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 
-use viewsync_proto::{Cause, Configuration, Delivery, Outcome, SendError, View, Wait, Why};
+use viewsync_proto::{Cause, Configuration, Delivery, Order, Outcome, SendError, View, Wait, Why};
 use viewsync_sim::{
     Disk, Layout, MS, Mark, MessageId, Micros, Path, SECOND, Verbosity, Wiring, World,
 };
@@ -107,6 +107,18 @@ impl Stage {
         assert!(matches!(self.obstacle().0, Cause::FewNotes | Cause::NoSurvivor));
         assert!(self.epochs() == epochs && self.force_without(0, &[], absent));
         self.until(|stage| stage.epochs() > epochs);
+    }
+
+    /// Runs until `status` would print a `force` that calls exactly these servers gone, and gives it.
+    #[track_caller]
+    pub fn force_as_printed(&mut self, gone: &[usize]) {
+        let silent = Vec::from_iter(gone.iter().map(|&server| (server, Why::Silent)));
+        let is_printed = (0..PATIENCE / SECOND).any(|_| {
+            self.wait(SECOND);
+            let obstacle = self.judge(0, Some(&Order::Force { gone: [].into() })).err();
+            self.named(&obstacle.map_or(Vec::new(), |it| it.waiting_for)) == silent
+        });
+        assert!(is_printed && self.force(0, gone));
     }
 
     /// Puts this roster in every server's file.
