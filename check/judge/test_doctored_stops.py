@@ -70,6 +70,7 @@ GROUP_CASES = [
     ("one-primary", resume_with(members=["a/2"])),
     ("one-primary", drop("b.1", 6.1)),
     ("one-primary", change("faults", 5.1, do="kill")),
+    ("one-primary", add("faults", line(7, "undo", id=1, began=7 * SECOND, disks={"b": "empty"}))),
     ("resumed-views-lose-nothing", resume_with(**state(0, 0))),
     ("resumed-views-lose-nothing", resume_with(**state(1, 1))),
     ("resumed-views-lose-nothing", resume_with(**state(2, 1 + 3))),
@@ -109,6 +110,12 @@ class Doctored(Trial):
 
     def test_cache(self):
         self.hold(cache_record, judge_cache, CACHE_CASES)
+
+    def test_a_member_that_read_no_view_does_not_count_if_it_may_have_been_killed(self):
+        for faults, broken in (([], 0), ([fault(7, 9, "kill", "b")], 1)):
+            record = group_record() | {"b.1": [line(0.5, "reset"), line(6.1, "left")]}
+            record["faults"] += faults
+            self.assertEqual(judge_group(record)["one-primary"].broken, broken)
 
     def test_the_audit_is_overruled_only_for_a_majority_that_saved(self):
         for doctor, still_broken in ((both(), 0), (drop("b.1", 6.1), 1)):

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 
 from ..record import NEVER, SECOND
-from .history import History, Stay, last_view, server_of
+from .history import History, Process, Stay, last_view, server_of
 from .verdict import Verdict
 
 DEADLINE = 5 * SECOND
@@ -26,19 +26,25 @@ def one_story(history: History, verdict: Verdict):
 
 def resumed(history: History, before: Stay, after: Stay) -> set[str]:
     """The members of one view that were stopped, saved their place, and are in the next under a new name."""
+    timeline = history.timeline
+    disks = {undo["id"]: undo["disks"] for undo in timeline.lines["undo"] if "disks" in undo}
+
+    def left_a_file(process: Process) -> bool:
+        if not process.left or process.left >= after.t:
+            return False
+        stops = timeline.hits(process.server, process.first, process.left, ("stop",))
+        return bool(stops) and disks.get(stops[-1]["id"], {}).get(process.server) != "empty"
 
     def has_saved(name: str) -> bool:
         if name in history.members:
-            processes = [history.members[name].process]
-        else:  # it was stopped before it had read any view, but not before the view was being agreed on
-            processes = [
-                p for p in history.processes if p.server == server_of(name) and p.last > before.t - DEADLINE
-            ]
+            return left_a_file(history.members[name].process)
+        # It ended before it had read any view, so any process of about that time may have had the name.
+        server = server_of(name)
+        kills = timeline.hits(server, 0, after.t, ("kill", "vanish"))
         return any(
-            process.left
-            and process.left < after.t
-            and history.timeline.hits(process.server, process.first, process.left, ("stop",))
-            for process in processes
+            left_a_file(process) and all(kill["t"] < min(process.last, before.t) for kill in kills)
+            for process in history.processes
+            if process.server == server and process.last > before.t - DEADLINE
         )
 
     renamed = {server_of(name) for name in after.members if name not in before.members}
