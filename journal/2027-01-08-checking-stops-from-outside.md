@@ -12,4 +12,4 @@ Counting by server would have let a crashed and restarted server pass for its ol
 The promises exclude that, since `force` is the operator's word that no disk is old, and for a while the bout deleted the file first. But neither `status` nor the plan told the operator of that word.
 Members now write their note in the view after a restart, which exposes such a file, and the bout again gives the order as it is printed.
 
-**What twelve minutes found** (seed 2818933016, 533 stops). Nothing was lost in silence, or where nothing may be. But `one-story` failed nine times: a member that resumed had a new name and its old rank, so one that had never stopped saw a newcomer ahead of it, though members are promised oldest first.
+**What twelve minutes found** (seed 2818933016, 533 stops). Nothing was lost in silence, or where nothing may be. But `one-story` failed nine times: a member that resumed had a new name and its old rank, so one that had never stopped saw a newcomer ahead of it, though members are promised oldest first. Resumed members now rank after the others.
