@@ -52,10 +52,11 @@ still report one. So they are cured of the loss, and not of the halt.
 | Row 12, and `a_forced_founder_that_is_stopped_*` | They called servers gone that `status` would call absent |
 | `nothing_is_lost_if_a_leave_runs_out_of_time_*` | Its replacement has one small send in place of 200 large ones, and no stuck application. The old story is back beside it. It has one step in place of 20, since the deadline that they straddled is gone |
 | `seeds.rs` | The first 2,000 seeds, and those of large groups, now draw stops, and so other faults. They also run as they were drawn before |
+| `power_loss_after_reload` in `check/` | It was unchanged, but full disks now kept its move from beginning, so a `reload` that ignored the notes would have passed. Now only the last newcomer's disk is full, and `reload` must fail after the move has ended. Filling all three newcomers' disks was tried first: two came in, and rightly held the third up |
 | The lab's `majority` | A server that was sent SIGTERM counted under its new name, even if it was killed or crashed before it had saved |
 | `one-primary` in `check/`, and its allowance for the audit | A stopped server counted although its disk was emptied. And if a member was killed before it read any view, the stop of an earlier process stood in for it |
 
-The product passes all of these.
+The product passes all of these. The six planted mistakes whose patches changed were run, and each is still caught.
 
 ## What is weaker because the design is
 
@@ -66,7 +67,10 @@ The product passes all of these.
 - **Serving while stopping.** Three tests of the cache's wait went with that wait. `stops.rs` plays such faults, and demands every sale
   after a restart, but no service before it.
 - **Orders beside a silent server** now name it. Tests of "most files have the group" became tests that every silent server is named.
+  The old refusals only propped up the guess of rows 2 and 3, and the new tests assert what they were for: a later `force` cannot take the keys.
+  The two assertions that `overlaps.rs` dropped said that a `force` is *allowed* beside a silent server.
   Their error no longer says which group might hold the keys.
+- **Readiness.** Two tests in `rolling_restart.rs` had a blank server ready beside a silent group, which is row 6. Their setup changed, and their assertions did not.
 - **`full_disks` in `check/`.** A move that adds servers must now wait for room. Its test of late notes uses a move that removes one.
 - **The simulator's operator** erases an old copy before it forces, and an absent server's files afterwards. Both are stated assumptions.
 

@@ -90,9 +90,9 @@ class Disks:
                     shutil.copy(file, self.data_dir(server))
         return len(files)
 
-    def fill(self) -> None:
+    def fill(self, but: Sequence[str] = ()) -> None:
         """Of inodes too, since a server that empties its outdated note frees a block for the next."""
-        for server in self._servers:
+        for server in (server for server in self._servers if server not in but):
             disk = self.data_dir(server).parent
             self._mount(server, f"remount,size={shutil.disk_usage(disk).used + (4 << 20)}")
             (disk / "ballast").mkdir()
@@ -105,5 +105,6 @@ class Disks:
 
     def free(self) -> None:
         for server in self._servers:
-            shutil.rmtree(self.data_dir(server).parent / "ballast")
+            with suppress(FileNotFoundError):
+                shutil.rmtree(self.data_dir(server).parent / "ballast")
             self._mount(server, f"remount,size={ROOM}")

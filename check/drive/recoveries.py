@@ -146,17 +146,24 @@ class Recoveries(Operations):
         self.operator.run("status", self.group.name, expect=OK, why="it has one primary")
 
     def power_loss_after_reload(self) -> None:
-        """The group moves to new servers, whose disks are full at first. All die as soon as `reload` succeeds.
+        """The group moves to new servers, one with a full disk at first. All die as soon as `reload` succeeds.
 
         The new roster must then have its notes, and those must not make it wait for the old one, which is dead.
         """
         old = self._make_trio()
-        self.group = replace(self.group, roster=tuple(self._mortal_outsiders()[:SMALLEST]))
-        self.fleet.disks.fill()
+        wanted = replace(self.group, roster=tuple(self._mortal_outsiders()[:SMALLEST]))
+        # A member with a full disk lets nobody in, so only the last to come in can have one.
+        halfway = (*old, *wanted.roster[:-1])
+        self._move(replace(wanted, roster=halfway))
+        self.group = wanted
+        self.fleet.disks.fill(but=halfway)
         self.operator.edit(self.group)
-        early = self.operator.run("reload", *BRIEFLY, expect=UNFINISHED, why="no note can be written")
+        early = self.operator.run("reload", *BRIEFLY, expect=UNFINISHED, why="a note cannot be written")
+        if not early:
+            self.operator.settle()
+            early = self.operator.run("reload", *BRIEFLY, expect=UNFINISHED, why="only a note is missing")
         # An order has to name whomever a note names, and an earlier move may have left one at a retired server.
-        # No note has been written since this move began, so nothing that it leaves behind is an excuse.
+        # Those have written no note since this move began, so nothing that it leaves behind is an excuse.
         retired = set(self.fleet.plan.servers) - {*self.group.roster, *old}
         noted = [server for server in old if self.fleet.disks.any_names(retired, self.group.name, server)]
         if not early:
