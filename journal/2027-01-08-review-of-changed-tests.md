@@ -56,7 +56,7 @@ still report one. So they are cured of the loss, and not of the halt.
 | The lab's `majority` | A server that was sent SIGTERM counted under its new name, even if it was killed or crashed before it had saved |
 | `one-primary` in `check/`, and its allowance for the audit | A stopped server counted although its disk was emptied. And if a member was killed before it read any view, the stop of an earlier process stood in for it |
 
-The product passes all of these. The six planted mistakes whose patches changed were run, and each is still caught.
+The product passes all of these. The seven planted mistakes whose patches changed were run, and each is still caught.
 
 ## What is weaker because the design is
 
