@@ -51,3 +51,11 @@ Now the leaver has gone. One file is no proof, since it may be an old copy, so w
 There are 24, each caught by a story. To find out which needed one, all were compiled into one scratch build behind an environment variable, which made a trial take 3 s.
 The first stories caught 16 of 25. Two of the rest were dropped: one could not differ from the real quorum, and for the other (confirming a founder while a place is being saved) no story was found.
 Of three that were also tried on 1,500 seeds, two were caught once each. So seeds alone are weak on old files, and the stories carry those rules.
+
+Stops take a share of each run, so the older mistakes are caught later. Of the eight that were hardest to catch, the first failing seeds now range from 46 to 13,182, where they ranged from 238 to 1,671.
+
+## Fresh seeds
+
+After the learner's fix, 1 of 60,000 failed, and none of a further 100,000 on a slightly later build. A core runs about 20 a second on a busy machine.
+The failure is a delay that loses nothing. A server with an old file looks for a cut that the others have freed. If it is stopped just then, its leave waits 3 s and its next life begins the search again, so a view of two takes over 5 s to come back.
+It has an expected failure, `known_issue_a_restart_does_not_prolong_an_old_files_search_for_its_cut`.

@@ -215,3 +215,39 @@ fn a_file_from_long_ago_does_not_come_back_by_itself_after_a_crash_of_the_rest()
     stage.until_view_of(&everyone);
     assert!(stage.has(a, old) && stage.view().origin == Origin::MayHaveLost);
 }
+
+/// The restored server is told how its view ended, and looks for a chunk of the cut that the other has freed.
+fn restore_a_file_that_lacks_its_cut() -> (Stage, [usize; 2], MessageId) {
+    let (mut stage, both @ [a, restored], []) = Stage::with_spares();
+    stage.isolate(a);
+    stage.send(a);
+    stage.shut_down_in_place(&both);
+    stage.start_all(&both);
+    stage.until_view_of(&both);
+    let sale = stage.send_until_stable(a);
+    stage.wait(SECOND);
+    stage.restart(restored, Disk::OldSave(0));
+    stage.until_it(restored, "searching for another holder of a cut");
+    (stage, both, sale)
+}
+
+#[test]
+fn an_old_file_that_lacks_a_freed_cut_loses_nothing() {
+    let (mut stage, both @ [_, restored], sale) = restore_a_file_that_lacks_its_cut();
+    stage.until_view_of(&both);
+    assert!(stage.has(restored, sale) && stage.view().origin == Origin::NothingLost);
+}
+
+/// Its leave waits for the cut, and so does its next life.
+#[test]
+#[should_panic(expected = "the group is back in time")]
+fn known_issue_a_restart_does_not_prolong_an_old_files_search_for_its_cut() {
+    let (mut stage, both @ [_, restored], sale) = restore_a_file_that_lacks_its_cut();
+    stage.leave(restored, 0);
+    stage.join(restored, 0);
+    stage.wait(5 * SECOND);
+    let was_in_time = stage.epochs() == 2;
+    stage.until_view_of(&both);
+    assert!(stage.has(restored, sale) && stage.view().origin == Origin::NothingLost);
+    assert!(was_in_time, "the group is back in time");
+}
