@@ -56,6 +56,6 @@ Stops take a share of each run, so the older mistakes are caught later. Of the e
 
 ## Fresh seeds
 
-After the learner's fix, 1 of 60,000 failed, and none of a further 100,000 on a slightly later build. A core runs about 20 a second on a busy machine.
+After the learner's fix, 1 of 64,000 failed, and none of a further 100,000 on a slightly later build. A core runs about 20 a second on a busy machine.
 The failure is a delay that loses nothing. A server with an old file looks for a cut that the others have freed. If it is stopped just then, its leave waits 3 s and its next life begins the search again, so a view of two takes over 5 s to come back.
 It has an expected failure, `known_issue_a_restart_does_not_prolong_an_old_files_search_for_its_cut`.
