@@ -57,6 +57,11 @@ impl World {
         self.servers[server].seats[group].records.file.as_ref()
     }
 
+    /// The server's latest note of a group never reached its disk.
+    pub fn fail_last_note(&mut self, server: usize, group: usize) {
+        self.servers[server].seats[group].records.disk.pop();
+    }
+
     /// What a server's disk says of a group.
     pub fn note(&self, server: usize, group: usize) -> &SavedNote {
         self.servers[server].seats[group].records.note()

@@ -38,15 +38,20 @@ fn an_old_file_and_a_member_that_slept_are_no_second_primary() {
 /// The two look just as they would after a stop of both and the loss of one's file.
 #[test]
 fn an_old_file_beside_a_crash_never_says_by_itself_that_nothing_is_lost() {
-    let (mut stage, both @ [a, b], []) = Stage::with_spares();
-    stage.shut_down(&both);
-    stage.start_all(&both);
-    stage.until_view_of(&both);
-    stage.send_until_stable(a);
-    stage.restart(a, Disk::OldSave(0));
-    stage.restart(b, Disk::Kept);
-    stage.wait(30 * SECOND);
-    assert_eq!(stage.epochs(), 1);
+    for has_noted_the_view in [true, false] {
+        let (mut stage, both @ [a, b], []) = Stage::with_spares();
+        stage.shut_down(&both);
+        stage.start_all(&both);
+        stage.until_view_of(&both);
+        stage.send_until_stable(a);
+        stage.restart(a, Disk::OldSave(0));
+        if !has_noted_the_view {
+            stage.fail_last_note(b, 0);
+        }
+        stage.restart(b, Disk::Kept);
+        stage.wait(30 * SECOND);
+        assert_eq!(stage.epochs(), 1);
+    }
 }
 
 #[test]
@@ -116,13 +121,18 @@ fn an_old_file_is_no_witness_of_the_next_view() {
 
 #[test]
 fn an_old_file_does_not_show_that_a_successor_never_ran() {
-    let (mut stage, [a, restored, _], sale) = go_on_without_the_last();
-    stage.restart(a, Disk::Kept);
-    stage.restart(restored, Disk::OldSave(0));
-    stage.heal();
-    stage.wait(5 * SECOND);
-    assert!(stage.count("resumed its place") == 3 && !stage.has(restored, sale));
-    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+    for has_noted_the_view in [true, false] {
+        let (mut stage, [a, restored, _], sale) = go_on_without_the_last();
+        if !has_noted_the_view {
+            stage.fail_last_note(a, 0);
+        }
+        stage.restart(a, Disk::Kept);
+        stage.restart(restored, Disk::OldSave(0));
+        stage.heal();
+        stage.wait(5 * SECOND);
+        assert!(stage.count("resumed its place") == 3 && !stage.has(restored, sale));
+        assert_eq!(stage.view().origin, Origin::MayHaveLost);
+    }
 }
 
 /// The last member has accepted the first value, and the others the second, which is decided.
