@@ -1,0 +1,57 @@
+# An independent test of saving and resuming
+
+A tester (a model) that wrote none of the code judged a release build of e7102106 by its documents, on six cores.
+Later commits change the rules of resuming, and **none of them was tested here**.
+
+## The standing checks
+
+Each was run once. All six cases of table A passed. The promise check said:
+
+    seed 992656892, 6.4 minutes, 2997711 operations, 169 faults, 79 edits, 126 of 126 doctored histories caught;
+    112 promises held, 1 not seen, 1 broken: C20 (cache busy-only-in-overload x86)
+
+C20 matches a known fault of the product: a connection with little outstanding gets `BUSY`. O13, on `remove`, was not seen.
+
+## What broke
+
+| story | result |
+| --- | --- |
+| A roster of one starts an hour slow, takes a key with a deadline, and has its clock corrected. Ten-minute holds are then made, and the roster grows to three. | 100 of 100 holds went to a second buyer at once, though every clock was right for their whole life. The server had kept the wrong time, and `status` advised correcting a clock that was right. |
+| A roster of one restarts an hour fast, beside two right clocks in its fleet. | 100 of 100 holds were resold. The assumptions allow it, but the cache's ninth promise has no such exception. |
+| Three servers share a data directory, as in the cache manual's example. | All exit with 0, having overwritten each other's saved state. The next start sets the last copy aside, and `force` starts the group empty and halted. |
+| Two servers are started once on each other's disks, which are then put back. | Both good files have been set aside. `status` does not mention them, and its `force` keeps an older state, halted. |
+| Two disks are empty, and the third is restored from a backup. | `status` says "Nothing is lost", the group does not halt, and 100 of 100 later seats sell twice. That breaks a stated assumption, but no order keeps an old state and also halts. |
+| A cache group of three is stopped whole, under load. | The first leaver saves within 15 ms, and exits 3 s later. The manual gives 19 to 25 ms for a whole stop. The cause was not traced. |
+
+Some words mislead. A stopping server that waits for room is `not_joined`, with advice to start its application. One with a read-only disk is `silent` everywhere but in its own row.
+Ctrl-C of `viewsync dev` warns of a crash at every server.
+
+## What held
+
+Clients at every server recorded what they sent and got back, while servers were stopped and started in random orders, in up to four waves under a second apart.
+After each round an operator followed `status`, and confirmed writes were read back. Each run took two minutes, and all six ran side by side.
+
+| groups | beside the stops | stops | confirmed writes | orders needed |
+| --- | --- | --- | --- | --- |
+| cache, 3 | | 115 | 105,467 | 0 |
+| cache, 1, 2, 3 and 5 | | 153 | 211,546 | 0 |
+| sidecar, 1, 2, 3 and 5 | | 208 | 19,944 | 0 |
+| cache, 12 and 3 | | 262 | 119,763 | 0 |
+| cache, 3 and 2 | moves | 159 | 373,509 | 0 |
+| cache, 3 and 5 | crashes and pauses | 84 | 179,275 | 6 |
+
+Nothing was lost or sold twice, no refused write took effect, no group halted or stayed down, and no stop hung. These judges were not tried on planted mistakes.
+
+Single stories, on idle groups, also held:
+
+- **Disks:** full, read-only, truncated, copied from another server, one old copy, and those of the released build, with a downgrade and back.
+- **Edits while stopped:** a move, a replacement, a larger or smaller roster, new addresses, a renamed group, and a file that was put back.
+- **Orders:** `remove` beside a stopped server, a gone server's return, and stops during a halt, a refill and a split.
+- **Holds:** each of three clocks an hour out either way across restarts, and jumps in a view of two.
+- **Sidecars:** a slow snapshot, clients that are late or die after loading, and `LEAVE` before a stop.
+- A second signal, a full or closed log pipe, inline commands, and Ctrl-C of `dev`.
+
+## Not tried
+
+The library's examples, network cuts, power loss and `GROUP.moving`, a blank server's look, a learner with no room, and stops aimed at a long load or join.
+Sidecars met crashes and moves only in the promise check.
