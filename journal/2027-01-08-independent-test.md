@@ -55,3 +55,13 @@ Single stories, on idle groups, also held:
 
 The library's examples, network cuts, power loss and `GROUP.moving`, a blank server's look, a learner with no room, and stops aimed at a long load or join.
 Sidecars met crashes and moves only in the promise check.
+
+## What was done about the finds
+
+| find | outcome |
+| --- | --- |
+| Shared and swapped data directories | One cure for both: a directory names its owner, and no other server starts on it. A lock would not have covered the swap. |
+| A restored file beside empty disks | No server can tell. Renaming it to `GROUP.spent` keeps the state and reports a possible loss, which `force` and the manual now say. |
+| A lone server that boots with a wrong clock | Not cured. Treating its old time and its corrected clock as two clocks would make every later hold late by the jump, for as long as any key has a deadline. The promise and the README now state the limit. |
+| The first leaver exits 3 s late | It waited for a next view whose members had all exited. Ending that wait broke a story in which such a leaver has the best state, and the delay loses nothing, so it is a known issue. |
+| Three misleading words in `status` and `dev` | Not changed. |

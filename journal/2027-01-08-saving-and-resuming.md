@@ -50,6 +50,14 @@ The waits are deleted. In the simulator that broke 19 stories, which asserted th
 - A founder is not checked for chunks that others have freed. Without a log, a file lacks such chunks only in a view that it entered as resumed, and its state then ranks below any member's or learner's. Durable groups will need the check.
 - A write whose last sync fails may still leave the file in place. The node does not know of that file, so it counts as the group's one old disk.
 
+## The planted mistakes
+
+A run of all 142 at 4ed12d35 caught 137. Two did not compile, and are caught now that they do. Three were missed:
+
+- Two rules about old files were hidden by the new note at a view after a restart. Their stories now also play a crash before that note is written, and catch them.
+- Letting every survivor learn from a lone founder at once no longer loses anything, since no learner gives up its state early. Its patch now names the story that asserts the turns themselves.
+  So `join/turns.rs`, the seeker's head start and `Relearn` protect nothing, and should go when joins are reworked.
+
 ## A story that failed by chance
 
 `a_path_that_loses_large_packets_costs_nobody_a_place_at_a_flush` failed at its round trip of 100 ms with this change, and passed again once the simulator drew dice for disks.

@@ -118,7 +118,8 @@ pub fn explain_disks(group: &Name, plan: &Plan, survey: &Survey) -> String {
     if !ages.is_empty() {
         sentences.push(format!(
             "States were saved at {ages}. This order is your word that none of those disks was \
-             restored from an older copy."
+             restored from an older copy. If one was, stop its server and rename {group}.saved to \
+             {group}.spent first."
         ));
     }
     if let Some(Order::Force { gone }) = &plan.order {

@@ -58,6 +58,12 @@ pub enum Error {
     /// The directory may hold notes, so a server must not start as if it had none.
     #[error("cannot list the data directory {0}: {1}")]
     UnlistedDataDir(std::path::PathBuf, io::Error),
+    /// The directory belongs to this other server, whose saved states would be lost.
+    #[error(
+        "the data directory {0} is that of server {1}: give each server its own or, if {1} is gone \
+         for good, empty it"
+    )]
+    ForeignDataDir(std::path::PathBuf, Name),
     /// The file may be the group's only copy, and may be readable later, so a server must not start without it.
     #[error(
         "cannot read the saved state of group {group} in {dir} ({error}): mend that or, to start \

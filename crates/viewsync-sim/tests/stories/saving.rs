@@ -215,3 +215,14 @@ fn a_learner_that_is_stopped_as_it_loads_a_snapshot_saves_that() {
     stage.wait(SECOND);
     assert!(stage.obstacle().0 == Cause::NoSurvivor && stage.has(c, sale));
 }
+
+#[test]
+#[should_panic(expected = "it waits for nobody")]
+fn known_issue_a_leaver_does_not_wait_for_a_next_view_whose_members_have_all_ended() {
+    let (mut stage, [a, b, c], []) = Stage::with_spares();
+    stage.stop(a);
+    stage.until_it(a, "left the view");
+    [b, c].into_iter().for_each(|server| stage.crash(server));
+    stage.wait(SECOND / 2);
+    assert!(!stage.is_alive(a), "it waits for nobody");
+}

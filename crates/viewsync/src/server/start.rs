@@ -100,7 +100,7 @@ impl ServerBuilder {
             let own = fleet.tls_dir().map(|dir| Credentials::load(dir, fleet.cluster(), &name));
             let credentials = own.transpose()?;
             let mut notes =
-                data_dir.as_ref().map(DataDir::read_notes).transpose()?.unwrap_or_default();
+                data_dir.as_ref().map(|dir| dir.open(&name)).transpose()?.unwrap_or_default();
             let moves = data_dir.as_ref().map(|dir| Moves::recall(&name, dir, &mut notes));
             let moves = Arc::new(moves.unwrap_or_default());
             let past_files = PastFiles::open(data_dir.as_ref().map(DataDir::path), are_rivals);

@@ -155,3 +155,19 @@ async fn a_directory_that_takes_no_writes_only_makes_the_join_start_over() {
     std::fs::write(cluster.path("c"), "a file where the directory should be").unwrap();
     assert!(join_behind_a_pile(cluster).await * 10_000 < 4 << 20);
 }
+
+#[tokio::test]
+async fn a_server_does_not_start_on_the_directory_of_another() {
+    let dir = tempfile::tempdir().unwrap();
+    let start = async |name: &str| {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let text = format!("cluster = 't'\nservers.{name}.address = '{address}'");
+        let fleet = viewsync::Fleet::from_toml(&text).unwrap();
+        Server::builder(fleet, name).listener(listener).data_dir(dir.path()).start().await
+    };
+    start("a").await.unwrap().shutdown().await;
+    let refusal = start("b").await.err().unwrap().to_string();
+    assert!(refusal.contains("is that of server a"), "{refusal}");
+    start("a").await.unwrap();
+}
