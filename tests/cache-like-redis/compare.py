@@ -154,6 +154,9 @@ def compare(rng):
     same_ttls = all(
         a == b or min(a, b) > 0 and abs(a - b) < 100 for a, b in zip(ttls, wanted_ttls, strict=True)
     )
+    # Redis drops an unfinished last command without a word, and the cache says that it has.
+    if theirs and ours[:-1] == theirs and ours[-1] == Refusal() and b"input ended inside" in ours[-1]:
+        ours.pop()
     if ours == theirs and values == wanted and same_ttls and not strays:
         return "refused by both" if all(reply == Refusal() for reply in ours) else "carried out by both"
     is_unchanged = values == [before] + [None] * (len(keys) - 1) and ttls[0] == -1 and not strays
