@@ -68,6 +68,8 @@ SPELLINGS = ["{}"] * 12 + [
 NUMBERS = [0, 1, 7, 2**31, 2**63 - 1, 2**63, 2**63 + 1, 2**64 + 1]
 LONG_TIMES = [0, 10**6, 10**7, 2**32, 2**45, 2**54, 2**63 - 1, 2**63, 2**64 + 10**6]
 LINE_ENDS = [b"\r\n"] * 40 + [b"\n", b"\r", b"\r\r\n", b" \r\n", b""]
+# Redis drops a last command that never ends without a word, and a zero byte hides the end of a line from it.
+UNFINISHED = [b"input ended inside a command", b"zero byte in an inline command"]
 
 
 def words_of(rng):
@@ -154,8 +156,7 @@ def compare(rng):
     same_ttls = all(
         a == b or min(a, b) > 0 and abs(a - b) < 100 for a, b in zip(ttls, wanted_ttls, strict=True)
     )
-    # Redis drops an unfinished last command without a word, and the cache says that it has.
-    if theirs and ours[:-1] == theirs and ours[-1] == Refusal() and b"input ended inside" in ours[-1]:
+    if theirs and ours == [*theirs, Refusal()] and any(words in ours[-1] for words in UNFINISHED):
         ours.pop()
     if ours == theirs and values == wanted and same_ttls and not strays:
         return "refused by both" if all(reply == Refusal() for reply in ours) else "carried out by both"
