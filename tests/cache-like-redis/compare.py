@@ -68,8 +68,6 @@ SPELLINGS = ["{}"] * 12 + [
 NUMBERS = [0, 1, 7, 2**31, 2**63 - 1, 2**63, 2**63 + 1, 2**64 + 1]
 LONG_TIMES = [0, 10**6, 10**7, 2**32, 2**45, 2**54, 2**63 - 1, 2**63, 2**64 + 10**6]
 LINE_ENDS = [b"\r\n"] * 40 + [b"\n", b"\r", b"\r\r\n", b" \r\n", b""]
-# Redis drops a last command that never ends without a word, and a zero byte hides the end of a line from it.
-UNFINISHED = [b"input ended inside a command", b"zero byte in an inline command"]
 
 
 def words_of(rng):
@@ -147,6 +145,13 @@ def take_contents(port, keys):
     return replies[0::3], replies[1::3], int(info.split(b",keys=")[1].split(b",")[0])
 
 
+def is_about_an_unfinished_line(error, wire):
+    """Redis drops a line that never ends without a word, and a zero byte hides a line's end from it."""
+    if b"zero byte in an inline command" in error:
+        return b"\0" in wire
+    return b"input ended inside a command" in error and not wire.endswith(b"\n")
+
+
 def compare(rng):
     wire = rng.choice([inline, oddly_framed])(rng, words_of(rng))
     before = rng.choice(SPELLINGS).format(rng.choice(NUMBERS)).encode()
@@ -156,7 +161,7 @@ def compare(rng):
     same_ttls = all(
         a == b or min(a, b) > 0 and abs(a - b) < 100 for a, b in zip(ttls, wanted_ttls, strict=True)
     )
-    if theirs and ours == [*theirs, Refusal()] and any(words in ours[-1] for words in UNFINISHED):
+    if theirs and ours == [*theirs, Refusal()] and is_about_an_unfinished_line(ours[-1], wire):
         ours.pop()
     if ours == theirs and values == wanted and same_ttls and not strays:
         return "refused by both" if all(reply == Refusal() for reply in ours) else "carried out by both"

@@ -130,10 +130,16 @@ impl World {
         };
         let name = server_name(server);
         require!(is_right, "stops-save", "{name} has saved nothing, and says {unsaved:?}");
-        self.oracles[group].is_harmed |= unsaved.is_some();
         if has_file {
             self.servers[server].seats[group].back_up();
         }
         Ok(())
+    }
+
+    /// A stop that saves nothing is a crash from then on, however late its application reads `Left`.
+    pub(super) fn count_a_failed_save(&mut self, server: usize, group: usize) {
+        let joined = self.servers[server].process.as_ref().zip(self.app(server, group));
+        let unsaved = joined.and_then(|(process, app)| process.node.unsaved(app.group));
+        self.oracles[group].is_harmed |= unsaved.is_some();
     }
 }
