@@ -65,3 +65,26 @@ Sidecars met crashes and moves only in the promise check.
 | A lone server that boots with a wrong clock | Not cured. Treating its old time and its corrected clock as two clocks would make every later hold late by the jump, for as long as any key has a deadline. The promise and the README now state the limit. |
 | The first leaver exits 3 s late | It waited for a next view whose members had all exited. Ending that wait broke a story in which such a leaver has the best state, and the delay loses nothing, so it is a known issue. |
 | Three misleading words in `status` and `dev` | Not changed. |
+
+## The checks after those fixes
+
+A second tester ran the first three on d613e063. Only tests and documents have changed since.
+
+| check | result |
+| --- | --- |
+| The promise check, seed 496273806 | **Failed:** 107 held, 1 not seen, and 6 broken, all by three findings of `one-primary`. C20 held. |
+| Table A of the cases | 6 of 6 |
+| Shared and swapped directories, and a restored file renamed as spent | Each behaves as the table above says. |
+| The scenarios of `works` | All limits hold. |
+| 200,000 seeds from 20,000,000 | One failed, and three were excused for a forgotten roster. |
+
+**`one-primary` no longer fits the format.** It counts a view's majority by member name, and a member that resumes takes a new one. All three findings are views of two that both servers installed, with the cause `Resumed`.
+So the check fails whenever its faults make a view of two resume. The project's own judge of that name allows a renamed member only if it was stopped, read `left` and kept its disk.
+Two readers found that **not yet as strict**: it also counts a server whose save failed, or whose file was old, deleted or damaged. It should demand evidence that the member resumed.
+The other way out is to let a member keep its name, and carry its process beside that in the view. That would also keep the released wording of promise 4 literally true. It was too late to try.
+
+**Seed 20106385** stopped a group's only server, which had no data directory, and forced the group before its slow application had read `Left`. The oracle did not yet count that stop as the crash that it is.
+It now does so as soon as the node gives up, and checks the reason then. That seed passes, and the other 199,999 were not run again.
+
+**The comparison with Redis failed one run in three**, which CI showed by chance. After a whole command, the cache answers an unfinished last line with an error, as documented, and Redis says nothing.
+The test now allows that one error, and still demands the same replies before it and the same contents.

@@ -117,6 +117,14 @@ impl World {
 
     /// The application has left. Its state must be on disk, unless a fault excuses that.
     pub(super) fn check_save(&mut self, server: usize, group: usize) -> Checked {
+        self.check_outcome(server, group)?;
+        if self.app(server, group).is_some() && self.servers[server].seats[group].drive.has_file() {
+            self.servers[server].seats[group].back_up();
+        }
+        Ok(())
+    }
+
+    fn check_outcome(&self, server: usize, group: usize) -> Checked {
         let (process, seat) = (&self.servers[server].process, &self.servers[server].seats[group]);
         let Some((process, app)) = process.as_ref().zip(self.app(server, group)) else {
             return Ok(());
@@ -130,16 +138,16 @@ impl World {
         };
         let name = server_name(server);
         require!(is_right, "stops-save", "{name} has saved nothing, and says {unsaved:?}");
-        if has_file {
-            self.servers[server].seats[group].back_up();
-        }
         Ok(())
     }
 
     /// A stop that saves nothing is a crash from then on, however late its application reads `Left`.
-    pub(super) fn count_a_failed_save(&mut self, server: usize, group: usize) {
+    pub(super) fn count_a_failed_save(&mut self, server: usize, group: usize) -> Checked {
         let joined = self.servers[server].process.as_ref().zip(self.app(server, group));
         let unsaved = joined.and_then(|(process, app)| process.node.unsaved(app.group));
-        self.oracles[group].is_harmed |= unsaved.is_some();
+        if unsaved.is_some() && !std::mem::replace(&mut self.oracles[group].is_harmed, true) {
+            self.check_outcome(server, group)?;
+        }
+        Ok(())
     }
 }
