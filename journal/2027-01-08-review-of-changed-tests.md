@@ -91,3 +91,13 @@ scenarios call it too, but stop no server, so it cannot fail them falsely. It wo
 The lane runner runs all that the old script did. On a mock tree it exited with 1 for a failing build, test binary, doc test, lint and
 last part of a script, and for a script that was killed or could not be run. The five parts of `tests/check.sh` cover each fleet once.
 Their seeds were already random, and each fleet already mixed in its own name.
+
+## A second reading
+
+Another model read this review's own changes, the oracle's handling of a failed save, and the reworded promises. It ran nothing.
+
+- The oracle's change is as strict.
+- Two stories of a stopped founder had come to allow 5 s for their `force`, where they had allowed 1. They allow 1 again.
+- `power_loss_after_reload` no longer replaces the whole roster in one edit. That stays open.
+- Promise 6 gives a rejoining server half a budget more, where the design gave a quarter. [A quarter is too little for its tail](2027-01-08-a-learner-keeps-its-state.md).
+- The cache's promise about expiry is stronger than it was, and short of the design: a lone server and a frozen machine can still end a hold early.
