@@ -1,5 +1,7 @@
 //! What a node asks of whoever drives it, and how it answers calls.
 
+use bytes::Bytes;
+
 use crate::configuration::{MAX_APP_BYTES, Note};
 use crate::name::Name;
 use crate::settings::MAX_MESSAGE_BYTES;
@@ -90,6 +92,29 @@ pub enum Action {
         /// What to do.
         request: FileRequest,
     },
+    /// The same for a durable group's log, in the same queue and with the same answer.
+    ///
+    /// What is written is a checkpoint, which stands for all that came before the latest mark. What is read
+    /// is the checkpoint, and then every record after its mark. A log is never spent.
+    Log {
+        /// The group, which need not be joined.
+        group: Name,
+        /// What to do.
+        request: FileRequest,
+    },
+    /// Add records to a group's log, sync them, and call [`Node::handle_append`](crate::Node::handle_append).
+    ///
+    /// Answers wait for this, so it must not queue behind a checkpoint. Make the log if there is none,
+    /// and wait for room if the disk is full. After a failure, open the log afresh as a restart would.
+    /// A group has one append under way at most, and none while its log is being deleted or set aside.
+    Append {
+        /// The group, which need not be joined.
+        group: Name,
+        /// What to add, which may be nothing.
+        records: Vec<Bytes>,
+        /// Whether to put the mark for the next checkpoint after them.
+        is_marked: bool,
+    },
 }
 
 /// A server that has offered to carry a connection to another.
@@ -160,6 +185,9 @@ pub enum Refusal {
     /// The view that it was tied to is over.
     #[error("the view has ended")]
     ViewEnded,
+    /// The group is durable, and a member that it cannot do without has a full disk.
+    #[error("a member's disk is full")]
+    DiskFull,
 }
 
 /// Why a send was not taken in.

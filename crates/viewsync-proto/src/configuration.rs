@@ -35,6 +35,10 @@ pub struct Configuration {
     /// Whatever the application wants its members to agree on. The protocol only compares it.
     #[cbor(n(3), with = "crate::tagged::bytes")]
     pub app: Bytes,
+    /// Whether each member syncs every message and vote to its disk first, so that a power cut loses nothing.
+    #[serde(default)]
+    #[cbor(n(4), default)]
+    pub durable: bool,
 }
 
 impl Configuration {
@@ -43,9 +47,14 @@ impl Configuration {
 
     /// This roster, with the default settings.
     pub fn new(roster: impl IntoIterator<Item = Name>) -> Configuration {
-        let (delivery, app) = Default::default();
-        let empty =
-            Configuration { roster: Vec::new(), delivery, evict_after: Self::EVICT_AFTER, app };
+        let (delivery, app, durable) = Default::default();
+        let empty = Configuration {
+            roster: Vec::new(),
+            delivery,
+            evict_after: Self::EVICT_AFTER,
+            app,
+            durable,
+        };
         empty.with_roster(roster)
     }
 

@@ -2,6 +2,9 @@
 
 use bytes::Bytes;
 
+use crate::group::Head;
+use crate::name::Name;
+
 /// One step on a group's saved file, which is a sequence of records of about 300 KiB at most.
 ///
 /// A driver carries out each group's requests in order, and answers every one with
@@ -52,3 +55,20 @@ pub enum Unsaved {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("a saved record cannot be used: {0}")]
 pub struct BadRecord(pub(crate) String);
+
+/// What a node needs to know of a log at its start. Finding that is slow, and needs no node.
+#[derive(Debug, Clone)]
+pub struct LogSummary(pub(crate) Head);
+
+impl LogSummary {
+    /// `first` is the checkpoint's first record, and `appended` are all those after the checkpoint's mark.
+    /// A log whose checkpoint has no record holds nothing.
+    pub fn of(
+        server: &Name,
+        first: &[u8],
+        appended: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<LogSummary, BadRecord> {
+        let _ = appended;
+        Head::parse(first, server).map(LogSummary)
+    }
+}

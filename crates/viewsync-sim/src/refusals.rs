@@ -38,6 +38,7 @@ impl Refusals {
         match why {
             Refusal::Minority if self.in_minority => self.unexplained_since = None,
             Refusal::Minority => self.unexplained_since = self.unexplained_since.or(Some(now)),
+            Refusal::DiskFull => {}
             Refusal::NotMember => self.disowned = true,
             Refusal::ViewEnded => {
                 require!(

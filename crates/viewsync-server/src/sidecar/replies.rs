@@ -115,6 +115,7 @@ fn reason(refusal: Refusal) -> &'static str {
         Refusal::Minority => "minority",
         Refusal::NotMember => "not-member",
         Refusal::ViewEnded => "view-ended",
+        Refusal::DiskFull => "disk-full",
     }
 }
 
