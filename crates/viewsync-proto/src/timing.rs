@@ -103,8 +103,17 @@ pub(crate) const NAMESAKES_REPORTED_FOR: Duration = Duration::from_secs(10);
 pub(crate) const STARTING_FOR: Duration = Duration::from_secs(4);
 /// For how long a stall that a member came back from makes a server more patient.
 pub(crate) const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(600);
-/// Pongs are about this late on a machine that is busy but not congested.
-pub(crate) const USUAL_LATENESS: Duration = Duration::from_millis(1);
+/// For how long a pause that a member came back from makes a server more patient.
+pub(crate) const PAUSE_REMEMBERED_FOR: Duration = Duration::from_secs(10);
+/// A timer or an answer may be this late on a machine that has room to spare.
+pub(crate) const USUAL_LATENESS: Duration = Duration::from_millis(2);
+/// Timers that are late within this long of each other may have met the same stall.
+pub(crate) const TIMER_PERIOD: Duration = Duration::from_millis(50);
+/// How soon lateness is forgotten.
+pub(crate) const LATENESS_HALVES_IN: Duration = Duration::from_secs(1);
+/// Timeouts grow in proportion to any lateness beyond this. Saturated hosts whose pongs were 3 to 20 ms
+/// late on average went silent for up to a second.
+const BORNE_LATENESS: Duration = Duration::from_millis(5);
 
 /// On the rows, a pass is followed by at least this long for each frame: a few times what it cost.
 pub(crate) const TICK_FOR_EACH_FRAME: Duration = Duration::from_micros(70);
@@ -163,6 +172,13 @@ impl Timing {
 
 /// Patience.
 impl Timing {
+    /// How long a member may take to answer, given the [slowness](crate::slowness) (200 ms to 1.5 s).
+    pub fn timeout(self, lateness: Duration, longest_pause: Duration) -> Duration {
+        let factor = lateness.div_duration_f64(BORNE_LATENESS);
+        let for_load = self.evict_after.min(EVICT_AFTER).mul_f64(factor);
+        for_load.max(2 * longest_pause).clamp(self.evict_after, self.most_patience())
+    }
+
     /// How long a process that has just started may take to answer (1 s).
     pub fn starting_patience(self) -> Duration {
         self.evict_after.max(10 * self.beat)

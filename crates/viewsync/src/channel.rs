@@ -125,6 +125,13 @@ impl Channel {
         matches!(self.reach(to), Reach::Open(_))
     }
 
+    /// How late this server's timers or its peers' answers have lately been. It is zero unless processors
+    /// or the network are short, at most 250 ms, and halves each second. Distance, a single pause and a
+    /// single slow peer add nothing.
+    pub fn lateness(&self) -> Duration {
+        self.server.lock().map_or(Duration::ZERO, |state| state.node.lateness(self.server.now()))
+    }
+
     /// What most of the latest round trips to servers that share no group with this one have taken at
     /// least, or zero if there have been few in ten seconds. A server that does not answer has no part in it,
     /// and a round trip that only repeats the fastest on its connection is distance, and counts as zero.

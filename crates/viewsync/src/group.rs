@@ -155,6 +155,14 @@ impl Group {
         }
     }
 
+    /// How long a member may now take to answer before this server accuses it. That is the group's
+    /// `evict_after_ms`, or more while servers or the network are slow.
+    pub fn timeout(&self) -> std::time::Duration {
+        let (state, now) = (self.0.server.lock(), self.0.server.now());
+        let timeout = state.and_then(|mut state| state.node.timeout(now, self.0.id));
+        timeout.unwrap_or(viewsync_proto::Configuration::EVICT_AFTER)
+    }
+
     /// Leaves gracefully: what has been sent goes out, the others need no timeout to go on, and a server with
     /// a [data directory](crate::ServerBuilder::data_dir) saves the state. Keep reading
     /// [`Events`](crate::Events) meanwhile, and answer the `SnapshotWanted` that follows `Excluded`.

@@ -1,0 +1,114 @@
+//! The one measure of how slow this server and its peers have lately been. Every patience follows it.
+//!
+//! A delay that repeats is load, on a processor or a network, and longer ones are to be expected. A
+//! delay that comes once is a pause, and says only that another as long may follow.
+
+use std::time::Duration;
+
+use crate::name::Name;
+use crate::time::Time;
+use crate::timing::{LATENESS_HALVES_IN, PAUSE_REMEMBERED_FOR, TIMER_PERIOD, USUAL_LATENESS};
+
+/// No timeout grows beyond what this much earns, and more would only take longer to forget.
+const MOST_LATENESS: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(crate) struct Slowness {
+    /// The worst lateness that has repeated, as of that time.
+    peak: (Duration, Time),
+    /// The worst lateness of this server's timers in the last period and in this one, and when this began.
+    timers: ([Duration; 2], Time),
+    /// The latest answer's lateness, and whose it was.
+    answer: (Duration, Option<Name>),
+    /// The longest pause that a member has lately come back from, and when.
+    pause: (Duration, Time),
+}
+
+impl Slowness {
+    /// How late this server's timers or its peers' answers have lately been, more than once in a row.
+    /// It is zero on a machine and a network that have room to spare.
+    pub fn lateness(&self, now: Time) -> Duration {
+        match self.peak {
+            (Duration::ZERO, _) => Duration::ZERO,
+            (peak, at) => peak.mul_f64((-(now - at).div_duration_f64(LATENESS_HALVES_IN)).exp2()),
+        }
+    }
+
+    pub fn longest_pause(&self, now: Time) -> Duration {
+        let (pause, at) = self.pause;
+        if now - at < PAUSE_REMEMBERED_FOR { pause } else { Duration::ZERO }
+    }
+
+    /// One stall makes many timers late, so it takes two periods in a row to show load.
+    pub fn record_timer(&mut self, now: Time, late: Duration) {
+        let ([earlier, worst], began) = &mut self.timers;
+        if now - *began >= TIMER_PERIOD {
+            (*earlier, *began) = (std::mem::take(worst), now);
+        }
+        *worst = late.max(*worst);
+        let repeated = late.min(*earlier);
+        self.raise(now, repeated);
+    }
+
+    /// An answer took this much longer than its path needs. One peer may be paused, or behind a slow
+    /// path, so it takes two in a row to show load.
+    pub fn record_answer(&mut self, now: Time, from: &Name, late: Duration) {
+        let (earlier, other) = std::mem::replace(&mut self.answer, (late, Some(from.clone())));
+        if other.as_ref() != Some(from) {
+            self.raise(now, late.min(earlier));
+        }
+    }
+
+    pub fn record_pause(&mut self, now: Time, pause: Duration) {
+        if pause >= self.longest_pause(now) {
+            self.pause = (pause, now);
+        }
+    }
+
+    fn raise(&mut self, now: Time, late: Duration) {
+        let late = late.saturating_sub(USUAL_LATENESS).min(MOST_LATENESS);
+        if !late.is_zero() && late > self.lateness(now) {
+            self.peak = (late, now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// The lateness in milliseconds after timers that were so late, each a period after the last.
+    fn after_timers(lates: &[u32], rest: Duration) -> u128 {
+        let (mut slowness, mut now) = <(Slowness, Time)>::default();
+        for &late in lates {
+            now = now + TIMER_PERIOD + late * MS;
+            slowness.record_timer(now, late * MS);
+        }
+        slowness.lateness(now + rest).as_millis()
+    }
+
+    #[test]
+    fn one_stall_is_no_load_however_long_it_is() {
+        assert_eq!(after_timers(&[0, 60_000, 1, 500, 2], Duration::ZERO), 0);
+    }
+
+    #[test]
+    fn lateness_that_repeats_counts_at_once_and_is_forgotten_by_halves() {
+        assert_eq!(
+            [0, 1, 3].map(|it| after_timers(&[90, 42], it * LATENESS_HALVES_IN)),
+            [40, 20, 5]
+        );
+    }
+
+    #[test]
+    fn one_slow_peer_is_no_load_and_two_are() {
+        let [a, b] = ["a", "b"].map(|it| it.parse::<Name>().unwrap());
+        let (mut slowness, now) = <(Slowness, Time)>::default();
+        (0..3).for_each(|_| slowness.record_answer(now, &a, 50 * MS));
+        assert_eq!(slowness.lateness(now), Duration::ZERO);
+        slowness.record_answer(now, &b, 12 * MS);
+        assert_eq!(slowness.lateness(now), 10 * MS);
+    }
+}
