@@ -183,6 +183,22 @@ impl Group {
         self.0.signals.left.clone().await;
     }
 
+    // Gains: a member that was dropped briefly is back in a time that does not depend on the size of its
+    // state. Off because a program may rely on a `Reset` before each rejoin. Turn it on if the state is
+    // large. See journal/2027-01-08-quick-return.md.
+    /// Lets this server rejoin without a snapshot after a brief eviction. Call it just after joining, at every
+    /// server, since only those that do keep messages for the others.
+    ///
+    /// [`Event::Excluded`](crate::Event::Excluded) may then be followed by the messages that it missed, as
+    /// [`Event::Replay`](crate::Event::Replay)s, and by a view, with no `Reset` between. So the state must
+    /// depend only on the messages that were applied. This member's own messages reach it only once they are
+    /// committed, which keeps it from applying one that the group goes on without.
+    pub fn allow_quick_return(&self) {
+        if let Some(mut state) = self.0.server.lock() {
+            state.node.allow_quick_return(self.0.id);
+        }
+    }
+
     /// As if this server had been excluded.
     pub(crate) fn resign(&self) {
         if let Some(mut state) = self.0.server.lock() {

@@ -77,7 +77,7 @@ impl Client {
                 return Ok(Reply::later(answer));
             }
             Request::Report(state) => self.membership(&group)?.group.report(state),
-            Request::Join => self.join(group).await?,
+            Request::Join { quick_return } => self.join(group, quick_return).await?,
             Request::Leave => self.stream(&group)?.leave(),
             Request::Ack(position) => self.stream(&group)?.acknowledge(position)?,
             Request::Snapshot(id, step) => {
@@ -90,7 +90,7 @@ impl Client {
         Ok(Value::OK.into())
     }
 
-    async fn join(&mut self, group: Name) -> Result<(), Value> {
+    async fn join(&mut self, group: Name, quick_return: bool) -> Result<(), Value> {
         if self.channels.contains(&group) {
             self.left.remove(&group);
         }
@@ -103,6 +103,9 @@ impl Client {
             .or(Err(Value::error("BUSY another connection is this server's member")))?;
         let (membership, events) = (self.seats.join(&claim).await)
             .map_err(|error| Value::error(format!("ERR cannot join: {error}")))?;
+        if quick_return {
+            membership.group.allow_quick_return();
+        }
         let stream = Stream::new(self.seats.clone(), membership, events, claim, self.reserve());
         self.streams.insert(group, stream);
         Ok(())

@@ -10,7 +10,12 @@ use viewsync_resp::{Command, CommandSpec, Value};
 const READING: &str = "group [COUNT n] [TIMEOUT ms]";
 
 pub const COMMANDS: &[CommandSpec] = &[
-    CommandSpec::new("join", 2, "group", "Makes this connection the server's member"),
+    CommandSpec::new(
+        "join",
+        -2,
+        "group [QUICKRETURN]",
+        "Makes this connection the server's member",
+    ),
     CommandSpec::new("leave", 2, "group", "Starts leaving the group"),
     CommandSpec::new("next", -2, READING, "Acknowledges earlier events and waits for more"),
     CommandSpec::new("read", -2, READING, "Waits for events, acknowledging none"),
@@ -41,12 +46,18 @@ pub const COMMANDS: &[CommandSpec] = &[
 
 /// What a command asks of the group that it names.
 pub enum Request {
-    Join,
+    /// See [`viewsync::Group::allow_quick_return`] for what the option gains, and why it is off.
+    Join {
+        quick_return: bool,
+    },
     Leave,
     Next(Batch),
     Read(Batch),
     Ack(u64),
-    Send { message: Message, resolve: bool },
+    Send {
+        message: Message,
+        resolve: bool,
+    },
     Submit(Message),
     Barrier(ViewId),
     Snapshot(u64, SnapshotStep),
@@ -107,7 +118,11 @@ pub fn parse(command: Command) -> Result<(Name, Request), Value> {
     let mut args = Args(command.args.into_iter());
     let group = args.parse("the group must be a name")?;
     let request = match command.name {
-        "join" => Request::Join,
+        "join" => match args.keyword().as_deref() {
+            None => Request::Join { quick_return: false },
+            Some(b"quickreturn") => Request::Join { quick_return: true },
+            Some(_) => return Err(syntax("expected QUICKRETURN")),
+        },
         "leave" => Request::Leave,
         "next" => Request::Next(args.batch()?),
         "read" => Request::Read(args.batch()?),

@@ -20,13 +20,15 @@ pub(crate) struct App {
     pub inbox: Inbox,
     pub outbox: Outbox,
     pub barriers: Barriers,
+    /// Whether the application can rejoin from its own state, with no `Reset`.
+    pub allows_quick_return: bool,
     has_opened_gate: bool,
 }
 
 impl App {
     pub fn new(settings: &Settings) -> App {
-        let (inbox, barriers) = Default::default();
-        App { inbox, outbox: Outbox::new(settings), barriers, has_opened_gate: false }
+        let (inbox, barriers, allows_quick_return, has_opened_gate) = Default::default();
+        App { inbox, outbox: Outbox::new(settings), barriers, allows_quick_return, has_opened_gate }
     }
 
     /// `current` is the view that this server is a member of, if any.
