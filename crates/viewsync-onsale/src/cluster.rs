@@ -160,7 +160,7 @@ impl Cluster {
     }
 
     async fn text(&self, host: usize, words: &[&str]) -> String {
-        self.probe.call(host, words).await.ok().flatten().unwrap_or_default()
+        self.probe.call(host, words).await.unwrap_or_default()
     }
 }
 

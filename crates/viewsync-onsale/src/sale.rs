@@ -176,12 +176,7 @@ pub async fn run(
         }
         micros.record(claim.took.as_micros() as u64).expect("the histogram grows as needed");
         for (at_victim, failure) in claim.failures {
-            let kind = match failure {
-                Failure::Error(code) => code,
-                Failure::Moved(_) => "MOVED".into(),
-                other => format!("{other:?}"),
-            };
-            *failures[usize::from(at_victim)].entry(kind).or_default() += 1;
+            *failures[usize::from(at_victim)].entry(failure.kind().into()).or_default() += 1;
         }
     };
     load.run(faults, start, record).await?;

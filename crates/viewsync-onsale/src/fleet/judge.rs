@@ -1,58 +1,100 @@
 //! Holds the buyers' records against the seat map, and reports what each phase cost.
 
-use std::collections::HashMap;
 use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::buyers::{Record, Seat, Waits, key_of};
+use super::buyers::{Answer, Record, Seat};
 use super::machine::Usage;
-use super::plan::Plan;
+use super::plan::{OVERLOAD, Plan};
 use crate::front_end::FrontEnd;
 use crate::sale::{Buyer, GIVE_UP_AFTER, RETRY_AFTER, Told, Verdict};
 
+const SEATS_IN_A_READ: usize = 100;
+const READS_AT_ONCE: usize = 64;
+
 /// Prints a report, and fails if any buyer was misled or left without an answer.
 pub async fn run(plan: &Plan, dir: &Path, reader: &FrontEnd) -> anyhow::Result<()> {
-    let (record, usages) = gather(plan, dir)?;
+    let (mut record, usages) = gather(plan, dir)?;
+    print_phases(plan, &mut record, usages);
+
+    record.answers.sort_unstable_by_key(|answer| answer.seat);
+    record.turned_away.sort_unstable();
+    let by_seat = Vec::from_iter(record.answers.chunk_by(|one, next| one.seat == next.seat));
+    let by_event = by_seat.chunk_by(|one, next| one[0].seat.event == next[0].seat.event);
+    let mut reads = Vec::from_iter(by_event.flat_map(|seats| seats.chunks(SEATS_IN_A_READ)));
+    // So that the groups are read side by side.
+    fastrand::shuffle(&mut reads);
+    let read = async |seats| anyhow::Ok((seats, holders(plan, reader, seats).await?));
+    let mut reads = stream::iter(reads).map(read).buffer_unordered(READS_AT_ONCE);
+
+    let (mut verdict, mut sales, mut sold_after_error) = (Verdict::default(), 0, 0);
+    while let Some((seats, holders)) = reads.try_next().await? {
+        ensure!(seats.len() == holders.len(), "MGET gave the wrong number of values");
+        for (answers, holder) in seats.iter().zip(holders) {
+            let told = told(answers);
+            verdict.judge(&told, holder);
+            sales += told.winners.len();
+            let was_turned_away = |buyer| record.turned_away.binary_search(&buyer).is_ok();
+            sold_after_error += u64::from(holder.is_some_and(was_turned_away));
+        }
+    }
+    println!("\nfaults: {}; confirmed sales: {sales}", plan.faults.len());
+    println!("never answered: {}; stale reads: {}", record.unanswered, record.stale_reads);
+    verdict.print();
+    if plan.options.overload.is_some() {
+        let turned_away = record.turned_away.len();
+        println!("buyers who got only errors: {turned_away}; who have a seat: {sold_after_error}");
+    }
+    ensure!(sales > 0, "the records have no sales");
+    let wrongs = record.unanswered + record.stale_reads + sold_after_error;
+    ensure!(verdict == Verdict::default() && wrongs == 0, "the on-sale went wrong");
+    Ok(())
+}
+
+fn told(answers: &[Answer]) -> Told {
+    let mut told = Told::default();
+    for &Answer { buyer, holder, .. } in answers {
+        if buyer == Some(holder) {
+            told.winners.push(holder);
+        } else {
+            told.losers.extend(buyer);
+            told.seen.push(holder);
+        }
+    }
+    told
+}
+
+fn print_phases(plan: &Plan, record: &mut Record, usages: Vec<Usage>) {
     println!(
-        "\n{:8}{:>8}{:>9}{:>9}{:>9}{:>9}{:>12}  {USAGE_HEADINGS}",
-        "phase", "rate", "p50 ms", "p99", "p99.9", "max", "p99 of all"
+        "\n{:8}{:>8}{:>9}{:>9}{:>9}{:>9}{:>12}{:>7}  {USAGE_HEADINGS}",
+        "phase", "rate", "p50 ms", "p99", "p99.9", "max", "p99 of all", "late"
     );
-    for ((phase, mut waits), usage) in plan.phases.iter().zip(record.phases).zip(usages) {
+    for ((phase, waits), usage) in plan.phases.iter().zip(&mut record.phases).zip(usages) {
         let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|it| ms(&mut waits.micros, it));
         waits.micros.append(&mut waits.at_harmed_micros);
         let (name, rate, all) = (phase.name, phase.rate, ms(&mut waits.micros, 0.99));
-        let usage = describe(usage);
-        println!("{name:8}{rate:8}{p50:9.1}{p99:9.1}{p999:9.1}{max:9.1}{all:12.1}  {usage}");
+        let (late, usage) = (waits.most_late_s * 1e3, describe(usage));
+        println!(
+            "{name:8}{rate:8}{p50:9.1}{p99:9.1}{p999:9.1}{max:9.1}{all:12.1}{late:7.1}  {usage}"
+        );
+        if let Some(ceiling) = plan.options.overload.filter(|_| name == OVERLOAD) {
+            let rate = waits.answered_in_time as f64 / (phase.span.end - phase.span.start);
+            let percent = 100.0 * rate / f64::from(ceiling);
+            println!("  answered in time: {rate:.0} a second, or {percent:.0}% of the ceiling");
+        }
         if !waits.failures.is_empty() {
             println!("  failed attempts at unharmed servers: {:?}", waits.failures);
         }
     }
-
-    let mut verdict = Verdict::default();
-    let mut holders = stream::iter(&record.seats)
-        .map(|(&seat, told)| async move { anyhow::Ok((told, holder(plan, reader, seat).await?)) })
-        .buffer_unordered(2048);
-    while let Some((told, holder)) = holders.try_next().await? {
-        verdict.judge(told, holder);
-    }
-    let sales: usize = record.seats.values().map(|told| told.winners.len()).sum();
-    println!("\nfaults: {}; confirmed sales: {sales}", plan.faults.len());
-    println!("never answered: {}; stale reads: {}", record.unanswered, record.stale_reads);
-    verdict.print();
-    ensure!(sales > 0, "the records have no sales");
-    let is_well = verdict == Verdict::default() && record.unanswered + record.stale_reads == 0;
-    ensure!(is_well, "the on-sale went wrong");
-    Ok(())
 }
 
 /// Adds up the records of all the machines.
 fn gather(plan: &Plan, dir: &Path) -> anyhow::Result<(Record, Vec<Usage>)> {
-    let (phases, mut usages): (Vec<Waits>, Vec<Usage>) =
-        plan.phases.iter().map(|_| Default::default()).unzip();
-    let mut all = Record { phases, seats: HashMap::new(), ..Record::default() };
+    let mut usages = Vec::from_iter(plan.phases.iter().map(|_| Usage::default()));
+    let mut all = Record::new(plan.phases.len());
     for file in std::fs::read_dir(dir.join("records"))? {
         let file = file?;
         let bytes = std::fs::read(file.path())?;
@@ -60,48 +102,42 @@ fn gather(plan: &Plan, dir: &Path) -> anyhow::Result<(Record, Vec<Usage>)> {
             for line in serde_json::Deserializer::from_slice(&bytes).into_iter() {
                 let (phase, usage): (usize, Usage) = line?;
                 usages[phase].cores += usage.cores;
+                usages[phase].own_cores += usage.own_cores;
                 usages[phase].open_files.extend(usage.open_files);
                 usages[phase].resident_mib.extend(usage.resident_mib);
             }
-            continue;
-        }
-        let record: Record = postcard::from_bytes(&bytes)?;
-        all.stale_reads += record.stale_reads;
-        all.unanswered += record.unanswered;
-        for (seat, Told { winners, losers, seen }) in record.seats {
-            let told = all.seats.entry(seat).or_default();
-            told.winners.extend(winners);
-            told.losers.extend(losers);
-            told.seen.extend(seen);
-        }
-        for (all, waits) in all.phases.iter_mut().zip(record.phases) {
-            all.micros.extend(waits.micros);
-            all.at_harmed_micros.extend(waits.at_harmed_micros);
-            for (kind, count) in waits.failures {
-                *all.failures.entry(kind).or_default() += count;
-            }
+        } else {
+            all.add(postcard::from_bytes(&bytes)?);
         }
     }
     Ok((all, usages))
 }
 
-async fn holder(plan: &Plan, reader: &FrontEnd, seat: Seat) -> anyhow::Result<Option<Buyer>> {
-    let (began, roster) = (Instant::now(), plan.roster_at(seat.0, f64::MAX));
+/// Who has each of some seats of one event.
+async fn holders(
+    plan: &Plan,
+    reader: &FrontEnd,
+    seats: &[&[Answer]],
+) -> anyhow::Result<Vec<Option<Buyer>>> {
+    let first: Seat = seats[0][0].seat;
+    let (began, roster) = (Instant::now(), plan.roster_at(first.event, f64::MAX));
+    let keys = Vec::from_iter(seats.iter().map(|answers| answers[0].seat.to_string()));
+    let words = Vec::from_iter(["MGET"].into_iter().chain(keys.iter().map(String::as_str)));
     loop {
-        match reader.call(roster[fastrand::usize(..roster.len())], &["GET", &key_of(seat)]).await {
-            Ok(holder) => return Ok(holder.map(|name| name.parse()).transpose()?),
+        match reader.call(roster[fastrand::usize(..roster.len())], &words).await {
+            Ok(holders) => return Ok(holders),
             Err(_) if began.elapsed() < GIVE_UP_AFTER => tokio::time::sleep(RETRY_AFTER).await,
-            Err(failure) => return Err(anyhow!("cannot read {}: {failure:?}", key_of(seat))),
+            Err(failure) => return Err(anyhow!("cannot read {first}: {failure:?}")),
         }
     }
 }
 
-const USAGE_HEADINGS: &str = " cores  open files: median, most  MiB: median, most";
+const USAGE_HEADINGS: &str = " cores   own  open files: median, most  MiB: median, most";
 
-fn describe(Usage { cores, mut open_files, mut resident_mib }: Usage) -> String {
+fn describe(Usage { cores, own_cores, mut open_files, mut resident_mib }: Usage) -> String {
     let [files, most_files] = [0.5, 1.0].map(|it| quantile(&mut open_files, it));
     let [mib, most_mib] = [0.5, 1.0].map(|it| quantile(&mut resident_mib, it));
-    format!("{cores:6.2}{files:20}{most_files:6}{mib:13}{most_mib:6}")
+    format!("{cores:6.2}{own_cores:6.2}{files:20}{most_files:6}{mib:13}{most_mib:6}")
 }
 
 fn ms(micros: &mut [u32], share: f64) -> f64 {

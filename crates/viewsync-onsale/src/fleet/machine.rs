@@ -21,6 +21,8 @@ const RELOAD_AFTER_S: f64 = 0.5;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Usage {
     pub cores: f64,
+    /// Of this program, which in `run` is also the buyers.
+    pub own_cores: f64,
     /// At the end, for each server that was running.
     pub open_files: Vec<usize>,
     pub resident_mib: Vec<usize>,
@@ -42,15 +44,15 @@ pub struct Machine<'a> {
     processes: Vec<Option<Child>>,
     /// Of the processes that have been killed.
     ended_cpu_s: f64,
-    /// When usage was last taken, and all the CPU time until then.
-    last_reading: (Instant, f64),
+    /// When usage was last taken, and all the CPU time until then: the servers', and this program's.
+    last_reading: (Instant, f64, f64),
 }
 
 impl<'a> Machine<'a> {
     pub fn start(plan: &'a Plan, dir: &Path, index: usize) -> anyhow::Result<Machine<'a>> {
         ensure!(index < plan.options.hosts.len(), "there is no machine {index}");
         let processes = (0..plan.servers()).map(|_| None).collect();
-        let (dir, last_reading) = (dir.to_owned(), (Instant::now(), 0.0));
+        let (dir, last_reading) = (dir.to_owned(), (Instant::now(), 0.0, 0.0));
         let mut machine = Machine { plan, dir, index, processes, ended_cpu_s: 0.0, last_reading };
         let mut own = (0..plan.servers()).filter(|server| plan.machine_of(*server) == index);
         own.try_for_each(|server| machine.spawn(server))?;
@@ -154,9 +156,12 @@ impl<'a> Machine<'a> {
         let running = || self.processes.iter().flatten();
         let stats: Vec<_> = running().map(Stat::of).collect();
         let cpu_s = self.ended_cpu_s + stats.iter().map(|stat| stat.cpu_s).sum::<f64>();
-        let (then, cpu_then_s) = std::mem::replace(&mut self.last_reading, (Instant::now(), cpu_s));
+        let own_s = Stat::of_id(std::process::id()).cpu_s;
+        let (then, cpu_then_s, own_then_s) =
+            std::mem::replace(&mut self.last_reading, (Instant::now(), cpu_s, own_s));
         Usage {
             cores: (cpu_s - cpu_then_s) / then.elapsed().as_secs_f64(),
+            own_cores: (own_s - own_then_s) / then.elapsed().as_secs_f64(),
             open_files: running().map(open_files).collect(),
             resident_mib: stats.iter().map(|stat| stat.resident_bytes >> 20).collect(),
         }
@@ -177,7 +182,11 @@ struct Stat {
 
 impl Stat {
     fn of(process: &Child) -> Stat {
-        let text = fs::read_to_string(format!("/proc/{}/stat", process.id())).unwrap_or_default();
+        Stat::of_id(process.id())
+    }
+
+    fn of_id(id: u32) -> Stat {
+        let text = fs::read_to_string(format!("/proc/{id}/stat")).unwrap_or_default();
         // proc(5) numbers the fields from 1, and the program's name has no space in it.
         let field = |number: usize| text.split(' ').nth(number - 1)?.parse::<usize>().ok();
         let [user, system, pages] = [14, 15, 24].map(|number| field(number).unwrap_or(0));

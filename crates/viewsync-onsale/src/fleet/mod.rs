@@ -29,12 +29,26 @@ const SETTLES_WITHIN: Duration = Duration::from_secs(60);
 /// How long the fleet's cost at rest is measured for.
 const REST: Duration = Duration::from_secs(3);
 
+/// The most requests a second that `run` leaves to one part of the load.
+const RATE_OF_A_PART: u32 = 250_000;
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Data {
+    /// In memory, since the servers would otherwise share one disk
+    Memory,
+    /// In DIR/data
+    Disk,
+}
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Do it all on this machine, in a private network
     Run {
         /// A new directory for the fleet's files, logs and records
         dir: PathBuf,
+        /// Where the servers' data directories are
+        #[arg(long, value_enum, default_value_t = Data::Memory)]
+        data: Data,
         #[command(flatten)]
         options: Options,
     },
@@ -77,10 +91,10 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Command::Run { dir, options } => {
+            Command::Run { dir, data, options } => {
                 ensure!(options.hosts == ["127.0.0.1"], "`run` is for one machine");
                 network::enter_namespaces()?;
-                run_here(&dir, options)
+                run_here(&dir, data, options)
             }
             Command::Write { dir, options } => write(&dir, &Plan::new(options)?),
             Command::Serve { dir, index, start, linger } => {
@@ -94,17 +108,22 @@ impl Command {
             Command::Buy { dir, index, of, start } => {
                 ensure!(index < of, "--index must be less than --of");
                 let plan = Arc::new(Plan::load(&dir)?);
-                buy(&dir, plan, Clock::starting_at(start), (index, of), &threads()?)
+                buy(&dir, &plan, Clock::starting_at(start), (index, of))
             }
             Command::Judge { dir } => judge(&dir, &Plan::load(&dir)?, &threads()?),
         }
     }
 }
 
-fn run_here(dir: &Path, options: Options) -> anyhow::Result<()> {
+fn run_here(dir: &Path, data: Data, options: Options) -> anyhow::Result<()> {
     let (plan, threads) = (Arc::new(Plan::new(options)?), threads()?);
     threads.block_on(network::shell("ip link set dev lo up"))?;
     write(dir, &plan)?;
+    if data == Data::Memory {
+        fs::create_dir(dir.join("data"))?;
+        let flags = rustix::mount::MountFlags::empty();
+        rustix::mount::mount("data", dir.join("data"), "tmpfs", flags, c"mode=755")?;
+    }
     println!("{} servers in {} groups, with TLS", plan.servers(), plan.rosters[0].len());
 
     let mut machine = Machine::start(&plan, dir, 0)?;
@@ -120,7 +139,12 @@ fn run_here(dir: &Path, options: Options) -> anyhow::Result<()> {
     let clock = Clock::starting_in(1.0);
     let served = std::thread::scope(|scope| {
         let serving = scope.spawn(|| machine.follow_plan(clock));
-        buy(dir, plan.clone(), clock, (0, 1), &threads)?;
+        let (plan, most) = (&plan, plan.phases.iter().map(|it| it.rate).max().unwrap_or(1));
+        let of = most.div_ceil(RATE_OF_A_PART).into();
+        let start = |index| scope.spawn(move || buy(dir, plan, clock, (index, of)));
+        for part in Vec::from_iter((0..of).map(start)) {
+            part.join().expect("the buyers' threads do not panic")?;
+        }
         anyhow::Ok(serving.join().expect("the machine's thread does not panic"))
     })?;
     judge(dir, &plan, &threads)?;
@@ -138,15 +162,8 @@ fn write(dir: &Path, plan: &Plan) -> anyhow::Result<()> {
     operate(dir, "certs")
 }
 
-fn buy(
-    dir: &Path,
-    plan: Arc<Plan>,
-    clock: Clock,
-    part: (u64, u64),
-    threads: &Runtime,
-) -> anyhow::Result<()> {
-    let front_end = front_end(dir, &plan)?;
-    let record = buyers::run(plan, front_end, clock, part, threads.handle());
+fn buy(dir: &Path, plan: &Arc<Plan>, clock: Clock, part: (u64, u64)) -> anyhow::Result<()> {
+    let record = buyers::run(plan, front_end(dir, plan)?, clock, part, threads()?.handle())?;
     Ok(fs::write(dir.join(format!("records/buyers-{}", part.0)), postcard::to_stdvec(&record)?)?)
 }
 

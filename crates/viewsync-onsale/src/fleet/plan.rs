@@ -13,6 +13,12 @@ use serde::{Deserialize, Serialize};
 const SHAPE: [(usize, usize); 5] = [(5, 40), (10, 20), (15, 9), (30, 5), (90, 3)];
 const WARM_UP_S: f64 = 4.0;
 const EDIT_S: f64 = 8.0;
+pub const OVERLOAD: &str = "overload";
+/// How many times its ceiling an overloaded fleet is offered, and how long it then has to recover.
+const OVERLOAD_FACTOR: u32 = 3;
+const OVERLOAD_ENDS_IN_S: f64 = 2.0;
+/// A smaller fleet than this is one group.
+const FEWEST_FOR_SHAPE: u32 = 12;
 const FAULT_EVERY_S: f64 = 1.0;
 const FAULT_LASTS_S: f64 = 2.0;
 /// A group gets this long to take a member back before it loses another.
@@ -20,8 +26,8 @@ const RECOVERY_S: f64 = 5.0;
 
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 pub struct Options {
-    /// There is a group for every four, of 3 to 40 members
-    #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u32).range(12..))]
+    /// There is a group for every four, of 3 to 40 members. Fewer than 12 are one group, and need --faults 0
+    #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u32).range(3..))]
     pub servers: u32,
     /// Requests a second. The faults and the edit are at the first rate, and the others follow in turn
     #[arg(long, default_value = "20000", value_delimiter = ',')]
@@ -35,6 +41,15 @@ pub struct Options {
     /// How long servers are killed and frozen for. With 0, there is no roster edit either
     #[arg(long, default_value_t = 15, value_name = "SECONDS")]
     pub faults: u32,
+    /// End with three times this many requests a second, from buyers who ask once more after a second, and then the first rate again
+    #[arg(long, value_name = "CEILING", value_parser = clap::value_parser!(u32).range(1..100_000_000))]
+    pub overload: Option<u32>,
+    /// How long that overload lasts
+    #[arg(long, default_value_t = 30, value_name = "SECONDS", requires = "overload")]
+    pub overload_for: u32,
+    /// The groups' `deadline_ms` [default: the cache's]
+    #[arg(long, value_name = "MS")]
+    pub deadline: Option<u32>,
     /// Chooses the rosters, the faults and the requests
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -48,6 +63,8 @@ pub struct Options {
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
 pub enum Buyers {
+    /// The owner of its event's group, which it finds as a Sentinel client does
+    Owner,
     /// Those on the roster of its event's group
     Event,
     /// Any in the fleet
@@ -85,14 +102,20 @@ pub struct Plan {
 impl Plan {
     pub fn new(options: Options) -> anyhow::Result<Plan> {
         ensure!(options.rates.iter().all(|rate| *rate > 0), "a rate must be above 0");
+        let has_shape = options.servers >= FEWEST_FOR_SHAPE;
+        ensure!(has_shape || options.faults == 0, "a fleet of one group needs --faults 0");
         let ports = 3 * (options.servers as usize).div_ceil(options.hosts.len());
         ensure!(usize::from(options.base_port) + ports <= 1 << 16, "too few ports");
         let mut random = Rng::with_seed(options.seed);
-        let rosters = deal(&options, &mut random);
+        let all = Vec::from_iter(0..options.servers as usize);
+        let rosters = if has_shape { deal(&options, &mut random) } else { vec![all] };
         let phases = phases(&options);
         let faults = phases.iter().find(|phase| phase.name == "faults");
         let faults = faults.map_or(Vec::new(), |it| choose_faults(&rosters, &it.span, &mut random));
-        let edited = edit(&rosters, options.servers as usize, &mut random);
+        let edited = match has_shape {
+            true => edit(&rosters, options.servers as usize, &mut random),
+            false => rosters.clone(),
+        };
         Ok(Plan { options, rosters: [rosters, edited], phases, faults })
     }
 
@@ -150,7 +173,9 @@ impl Plan {
         }
         for (group, roster) in self.rosters[usize::from(is_edited)].iter().enumerate() {
             let names: Vec<_> = roster.iter().map(|server| format!("s{server}")).collect();
-            writeln!(text, "groups.g{group} = {{ roster = {names:?}, app.prefix = 'e{group}:' }}")?;
+            let deadline = self.options.deadline.map(|ms| format!(", app.deadline_ms = {ms}"));
+            let app = format!("app.prefix = 'e{group}:'{}", deadline.unwrap_or_default());
+            writeln!(text, "groups.g{group} = {{ roster = {names:?}, {app} }}")?;
         }
         Ok(text)
     }
@@ -205,6 +230,10 @@ fn phases(options: &Options) -> Vec<Phase> {
         parts.extend([("faults", first, faults_s), ("edit", first, EDIT_S)]);
     }
     parts.extend(options.rates[1..].iter().map(|&rate| ("steady", rate, steady_s)));
+    if let Some(ceiling) = options.overload {
+        parts.push((OVERLOAD, OVERLOAD_FACTOR * ceiling, options.overload_for.into()));
+        parts.extend([("recovery", first, OVERLOAD_ENDS_IN_S), ("after", first, steady_s)]);
+    }
     let mut end = 0.0;
     let phase = |(name, rate, seconds)| {
         end += seconds;
