@@ -30,12 +30,13 @@ inline tidy() { c = 0; i = 0; set = 0 }
 
 inline step(chunk) {
     if
-    :: ADD(chunk, held[chunk])      /* its sender seals it */
+    :: view == 0 || !IN(chunk, kept) -> ADD(chunk, held[chunk])     /* its sender seals it, unless wedged */
     :: held[chunk] != 0 -> select(i : 0 .. SERVERS - 1); ADD((view == 0 -> i : 0), held[chunk])
     :: view == 0 && MAJORITY(held[chunk], EVERYONE) -> ADD(chunk, committed)
     :: IN(0, held[chunk]) && (chunk != OWN || IN(chunk, committed) || !RULE(own_when_committed)) -> ADD(chunk, queued)
     :: IN(chunk, queued) -> ADD(chunk, taken)
     :: view == 0 && held[chunk] == EVERYONE && IN(chunk, taken) -> ADD(chunk, stable)
+    :: else
     fi
 }
 
