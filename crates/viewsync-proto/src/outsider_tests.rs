@@ -40,7 +40,7 @@ fn canvass(a: &mut Victim, on: ConnectionId, ballot: Epoch) -> Option<Member> {
         _ => None,
     })?;
     let founder = candidate.clone();
-    a.hear(on, Recovery::Confirm { ballot, candidate: candidate.clone(), founder });
+    a.hear(on, Recovery::Confirm { keepers: None, ballot, candidate: candidate.clone(), founder });
     Some(candidate)
 }
 

@@ -100,6 +100,11 @@ impl Settings {
         self.group_budget_bytes / 64
     }
 
+    /// One append to a log.
+    pub(crate) fn append_bytes(&self) -> usize {
+        self.group_budget_bytes / 16
+    }
+
     /// A chunk takes no more messages once it is this large.
     pub(crate) fn chunk_bytes(&self) -> usize {
         (self.group_budget_bytes / 1024).min(64 << 10)

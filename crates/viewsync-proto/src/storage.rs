@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::group::Head;
+use crate::group::{Head, Record};
 use crate::name::Name;
 
 /// One step on a group's saved file, which is a sequence of records of about 300 KiB at most.
@@ -68,7 +68,13 @@ impl LogSummary {
         first: &[u8],
         appended: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<LogSummary, BadRecord> {
-        let _ = appended;
-        Head::parse(first, server).map(LogSummary)
+        let mut head = Head::parse(first, server)?;
+        for record in appended {
+            head.follow(&Record::parse(record.as_ref())?);
+        }
+        let is_sound = head.view.is_well_formed();
+        is_sound
+            .then_some(LogSummary(head))
+            .ok_or_else(|| BadRecord("its view is impossible".into()))
     }
 }

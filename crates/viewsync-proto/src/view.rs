@@ -158,6 +158,16 @@ impl View {
             || has_no_rival
     }
 
+    /// Whether it is a durable founder's, which sends nothing until there is a second disk.
+    pub(crate) fn awaits_second_disk(&self) -> bool {
+        let is_all_there_is = self.configuration.roster.len() == 1 || self.has_sole_survivor();
+        self.configuration.durable && self.members.len() == 1 && !is_all_there_is
+    }
+
+    pub(crate) fn commits_on_two_disks(&self) -> bool {
+        self.configuration.durable && self.members.len() > 1 || self.awaits_second_disk()
+    }
+
     /// How many bytes all senders together may have sent that are not yet stable. It is a quarter of the
     /// smallest budget among the members.
     pub fn window_bytes(&self) -> u64 {

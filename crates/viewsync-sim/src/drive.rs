@@ -10,6 +10,7 @@ use viewsync_proto::FileRequest;
 use viewsync_store::{Found, Image, MemoryDir, Records, SavedFile, Saving};
 
 use crate::dice::Dice;
+use crate::log::{Log, LogFiles};
 
 /// How a running server's disk treats its saved files.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -31,12 +32,26 @@ pub enum Health {
 
 type Answer = Result<Vec<Bytes>, String>;
 
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Files {
+    saved: Image,
+    log: LogFiles,
+}
+
+/// What a request is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Target {
+    Saved,
+    Log,
+}
+
 pub(crate) struct Drive {
+    pub log: Log,
     dir: MemoryDir,
     file: SavedFile,
     health: Health,
     /// The rest ends with the process.
-    requests: VecDeque<FileRequest>,
+    requests: VecDeque<(Target, FileRequest)>,
     /// That of a request which has been carried out. A crash may come before the node hears it.
     answer: Option<Answer>,
     writing: Option<Saving>,
@@ -48,7 +63,7 @@ impl Drive {
         let dir = MemoryDir::default();
         let file = SavedFile::new(Arc::new(dir.clone()), group);
         let (health, requests, answer, writing, reading) = Default::default();
-        Drive { dir, file, health, requests, answer, writing, reading }
+        Drive { log: Log::default(), dir, file, health, requests, answer, writing, reading }
     }
 
     pub fn health(&self) -> Health {
@@ -57,6 +72,7 @@ impl Drive {
 
     pub fn set_health(&mut self, health: Health) {
         self.health = health;
+        self.log.set_health(health);
         self.dir.set_capacity((health == Health::Full).then_some(0));
         self.dir.fail_steps(match health {
             Health::Glitch(after) => after..after + 1,
@@ -76,30 +92,32 @@ impl Drive {
     }
 
     pub fn has_file(&self) -> bool {
-        self.file.read().is_ok()
+        self.file.read().is_ok() || self.log.has_state()
     }
 
-    pub fn image(&self) -> Image {
-        self.dir.image()
+    pub fn image(&self) -> Files {
+        Files { saved: self.dir.image(), log: self.log.files.clone() }
     }
 
-    pub fn restore(&mut self, image: Image) {
-        self.dir.restore(image);
+    pub fn restore(&mut self, files: Files) {
+        self.dir.restore(files.saved);
+        self.log.files = files.log;
     }
 
-    /// Flips a bit, or cuts every file short.
+    /// Flips a bit, or cuts every file short. The store sets a damaged log aside.
     pub fn damage(&mut self, dice: &mut Dice) {
+        self.log.files = LogFiles::default();
         if dice.one_in(2) {
             self.dir.corrupt(dice.any());
         } else {
-            let mut image = self.image();
+            let mut image = self.dir.image();
             image.values_mut().for_each(|it| it.truncate(dice.below(it.len().max(1))));
-            self.restore(image);
+            self.dir.restore(image);
         }
     }
 
-    pub fn ask(&mut self, request: FileRequest) {
-        self.requests.push_back(request);
+    pub fn ask(&mut self, target: Target, request: FileRequest) {
+        self.requests.push_back((target, request));
     }
 
     pub fn is_idle(&self) -> bool {
@@ -110,9 +128,13 @@ impl Drive {
     pub fn step(&mut self) -> Option<Answer> {
         let answer = self.answer.take();
         if answer.is_none()
-            && let Some(request) = self.requests.pop_front()
+            && let Some((target, request)) = self.requests.pop_front()
         {
-            self.answer = Some(self.carry_out(request).map_err(|error| error.to_string()));
+            let outcome = match target {
+                Target::Saved => self.carry_out(request),
+                Target::Log => self.log.carry_out(request),
+            };
+            self.answer = Some(outcome.map_err(|error| error.to_string()));
         }
         answer
     }
@@ -125,6 +147,7 @@ impl Drive {
         }
         self.dir.fail_steps(0..u64::MAX);
         (self.requests, self.answer, self.writing, self.reading) = Default::default();
+        self.log.interrupt(dice);
         if loses_power {
             self.dir.cut_power(dice.any());
         }

@@ -60,6 +60,10 @@ pub struct Layout {
     pub disk_delay: Micros,
     /// How rarely a seed spoils the disk of a stopped server. `None` if its faults include no stops.
     pub stops_for_each_bad_disk: Option<u64>,
+    /// Whether groups begin as durable. Edits may then turn that off and on.
+    pub durable: bool,
+    /// How long a log may grow.
+    pub records_between_checkpoints: usize,
 }
 
 impl Layout {
@@ -81,6 +85,8 @@ impl Layout {
             saves: true,
             disk_delay: MS,
             stops_for_each_bad_disk: None,
+            durable: false,
+            records_between_checkpoints: 200,
         }
     }
 
@@ -91,7 +97,12 @@ impl Layout {
     ) -> Configuration {
         let (roster, delivery) = &self.groups[group];
         let evict_after = Duration::from_micros(self.timeouts[0]);
-        Configuration { delivery: *delivery, evict_after, ..Configuration::new(names(roster)) }
+        Configuration {
+            delivery: *delivery,
+            evict_after,
+            durable: self.durable,
+            ..Configuration::new(names(roster))
+        }
     }
 
     pub(crate) fn has_stops(&self) -> bool {
@@ -114,6 +125,16 @@ impl Layout {
             saves: !dice.one_in(12),
             disk_delay: dice.pick(&[100, MS, 10 * MS]),
             stops_for_each_bad_disk: dice.pick(&[None, Some(2), Some(6), Some(1_000)]),
+            ..self
+        }
+    }
+
+    pub(crate) fn with_logs(self, dice: &mut Dice) -> Layout {
+        Layout {
+            durable: true,
+            saves: true,
+            records_between_checkpoints: dice.pick(&[5, 40, 400, usize::MAX]),
+            stops_for_each_bad_disk: Some(dice.pick(&[2, 6, 1_000, 1_000])),
             ..self
         }
     }
@@ -156,6 +177,8 @@ impl Layout {
             saves: true,
             disk_delay: MS,
             stops_for_each_bad_disk: None,
+            durable: false,
+            records_between_checkpoints: 200,
         }
     }
 }

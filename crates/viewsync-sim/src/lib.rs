@@ -16,6 +16,7 @@ mod exodus;
 mod expectations;
 mod hunt;
 mod layout;
+mod log;
 mod marks;
 mod nemesis;
 mod network;

@@ -24,6 +24,9 @@ struct Arguments {
     /// Leave out stops, and the faults of saved files.
     #[arg(long)]
     without_stops: bool,
+    /// Make the groups durable.
+    #[arg(long, conflicts_with = "without_stops")]
+    durable: bool,
     /// Print what happens. Given twice, print every message and frame as well.
     #[arg(long, action = ArgAction::Count)]
     trace: u8,
@@ -48,12 +51,16 @@ fn main() -> ExitCode {
         members: arguments.members.map(usize::from),
         verbosity,
         without_stops: arguments.without_stops,
+        durable: arguments.durable,
     };
     let campaign = Campaign::run(seeds, threads, arguments.max_failures.get(), options);
     let _closed = writeln!(stdout(), "{campaign}");
     let Some(seed) = campaign.failures.keys().next() else { return ExitCode::SUCCESS };
     let members = arguments.members.map(|n| format!(" --members {n}")).unwrap_or_default();
     let stops = if arguments.without_stops { " --without-stops" } else { "" };
-    eprintln!("To replay the first failure: viewsync-sim --from {seed}{members}{stops} --trace");
+    let durable = if arguments.durable { " --durable" } else { "" };
+    eprintln!(
+        "To replay the first failure: viewsync-sim --from {seed}{members}{stops}{durable} --trace"
+    );
     ExitCode::FAILURE
 }

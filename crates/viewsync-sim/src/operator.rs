@@ -122,6 +122,9 @@ impl Operator {
             plan.app = Bytes::from_static(dice.pick(&[b"", b"halt"]));
             plan.evict_after = Duration::from_micros(dice.pick(&world.layout().timeouts));
         }
+        if world.layout().durable && dice.one_in(3) {
+            plan.durable = !plan.durable || dice.one_in(2);
+        }
         plan.with_roster(world.names(&roster))
     }
 

@@ -1,4 +1,5 @@
 //! With no fault, servers are stopped and started in any order and under load, some while they are starting.
+//! If the groups are durable, they may lose power instead, and one disk may be old or empty.
 //! Every group must come back with no operator, and with no word of a loss.
 
 use viewsync_proto::{Epoch, Origin};
@@ -23,7 +24,23 @@ pub(crate) fn calm_restart(world: &mut World, operators: &[Operator], dice: &mut
     scrap_foreign_notes(world, &epochs);
     let overwhelmed = world.reached().get(OVERWHELMED).copied();
     world.set_load(Some(Load { gap: 20 * MS, burst: 2, bytes: 200 }));
-    (0..dice.between(1, 3)).try_for_each(|_| restart_some(world, dice))?;
+    let (mut end, mut bad_disk): (fn(&mut World, usize), _) = (World::stop, None);
+    if world.layout().durable {
+        world.run_for(200 * MS)?;
+        if world.is_all_on_disk() {
+            end = dice.pick(&[World::stop, World::crash, World::vanish]);
+            let has_slack = operators.iter().all(|it| it.plan().roster.len() > 1);
+            let disk = dice.pick(&[
+                Disk::Kept,
+                Disk::Empty,
+                Disk::TornSave,
+                Disk::OldSave(0),
+                Disk::OldSave(9),
+            ]);
+            bad_disk = has_slack.then(|| (dice.below(world.servers().len()), disk));
+        }
+    }
+    (0..dice.between(1, 3)).try_for_each(|_| restart_some(world, dice, end, bad_disk.take()))?;
 
     world.set_load(Some(Load::LIGHT));
     match await_plan(world, "restarts", operators) {
@@ -43,10 +60,18 @@ pub(crate) fn calm_restart(world: &mut World, operators: &[Operator], dice: &mut
     Ok(())
 }
 
-fn restart_some(world: &mut World, dice: &mut Dice) -> Checked {
+fn restart_some(
+    world: &mut World,
+    dice: &mut Dice,
+    end: fn(&mut World, usize),
+    bad_disk: Option<(usize, Disk)>,
+) -> Checked {
     let (odds, gap) = (dice.pick(&[1, 1, 2]), dice.spread(10, 300 * MS));
     let servers: Vec<_> = world.servers().filter(|_| dice.one_in(odds)).collect();
-    for act in [World::stop, |world: &mut World, server| world.start(server, Disk::Kept)] {
+    let start = |world: &mut World, server| {
+        world.start(server, bad_disk.filter(|it| it.0 == server).map_or(Disk::Kept, |it| it.1))
+    };
+    for act in [&end as &dyn Fn(&mut World, usize), &start] {
         for server in dice.shuffled(servers.clone()) {
             world.run_for(dice.between(0, gap))?;
             act(world, server);

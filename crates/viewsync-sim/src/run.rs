@@ -54,6 +54,8 @@ pub struct Options {
     pub members: Option<usize>,
     /// Leaves out stops and the faults of saved files. Tests of particular seeds from before those need that.
     pub without_stops: bool,
+    /// Makes the groups durable.
+    pub durable: bool,
     /// How much to print. It changes nothing else.
     pub verbosity: Verbosity,
 }
@@ -65,6 +67,9 @@ pub fn run(seed: u64, options: Options) -> Report {
     let mut layout = Layout::draw(&mut dice, options.members);
     if !options.without_stops {
         layout = layout.with_stops(&mut dice);
+    }
+    if options.durable {
+        layout = layout.with_logs(&mut dice);
     }
     let mut world = World::new(layout, dice.any(), options.verbosity);
     tell!("== seed {seed}: {:?}", world.layout());

@@ -1,4 +1,4 @@
-//! What a server does with a saved file: loading it if there is no primary, and resuming its place.
+//! What a server does with a saved file or a log: loading it if there is no primary, and resuming its place.
 //!
 //! A member resumes wedged in its last view, so to the others it was only paused. An ordinary flush
 //! then restarts the group, in a view that lists the member under a new name.
@@ -7,9 +7,11 @@ use tracing::{error, info, warn};
 
 use super::flush::Repair;
 use super::installer::Installer;
+use super::join::Learnt;
 use super::membership::Membership;
 use super::recovery::Salvage;
 use super::saved::{Clearance, Head, Loaded, Loader, Place};
+use super::seeker::Seeker;
 use super::{Context, Group, Role};
 use crate::view::{Member, View};
 use crate::wire::{Saved, Stage, Standing};
@@ -74,7 +76,9 @@ impl Group {
     pub(super) fn step_restart(&mut self, cx: &mut Context) -> bool {
         if cx.saved_head().is_none() {
             return false;
-        } else if self.membership().is_some_and(Membership::has_outgrown_saved_state) {
+        } else if !cx.has_logged_state()
+            && self.membership().is_some_and(Membership::has_outgrown_saved_state)
+        {
             cx.file().delete();
         } else if self.departure.asked_at().is_some() {
             self.stop_loading(cx);
@@ -95,12 +99,13 @@ impl Group {
     fn step_load(&mut self, cx: &mut Context) -> bool {
         if self.restart.loader.is_none() && self.recovery.survey.has_found_no_primary() {
             info!(group = %cx.group(), "has found no primary, and loads its saved state");
+            self.forget_trail(cx);
             self.restart.loader = Some(Box::default());
         }
         let Some(loader) = &mut self.restart.loader else { return false };
         match loader.poll(cx, &mut self.app.inbox) {
             Ok(None) => return false,
-            Ok(Some(loaded)) => self.finish_load(cx, loaded),
+            Ok(Some((head, loaded))) => self.finish_load(cx, head, loaded),
             Err(why) => _ = self.fail_load(cx, &why.to_string()),
         }
         true
@@ -121,19 +126,36 @@ impl Group {
         was_loading
     }
 
-    fn finish_load(&mut self, cx: &mut Context, Loaded { closed, salvage, place }: Loaded) {
-        let head = cx.saved_head().expect("only a file with a head is loaded").clone();
+    fn finish_load(
+        &mut self,
+        cx: &mut Context,
+        head: Head,
+        Loaded { closed, salvage, place }: Loaded,
+    ) {
+        // A log ends with the stay, where a saved file has what was kept of it.
+        let was_dropped = place.is_none() && cx.has_logged_state();
+        let is_in_stay = matches!(place, Some(Place::Member(..) | Place::Installer(_)));
         let saved_at_ms = Some(head.saved_at_ms);
         self.restart = Restart { saved_at_ms, is_as_loaded: true, ..Restart::default() };
-        self.app.inbox.handle_load(head.state.mark, place.is_some());
+        self.app.inbox.handle_load(head.state.mark, is_in_stay || was_dropped);
         self.recovery.salvage = salvage;
-        self.history.restore_closed(cx, closed);
+        self.history
+            .restore_closed(cx, closed.filter(|_| !matches!(place, Some(Place::Learner(..)))));
         self.recovery.survey.hurry();
         info!(group = %cx.group(), as_of = %head.state.mark.view, "loaded its saved state");
+        if was_dropped {
+            self.end_stay(cx, Seeker::default());
+        }
         let Some(place) = place else { return };
         let name = cx.new_member();
         self.role = match place {
+            Place::Learner(view, streams) => {
+                self.recovery.salvage = Salvage::default();
+                let learnt = Learnt { view, fed: Some(streams.all_queued()), streams: *streams };
+                return self.recovery.salvage.keep_learnt(learnt, None);
+            }
             Place::Member(view, me, streams, votes) => {
+                self.recovery.salvage.handle_install(view.id);
                 let mut member = Membership::resume(cx, view, me, name.clone(), *streams, *votes);
                 member.set_wanted(cx, self.wanted.as_ref(), &self.newcomers);
                 Role::Member(Box::new(member))
@@ -150,9 +172,10 @@ impl Group {
         if !cx.file().is_a_vote() || has_gone_on {
             self.give_up(cx);
         }
+        self.continue_log(cx);
     }
 
-    /// The file has no record of what the member says from now on, so it is spent first.
+    /// A saved file has no record of what the member says from now on, so it is spent first.
     fn step_clearance(&mut self, cx: &mut Context) -> bool {
         let own = self.standing(cx);
         let (Some(clearance), Some(view)) = (&mut self.restart.clearance, &own.place.view) else {
@@ -161,7 +184,7 @@ impl Group {
         let is_cleared = clearance.poll(cx, &own, view, &self.recovery.survey);
         // A stop from here on must save the place again, even if the disk has yet to answer.
         self.restart.is_as_loaded &= !is_cleared;
-        let may_vote = is_cleared && cx.spend_file();
+        let may_vote = is_cleared && (cx.has_logged_state() || cx.spend_file());
         if may_vote {
             info!(group = %cx.group(), view = view.id.number, "resumed its place");
             self.restart.clearance = None;
@@ -180,6 +203,7 @@ impl Group {
 
     fn set_saved_state_aside(&mut self, cx: &mut Context) {
         warn!(group = %cx.group(), "sets its saved state aside: the group was started or forced without it");
+        self.forget_trail(cx);
         cx.file().set_aside();
         self.app.inbox.disown_state();
         (self.recovery.salvage, self.restart) = (Salvage::default(), Restart::default());

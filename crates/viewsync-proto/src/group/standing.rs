@@ -8,7 +8,7 @@ use crate::status::{GroupStatus, Need, Phase, Wait, Why};
 use crate::time::Time;
 use crate::timing::Timing;
 use crate::view::{Epoch, Member, View, ViewId};
-use crate::wire::{HeldState, Place, Stage, Standing, StateMark, Testimony};
+use crate::wire::{HeldState, Place, Reach, Stage, Standing, StateMark, Testimony};
 
 impl Group {
     pub(super) fn has_primary(&self) -> bool {
@@ -111,6 +111,22 @@ impl Group {
         })
     }
 
+    /// A saved file's state has none, since a crash may have come between.
+    fn reach(&self, cx: &Context) -> Option<Reach> {
+        let inbox = &self.app.inbox;
+        let is_from_a_stop = self.restart.saved_at_ms.is_some() && !cx.has_logged_state();
+        let state = inbox.state().filter(|_| !is_from_a_stop && !self.has_primary())?;
+        let (view, streams) = match (&self.role, self.history.closed()) {
+            (Role::Member(member), _) => (member.view(), member.streams()),
+            (Role::Installer(_), Some(it)) if it.view().rank_of_server(cx.server()).is_some() => {
+                (it.view(), it.streams()?)
+            }
+            _ => return self.tails.reach(state.view).or_else(|| self.recovery.salvage.reach()),
+        };
+        let is_reached = inbox.has_reached(view.id) || inbox.is_one_view_short_of(view.id);
+        Some(Reach { view: view.clone(), spans: streams.spans(), is_reached })
+    }
+
     pub fn standing(&self, cx: &Context) -> Standing {
         let me = match &self.role {
             Role::Installer(installer) if !installer.is_hopeful(cx) => None,
@@ -137,6 +153,9 @@ impl Group {
                     .map_or_else(|| self.history.newcomers().to_vec(), Membership::newcomers),
             },
             held,
+            reach: self
+                .reach(cx)
+                .filter(|it| it.view.configuration.durable || cx.has_logged_state()),
             // One that is going will neither found an epoch nor be a member of it.
             // One that is loading a whole snapshot can do neither yet, and is waited for.
             has_joined: self.has_primary() || !is_going && !is_loading,
@@ -180,14 +199,14 @@ impl Group {
             let (mut more, need) = self.recovery.obstacles(&own);
             let asked = self.restart.clearance.iter().flat_map(|it| it.waiting_for());
             waiting_for.extend(asked.filter(|it| more.iter().all(|wait| wait.server != it.server)));
-            if cx.cannot_spend_file() {
+            if cx.is_disk_failing() {
                 waiting_for.push(Wait { server: cx.server().clone(), why: Why::BrokenDisk });
             }
             is_missed = self.recovery.is_on_agreed_roster(&own) == Some(true);
             more.retain(|wait| waiting_for.iter().all(|known| known.server != wait.server));
             waiting_for.append(&mut more);
             let has_no_room = self.stash.rests_until().and(self.recovery.live_primary()).is_some();
-            needs = need.or(has_no_room.then_some(Need::Room));
+            needs = need.or((has_no_room || cx.is_disk_full()).then_some(Need::Room));
         }
         let view = self.history.newest().filter(|_| !matches!(phase, Phase::Seeking | Phase::Left));
         let on_disk = cx.saved_head().filter(|_| self.app.inbox.state().is_none());

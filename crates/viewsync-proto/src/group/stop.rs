@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use tracing::{info, warn};
 
-use super::saved::{Head, Record, Saver};
+use super::saved::{Head, Kind, Record, Saver};
 use super::{Context, Group, Role};
 use crate::action::{SnapshotError, SnapshotId};
 use crate::storage::Unsaved;
@@ -31,11 +31,12 @@ impl Save {
     }
 }
 
-/// A snapshot is for the saved file once the stay is over, and until then for a learner.
+/// A snapshot is for the saved file once the stay is over, and until then for a checkpoint or a learner.
 impl Group {
     pub fn write_snapshot(&mut self, id: SnapshotId, part: Bytes) -> Result<(), SnapshotError> {
         match &mut self.save {
             Save::Writing(saver) => saver.write_snapshot(id, part),
+            _ if self.logging.is_asking_for(id) => self.logging.write_snapshot(id, part),
             _ => self.donor.write_snapshot(id, part),
         }
     }
@@ -43,6 +44,7 @@ impl Group {
     pub fn end_snapshot(&mut self, id: SnapshotId, is_whole: bool) {
         match &mut self.save {
             Save::Writing(saver) => saver.end_snapshot(id, is_whole),
+            _ if self.logging.is_asking_for(id) => self.logging.end_snapshot(id, is_whole),
             _ if is_whole => self.donor.finish_snapshot(id),
             _ => self.donor.abort_snapshot(id),
         }
@@ -57,8 +59,9 @@ impl Group {
     /// Nothing more is to be saved.
     pub fn forgo_save(&mut self, cx: &mut Context) {
         if let Save::Writing(_) = std::mem::replace(&mut self.save, Save::Over(Ok(()))) {
-            cx.file().cancel_write();
+            cx.file().cancel_write(Kind::Saved);
         }
+        self.cancel_checkpoint(cx);
     }
 
     /// Ends the stay of a leaver that no view change has dropped. It saves its place, to resume it.
@@ -74,7 +77,7 @@ impl Group {
     /// The view that the application reaches with all that is queued for it, and the role's records.
     fn place_to_save(&self, cx: &Context) -> Option<(ViewId, Vec<Record>)> {
         let (reached, records) = match &self.role {
-            Role::Member(member) => (member.view().id, member.records()),
+            Role::Member(member) => (member.view().id, member.records([])),
             Role::Installer(_) => {
                 // A joiner has neither voted nor acknowledged anything yet.
                 let view = self.history.closed()?.view();
@@ -91,7 +94,7 @@ impl Group {
         let is_on_disk =
             self.restart.is_as_loaded && cx.saved_head().is_some_and(|it| it.split == own.split);
         let (Some(mut state), Some(view), false) =
-            (self.held_state(cx), own.place.view, is_on_disk)
+            (self.held_state(cx), own.place.view, is_on_disk || cx.has_logged_state())
         else {
             return Save::Over(Ok(()));
         };
@@ -118,13 +121,19 @@ impl Group {
             split: own.split,
             has_place,
             server: own.server,
+            backings: Default::default(),
+            is_broken_off: false,
         };
         Save::Writing(Box::new(Saver::new(cx.now, head, records)))
     }
 
     /// For a leaver whose stay is over. Returns whether its save is, for better or worse.
     pub(super) fn step_save(&mut self, cx: &mut Context) -> bool {
-        if let Save::NotBegun = self.save {
+        self.cancel_checkpoint(cx);
+        // A log has all that this server has ever said. Its first checkpoint may only just have been finished.
+        if cx.has_logged_state() {
+            self.forgo_save(cx);
+        } else if let Save::NotBegun = self.save {
             self.save = self.begin_save(cx, None);
         }
         let Save::Writing(saver) = &mut self.save else { return true };

@@ -56,6 +56,8 @@ pub(crate) enum InView {
     ShareGranted(u64, u64),
     /// What the author's file asks for, if that is not the view's own configuration.
     Wish(Option<Arc<Configuration>>),
+    /// "My disk is full."
+    DiskFull,
     /// "My chunks are not getting through, and these members are to blame." With none, it is withdrawn.
     Blocked(Ranks),
     /// "Long frames from these members are reaching me, though slowly."

@@ -1,12 +1,14 @@
 //! What servers say to each other, and how it is laid out in bytes.
 
 mod data;
+mod durable;
 mod frame;
 mod hello;
 mod message;
 mod recovery;
 
 pub(crate) use data::{Ack, Agreed, Call, Data, News, Progress, Reason, ShareRequest, Stamps};
+pub(crate) use durable::{Backed, Backings, Reach};
 pub use frame::Envelope;
 pub(crate) use frame::{
     Congestion, Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Piece, Pieces,

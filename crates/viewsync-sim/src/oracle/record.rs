@@ -26,6 +26,10 @@ pub(crate) struct Oracle {
     pub resumed: BTreeSet<Member>,
     /// Whether a fault has destroyed anything that a server held, since the group was last whole.
     pub is_harmed: bool,
+    /// Whether a send has become stable in a durable view, and every view since has been durable. A crash
+    /// then destroys nothing.
+    pub is_on_disk: bool,
+    pub has_had_full_disk: bool,
     /// In the order in which applications first heard of them.
     pub(super) epochs: Vec<EpochRecord>,
     pub(super) stays: Vec<Stay>,
@@ -94,6 +98,8 @@ impl Oracle {
             agreed_before: BTreeMap::new(),
             resumed: BTreeSet::new(),
             is_harmed: false,
+            is_on_disk: false,
+            has_had_full_disk: false,
             views: BTreeMap::new(),
             decided: BTreeMap::new(),
             epochs: Vec::new(),
@@ -115,6 +121,18 @@ impl Oracle {
     pub fn history(&self) -> impl Iterator<Item = &Arc<View>> {
         let ranges = self.epochs.iter().map(|epoch| self.views.range(epoch.first..=epoch.last));
         ranges.flatten().map(|(_, record)| &record.view)
+    }
+
+    /// Call whenever a view is decided, or a send is answered.
+    pub fn review_durability(&mut self) {
+        let Some(view) = &self.newest_decided else { return };
+        if !view.configuration.durable {
+            // An earlier crash may now have cost a state.
+            self.is_harmed |= std::mem::take(&mut self.is_on_disk);
+        } else if !self.is_on_disk {
+            self.is_on_disk =
+                self.views.get(&view.id).is_some_and(|it| it.stable != State::default());
+        }
     }
 
     pub fn next_message(&self) -> MessageId {

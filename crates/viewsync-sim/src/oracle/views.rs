@@ -18,6 +18,7 @@ impl Oracle {
         if self.is_of_a_new_epoch(&view) || self.newest_decided.as_ref().is_some_and(follows) {
             self.newest_decided = Some(view.clone());
         }
+        self.review_durability();
         self.founded.extend(self.is_of_a_new_epoch(&view).then_some(view.id.epoch));
         let first = self.decided.entry(view.id).or_insert_with(|| view.clone());
         require!(*first == view, "single-successor", "both {first:?} and {view:?} were decided");

@@ -1,21 +1,22 @@
 //! What becomes of a data directory while its server is down.
 
 use viewsync_proto::SavedNote;
-use viewsync_store::Image;
 
 use super::state::{Seat, World, group_name};
 use crate::dice::Dice;
 use crate::disk::Disk;
+use crate::drive::Files;
 
-/// A copy of one group's files, made just after a save.
+/// A copy of one group's files, made just after a save or a sync.
 pub(super) struct Backup {
     notes: Vec<SavedNote>,
-    files: Image,
+    files: Files,
 }
 
 /// How a disk has been rolled back, until its server is in a view that lists its present process.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rollback {
+    /// Or, in a durable group, it has lost its log.
     Note,
     SavedFile,
 }
@@ -48,6 +49,12 @@ impl World {
         let worst = self.servers().filter(|it| *it != server);
         let worst = worst.filter_map(|it| self.servers[it].seats[group].rollback).max();
         let seat = &mut self.servers[server].seats[group];
+        if self.layout.durable && matches!(disk, Disk::Empty | Disk::TornSave | Disk::LostSave) {
+            if worst == Some(Rollback::SavedFile) && seat.drive.has_file() {
+                return;
+            }
+            seat.rollback = seat.rollback.max(seat.drive.has_file().then_some(Rollback::Note));
+        }
         // The promises assume that no other disk is old beside one with an old saved file.
         match disk {
             Disk::Kept => return,
@@ -56,17 +63,17 @@ impl World {
             Disk::OldSave(saves) => seat.roll_back(saves),
             Disk::Old => {
                 seat.rollback = seat.rollback.max(seat.records.disk.pop().map(|_| Rollback::Note));
-                seat.drive.restore(Image::new());
+                seat.drive.restore(Files::default());
             }
             Disk::Empty => {
                 seat.records.disk.clear();
-                seat.drive.restore(Image::new());
+                seat.drive.restore(Files::default());
             }
             Disk::Garbled => {
                 seat.records.disk.last_mut().into_iter().for_each(|it| *it = SavedNote::Illegible)
             }
             Disk::TornSave => seat.drive.damage(&mut self.disk_dice),
-            Disk::LostSave => seat.drive.restore(Image::new()),
+            Disk::LostSave => seat.drive.restore(Files::default()),
         }
         self.oracles[group].is_harmed = true;
     }
@@ -95,9 +102,10 @@ impl World {
     pub(crate) fn erase_saved_files(&mut self, server: usize, group: usize) {
         let seat = &mut self.servers[server].seats[group];
         self.oracles[group].is_harmed |= seat.drive.has_file();
-        seat.drive.restore(Image::new());
+        let lost_log = seat.drive.log.has_state().then_some(Rollback::Note);
+        seat.drive.restore(Files::default());
         seat.backups.clear();
-        seat.rollback = seat.rollback.min(Some(Rollback::Note));
+        seat.rollback = seat.rollback.min(Some(Rollback::Note)).or(lost_log);
         if let Some(process) = &mut self.servers[server].process {
             process.node.discard_saved(&group_name(group));
         }

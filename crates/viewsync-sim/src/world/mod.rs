@@ -5,6 +5,7 @@ mod controls;
 mod driver;
 mod files;
 mod founding;
+mod logs;
 mod majority;
 mod orders;
 mod reasons;

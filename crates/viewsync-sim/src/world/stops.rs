@@ -4,7 +4,7 @@ use viewsync_proto::{FileRequest, Name, Unsaved};
 
 use super::state::{Task, World, group_name};
 use crate::disk::Disk;
-use crate::drive::Health;
+use crate::drive::{Health, Target};
 use crate::marks::{self, server_name};
 use crate::network::Host;
 use crate::violation::{Checked, require};
@@ -43,6 +43,7 @@ impl World {
             for group in self.groups() {
                 self.servers[server].seats[group].drive.set_health(health);
                 self.hinder(server, group);
+                self.tell_of_room(server, group);
                 self.spin_drive(server, group);
             }
         }
@@ -66,24 +67,34 @@ impl World {
         }
     }
 
-    /// Tells a new process of its saved file.
+    /// Tells a new process of its saved file and its log.
     pub(super) fn find_saved_file(&mut self, server: usize, group: usize) {
         let seat = &mut self.servers[server].seats[group];
-        let Some((head, is_spent)) = seat.drive.find() else { return };
-        if seat.records.note().is_blank() {
+        let saved = seat.drive.find();
+        if seat.records.note().is_blank() && seat.drive.has_file() {
             return seat.drive.restore(Default::default());
         }
-        let known = self.process(server).node.know_saved(group_name(group), &head, is_spent);
-        known.expect("a whole file has the head that this server wrote");
+        if let Some((head, is_spent)) = saved {
+            let known = self.process(server).node.know_saved(group_name(group), &head, is_spent);
+            known.expect("a whole file has the head that this server wrote");
+        }
+        self.find_log(server, group);
     }
 
-    pub(super) fn ask_drive(&mut self, server: usize, group: &Name, request: FileRequest) {
-        let group = self.groups().find(|it| group_name(*it) == *group).expect("it was joined");
-        self.servers[server].seats[group].drive.ask(request);
+    pub(super) fn ask_drive(
+        &mut self,
+        server: usize,
+        group: &Name,
+        target: Target,
+        request: FileRequest,
+    ) {
+        let group = self.group_named(group);
+        self.servers[server].seats[group].drive.ask(target, request);
         self.spin_drive(server, group);
     }
 
     pub(super) fn spin_drive(&mut self, server: usize, group: usize) {
+        self.spin_log(server, group);
         let (now, seat) = (self.now(), &mut self.servers[server].seats[group]);
         if seat.drive_at.is_none() && !seat.drive.is_idle() {
             let due = now + self.disk_dice.spread(1, self.layout.disk_delay);

@@ -23,12 +23,23 @@ pub(crate) struct App {
     /// Whether the application can rejoin from its own state, with no `Reset`.
     pub allows_quick_return: bool,
     has_opened_gate: bool,
+    /// A member counts itself in a gate's barrier, so that waits until its view is on disk.
+    pub holds_gate: bool,
+    pub is_disk_full: bool,
 }
 
 impl App {
     pub fn new(settings: &Settings) -> App {
         let (inbox, barriers, allows_quick_return, has_opened_gate) = Default::default();
-        App { inbox, outbox: Outbox::new(settings), barriers, allows_quick_return, has_opened_gate }
+        App {
+            holds_gate: false,
+            is_disk_full: false,
+            inbox,
+            outbox: Outbox::new(settings),
+            barriers,
+            allows_quick_return,
+            has_opened_gate,
+        }
     }
 
     /// `current` is the view that this server is a member of, if any.
@@ -56,7 +67,8 @@ impl App {
         if payload.len() > MAX_MESSAGE_BYTES {
             return Err(SendError::TooLarge { bytes: payload.len() });
         }
-        self.admit(tie, current).inspect_err(|_| self.outbox.counters.refused += 1)?;
+        let room = if self.is_disk_full { Err(Refusal::DiskFull) } else { Ok(()) };
+        self.admit(tie, current).and(room).inspect_err(|_| self.outbox.counters.refused += 1)?;
         if !self.has_room(is_leaving) {
             return Err(SendError::Full);
         }
@@ -76,7 +88,8 @@ impl App {
     }
 
     pub fn work_gate(&mut self) {
-        self.has_opened_gate |= self.inbox.work_gate(&mut self.barriers).is_some();
+        self.has_opened_gate |=
+            !self.holds_gate && self.inbox.work_gate(&mut self.barriers).is_some();
     }
 
     /// Whether a view has become ready for the application since the last call.

@@ -32,7 +32,7 @@ impl ClosedView {
 
     pub fn records(&self) -> Vec<Record> {
         let mut records = match &self.streams {
-            Some(streams) => streams.records(&self.view),
+            Some(streams) => streams.records(&self.view, []),
             None => vec![Record::View(self.view.clone())],
         };
         records.push(Record::Closed(Box::new(self.decision.clone())));
@@ -76,6 +76,10 @@ impl ClosedView {
                 cx.review_peers();
             }
         }
+    }
+
+    pub fn release_at_once(&mut self) {
+        self.streams = None;
     }
 
     /// Until the next view is stable, each sender has only its `base_bytes` there. So its first chunk in

@@ -24,7 +24,7 @@ use crate::ranks::Rank;
 use crate::settings::Delivery;
 use crate::time::Time;
 use crate::view::{Origin, View, ViewId};
-use crate::wire::{Holdings, InView, Malformed, Pieces, Span, Want};
+use crate::wire::{Holdings, InView, Malformed, Pieces, Reach, Span, Want};
 
 /// What each participant has said that it holds.
 pub(super) type Reports = BTreeMap<Name, Vec<Holdings>>;
@@ -107,9 +107,13 @@ impl Salvage {
 
     /// How far a learner had come in its view.
     pub(super) fn learnt_spans(&self) -> Option<Vec<Span>> {
-        let streams = &self.views.iter().find(|it| it.me.is_none())?.streams;
-        let ends = streams.all_discarded().into_iter().zip(streams.all_held());
-        Some(ends.map(|(discarded, held)| Span { discarded, held }).collect())
+        Some(self.views.iter().find(|it| it.me.is_none())?.streams.spans())
+    }
+
+    pub fn reach(&self) -> Option<Reach> {
+        let Remains { view, streams, is_reached, .. } =
+            self.views.iter().max_by_key(|it| it.view.id)?;
+        Some(Reach { view: view.clone(), spans: streams.spans(), is_reached: *is_reached })
     }
 
     pub fn unread_bytes(&self) -> usize {
@@ -221,7 +225,7 @@ impl Remains {
     fn records(&self) -> Vec<Record> {
         let Remains { me, is_reached, follows_unread, .. } = *self;
         let (cut, given) = (self.cut.clone(), self.given.clone());
-        let mut records = self.streams.records(&self.view);
+        let mut records = self.streams.records(&self.view, []);
         records.push(Record::Remains(RemainsMarks { me, cut, is_reached, follows_unread, given }));
         records
     }

@@ -32,6 +32,8 @@ fn blank(server: &str, file: &str) -> Standing {
         process: 1,
         has_joined: true,
         place: Place::default(),
+        reach: None,
+        backings: Default::default(),
         held: None,
         note: SavedNote::Blank,
         wanted: (!file.is_empty()).then(|| configuration(file)),

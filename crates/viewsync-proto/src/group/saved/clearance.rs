@@ -2,7 +2,8 @@
 //!
 //! While all of a group's servers were down, an operator may have forced it onto others, or started a rival
 //! in its place. Their files cannot tell. So it takes the word of a server that was never down, or else that
-//! of the whole fleet.
+//! of the whole fleet. A durable group must restart by itself, and relies instead on the disks of servers that
+//! were called gone being erased.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -76,9 +77,10 @@ impl Clearance {
 
     /// Returns whether this server may vote in `view`.
     pub fn poll(&mut self, cx: &mut Context, own: &Standing, view: &View, survey: &Survey) -> bool {
-        let is_barred = own.note.legible().is_none()
+        let is_barred = own.note.legible().is_none() && !view.configuration.durable
             || survey.answers().chain([own]).any(|it| knows_of_the_end(it, view));
-        let is_vouched_for = survey.answers().any(|it| vouches_for(it, view));
+        let is_vouched_for =
+            view.configuration.durable || survey.answers().any(|it| vouches_for(it, view));
         let unheard = cx.fleet().filter(|it| **it != own.server && !self.is_cleared_by(it));
         let most = if is_barred || is_vouched_for { 0 } else { MOST_ASKED };
         let asked: Vec<Name> = unheard.take(most).cloned().collect();

@@ -1,71 +1,145 @@
-//! What this server knows of one group's saved file, and the requests that its driver has yet to answer.
+//! What this server knows of one group's state on disk, and the requests that its driver has yet to answer.
 //!
-//! It outlives any join, since a server answers for the file whether or not an application is there.
+//! That state is a saved file or a log. It outlives any join, since a server answers for it whether or not an
+//! application is there.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tracing::error;
 
-use super::record::Head;
+use super::log::{Log, Position};
+use super::record::{Head, Record};
 use crate::action::Action;
 use crate::name::Name;
 use crate::storage::FileRequest;
 use crate::time::Time;
 use crate::timing::FILE_RETRY_INTERVAL;
+use crate::wire::{Backed, Backings};
 
 type Reply = Result<Vec<Bytes>, String>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Saved,
+    Log,
+}
 
 /// What follows from the answer to a request.
 enum Purpose {
     /// A saver or a loader waits for it.
     Reply,
-    /// Likewise, and the file then has this head.
+    /// Likewise, and the saved file then has this head.
     Replace(Box<Head>),
-    /// The file is then no vote: it has been spent or set aside.
+    /// Likewise, and the log then begins with the draft.
+    Checkpoint,
+    /// The file is then no vote: it has been spent or removed.
     Spend,
     Nothing,
 }
 
+/// How to see to it that no restart resumes a place.
+#[derive(Clone, PartialEq)]
+enum Spending {
+    Request(Kind, FileRequest),
+    Record,
+}
+
 pub(crate) struct SavedFile {
     group: Name,
+    /// A log's has followed every record since its checkpoint, synced or not.
     head: Option<Head>,
-    /// Whether a restart would resume a place from it. That outlasts the head of a file that cannot be set aside.
-    is_a_vote: bool,
+    kind: Kind,
+    /// Likewise, for the checkpoint that is being written.
+    draft: Option<Head>,
+    /// `None` if that is certain already, or will be once the log is synced.
+    spending: Option<Spending>,
     /// When to try again, if spending it has failed.
     spend_at: Option<Time>,
-    unsent: VecDeque<FileRequest>,
+    /// Whether there may be a log on disk, perhaps with no checkpoint.
+    has_log: bool,
+    pub log: Log,
+    backings: Backings,
+    unsent: VecDeque<(Kind, FileRequest)>,
     unanswered: VecDeque<Purpose>,
     reply: Option<Reply>,
 }
 
 impl SavedFile {
-    pub fn new(group: Name, head: Option<Head>, is_spent: bool) -> SavedFile {
-        let (spend_at, unsent, unanswered, reply) = Default::default();
-        let is_a_vote = head.as_ref().is_some_and(|head| head.has_place) && !is_spent;
-        SavedFile { group, head, is_a_vote, spend_at, unsent, unanswered, reply }
+    pub fn none(group: Name) -> SavedFile {
+        SavedFile {
+            group,
+            head: None,
+            kind: Kind::Saved,
+            draft: None,
+            spending: None,
+            spend_at: None,
+            has_log: false,
+            log: Log::default(),
+            backings: Backings::default(),
+            unsent: VecDeque::new(),
+            unanswered: VecDeque::new(),
+            reply: None,
+        }
+    }
+
+    pub fn know_saved(&mut self, head: Head, is_spent: bool) {
+        let spending = Spending::Request(Kind::Saved, FileRequest::Spend);
+        (self.spending, self.spend_at) = ((head.has_place && !is_spent).then_some(spending), None);
+        (self.head, self.kind) = (Some(head), Kind::Saved);
+    }
+
+    pub fn know_log(&mut self, head: Head) {
+        (self.backings, self.spending) = (head.backings.clone(), Some(Spending::Record));
+        self.take_up_log(head);
+    }
+
+    /// No file is saved beside a log, so any that is there is older.
+    fn take_up_log(&mut self, head: Head) {
+        if self.head.replace(head).is_some() && self.kind == Kind::Saved {
+            self.ask(Kind::Saved, FileRequest::Delete, Purpose::Nothing);
+        }
+        (self.kind, self.has_log, self.log.wants_checkpoint) = (Kind::Log, true, false);
     }
 
     pub fn head(&self) -> Option<&Head> {
         self.head.as_ref()
     }
 
+    /// The head, if the state on disk is a log's.
+    pub fn logged_head(&self) -> Option<&Head> {
+        self.head().filter(|_| self.kind == Kind::Log)
+    }
+
     pub fn is_a_vote(&self) -> bool {
-        self.is_a_vote
+        self.spending.is_some() && self.head().is_some_and(|head| head.has_place)
     }
 
-    pub fn cannot_be_spent(&self) -> bool {
-        self.is_a_vote && self.spend_at.is_some()
+    pub fn is_failing(&self) -> bool {
+        self.spending.is_some() && self.spend_at.is_some() || self.log.is_failing()
     }
 
-    fn ask(&mut self, request: FileRequest, purpose: Purpose) {
-        self.unsent.push_back(request);
+    fn ask(&mut self, kind: Kind, request: FileRequest, purpose: Purpose) {
+        self.unsent.push_back((kind, request));
         self.unanswered.push_back(purpose);
     }
 
-    pub fn poll_action(&mut self) -> Option<Action> {
-        let request = self.unsent.pop_front()?;
-        Some(Action::File { group: self.group.clone(), request })
+    pub fn poll_action(&mut self, now: Time, batch_bytes: usize) -> Option<Action> {
+        if let Some((records, is_marked)) = self.log.take_batch(now, batch_bytes) {
+            return Some(Action::Append { group: self.group.clone(), records, is_marked });
+        }
+        let removes_log = matches!(
+            self.unsent.front()?,
+            (Kind::Log, FileRequest::Delete | FileRequest::SetAside)
+        );
+        if removes_log && self.log.is_appending() {
+            return None;
+        }
+        let group = self.group.clone();
+        self.unsent.pop_front().map(|(kind, request)| match kind {
+            Kind::Saved => Action::File { group, request },
+            Kind::Log => Action::Log { group, request },
+        })
     }
 
     pub fn handle_reply(&mut self, now: Time, reply: Reply) {
@@ -73,15 +147,16 @@ impl SavedFile {
             error!(group = %self.group, error, "cannot use the file of its saved state");
         }
         match self.unanswered.pop_front() {
-            Some(Purpose::Replace(head)) if reply.is_ok() => {
-                (self.is_a_vote, self.spend_at) = (head.has_place, None);
-                (self.head, self.reply) = (Some(*head), Some(reply));
+            Some(Purpose::Replace(head)) if reply.is_ok() => self.know_saved(*head, false),
+            Some(Purpose::Checkpoint) if reply.is_ok() => {
+                self.draft.take().into_iter().for_each(|head| self.take_up_log(head))
             }
-            Some(Purpose::Reply | Purpose::Replace(_)) => self.reply = Some(reply),
-            Some(Purpose::Spend) if reply.is_ok() => self.is_a_vote = false,
-            Some(Purpose::Spend) => self.spend_at = Some(now + FILE_RETRY_INTERVAL),
-            Some(Purpose::Nothing) | None => {}
+            Some(Purpose::Reply | Purpose::Replace(_) | Purpose::Checkpoint) => {}
+            Some(Purpose::Spend) if reply.is_ok() => return self.spending = None,
+            Some(Purpose::Spend) => return self.spend_at = Some(now + FILE_RETRY_INTERVAL),
+            Some(Purpose::Nothing) | None => return,
         }
+        self.reply = Some(reply);
     }
 
     pub fn take_reply(&mut self) -> Option<Reply> {
@@ -90,14 +165,18 @@ impl SavedFile {
 
     pub fn read(&mut self, is_first: bool, bytes: usize) {
         self.reply = None;
-        self.ask(FileRequest::Read { is_first, bytes }, Purpose::Reply);
+        self.ask(self.kind, FileRequest::Read { is_first, bytes }, Purpose::Reply);
     }
 
     /// With the new file's `head`, these are its last records.
-    pub fn write(&mut self, is_first: bool, records: Vec<Bytes>, head: Option<&Head>) {
-        let purpose = head.map_or(Purpose::Reply, |head| Purpose::Replace(Box::new(head.clone())));
+    pub fn write(&mut self, kind: Kind, is_first: bool, records: Vec<Bytes>, head: Option<&Head>) {
+        let purpose = match (head, kind) {
+            (None, _) => Purpose::Reply,
+            (Some(head), Kind::Saved) => Purpose::Replace(Box::new(head.clone())),
+            (Some(_), Kind::Log) => Purpose::Checkpoint,
+        };
         self.reply = None;
-        self.ask(FileRequest::Write { is_first, records, is_last: head.is_some() }, purpose);
+        self.ask(kind, FileRequest::Write { is_first, records, is_last: head.is_some() }, purpose);
     }
 
     /// Whether every request has been answered. Only then is the next reply that of the next request.
@@ -105,24 +184,30 @@ impl SavedFile {
         self.unanswered.is_empty()
     }
 
-    pub fn cancel_write(&mut self) {
-        self.ask(FileRequest::Cancel, Purpose::Nothing);
+    pub fn cancel_write(&mut self, kind: Kind) {
+        self.ask(kind, FileRequest::Cancel, Purpose::Nothing);
     }
 
-    /// Returns whether no restart could resume a place from the file. Until then, call it again.
+    /// Returns whether no restart could resume a place from the disk. Until then, call it again.
     pub fn spend(&mut self, now: Time) -> bool {
         let may_gain_a_place =
             |it: &Purpose| matches!(it, Purpose::Replace(head) if head.has_place);
         let has_asked = self.unanswered.iter().any(|it| matches!(it, Purpose::Spend));
-        if self.is_a_vote && !has_asked && Some(now) >= self.spend_at {
-            self.ask(FileRequest::Spend, Purpose::Spend);
+        match self.spending.clone() {
+            Some(Spending::Request(kind, request)) if !has_asked && Some(now) >= self.spend_at => {
+                self.ask(kind, request, Purpose::Spend)
+            }
+            Some(Spending::Record) => self.append(Record::GaveUp),
+            Some(Spending::Request(..)) | None => {}
         }
-        !self.is_a_vote && !self.unanswered.iter().any(may_gain_a_place)
+        self.spending.is_none()
+            && self.log.has_synced_votes()
+            && !self.unanswered.iter().any(may_gain_a_place)
     }
 
-    /// Its view is over for good, so it is no vote even if the disk keeps it.
+    /// A saved file's view is over for good, so it is no vote even if the disk keeps it.
     pub fn delete(&mut self) {
-        self.is_a_vote = false;
+        self.spending.take_if(|it| matches!(it, Spending::Request(Kind::Saved, _)));
         self.get_rid_of(FileRequest::Delete, Purpose::Nothing);
     }
 
@@ -131,10 +216,79 @@ impl SavedFile {
     }
 
     fn get_rid_of(&mut self, how: FileRequest, purpose: Purpose) {
-        if self.head.take().is_some() || !self.is_idle() {
-            self.unanswered.iter_mut().for_each(|it| *it = Purpose::Nothing);
-            self.reply = None;
-            self.ask(how, purpose);
+        let is_saving = self.unanswered.iter().any(|it| matches!(it, Purpose::Replace(_)));
+        if self.head.take_if(|_| self.kind == Kind::Saved).is_some() || is_saving {
+            self.forget_requests();
+            self.ask(Kind::Saved, how.clone(), purpose);
+        }
+        self.remove_log(how);
+    }
+
+    fn forget_requests(&mut self) {
+        self.unanswered.iter_mut().for_each(|it| *it = Purpose::Nothing);
+        self.reply = None;
+    }
+}
+
+/// The log.
+impl SavedFile {
+    /// Whether a checkpoint may begin. A saved file must be spent first, and a log that is being removed be gone.
+    pub fn may_begin_checkpoint(&mut self, now: Time) -> bool {
+        (!matches!(self.spending, Some(Spending::Request(..))) || self.spend(now)) && self.is_idle()
+    }
+
+    /// The checkpoint can be written once the log is synced up to the position that is returned.
+    pub fn begin_checkpoint(&mut self, head: Head) -> Position {
+        (self.draft, self.has_log, self.spending) = (Some(head), true, Some(Spending::Record));
+        self.log.mark()
+    }
+
+    /// It does nothing if there is no log.
+    pub fn append(&mut self, record: Record) {
+        if !self.has_log {
+            return;
+        }
+        match record {
+            Record::GaveUp | Record::Break => {
+                _ = self.spending.take_if(|it| *it == Spending::Record)
+            }
+            Record::Entered(..) => self.spending = Some(Spending::Record),
+            _ => {}
+        }
+        let head = self.head.as_mut().filter(|_| self.kind == Kind::Log);
+        head.into_iter().chain(&mut self.draft).for_each(|head| head.follow(&record));
+        self.log.push(record);
+    }
+
+    /// After a failure nobody knows how much reached the disk, so nothing can follow on from it.
+    pub fn handle_append(&mut self, now: Time, result: Result<(), String>) {
+        let Err(error) = result else { return self.log.handle_success() };
+        error!(group = %self.group, error, "cannot write its log");
+        self.log.handle_failure(now);
+        self.append(Record::Break);
+        self.append(Record::Backings(self.backings.clone()));
+        self.append(Record::Split(self.head().and_then(|head| head.split.clone())));
+    }
+
+    pub fn backings(&self) -> &Backings {
+        &self.backings
+    }
+
+    /// This server is about to confirm a founder.
+    pub fn back(&mut self, backed: Backed) {
+        self.backings.add(backed);
+        self.append(Record::Backings(self.backings.clone()));
+    }
+
+    /// It counts as a vote until the disk says that it has gone.
+    pub fn remove_log(&mut self, how: FileRequest) {
+        if std::mem::take(&mut self.has_log) {
+            self.log.discard();
+            self.draft = None;
+            self.head.take_if(|_| self.kind == Kind::Log);
+            self.spending = Some(Spending::Request(Kind::Log, how.clone()));
+            self.forget_requests();
+            self.ask(Kind::Log, how, Purpose::Spend);
         }
     }
 }

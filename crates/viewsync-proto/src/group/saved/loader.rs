@@ -1,8 +1,8 @@
-//! Reading the saved file back. To the application that is a join: a reset, a snapshot and replays.
+//! Reading a saved file or a log back. To the application that is a join: a reset, a snapshot and replays.
 
 use std::sync::Arc;
 
-use super::record::{Record, Votes};
+use super::record::{Head, Record, StreamMarks, Votes};
 use crate::chunk::Chunk;
 use crate::event::{Event, Messages};
 use crate::group::app::Inbox;
@@ -26,6 +26,21 @@ pub(crate) struct Loaded {
 pub(crate) enum Place {
     Member(Arc<View>, Rank, Box<Streams>, Box<Votes>),
     Installer(Rank),
+    /// It resumes nothing, but its chunks may serve a founder.
+    Learner(Arc<View>, Box<Streams>),
+}
+
+impl Loaded {
+    /// The streams that a log's next records add to.
+    fn last_streams(&mut self, sender: Rank) -> Option<(&Arc<View>, &mut Streams)> {
+        let (view, streams) = match &mut self.place {
+            Some(Place::Member(view, _, streams, _) | Place::Learner(view, streams)) => {
+                (&*view, &mut **streams)
+            }
+            _ => self.closed.as_mut()?.parts_mut().map(|(view, _, streams)| (view, streams))?,
+        };
+        (sender < streams.len()).then_some((view, streams))
+    }
 }
 
 #[derive(Default)]
@@ -34,6 +49,8 @@ pub(crate) struct Loader {
     is_reading: bool,
     has_read_all: bool,
     has_snapshot: bool,
+    /// As of the last record. After a failed write, the server may have believed a log to say more.
+    head: Option<Head>,
     /// What the next records belong to.
     view: Option<Arc<View>>,
     streams: Option<Streams>,
@@ -46,25 +63,35 @@ impl Loader {
         &mut self,
         cx: &mut Context,
         inbox: &mut Inbox,
-    ) -> Result<Option<Loaded>, BadRecord> {
+    ) -> Result<Option<(Head, Loaded)>, BadRecord> {
         if self.is_reading
             && let Some(reply) = cx.file().take_reply()
         {
             let records = reply.map_err(BadRecord)?;
             (self.is_reading, self.has_read_all) = (false, records.is_empty());
             for bytes in records {
-                let taken = self.take(cx, inbox, Record::parse(&bytes)?);
+                let record = Record::parse(&bytes)?;
+                self.head.iter_mut().for_each(|head| head.follow(&record));
+                if let Record::Break = record {
+                    self.has_read_all = true;
+                    break;
+                }
+                let taken = self.take(cx, inbox, record);
                 taken.ok_or_else(|| BadRecord("it does not fit those before it".to_owned()))?;
             }
         }
         let batch_bytes = cx.settings().file_batch_bytes();
-        if self.has_read_all && !self.has_snapshot {
+        let file = cx.file();
+        let is_written = self.reads > 0 || file.log.is_idle() || file.log.is_failing();
+        if self.has_read_all && !(self.has_snapshot && self.head.is_some()) {
             return Err(BadRecord("the snapshot has no end".to_owned()));
-        } else if !self.has_read_all && inbox.bytes() <= batch_bytes && cx.file().is_idle() {
-            cx.file().read(self.reads == 0, batch_bytes);
+        } else if !self.has_read_all && inbox.bytes() <= batch_bytes && file.is_idle() && is_written
+        {
+            file.read(self.reads == 0, batch_bytes);
             (self.reads, self.is_reading) = (self.reads + 1, true);
         }
-        Ok((self.has_read_all && inbox.is_drained()).then(|| std::mem::take(&mut self.loaded)))
+        let head = self.head.take_if(|_| self.has_read_all && inbox.is_drained());
+        Ok(head.map(|head| (head, std::mem::take(&mut self.loaded))))
     }
 
     /// `None` if the record is out of place.
@@ -73,7 +100,10 @@ impl Loader {
         let view = self.view.as_ref();
         let view_with = |sender: Rank| view.filter(|view| sender < view.members.len());
         match record {
-            Record::Head(_) => inbox.push_event(cx.now, Event::Reset),
+            Record::Head(head) => {
+                self.head = Some(*head);
+                inbox.push_event(cx.now, Event::Reset);
+            }
             Record::SnapshotPart(part) => inbox.push_snapshot_part(cx.now, part),
             Record::SnapshotEnd => {
                 self.has_snapshot = true;
@@ -87,7 +117,7 @@ impl Loader {
                 salvage.keep_one_unread(Messages::new(view_with(sender)?.clone(), sender, chunk))
             }
             Record::Streams(marks) => self.streams = Some(Streams::restore(view?, &marks)?),
-            Record::Chunk(sender, chunk) => {
+            Record::Chunk(sender, chunk) if self.streams.is_some() => {
                 let (view, streams) = (view_with(sender)?, self.streams.as_mut()?);
                 let shared = closed.as_ref().and_then(|it| next_in(it, view, streams, sender));
                 streams.push(sender, shared.unwrap_or(chunk));
@@ -109,6 +139,72 @@ impl Loader {
                 let next = &closed.as_ref().filter(|it| it.is_serving())?.decision().next;
                 *place = Some(Place::Installer(next.rank_of_server(cx.server())?));
             }
+            Record::Learner => {
+                *place = Some(Place::Learner(view?.clone(), Box::new(self.streams.take()?)))
+            }
+            appended => return self.take_appended(cx, inbox, appended),
+        }
+        Some(())
+    }
+
+    /// Likewise, for the records that a log has after its checkpoint.
+    fn take_appended(&mut self, cx: &Context, inbox: &mut Inbox, record: Record) -> Option<()> {
+        let loaded = &mut self.loaded;
+        let mut replay = |view: &Arc<View>, streams: &mut Streams, sender: Rank, last: u64| {
+            while let Some((_, chunk)) = streams.next_to_queue(sender, last) {
+                inbox.push_replay(cx.now, view, sender, chunk);
+            }
+            (streams.held(sender) >= last).then_some(())
+        };
+        match record {
+            Record::Chunk(sender, chunk) => _ = loaded.last_streams(sender)?.1.push(sender, chunk),
+            Record::Fed(sender, number, chunk) => {
+                let (view, streams) = loaded.last_streams(sender)?;
+                if streams.held(sender) < number {
+                    streams.push(sender, chunk);
+                }
+                replay(view, streams, sender, number)?;
+            }
+            Record::Marks(all) => {
+                for &(sender, marks) in &all {
+                    let (view, streams) = loaded.last_streams(sender)?;
+                    replay(view, streams, sender, marks.queued)?;
+                    streams.restore_marks(sender, marks);
+                }
+                let is_stable = |(_, it): &(Rank, StreamMarks)| it.discarded > Streams::VIEW_CHUNK;
+                if matches!(loaded.place, Some(Place::Member(..))) && all.iter().any(is_stable) {
+                    loaded.closed.iter_mut().for_each(ClosedView::release_at_once);
+                }
+            }
+            Record::Voted(later) => {
+                let Place::Member(.., votes) = loaded.place.as_mut()? else { return None };
+                *votes = later;
+            }
+            Record::Decided(decision) => {
+                let Place::Member(view, _, streams, _) = loaded.place.take()? else { return None };
+                loaded.place = decision.next.rank_of_server(cx.server()).map(Place::Installer);
+                loaded.salvage.handle_install(view.id);
+                let view = Some(view).filter(|view| decision.follows(view))?;
+                loaded.closed = Some(ClosedView::new(view, *decision, *streams));
+            }
+            Record::Entered(next, entered_resumed) => {
+                let (view, decision, streams) = loaded.closed.as_mut()?.parts_mut()?;
+                let me = next.rank_of_server(cx.server()).filter(|_| next == decision.next)?;
+                if let Some(Place::Learner(_, fed)) = &loaded.place {
+                    streams.restore_queued(&fed.all_queued());
+                }
+                let mut cut = decision.cut.iter().enumerate();
+                cut.try_for_each(|(sender, &last)| replay(view, streams, sender, last))?;
+                let streams = Box::new(Streams::new(&next, next.window_bytes));
+                let votes = Box::new(Votes { entered_resumed, ..Votes::default() });
+                loaded.place = Some(Place::Member(next, me, streams, votes));
+            }
+            Record::Followed(next) if next.is_well_formed() => {
+                let streams = Box::new(Streams::new(&next, next.window_bytes));
+                (loaded.closed, loaded.place) = (None, Some(Place::Learner(next, streams)));
+            }
+            Record::GaveUp | Record::Backings(_) | Record::Split(_) | Record::Clock(_) => {}
+            _ => return None,
         }
         Some(())
     }

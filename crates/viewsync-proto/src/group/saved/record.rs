@@ -1,20 +1,23 @@
-//! The records of a saved file.
+//! The records of a saved file, and of a log.
 //!
 //! A file is a head, the application's snapshot, and then what the protocol held beyond that snapshot.
 //! The latter is in postfix order: a view and its chunks come before the record that says whose they are.
+//!
+//! A log's checkpoint is such a file. Each record that is appended takes it one step further, so the log may
+//! end after any of them.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::chunk::Chunk;
+use crate::chunk::{Chunk, cost_of};
 use crate::event::Messages;
 use crate::name::Name;
 use crate::ranks::Rank;
 use crate::storage::BadRecord;
 use crate::view::{View, ViewId};
-use crate::wire::{Ballot, HeldState, Proposal, Split};
+use crate::wire::{Backings, Ballot, HeldState, Proposal, Split, StateMark};
 
 #[derive(Debug, Clone, Encode, Decode)]
 pub(crate) enum Record {
@@ -36,7 +39,7 @@ pub(crate) enum Record {
     /// Begins the view's streams, with an entry for each sender.
     #[n(6)]
     Streams(#[n(0)] Vec<StreamMarks>),
-    /// A sender's next chunk in those.
+    /// A sender's next chunk in those or, when appended, in the last streams.
     #[n(7)]
     Chunk(#[n(0)] Rank, #[n(1)] Chunk),
     /// The view ended by this decision. Any streams are its cut.
@@ -54,6 +57,39 @@ pub(crate) enum Record {
     /// It stopped while it was fetching the cut of the closed view.
     #[n(12)]
     Installer,
+    /// It was a learner in the view, and the streams are what it kept.
+    #[n(13)]
+    Learner,
+    /// These senders' marks in the last streams have moved on.
+    #[n(14)]
+    Marks(#[n(0)] Vec<(Rank, StreamMarks)>),
+    /// A learner was fed this sender's chunk of this number.
+    #[n(15)]
+    Fed(#[n(0)] Rank, #[n(1)] u64, #[n(2)] Chunk),
+    /// A learner's feed went on into this view.
+    #[n(16)]
+    Followed(#[cbor(n(0), with = "crate::tagged::arc")] Arc<View>),
+    #[n(17)]
+    Voted(#[n(0)] Box<Votes>),
+    /// A member learnt how its view ends.
+    #[n(18)]
+    Decided(#[n(0)] Box<Proposal>),
+    /// It installed the closed view's successor, and had resumed already or not.
+    #[n(19)]
+    Entered(#[cbor(n(0), with = "crate::tagged::arc")] Arc<View>, #[n(1)] bool),
+    /// It gave up its place for good.
+    #[n(20)]
+    GaveUp,
+    /// Likewise, and the records after this one are for a later checkpoint, but for the next two kinds.
+    #[n(21)]
+    Break,
+    #[n(22)]
+    Backings(#[n(0)] Backings),
+    #[n(23)]
+    Split(#[n(0)] Option<Split>),
+    /// The wall clock, in milliseconds since the Unix epoch.
+    #[n(24)]
+    Clock(#[n(0)] u64),
 }
 
 /// All that a server needs to answer for a saved state without loading it.
@@ -80,6 +116,11 @@ pub(crate) struct Head {
     /// Whose file it is. A copy at another server would have votes that this one never gave.
     #[n(7)]
     pub server: Name,
+    #[cbor(n(8), default)]
+    pub backings: Backings,
+    /// Whether it has followed a [`Record::Break`].
+    #[cbor(skip)]
+    pub is_broken_off: bool,
 }
 
 impl Head {
@@ -98,10 +139,33 @@ impl Head {
             _ => Err(BadRecord("the file does not begin with a head".to_owned())),
         }
     }
+
+    /// Takes in the next record of its log.
+    pub fn follow(&mut self, record: &Record) {
+        let mut enter = |view: &Arc<View>, as_member: bool| {
+            (self.view, self.is_hearsay, self.has_place) = (view.clone(), !as_member, as_member);
+            self.state.mark = StateMark { view: view.id, as_member };
+        };
+        match record {
+            Record::Backings(backings) => self.backings = backings.clone(),
+            Record::Split(split) => self.split = split.clone(),
+            _ if self.is_broken_off => {}
+            Record::Entered(view, _) => enter(view, true),
+            Record::Followed(view) => enter(view, false),
+            Record::Decided(decision) => {
+                self.view = decision.next.clone();
+                self.has_place &= self.view.rank_of_server(&self.server).is_some();
+            }
+            Record::GaveUp => self.has_place = false,
+            Record::Break => (self.has_place, self.is_broken_off) = (false, true),
+            Record::Clock(at_ms) => self.saved_at_ms = *at_ms,
+            _ => {}
+        }
+    }
 }
 
 /// How far one sender's stream had got.
-#[derive(Debug, Clone, Copy, Encode, Decode)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Encode, Decode)]
 #[cbor(map)]
 pub(crate) struct StreamMarks {
     #[n(0)]
@@ -143,8 +207,23 @@ pub(crate) struct Votes {
 }
 
 impl Record {
+    /// Whether a vote may rest on it, and so must wait until it is synced.
+    pub fn is_binding(&self) -> bool {
+        !matches!(self, Record::Chunk(..) | Record::Fed(..) | Record::Marks(_) | Record::Clock(_))
+    }
+
+    /// About how much it takes while it waits for the log.
+    pub fn cost(&self) -> usize {
+        match self {
+            Record::Chunk(_, chunk) | Record::Fed(.., chunk) => chunk.cost(),
+            _ => cost_of(0),
+        }
+    }
+
     pub fn to_bytes(&self) -> Bytes {
-        minicbor::to_vec(self).expect("a vector takes any write").into()
+        let mut bytes = Vec::with_capacity(self.cost());
+        minicbor::encode(self, &mut bytes).expect("a vector takes any write");
+        bytes.into()
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Record, BadRecord> {

@@ -1,7 +1,9 @@
-//! Writing the saved file: the application's snapshot as it comes, and then what the protocol held.
+//! Writing a saved file or a checkpoint: the application's snapshot as it comes, and then what the protocol held.
 
 use bytes::Bytes;
 
+use super::file::Kind;
+use super::log::Position;
 use super::record::{Head, Record};
 use crate::action::{SnapshotError, SnapshotId};
 use crate::chunk::cost_of;
@@ -12,7 +14,13 @@ use crate::storage::Unsaved;
 use crate::time::Time;
 use crate::timing::FILE_RETRY_INTERVAL;
 
+/// A donor numbers its requests upwards from nothing, and a stop downwards from the top.
+const FIRST_CHECKPOINT_ID: u64 = 1 << 40;
+
 pub(crate) struct Saver {
+    kind: Kind,
+    /// The log must be synced this far before anything is written.
+    mark: Position,
     head: Head,
     /// What follows the snapshot's parts.
     rest: Vec<Record>,
@@ -55,7 +63,29 @@ impl Attempt {
 impl Saver {
     pub fn new(now: Time, head: Head, held: Vec<Record>) -> Saver {
         let rest = [Record::SnapshotEnd].into_iter().chain(held).collect();
-        Saver { head, rest, attempt: None, failures: 0, progressed_at: now, progress: (0, 0) }
+        let (kind, (mark, attempt, failures, progress)) = (Kind::Saved, Default::default());
+        Saver { kind, mark, head, rest, attempt, failures, progressed_at: now, progress }
+    }
+
+    /// Its snapshot is of the state that the application has now, so the request goes before all other
+    /// events. For the same reason it cannot be tried again: poll it as superseded.
+    pub fn checkpoint(
+        cx: &mut Context,
+        inbox: &mut Inbox,
+        number: u64,
+        head: Head,
+        held: Vec<Record>,
+    ) -> Saver {
+        let mark = cx.file().begin_checkpoint(head.clone());
+        let mut saver = Saver { kind: Kind::Log, mark, ..Saver::new(cx.now, head, held) };
+        let id = SnapshotId(FIRST_CHECKPOINT_ID + number);
+        inbox.checkpoint_request = Some(id);
+        saver.begin_attempt(cx, id);
+        saver
+    }
+
+    pub fn is_asking_for(&self, id: SnapshotId) -> bool {
+        self.attempt.as_ref().is_some_and(|it| it.snapshot == Some(id))
     }
 
     pub fn has_place(&self) -> bool {
@@ -102,17 +132,20 @@ impl Saver {
         if self.take_reply(cx) {
             return Some(Ok(()));
         }
-        let progress = (inbox.acknowledged(), self.attempt.as_ref().map_or(0, |it| it.parts));
+        let acknowledged = if self.kind == Kind::Saved { inbox.acknowledged() } else { 0 };
+        let progress = (acknowledged, self.attempt.as_ref().map_or(0, |it| it.parts));
         if std::mem::replace(&mut self.progress, progress) != progress {
             self.progressed_at = cx.now;
         }
         if let Some(why) = self.reason_to_end(cx, inbox, has_application, is_superseded) {
-            cx.file().cancel_write();
+            cx.file().cancel_write(self.kind);
             return Some(Err(why));
         }
         let is_due = self.failures == 0 || cx.has_come(self.progressed_at + FILE_RETRY_INTERVAL);
         if self.attempt.is_none() && is_due {
-            self.begin_attempt(cx, inbox);
+            let id = SnapshotId(u64::MAX - self.failures);
+            inbox.push_snapshot_request(cx.now, id);
+            self.begin_attempt(cx, id);
         }
         self.write(cx);
         None
@@ -126,7 +159,7 @@ impl Saver {
         if reply.is_ok() {
             return attempt.batched == self.rest.len();
         }
-        cx.file().cancel_write();
+        cx.file().cancel_write(self.kind);
         cx.offer_room();
         (self.attempt, self.failures) = (None, self.failures + 1);
         false
@@ -157,10 +190,7 @@ impl Saver {
         }
     }
 
-    fn begin_attempt(&mut self, cx: &Context, inbox: &mut Inbox) {
-        // A donor numbers its requests upwards.
-        let id = SnapshotId(u64::MAX - self.failures);
-        inbox.push_snapshot_request(cx.now, id);
+    fn begin_attempt(&mut self, cx: &Context, id: SnapshotId) {
         self.progressed_at = cx.now;
         let attempt = self.attempt.insert(Attempt {
             snapshot: Some(id),
@@ -177,7 +207,8 @@ impl Saver {
     }
 
     fn write(&mut self, cx: &mut Context) {
-        let Some(attempt) = self.attempt.as_mut().filter(|_| cx.file().is_idle()) else { return };
+        let is_free = cx.file().is_idle() && cx.file().log.has_synced(self.mark);
+        let Some(attempt) = self.attempt.as_mut().filter(|_| is_free) else { return };
         while attempt.snapshot.is_none()
             && !attempt.is_full()
             && let Some(record) = self.rest.get(attempt.batched)
@@ -188,7 +219,7 @@ impl Saver {
         let is_last = attempt.batched == self.rest.len();
         if attempt.is_full() || is_last {
             let records = std::mem::take(&mut attempt.batch);
-            cx.file().write(attempt.writes == 0, records, is_last.then_some(&self.head));
+            cx.file().write(self.kind, attempt.writes == 0, records, is_last.then_some(&self.head));
             (attempt.batch_bytes, attempt.is_writing) = (0, true);
             attempt.writes += 1;
             cx.offer_room();

@@ -32,6 +32,8 @@ fn head() -> Head {
         split: Some(Split { epochs: [EPOCH; 2], servers: [name(A), name(B)] }),
         has_place: true,
         server: name(A),
+        backings: Default::default(),
+        is_broken_off: false,
     }
 }
 

@@ -7,5 +7,5 @@ mod streams;
 mod tally;
 
 pub(crate) use shares::Shares;
-pub(crate) use streams::Streams;
+pub(crate) use streams::{Logged, Streams};
 pub(crate) use tally::Tally;

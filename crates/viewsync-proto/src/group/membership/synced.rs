@@ -1,0 +1,62 @@
+//! A member of a durable view says nothing before it is on its disk.
+
+use super::Membership;
+use crate::group::context::Context;
+use crate::group::disk::Disk;
+use crate::group::join::Donor;
+use crate::time::Time;
+use crate::wire::Ballot;
+
+impl Membership {
+    /// From now on its acknowledgements wait for [`Membership::handle_synced`], and its votes for
+    /// [`Membership::speak`].
+    pub fn await_disk(&mut self, now: Time) {
+        self.disk = Some(Disk::new(now));
+        self.streams.mark_synced(&self.streams.all_held());
+    }
+
+    pub fn awaits_disk(&self) -> bool {
+        self.disk.is_some()
+    }
+
+    /// Returns whether it had been waiting.
+    pub fn stop_awaiting_disk(&mut self, cx: &mut Context, donor: &Donor) -> bool {
+        self.handle_synced(&vec![u64::MAX; self.streams.len()]);
+        let Some(disk) = self.disk.take() else { return false };
+        disk.unsaid.into_iter().for_each(|(to, vote)| _ = self.say(cx, donor, to, vote));
+        true
+    }
+
+    /// When it installed the view, if that is not on disk yet.
+    pub fn unsynced_since(&self) -> Option<Time> {
+        self.disk.as_ref()?.view_unsynced_since
+    }
+
+    pub fn has_unsynced(&self) -> bool {
+        let is_ahead = |sender| self.streams.held(sender) > self.streams.synced(sender);
+        self.unsynced_since().is_some() || (0..self.streams.len()).any(is_ahead)
+    }
+
+    /// The ballots that it has promised and accepted.
+    pub fn ballots(&self) -> [Option<Ballot>; 2] {
+        [self.acceptor.promised().map(|it| it.0), self.acceptor.accepted().map(|it| it.0)]
+    }
+
+    /// The view is on disk, and so are the chunks up to these.
+    pub fn handle_synced(&mut self, lasts: &[u64]) {
+        let Some(disk) = &mut self.disk else { return };
+        self.streams.mark_synced(lasts);
+        if disk.view_unsynced_since.take().is_some() && self.has_taken_view {
+            self.streams.mark_view_delivered();
+        }
+    }
+
+    /// All that it has undertaken is on disk. Returns whether anything was waiting for that.
+    pub fn speak(&mut self, cx: &mut Context, donor: &Donor) -> bool {
+        let Some(disk) = &mut self.disk else { return false };
+        let was_waiting = !std::mem::replace(&mut disk.has_spoken, true) || !disk.unsaid.is_empty();
+        let unsaid = std::mem::take(&mut disk.unsaid);
+        unsaid.into_iter().for_each(|(to, vote)| _ = self.say(cx, donor, to, vote));
+        was_waiting
+    }
+}

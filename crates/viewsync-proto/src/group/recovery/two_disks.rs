@@ -1,0 +1,63 @@
+//! The proof that a durable group has lost nothing, when too few are left in their places for a flush.
+//!
+//! Whatever such a group has committed or decided is on two disks. So if every server that it may have run
+//! on answers, and at most one of them has no state, then one of those two disks is here.
+
+use std::collections::BTreeSet;
+
+use super::answers::Answers;
+use crate::configuration::Note;
+use crate::name::Name;
+use crate::view::View;
+use crate::wire::{Reach, Standing};
+
+impl<'a> Answers<'a> {
+    /// The servers that could found an epoch on that proof. There are none if it does not hold.
+    pub(super) fn founders_by_two_disks(&self, note: &Note) -> Vec<&'a Standing> {
+        let reaches = self.iter().filter_map(|it| Some((it, reach_of(it, note)?)));
+        let Some(last) = reaches.clone().map(|(_, it)| &*it.view).max_by_key(|it| it.id) else {
+            return Vec::new();
+        };
+        let in_last = reaches.filter(|(_, it)| it.view.id == last.id);
+        let can_fetch_all = |own: &Reach| !in_last.clone().any(|(_, it)| own.falls_short_of(it));
+        let is_proved = self.is_all_on_these_disks(last, note);
+        let able =
+            in_last.clone().filter(|(_, it)| is_proved && it.is_reached && can_fetch_all(it));
+        able.map(|(standing, _)| standing).collect()
+    }
+
+    fn is_all_on_these_disks(&self, last: &View, note: &Note) -> bool {
+        let Some(keepers) = self.keepers(last, note) else { return false };
+        let answers = keepers.iter().filter_map(|it| self.of(it));
+        // A note of anything later shows that more disks have forgotten than is allowed for.
+        let is_latest = match note.as_of.epoch == last.id.epoch {
+            true => note.as_of <= last.id.next(),
+            false => note.as_of.number <= 2,
+        };
+        is_latest
+            && last.configuration.durable
+            && note.configuration.durable
+            && (last.commits_on_two_disks() || keepers.len() == 1)
+            && answers.clone().count() == keepers.len()
+            && answers.filter(|it| reach_of(it, note).is_none()).count()
+                <= usize::from(keepers.len() > 1)
+            && self.iter().all(|it| it.split.is_none())
+    }
+
+    /// The rosters of that view and of all that may have followed it, unless one of those needed no two disks.
+    fn keepers<'b>(&'b self, last: &'b View, note: &'b Note) -> Option<BTreeSet<&'b Name>> {
+        let mut keepers = BTreeSet::from_iter(&last.configuration.roster);
+        keepers.extend(&note.configuration.roster);
+        for answer in self.iter() {
+            keepers.extend(&answer.place.newcomers);
+            for backed in answer.backings.after(last.id.epoch) {
+                keepers.extend(backed.keepers.as_ref()?);
+            }
+        }
+        Some(keepers)
+    }
+}
+
+fn reach_of<'a>(it: &'a Standing, note: &Note) -> Option<&'a Reach> {
+    it.reach.as_ref().filter(|reach| reach.view.identity == note.identity)
+}

@@ -1,0 +1,71 @@
+//! What a standing says so that a durable group can be formed anew with nothing lost.
+
+use std::sync::Arc;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use super::recovery::Span;
+use crate::name::Name;
+use crate::view::{Epoch, MAX_MEMBERS, View};
+
+/// A standing keeps no more than so many [`Backed`] epochs apart.
+const MOST_BACKINGS: usize = 4;
+
+/// The newest view that a server holds chunks of.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    pub view: Arc<View>,
+    /// For each sender.
+    pub spans: Vec<Span>,
+    /// Whether they follow on from its application's state without a gap.
+    pub is_reached: bool,
+}
+
+impl Reach {
+    pub fn is_well_formed(&self) -> bool {
+        self.view.is_well_formed() && self.spans.len() == self.view.members.len()
+    }
+
+    /// Whether `other` has let go of a chunk that this one lacks.
+    pub fn falls_short_of(&self, other: &Reach) -> bool {
+        self.spans.iter().zip(&other.spans).any(|(own, its)| own.held < its.discarded)
+    }
+}
+
+/// An epoch whose founder a server has confirmed. It may have run, and this server never have heard.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub(crate) struct Backed {
+    #[n(0)]
+    pub epoch: Epoch,
+    /// Its roster, if two disks of that have whatever it committed.
+    #[n(1)]
+    pub keepers: Option<Vec<Name>>,
+}
+
+/// The latest for each set of keepers, the oldest first.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub(crate) struct Backings(#[n(0)] Vec<Backed>);
+
+impl Backings {
+    pub fn add(&mut self, mut backed: Backed) {
+        let same = self.0.extract_if(.., |it| it.keepers == backed.keepers);
+        backed.epoch = same.map(|it| it.epoch).fold(backed.epoch, Epoch::max);
+        self.0.push(backed);
+        if self.0.len() > MOST_BACKINGS {
+            let oldest = self.0.remove(0);
+            self.0[0] = Backed { epoch: oldest.epoch.max(self.0[0].epoch), keepers: None };
+        }
+    }
+
+    pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = &Backed> {
+        self.0.iter().filter(move |it| it.epoch > epoch)
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        let mut rosters = self.0.iter().flat_map(|it| &it.keepers);
+        self.0.len() <= MOST_BACKINGS && rosters.all(|it| it.len() <= MAX_MEMBERS)
+    }
+}
