@@ -48,6 +48,7 @@ impl World {
     pub(super) fn tamper(&mut self, server: usize, group: usize, disk: Disk) {
         let worst = self.servers().filter(|it| *it != server);
         let worst = worst.filter_map(|it| self.servers[it].seats[group].rollback).max();
+        let is_only_disk = self.layout.durable && self.agreed_roster(group) == [server];
         let seat = &mut self.servers[server].seats[group];
         if self.layout.durable && matches!(disk, Disk::Empty | Disk::TornSave | Disk::LostSave) {
             if worst == Some(Rollback::SavedFile) && seat.drive.has_file() {
@@ -58,7 +59,7 @@ impl World {
         // The promises assume that no other disk is old beside one with an old saved file.
         match disk {
             Disk::Kept => return,
-            Disk::OldSave(_) if worst.is_some() => return,
+            Disk::OldSave(_) if worst.is_some() || is_only_disk => return,
             Disk::Old if worst == Some(Rollback::SavedFile) => return,
             Disk::OldSave(saves) => seat.roll_back(saves),
             Disk::Old => {

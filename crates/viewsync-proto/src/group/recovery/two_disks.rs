@@ -32,7 +32,9 @@ impl<'a> Answers<'a> {
         // A note of anything later shows that more disks have forgotten than is allowed for.
         let is_latest = match note.as_of.epoch == last.id.epoch {
             true => note.as_of <= last.id.next(),
-            false => note.as_of.number <= 2,
+            false => {
+                note.as_of.number <= 2 && note.configuration.roster.len() >= keepers.len().min(2)
+            }
         };
         is_latest
             && last.configuration.durable
