@@ -60,6 +60,9 @@ impl ServeArgs {
         end_on_panic();
         init_logging(self.log_format);
         open_files::raise_limit();
+        if let Err(error) = viewsync::close_sockets_before_memory() {
+            tracing::warn!(%error, "cannot start viewsync-keeper, so peers would be slower to notice a crash");
+        }
         let termination = Termination::catch().map_err(Error::io("catch signals"))?;
 
         let file = files::read_fleet(self.fleet.clone()).await?;

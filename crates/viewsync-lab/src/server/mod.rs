@@ -37,6 +37,7 @@ pub fn main(folder: &Path) -> Result<()> {
     // Works even while this process is paused. If the lab is gone already, stdin says so.
     prctl::set_pdeathsig(Signal::SIGKILL)?;
     prctl::set_name(c"viewsync-lab")?;
+    viewsync::close_sockets_before_memory()?;
     // A panic in one task must not leave a half-dead server to be taken for a slow one.
     let print = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
