@@ -22,6 +22,8 @@ struct Inputs {
     /// Each with its weight. They are clones, which cost nothing, so that one of them can be overwritten.
     sets: Vec<(Collection, f64)>,
     aggregate: fn(f64, f64) -> f64,
+    /// Every score counts as 1.
+    only_counts: bool,
     with_scores: bool,
     /// 0 for none.
     limit: usize,
@@ -47,7 +49,8 @@ impl Inputs {
         let find =
             |key| call.keys.collection(key, kind).or_else(|_| call.keys.collection(key, Kind::Set));
         let sets = keys.iter().map(|key| Ok((find(key)?.clone(), 1.0))).collect::<Result<_>>()?;
-        let mut inputs = Inputs { sets, aggregate: sum, with_scores: false, limit: 0 };
+        let mut inputs =
+            Inputs { sets, aggregate: sum, only_counts: false, with_scores: false, limit: 0 };
         while let Some(option) = take_option(&mut rest) {
             match allowed.iter().copied().find(|it| it.as_bytes() == &option[..]) {
                 Some("weights") if rest.len() >= keys.len() => {
@@ -57,8 +60,10 @@ impl Inputs {
                     }
                 }
                 Some("aggregate") => {
-                    inputs.aggregate = match &lower(take(&mut rest)?)[..] {
-                        b"sum" => sum,
+                    let how = lower(take(&mut rest)?);
+                    inputs.only_counts = &how[..] == b"count";
+                    inputs.aggregate = match &how[..] {
+                        b"sum" | b"count" => sum,
                         b"min" => f64::min,
                         b"max" => f64::max,
                         _ => return Err(SYNTAX),
@@ -86,7 +91,7 @@ impl Inputs {
 
     fn score(&self, input: usize, member: &Member) -> f64 {
         let (set, weight) = &self.sets[input];
-        weight * if set.kind() == Kind::Sorted { member.score() } else { 1.0 }
+        weight * if set.kind() == Kind::Sorted && !self.only_counts { member.score() } else { 1.0 }
     }
 
     fn combine(&self, operation: Operation, budget: &mut Budget) -> Result<Vec<Scored<'_>>> {

@@ -1,11 +1,11 @@
 //! Hashes.
 
 use super::Words;
-use super::arguments::{name, pairs};
+use super::arguments::{at_least, lower, name, pairs};
 use crate::call::Call;
 use crate::data::Kind::Hash;
 use crate::data::Member;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, fail};
 use crate::format::edit::Edit;
 
 pub fn hget(call: &mut Call, words: &Words) -> Result {
@@ -20,6 +20,22 @@ pub fn hget(call: &mut Call, words: &Words) -> Result {
 pub fn hmget(call: &mut Call, words: &Words) -> Result {
     call.reply.array(words.len() - 2);
     hget(call, words)
+}
+
+pub fn hgetdel(call: &mut Call, words: &Words) -> Result {
+    let (key, fields) = (words[1], &words[4..]);
+    call.keys.collection(key, Hash)?;
+    if &lower(words[2])[..] != b"fields" {
+        return fail("ERR Mandatory argument FIELDS is missing or not at the right position");
+    }
+    if at_least(1, words[3], "ERR Number of fields must be a positive integer")? != fields.len() {
+        return fail("ERR The `numfields` parameter must match the number of arguments");
+    }
+    call.reply.array(fields.len());
+    fields.iter().try_for_each(|field| {
+        call.reply.bulk_or_null(call.keys.collection(key, Hash)?.get(field).map(Member::value));
+        call.remove(key, Hash, field).map(drop)
+    })
 }
 
 pub fn hstrlen(call: &mut Call, words: &Words) -> Result {

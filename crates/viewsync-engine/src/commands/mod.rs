@@ -2,6 +2,7 @@
 
 mod algebra;
 mod arguments;
+mod bits;
 mod counters;
 mod expiry;
 mod hashes;
@@ -54,8 +55,8 @@ pub struct Command {
     pub fixed_keys: [i64; 3],
     /// Where a router must send it.
     pub route: Route,
-    /// The word that says how many keys follow it.
-    key_count_at: Option<usize>,
+    /// The word that says how many keys follow it, and the step from each to the next.
+    key_count_at: Option<(usize, usize)>,
     /// A script cannot call it, and its arguments may be larger than a value.
     pub(crate) is_scripting: bool,
     pub(crate) handler: Handler,
@@ -128,12 +129,13 @@ impl Command {
         let [first, last, step] = self.fixed_keys;
         let last = if last < 0 { words.len() as i64 + last } else { last };
         let fixed = words.get(first as usize..(last + 1) as usize).filter(|_| first > 0);
-        let counted = self.key_count_at.and_then(|at| {
+        let counted = self.key_count_at.and_then(|(at, step)| {
             let count = integer(words.get(at)?.as_ref()).ok()?;
-            words[at + 1..].get(..usize::try_from(count).ok()?)
+            let len = usize::try_from(count).ok()?.checked_mul(step)?;
+            Some(words[at + 1..].get(..len)?.iter().step_by(step))
         });
         let fixed = fixed.unwrap_or_default().iter().step_by(step.max(1) as usize);
-        fixed.chain(counted.unwrap_or_default()).map(AsRef::as_ref)
+        fixed.chain(counted.into_iter().flatten()).map(AsRef::as_ref)
     }
 
     /// Redis's flags, for `COMMAND INFO`.

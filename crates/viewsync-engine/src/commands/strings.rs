@@ -1,5 +1,7 @@
 //! Strings.
 
+use std::ops::Range;
+
 use super::Words;
 use super::arguments::{lower, name, take, take_option};
 use super::expiry::{Deadline, Unit, clear_deadline, set_deadline};
@@ -30,11 +32,35 @@ pub fn strlen(call: &mut Call, words: &Words) -> Result {
 pub fn getrange(call: &mut Call, words: &Words) -> Result {
     let (start, end) = (integer(words[2])?, integer(words[3])?);
     let string = call.keys.string(words[1])?.unwrap_or_default();
-    // Unlike in a list, an end that is before the first byte means the first byte.
-    let place =
-        |index: i64| (if index < 0 { index + string.len() as i64 } else { index }).max(0) as usize;
-    let part = string.get(place(start)..string.len().min(place(end) + 1));
-    call.reply.bulk(part.filter(|_| !(end < start && start < 0)).unwrap_or_default());
+    call.reply.bulk(&string[span(start, end, string.len())]);
+    Ok(())
+}
+
+/// From `start` to `end`, both included, where -1 is the last. Unlike in a list, an end before the first means the first.
+pub fn span(start: i64, end: i64, len: usize) -> Range<usize> {
+    let place = |index: i64| (if index < 0 { index + len as i64 } else { index }).max(0) as usize;
+    let span = place(start)..len.min(place(end) + 1);
+    if span.is_empty() || (end < start && start < 0) { 0..0 } else { span }
+}
+
+fn digest_of(call: &mut Call, key: &[u8]) -> Result<Option<String>> {
+    let Some(string) = call.keys.string(key)? else { return Ok(None) };
+    call.budget.spend_on_bytes(string.len())?;
+    Ok(Some(format!("{:016x}", xxhash_rust::xxh3::xxh3_64(string))))
+}
+
+fn has_digest(call: &mut Call, key: &[u8], wanted: &[u8]) -> Result<bool> {
+    match digest_of(call, key)? {
+        Some(its) if its.len() != wanted.len() => {
+            fail("ERR must be exactly 16 hexadecimal characters")
+        }
+        its => Ok(its.is_some_and(|its| its.as_bytes().eq_ignore_ascii_case(wanted))),
+    }
+}
+
+pub fn digest(call: &mut Call, words: &Words) -> Result {
+    let digest = digest_of(call, words[1])?;
+    call.reply.bulk_or_null(digest.as_ref().map(String::as_bytes));
     Ok(())
 }
 
@@ -44,20 +70,35 @@ enum Condition<'a> {
     Exists,
     Equals(&'a [u8]),
     Differs(&'a [u8]),
+    HasDigest(&'a [u8]),
+    LacksDigest(&'a [u8]),
 }
 
-impl Condition<'_> {
-    fn holds(self, call: &Call, key: &[u8]) -> Result<bool> {
+impl<'a> Condition<'a> {
+    /// The one that an option names, if it is one that compares with the next word.
+    fn comparison(option: &[u8]) -> Option<fn(&'a [u8]) -> Condition<'a>> {
+        match option {
+            b"ifeq" => Some(Condition::Equals),
+            b"ifne" => Some(Condition::Differs),
+            b"ifdeq" => Some(Condition::HasDigest),
+            b"ifdne" => Some(Condition::LacksDigest),
+            _ => None,
+        }
+    }
+
+    fn holds(self, call: &mut Call, key: &[u8]) -> Result<bool> {
         Ok(match self {
             Condition::Missing => call.keys.get(key).is_none(),
             Condition::Exists => call.keys.get(key).is_some(),
             Condition::Equals(value) => call.keys.string(key)? == Some(value),
             Condition::Differs(value) => call.keys.string(key)? != Some(value),
+            Condition::HasDigest(digest) => has_digest(call, key, digest)?,
+            Condition::LacksDigest(digest) => !has_digest(call, key, digest)?,
         })
     }
 }
 
-/// Those of `SET` and `GETEX`.
+/// Those of `SET`, `MSETEX` and `GETEX`.
 #[derive(Default)]
 struct Options<'a> {
     condition: Option<Condition<'a>>,
@@ -72,11 +113,13 @@ impl<'a> Options<'a> {
     fn parse(mut rest: &Words<'a>, is_set: bool) -> Result<Options<'a>> {
         let mut options = Options::default();
         while let Some(option) = take_option(&mut rest) {
+            if let Some(comparison) = Condition::comparison(&option).filter(|_| is_set) {
+                options.require(comparison(take(&mut rest)?))?;
+                continue;
+            }
             match (&option[..], is_set) {
                 (b"nx", true) => options.require(Condition::Missing)?,
                 (b"xx", true) => options.require(Condition::Exists)?,
-                (b"ifeq", true) => options.require(Condition::Equals(take(&mut rest)?))?,
-                (b"ifne", true) => options.require(Condition::Differs(take(&mut rest)?))?,
                 (b"get", true) => options.returns_old = true,
                 (b"keepttl", true) | (b"persist", false) => options.has_other_expiry = true,
                 _ => {
@@ -102,6 +145,18 @@ impl<'a> Options<'a> {
     fn deadline(&self, call: &Call, words: &Words) -> Result<Option<Deadline>> {
         self.expiry.map(|(unit, amount)| unit.positive_deadline(call, words, amount)).transpose()
     }
+
+    fn store(
+        &self,
+        call: &mut Call,
+        [key, value]: [&[u8]; 2],
+        deadline: Option<Deadline>,
+    ) -> Result {
+        match self.has_other_expiry {
+            true => store_keeping_deadline(call, key, value),
+            false => store(call, key, value, deadline),
+        }
+    }
 }
 
 fn store(call: &mut Call, key: &[u8], value: &[u8], deadline: Option<Deadline>) -> Result {
@@ -125,11 +180,25 @@ pub fn set(call: &mut Call, words: &Words) -> Result {
         (false, true) => call.reply.ok(),
         (false, false) => call.reply.null(),
     }
-    match (is_allowed, options.has_other_expiry) {
-        (false, _) => Ok(()),
-        (true, true) => store_keeping_deadline(call, key, value),
-        (true, false) => store(call, key, value, deadline),
-    }
+    if is_allowed { options.store(call, [key, value], deadline) } else { Ok(()) }
+}
+
+pub fn msetex(call: &mut Call, words: &Words) -> Result {
+    let count = integer(words[1]).ok().filter(|count| (1..=i32::MAX.into()).contains(count));
+    let count = count.ok_or(Error::new("ERR invalid numkeys value"))? as usize;
+    let parts = words[2..].split_at_checked(2 * count);
+    let (pairs, rest) = parts.ok_or(Error::new("ERR wrong number of key-value pairs"))?;
+    let (pairs, options) = (pairs.as_chunks().0, Options::parse(rest, true)?);
+    let exists = |[key, _]: &[&[u8]; 2]| call.keys.get(key).is_some();
+    let is_allowed = match (options.condition, options.returns_old) {
+        (None, false) => true,
+        (Some(Condition::Missing), false) => !pairs.iter().any(exists),
+        (Some(Condition::Exists), false) => pairs.iter().all(exists),
+        _ => return Err(SYNTAX),
+    };
+    let deadline = options.deadline(call, words)?;
+    call.reply.flag(is_allowed);
+    pairs.iter().filter(|_| is_allowed).try_for_each(|&pair| options.store(call, pair, deadline))
 }
 
 pub fn setex(call: &mut Call, words: &Words, unit: Unit) -> Result {
@@ -187,10 +256,9 @@ pub fn delex(call: &mut Call, words: &Words) -> Result {
         ([_, _], Err(_)) => {
             return fail("ERR Key should be of string type if conditions are specified");
         }
-        ([option, value], Ok(Some(held))) => match &lower(option)[..] {
-            b"ifeq" => held == *value,
-            b"ifne" => held != *value,
-            _ => return fail("ERR Invalid condition. Use IFEQ or IFNE"),
+        ([option, value], Ok(Some(_))) => match Condition::comparison(&lower(option)) {
+            Some(comparison) => comparison(value).holds(call, key)?,
+            None => return fail("ERR Invalid condition. Use IFEQ, IFNE, IFDEQ, or IFDNE"),
         },
         _ => return Err(Error::arity("delex")),
     };
@@ -215,7 +283,7 @@ pub fn setrange(call: &mut Call, words: &Words) -> Result {
     strlen(call, words)
 }
 
-fn patch(call: &mut Call, key: &[u8], offset: usize, bytes: &[u8]) -> Result {
+pub fn patch(call: &mut Call, key: &[u8], offset: usize, bytes: &[u8]) -> Result {
     let (old_len, end) = (call.keys.string(key)?.map(<[u8]>::len), offset + bytes.len());
     if end > MAX_VALUE_BYTES {
         return Err(call.budget.refuse(VALUE_TOO_LARGE));

@@ -6,8 +6,8 @@ use super::arguments::End::{Back, Front};
 use super::expiry::{MILLISECONDS, SECONDS, UNIX_MILLISECONDS, UNIX_SECONDS};
 use super::ranges::By::{Name, Rank, Score};
 use super::{
-    Command, Handler, algebra, counters, expiry, hashes, keys, lists, pops, ranges, sampling, scan,
-    scripts, server, sets, sorted, strings,
+    Command, Handler, algebra, bits, counters, expiry, hashes, keys, lists, pops, ranges, sampling,
+    scan, scripts, server, sets, sorted, strings,
 };
 use crate::data::Kind::{Hash, List, Set, Sorted};
 use crate::data::Member;
@@ -23,12 +23,14 @@ pub static COMMANDS: &[Command] = &[
         .help("key [key ...]", "Returns several strings"),
     reads("strlen", 2, strings::strlen)
         .help("key", "Returns a string's length"),
+    reads("digest", 2, strings::digest)
+        .help("key", "Returns a string's digest, for IFDEQ and IFDNE"),
     reads("getrange", 4, strings::getrange)
         .help("key start end", "Returns part of a string"),
     reads("substr", 4, strings::getrange)
         .help("key start end", "Returns part of a string"),
     writes("set", -3, strings::set)
-        .help("key value [NX|XX|IFEQ old|IFNE old] [GET] [EX s|PX ms|EXAT s|PXAT ms|KEEPTTL]", "Sets a string"),
+        .help("key value [NX|XX|IFEQ old|IFNE old|IFDEQ digest|IFDNE digest] [GET] [EX s|PX ms|EXAT s|PXAT ms|KEEPTTL]", "Sets a string"),
     writes("setnx", 3, strings::msetnx)
         .help("key value", "Sets a string unless the key exists"),
     writes("setex", 4, |call, words| strings::setex(call, words, SECONDS))
@@ -39,6 +41,8 @@ pub static COMMANDS: &[Command] = &[
         .help("key value [key value ...]", "Sets several strings"),
     writes("msetnx", -3, strings::msetnx).keys_at(1, -1, 2)
         .help("key value [key value ...]", "Sets several strings, or none if any key exists"),
+    writes("msetex", -4, strings::msetex).counted_keys_every(1, 2)
+        .help("numkeys key value [key value ...] [NX|XX] [EX s|PX ms|EXAT s|PXAT ms|KEEPTTL]", "Sets several strings and their expiry"),
     writes("getset", 3, strings::getset)
         .help("key value", "Sets a string, and returns the old one"),
     writes("getdel", 2, strings::getdel)
@@ -46,7 +50,7 @@ pub static COMMANDS: &[Command] = &[
     writes("getex", -2, strings::getex)
         .help("key [EX s|PX ms|EXAT s|PXAT ms|PERSIST]", "Returns a string, and sets its expiry"),
     writes("delex", -2, strings::delex)
-        .help("key [IFEQ value|IFNE value]", "Deletes a string, depending on its value"),
+        .help("key [IFEQ value|IFNE value|IFDEQ digest|IFDNE digest]", "Deletes a string, depending on its value"),
     writes("append", 3, strings::append)
         .help("key value", "Adds to the end of a string"),
     writes("setrange", 4, strings::setrange)
@@ -61,6 +65,12 @@ pub static COMMANDS: &[Command] = &[
         .help("key amount", "Takes from a number"),
     writes("incrbyfloat", 3, counters::incrbyfloat)
         .help("key amount", "Adds a fraction to a number"),
+    reads("getbit", 3, bits::getbit)
+        .help("key offset", "Returns one bit of a string"),
+    reads("bitcount", -2, bits::bitcount)
+        .help("key [start end [BYTE|BIT]]", "Counts the bits that are set"),
+    writes("setbit", 4, bits::setbit)
+        .help("key offset 0|1", "Sets one bit of a string, and returns the old one"),
 
     // Keys and expiry
     reads("exists", -2, keys::exists).all_keys().route(EachKey)
@@ -141,6 +151,8 @@ pub static COMMANDS: &[Command] = &[
         .help("key field value", "Sets a field unless it exists"),
     writes("hdel", -3, |call, words| keys::remove(call, words, Hash))
         .help("key field [field ...]", "Deletes fields"),
+    writes("hgetdel", -5, hashes::hgetdel)
+        .help("key FIELDS numfields field [field ...]", "Returns fields' values, and deletes them"),
     writes("hincrby", 4, counters::hincrby)
         .help("key field amount", "Adds to a field"),
     writes("hincrbyfloat", 4, counters::hincrbyfloat)
@@ -214,9 +226,9 @@ pub static COMMANDS: &[Command] = &[
     reads("zscan", -3, |call, words| scan::members(call, words, Sorted))
         .help("key cursor [MATCH pattern] [COUNT count]", "Lists members, a few at a time"),
     reads("zinter", -3, |call, words| algebra::of_sorted(call, words, Intersection)).counted_keys(1)
-        .help("numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX] [WITHSCORES]", "Returns an intersection"),
+        .help("numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX|COUNT] [WITHSCORES]", "Returns an intersection"),
     reads("zunion", -3, |call, words| algebra::of_sorted(call, words, Union)).counted_keys(1)
-        .help("numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX] [WITHSCORES]", "Returns a union"),
+        .help("numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX|COUNT] [WITHSCORES]", "Returns a union"),
     reads("zdiff", -3, |call, words| algebra::of_sorted(call, words, Difference)).counted_keys(1)
         .help("numkeys key [key ...] [WITHSCORES]", "Returns a difference"),
     reads("zintercard", -3, algebra::zintercard).counted_keys(1)
@@ -242,9 +254,9 @@ pub static COMMANDS: &[Command] = &[
     writes("zrangestore", -5, ranges::zrangestore).keys_at(1, 2, 1)
         .help("destination key start stop [BYSCORE|BYLEX] [REV] [LIMIT offset count]", "Stores a range of members"),
     writes("zinterstore", -4, |call, words| algebra::store_sorted(call, words, Intersection)).counted_keys(2).keys_at(1, 1, 1)
-        .help("destination numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX]", "Stores an intersection"),
+        .help("destination numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX|COUNT]", "Stores an intersection"),
     writes("zunionstore", -4, |call, words| algebra::store_sorted(call, words, Union)).counted_keys(2).keys_at(1, 1, 1)
-        .help("destination numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX]", "Stores a union"),
+        .help("destination numkeys key [key ...] [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX|COUNT]", "Stores a union"),
     writes("zdiffstore", -4, |call, words| algebra::store_sorted(call, words, Difference)).counted_keys(2).keys_at(1, 1, 1)
         .help("destination numkeys key [key ...]", "Stores a difference"),
 
@@ -355,7 +367,11 @@ impl Command {
     }
 
     const fn counted_keys(self, count_at: usize) -> Command {
-        Command { key_count_at: Some(count_at), ..self.keys_at(0, 0, 0) }
+        self.counted_keys_every(count_at, 1)
+    }
+
+    const fn counted_keys_every(self, count_at: usize, step: usize) -> Command {
+        Command { key_count_at: Some((count_at, step)), ..self.keys_at(0, 0, 0) }
     }
 
     const fn no_keys(self, route: Route) -> Command {

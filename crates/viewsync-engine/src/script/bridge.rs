@@ -12,6 +12,8 @@ use crate::data::digest;
 use crate::error::{CROSS_SLOT, Error, Result, fail};
 use crate::text::number::{Short, format_float};
 
+const REPLICATE_ALL: f64 = 3.0;
+
 /// An argument of a command, unless it was neither a string nor a number. It is copied out at once, since
 /// mlua can refer to only a few thousand values at a time.
 struct Word(Option<Short>);
@@ -60,6 +62,11 @@ pub fn install(lua: &Lua) -> mlua::Result<()> {
     })?;
     // A script's effects are always what is replicated, and the engine has no log to write to.
     redis.add("replicate_commands", |_, ()| Ok(true))?;
+    redis.set("REPL_ALL", REPLICATE_ALL)?;
+    redis.add("set_repl", |_, what: Value| match number(&what) {
+        Some(REPLICATE_ALL) => Ok(()),
+        _ => raise("Every write is replicated, so only redis.REPL_ALL can be set."),
+    })?;
     redis.add("log", |_, ()| Ok(()))?;
     for (level, name) in
         ["LOG_DEBUG", "LOG_VERBOSE", "LOG_NOTICE", "LOG_WARNING"].into_iter().enumerate()

@@ -25,6 +25,7 @@ return {ARGV[1] + 0, tostring(ARGV[1] / 3), string.format('%d %5.2f', ARGV[1], A
 return {redis.call('echo', math.floor(ARGV[1]) / 8), redis.call('echo', ARGV[2] / 7) + 0 == ARGV[2] / 7}
 
 -- $script
+return {redis.REPL_ALL, (redis.set_repl(redis.REPL_ALL))}
 if redis.call('get', KEYS[1]) == ARGV[1] then return redis.call('del', KEYS[1]) else return 0 end
 if redis.call('exists', KEYS[1]) == 1 then return false end redis.call('set', KEYS[1], ARGV[1], 'px', 100000000) return true
 redis.call('set', KEYS[1], ARGV[1]) return redis.call('hincrby', KEYS[2], 'a', ARGV[2])

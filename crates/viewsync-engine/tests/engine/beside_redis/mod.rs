@@ -1,40 +1,34 @@
-//! Random commands get the same replies as from a real Redis. `tests/engine-beside-redis.sh` runs this.
+//! Random commands get the same replies as from a real Redis. `tests/engine-beside-redis.sh` runs this
+//! on the engine, and `tests/cache-beside-redis.sh` on a running cache.
 
-use std::io::{BufReader, Write};
+mod subjects;
+
+use std::io::BufReader;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, SystemTime};
 
-use viewsync_engine::{Command, Context, Protocol, Version};
+use viewsync_engine::{Command, Protocol};
 
+use self::subjects::{Cache, Connection, Engines, Subject};
+use crate::support::contents;
 use crate::support::generator::{Generator, Words, show};
 use crate::support::resp::Resp;
-use crate::support::{Member, contents};
 
 fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
 }
 
-struct Redis(BufReader<UnixStream>);
+/// A group's time can be this far from the clock of the machine that it runs on, if that is busy.
+const CACHE_CLOCK_ERROR_MS: u64 = 100;
 
-impl Redis {
-    fn ask(&mut self, words: &[impl AsRef<[u8]>]) -> Resp {
-        let mut request = format!("*{}\r\n", words.len()).into_bytes();
-        for word in words.iter().map(AsRef::as_ref) {
-            request.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
-        }
-        self.0.get_mut().write_all(&request).unwrap();
-        Resp::read(&mut self.0)
-    }
-}
-
-struct Pair {
-    redis: Redis,
-    owner: Member,
-    replica: Member,
+struct Pair<S> {
+    redis: Connection<UnixStream>,
+    ours: S,
     generator: Generator,
     is_redis_8: bool,
     /// The most by which the two can have disagreed about when a command ran.
     lag_ms: u64,
+    step_began_ms: u64,
     compared: usize,
     errors: usize,
     differences: usize,
@@ -50,11 +44,19 @@ fn is_known_to_differ(command: &Words, is_redis_8: bool) -> bool {
         command.iter().any(|word| options.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes())))
     };
     match &*name(command) {
-        "set" => has(["ifeq", "ifne"]) && has(["nx", "xx"]),
+        // Redis gives two replies to this, if the digest is of the wrong length.
+        "set" if command.windows(2).any(|it| it[0].starts_with(b"IFD") && it[1].len() != 16) => {
+            true
+        }
+        "set" => (has(["ifeq", "ifne"]) || has(["ifdeq", "ifdne"])) && has(["nx", "xx"]),
+        // With a deadline that is past, Redis stores the keys, and counts them until it comes across them.
+        "msetex" => command
+            .windows(2)
+            .any(|it| it[0].ends_with(b"XAT") && matches!(&it[1][..], b"1" | b"2")),
+        "bitcount" => command.len() > 2 && !is_redis_8,
         "lset" => command.get(2).is_some_and(|index| index.len() > 9),
-        "delex" => command.len() == 4 && !matches!(&command[2][..], b"IFEQ" | b"IFNE"),
         "zrank" | "zrevrank" => command.len() == 4 && !is_redis_8,
-        _ => command.windows(2).any(|it| it[0] == b"AGGREGATE" && it[1] == b"COUNT"),
+        _ => !is_redis_8 && command.windows(2).any(|it| it[0] == b"AGGREGATE" && it[1] == b"COUNT"),
     }
 }
 
@@ -86,9 +88,9 @@ fn have_same_scores(ours: &Resp, theirs: &Resp) -> bool {
         && ours.items.iter().zip(&theirs.items).all(|(ours, theirs)| have_same_scores(ours, theirs))
 }
 
-impl Pair {
+impl<S: Subject> Pair<S> {
     fn compare(&mut self, sent: &Words, command: &Words, ours: Resp, theirs: Resp) {
-        self.lag_ms = self.lag_ms.max(now_ms() - self.owner.context.now_ms);
+        self.lag_ms = self.lag_ms.max(now_ms() - self.step_began_ms);
         let slack = match &*name(command) {
             "ttl" | "expiretime" => 1 + self.lag_ms / 1000,
             "pttl" | "pexpiretime" => 1 + self.lag_ms,
@@ -123,7 +125,7 @@ impl Pair {
     }
 
     fn tell_both(&mut self, words: &[impl AsRef<[u8]>]) -> (Resp, Resp) {
-        (self.owner.ask(words), self.redis.ask(words))
+        (self.ours.ask(words), self.redis.ask(words))
     }
 
     /// `sent` is `command`, or a script that runs it.
@@ -159,18 +161,24 @@ impl Pair {
         }
         self.check(&command, &command);
         // A deadline that is near would race with later commands.
-        if self.owner.engine.next_deadline_ms().is_some_and(|at| at < now_ms() + 10_000_000)
-            && command.len() > 1
-        {
-            self.tell_both(&[b"DEL", &command[1][..]]);
+        for key in Command::named(&command[0]).unwrap().keys(&command) {
+            if matches!(self.redis.ask(&[b"PTTL", key]).integer(), Some(-2 | 0..10_000_000)) {
+                self.tell_both(&[b"DEL", key]);
+            }
         }
     }
 
     fn check_lapse(&mut self) {
         let lapse = self.generator.make("lapse");
         self.check(&lapse, &lapse);
-        std::thread::sleep(Duration::from_millis(3));
-        self.read_clock();
+        self.ours.ask(&["SET", "lapses later", "", "PX", "1"]);
+        loop {
+            std::thread::sleep(Duration::from_millis(3));
+            self.move_on();
+            if self.ours.ask(&["GET", "lapses later"]).is_null {
+                break;
+            }
+        }
         let command = std::iter::repeat_with(|| self.generator.make("command"))
             .find(|it| it.contains(&lapse[1]))
             .unwrap();
@@ -180,9 +188,9 @@ impl Pair {
         }
     }
 
-    fn read_clock(&mut self) {
-        self.owner.context =
-            Context { protocol: self.owner.context.protocol, seed: 0, ..Context::at(now_ms()) };
+    fn move_on(&mut self) {
+        self.step_began_ms = now_ms();
+        self.ours.move_on();
     }
 
     fn repeatable_command(&mut self) -> Words {
@@ -193,13 +201,11 @@ impl Pair {
 
     fn check_transaction(&mut self) {
         let mut story = String::new();
-        let mut watched = Vec::<(Vec<u8>, Version)>::new();
         for _ in 0..self.generator.random.u8(..4) {
             let key = self.generator.make("key").remove(0);
             story += &format!("WATCH {}, ", key.escape_ascii());
-            self.redis.ask(&[b"WATCH", &key[..]]);
-            watched
-                .push((key.clone(), self.owner.engine.watch(&self.owner.context, &[key]).unwrap()));
+            self.redis.watch(&key);
+            self.ours.watch(&key);
             let command = self.repeatable_command();
             // These can be writes that change nothing, which only Redis takes for a change.
             if name(&command) != "ltrim" && !command.iter().any(|it| it.ends_with(b"XAT")) {
@@ -209,13 +215,7 @@ impl Pair {
         }
         let commands =
             Vec::from_iter((0..self.generator.random.u8(..5)).map(|_| self.repeatable_command()));
-        self.redis.ask(&["MULTI"]);
-        for command in &commands {
-            assert_eq!(self.redis.ask(command).text, b"QUEUED");
-        }
-        let theirs = self.redis.ask(&["EXEC"]);
-        let ours =
-            Resp::whole(self.owner.engine.transact(&self.owner.context, &watched, &commands));
+        let (ours, theirs) = (self.ours.transact(&commands), self.redis.transact(&commands));
         if (ours.kind, ours.is_null, ours.items.len())
             != (theirs.kind, theirs.is_null, theirs.items.len())
         {
@@ -230,15 +230,12 @@ impl Pair {
 
     fn check_contents(&mut self) {
         let (ours, theirs) =
-            (contents(|it| self.owner.ask(it), false), contents(|it| self.redis.ask(it), false));
+            (contents(|it| self.ours.ask(it), false), contents(|it| self.redis.ask(it), false));
         match ours.iter().zip(&theirs).find(|(ours, theirs)| !have_same_scores(ours, theirs)) {
             Some((ours, theirs)) => self.differ("the contents", ours, theirs),
             None => assert_eq!(ours.len(), theirs.len()),
         }
-        self.replicate();
-        assert_eq!(self.replica.contents(), self.owner.contents());
-        self.replica = Member::loaded(self.replica.engine.snapshot());
-        assert_eq!(self.replica.contents(), self.owner.contents());
+        self.ours.check_copies();
     }
 
     fn check_keys(&mut self) {
@@ -253,27 +250,17 @@ impl Pair {
         );
     }
 
-    fn replicate(&mut self) {
-        if self.owner.engine.unsealed_bytes() > 0 {
-            self.replica.engine.apply(&self.owner.decide()).unwrap();
-            drop((self.owner.engine.take_garbage(), self.replica.engine.take_garbage()));
-        }
-    }
-
     fn step(&mut self) {
-        self.read_clock();
+        self.move_on();
         match self.generator.random.u16(..1000) {
             0..2 => self.check_contents(),
             2..6 => self.check_rule("flush"),
             6..10 => self.check_lapse(),
             10..20 => {
-                let (version, protocol) = self
-                    .generator
-                    .random
-                    .choice([("2", Protocol::Resp2), ("3", Protocol::Resp3)])
-                    .unwrap();
-                self.redis.ask(&["HELLO", version]);
-                self.owner.context.protocol = protocol;
+                let protocol =
+                    self.generator.random.choice([Protocol::Resp2, Protocol::Resp3]).unwrap();
+                self.redis.speak(protocol);
+                self.ours.speak(protocol);
             }
             20..40 => self.check_keys(),
             40..80 => self.check_transaction(),
@@ -286,16 +273,25 @@ impl Pair {
             }
             _ => self.check_rule("command"),
         }
-        self.replicate();
     }
+}
+
+fn setting(name: &str) -> String {
+    std::env::var(name).unwrap_or_else(|_| panic!("{name} is not set"))
 }
 
 #[test]
 #[ignore = "needs a Redis server, which tests/engine-beside-redis.sh starts"]
 fn random_commands_get_the_replies_that_redis_gives() {
-    let setting = |name| std::env::var(name).unwrap_or_else(|_| panic!("{name} is not set"));
+    match std::env::var("SCRATCH_CACHE_PORTS") {
+        Ok(ports) => compare_with_redis(Cache::on_ports(&ports), CACHE_CLOCK_ERROR_MS),
+        Err(_) => compare_with_redis(Engines::new(), 0),
+    }
+}
+
+fn compare_with_redis(ours: impl Subject, lag_ms: u64) {
     let mut redis =
-        Redis(BufReader::new(UnixStream::connect(setting("SCRATCH_REDIS_SOCKET")).unwrap()));
+        Connection(BufReader::new(UnixStream::connect(setting("SCRATCH_REDIS_SOCKET")).unwrap()));
     let is_redis_8 = redis.ask(&["DELEX", "key"]).kind != b'-';
     for ours in viewsync_engine::COMMANDS.iter().filter(|_| is_redis_8) {
         let theirs = redis.ask(&["COMMAND", "INFO", ours.name]).items.remove(0).items;
@@ -303,14 +299,13 @@ fn random_commands_get_the_replies_that_redis_gives() {
         assert_eq!((ours.arity, ours.fixed_keys), (arity, keys), "{}", ours.name);
     }
     let generator = Generator::new(setting("SEED").parse().unwrap(), is_redis_8);
-    let (owner, replica) = (Member::new(), Member::new());
     let mut pair = Pair {
         redis,
-        owner,
-        replica,
+        ours,
         generator,
         is_redis_8,
-        lag_ms: 0,
+        lag_ms,
+        step_began_ms: 0,
         compared: 0,
         errors: 0,
         differences: 0,
