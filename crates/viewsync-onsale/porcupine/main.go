@@ -12,66 +12,22 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
 	"github.com/anishathalye/porcupine"
 )
 
-// absent stands for a nil reply and for a key that does not exist. No value is ever empty.
-const absent = ""
-
 // patience is how long the search for one key may take.
 const patience = time.Minute
 
 type operation struct {
-	Server   int      `json:"server"`
-	Command  []string `json:"command"`
-	CallNs   int64    `json:"call_ns"`
-	ReturnNs *int64   `json:"return_ns"` // nil if the outcome is unknown
-	Reply    string   `json:"reply"`
-}
-
-// apply is one Redis key: it returns the reply to a command, and the value afterwards.
-func apply(value string, command []string) (reply, next string) {
-	switch command[0] {
-	case "GET":
-		return value, value
-	case "DEL":
-		if value == absent {
-			return "0", absent
-		}
-		return "1", absent
-	case "INCR":
-		number, _ := strconv.ParseInt(value, 10, 64)
-		next = strconv.FormatInt(number+1, 10)
-		return next, next
-	case "SET":
-		has := func(option string) bool { return slices.Contains(command[3:], option) }
-		reply, next = "OK", command[2]
-		if (has("NX") && value != absent) || (has("XX") && value == absent) {
-			reply, next = absent, value
-		}
-		if has("GET") {
-			reply = value
-		}
-		return reply, next
-	}
-	panic("unknown command " + command[0])
-}
-
-var model = porcupine.Model{
-	Init: func() any { return absent },
-	Step: func(state, input, _ any) (bool, any) {
-		op := input.(operation)
-		reply, next := apply(state.(string), op.Command)
-		return op.ReturnNs == nil || reply == op.Reply, next
-	},
-	DescribeOperation: func(input, _ any) string {
-		op := input.(operation)
-		return fmt.Sprintf("s%d %v -> %q", op.Server, op.Command, op.Reply)
-	},
+	Server   int        `json:"server"`
+	Key      string     `json:"key"` // or the tag of a pair of keys
+	Commands [][]string `json:"commands"`
+	CallNs   int64      `json:"call_ns"`
+	ReturnNs *int64     `json:"return_ns"` // nil if the outcome is unknown
+	Replies  []string   `json:"replies"`
 }
 
 func read(path string) map[string][]porcupine.Operation {
@@ -91,8 +47,7 @@ func read(path string) map[string][]porcupine.Operation {
 		if op.ReturnNs != nil {
 			end = *op.ReturnNs
 		}
-		key := op.Command[1]
-		byKey[key] = append(byKey[key], porcupine.Operation{ClientId: op.Server, Input: op, Call: op.CallNs, Return: end})
+		byKey[op.Key] = append(byKey[op.Key], porcupine.Operation{ClientId: op.Server, Input: op, Call: op.CallNs, Return: end})
 	}
 }
 

@@ -3,6 +3,7 @@
 //!
 //! It knows the servers only as processes and Redis ports, and needs `unshare`, `ip` and `nft`.
 
+mod checkout;
 mod cluster;
 mod faults;
 mod fleet;
@@ -20,6 +21,7 @@ use tokio::runtime::{Builder, Handle};
 
 use crate::cluster::{Cluster, System};
 use crate::faults::{Mix, Victim};
+use crate::history::Workload;
 use crate::load::Load;
 
 /// Test viewsync-cache or Redis Cluster under kills, pauses and cuts, in a private network
@@ -27,11 +29,25 @@ use crate::load::Load;
 enum Test {
     /// Race buyers for seats, and check that none is sold twice or lost
     Sale(Args),
+    /// Hold, extend, release and buy baskets with the scripts of examples/checkout, and check every order
+    Checkout(Args),
     /// Record mixed reads and writes in DIR/history.jsonl, for Porcupine
-    History(Args),
+    History {
+        /// Use pairs of keys, with scripts and transactions
+        #[arg(long, conflicts_with = "cold")]
+        atomic: bool,
+        #[command(flatten)]
+        args: Args,
+    },
     /// The on-sale on hundreds of cache servers, on one machine or many
     #[command(subcommand)]
     Fleet(fleet::Command),
+}
+
+enum Clients {
+    Sale,
+    Checkout,
+    History(Workload),
 }
 
 #[derive(clap::Args)]
@@ -61,7 +77,7 @@ struct Args {
     /// Go on until there have been this many faults...
     #[arg(long, default_value_t = 100)]
     faults: usize,
-    /// ...and this many claims or other operations
+    /// ...and this many claims, baskets or other operations
     #[arg(long, default_value_t = 1_000_000)]
     operations: u64,
     /// Operations started each second, answered or not
@@ -76,21 +92,20 @@ struct Args {
 }
 
 fn main() -> anyhow::Result<()> {
-    let (args, is_sale) = match Test::parse() {
-        Test::Sale(args) => (args, true),
-        Test::History(args) => (args, false),
+    let (args, kind) = match Test::parse() {
+        Test::Sale(args) => (args, Clients::Sale),
+        Test::Checkout(args) => (args, Clients::Checkout),
+        Test::History { atomic: true, args } => (args, Clients::History(Workload::Atomic)),
+        Test::History { args, .. } if args.cold => (args, Clients::History(Workload::Cold)),
+        Test::History { args, .. } => (args, Clients::History(Workload::Plain)),
         Test::Fleet(command) => return command.run(),
     };
     network::enter_namespaces()?;
     let clients = Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-    Builder::new_current_thread().enable_all().build()?.block_on(run(
-        args,
-        is_sale,
-        clients.handle(),
-    ))
+    Builder::new_current_thread().enable_all().build()?.block_on(run(args, kind, clients.handle()))
 }
 
-async fn run(args: Args, is_sale: bool, clients: &Handle) -> anyhow::Result<()> {
+async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> {
     let beside = std::env::current_exe()?.with_file_name("viewsync-cache");
     let program = std::path::absolute(args.program.unwrap_or(beside))?;
     std::fs::create_dir(&args.dir)
@@ -114,19 +129,15 @@ async fn run(args: Args, is_sale: bool, clients: &Handle) -> anyhow::Result<()> 
         patience,
     };
     println!("{:?}, {} faults, seed {}", args.system, args.faults, args.seed);
-    if is_sale {
-        sale::run(&load(sale::FRONT_ENDS, sale::PATIENCE), args.seed, args.cold, &victim, faults)
-            .await?;
-    } else {
-        let path = args.dir.join("history.jsonl");
-        history::run(
-            &load(history::FRONT_ENDS, history::PATIENCE),
-            args.seed,
-            args.cold,
-            &path,
-            faults,
-        )
-        .await?;
+    let buyers = load(sale::FRONT_ENDS, sale::PATIENCE);
+    match kind {
+        Clients::Sale => sale::run(&buyers, args.seed, args.cold, &victim, faults).await?,
+        Clients::Checkout => checkout::run(&buyers, args.seed, faults).await?,
+        Clients::History(workload) => {
+            let (load, path) =
+                (load(history::FRONT_ENDS, history::PATIENCE), args.dir.join("history.jsonl"));
+            history::run(&load, args.seed, workload, &path, faults).await?;
+        }
     }
     cluster.until_whole().await
 }

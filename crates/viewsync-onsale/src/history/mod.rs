@@ -1,15 +1,18 @@
 //! Records reads and writes under faults, one JSON line each, for `porcupine/` to check.
 
+mod atomic;
+
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use redis::Value;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use crate::front_end::FrontEnd;
+use crate::front_end::{FrontEnd, Response};
 use crate::load::Load;
 
 /// Enough that a read is seldom kept from a stalled server by the writes ahead of it in a pipeline.
@@ -28,6 +31,16 @@ const COLD_OVERWRITE_LAG: i64 = 200;
 const COLD_READ_LAG: i64 = 3000;
 /// Reads stray a little, so that some keys are read twice, and through different servers.
 const COLD_READ_SPREAD: i64 = 2;
+
+/// Between reading a watched key and the transaction, so that others get to change it.
+const WATCHING_TAKES: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub enum Workload {
+    Plain,
+    Cold,
+    Atomic,
+}
 
 /// A key in use. Each operation in flight holds a clone of its name.
 #[derive(Clone, Default)]
@@ -50,56 +63,89 @@ impl Key {
 #[derive(Serialize)]
 struct Operation {
     server: usize,
-    command: Vec<String>,
+    /// Or the tag of a pair of keys.
+    key: String,
+    /// They must all take effect at one instant.
+    commands: Vec<Vec<String>>,
     call_ns: u128,
     /// `None` if nobody knows whether the command took effect.
     return_ns: Option<u128>,
-    reply: Option<String>,
+    replies: Vec<Option<String>>,
 }
 
-fn choose_command(random: &mut fastrand::Rng, key: &str, number: u64) -> String {
+fn words(line: String) -> Vec<String> {
+    line.split(' ').map(String::from).collect()
+}
+
+fn choose_command(random: &mut fastrand::Rng, key: &str, number: u64) -> Vec<String> {
     // Far enough apart that no run of INCRs turns one into another.
     let value = (number + 1) * 1000;
-    match random.u8(..100) {
+    words(match random.u8(..100) {
         0..45 => format!("GET {key}"),
         45..70 => format!("INCR {key}"),
         70..80 => format!("SET {key} {value}"),
         80..88 => format!("SET {key} {value} NX"),
         88..95 => format!("SET {key} {value} XX GET"),
         _ => format!("DEL {key}"),
-    }
+    })
 }
 
 /// Each key is written, overwritten a moment later, and then only read, some joins later. A key that is written
 /// often heals at its next write, and so hides a joiner that has an old value.
-fn choose_cold_command(random: &mut fastrand::Rng, number: u64) -> String {
+fn choose_cold_command(random: &mut fastrand::Rng, number: u64) -> Vec<String> {
     // Signed, so that the first commands go to keys of their own, and do not crowd onto one.
     let newest = (number / 3) as i64;
-    match number % 3 {
+    words(match number % 3 {
         0 => format!("SET cold{newest} 1"),
         1 => format!("SET cold{} 2", newest - COLD_OVERWRITE_LAG),
         _ => format!("GET cold{}", newest - COLD_READ_LAG + random.i64(0..COLD_READ_SPREAD)),
-    }
+    })
 }
 
 /// `None` if the operation is promised to have had no effect. If it had one, the check fails.
-async fn perform(via: Arc<FrontEnd>, line: String, began: Instant) -> Option<Operation> {
-    let words: Vec<&str> = line.split(' ').collect();
+async fn perform(
+    via: Arc<FrontEnd>,
+    key: String,
+    commands: Vec<Vec<String>>,
+    began: Instant,
+) -> Option<Operation> {
     let call_ns = began.elapsed().as_nanos();
-    let (server, response) = via.route(&words).await;
-    let (return_ns, reply) = match response {
-        Ok(reply) => (Some(began.elapsed().as_nanos()), reply),
-        Err(failure) if failure.is_definite() || words[0] == "GET" => return None,
-        Err(_) => (None, None),
+    let (server, response) = via.route_by(&key, |host| send(&via, host, &commands)).await;
+    let is_read = matches!(&*commands[0][0], "GET" | "MGET");
+    let (return_ns, replies) = match response {
+        Ok(reply) => (Some(began.elapsed().as_nanos()), flatten(reply?)),
+        Err(failure) if failure.is_definite() || is_read => return None,
+        Err(_) => (None, Vec::new()),
     };
-    let command = words.into_iter().map(String::from).collect();
-    Some(Operation { server, command, call_ns, return_ns, reply })
+    Some(Operation { server, key, commands, call_ns, return_ns, replies })
+}
+
+/// `None` if a transaction was not run, since its watched key changed or could not be read.
+async fn send(via: &FrontEnd, host: usize, commands: &[Vec<String>]) -> Response<Option<Value>> {
+    if commands[0][0] != "WATCH" {
+        return via.call_all(host, commands).await.map(Some);
+    }
+    // A watch belongs to a connection, so it needs one of its own.
+    let own = FrontEnd::new(PATIENCE);
+    let Ok(()) = own.call_all(host, &commands[..1]).await else { return Ok(None) };
+    let Ok(read) = own.call_all(host, &commands[1..2]).await else { return Ok(None) };
+    tokio::time::sleep(WATCHING_TAKES).await;
+    let replies: Option<Value> = own.call_all(host, &commands[2..]).await?;
+    Ok(replies.map(|replies| Value::Array(vec![read, replies])))
+}
+
+fn flatten(reply: Value) -> Vec<Option<String>> {
+    match reply {
+        Value::Array(items) => items.into_iter().flat_map(flatten).collect(),
+        // The model gives no error, so it rejects one inside a transaction's reply.
+        other => vec![redis::from_redis_value(other).unwrap_or_else(|it| Some(it.to_string()))],
+    }
 }
 
 pub async fn run(
     load: &Load,
     seed: u64,
-    cold: bool,
+    workload: Workload,
     path: &Path,
     faults: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
@@ -108,13 +154,17 @@ pub async fn run(
     let mut keys = vec![Key::default(); KEYS];
     let start = |via, number, _| {
         let key = keys[random.usize(..KEYS)].take(number);
-        let command = match cold {
-            true => choose_cold_command(&mut random, number),
-            false => choose_command(&mut random, &key, number),
+        let (name, commands) = match workload {
+            Workload::Plain => (key.to_string(), vec![choose_command(&mut random, &key, number)]),
+            Workload::Atomic => (key.to_string(), atomic::choose(&mut random, &key, number)),
+            Workload::Cold => {
+                let command = choose_cold_command(&mut random, number);
+                (command[1].clone(), vec![command])
+            }
         };
         async move {
             let _in_flight = key;
-            perform(via, command, began).await
+            perform(via, name, commands, began).await
         }
     };
     load.run(faults, start, |result| results.push(result)).await?;
@@ -128,5 +178,13 @@ pub async fn run(
     println!("{} operations, {answered} answered: {}", results.len(), path.display());
     // A system that answered nothing would be linearizable.
     anyhow::ensure!(answered > results.len() / 2, "too few operations were answered");
+    if matches!(workload, Workload::Atomic) {
+        for kind in ["EVAL", "MULTI", "WATCH", "MSET"] {
+            let is_one = |it: &&Operation| it.commands[0][0] == kind && it.return_ns.is_some();
+            let count = results.iter().flatten().filter(is_one).count();
+            println!("  {kind}: {count}");
+            anyhow::ensure!(count > answered / 200, "too few of {kind} were answered");
+        }
+    }
     Ok(())
 }

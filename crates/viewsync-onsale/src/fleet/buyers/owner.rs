@@ -97,7 +97,8 @@ impl Owner {
 
     async fn ask(&self, sentinel: usize) -> Option<()> {
         let words = ["SENTINEL", "GET-MASTER-ADDR-BY-NAME", &self.name()];
-        let (host, port): (String, String) = self.front_end.call(sentinel, &words).await.ok()?;
+        let master: Option<(String, String)> = self.front_end.call(sentinel, &words).await.ok()?;
+        let (host, port) = master?;
         self.move_to(&host, &port);
         Some(())
     }

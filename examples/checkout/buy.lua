@@ -1,0 +1,17 @@
+-- Buys a basket that is still held. KEYS: its order, and then its seats. ARGV: the basket.
+-- The order keeps the answer, so a copy of this request gets the same one.
+local order, seats = KEYS[1], { unpack(KEYS, 2) }
+local answer = redis.call('HGET', order, 'state')
+if answer then return answer end
+
+for _, seat in ipairs(seats) do
+  if redis.call('GET', seat) ~= 'held:' .. ARGV[1] then
+    redis.call('HSET', order, 'state', 'lapsed')
+    redis.call('EXPIRE', order, 24 * 60 * 60)
+    return 'lapsed'
+  end
+end
+
+for _, seat in ipairs(seats) do redis.call('SET', seat, 'sold:' .. ARGV[1]) end
+redis.call('HSET', order, 'state', 'bought', 'seats', cjson.encode(seats))
+return 'bought'
