@@ -302,8 +302,10 @@ impl Remains {
 
     /// For each sender, the last chunk that may be replayed. The view may have had a successor, unless
     /// nothing is lost. Safe delivery then allows only what is certain to have been in its cut.
+    /// A log does not know that of its last chunks, and they may be stable, so a durable group keeps them all.
     fn bound(&self, origin: Origin, known: &[&Holdings]) -> Vec<u64> {
-        let is_safe = self.view.configuration.delivery == Delivery::Safe;
+        let is_safe =
+            self.view.configuration.delivery == Delivery::Safe && !self.view.configuration.durable;
         let most_committed = |sender| known.iter().map(|it| it.committed[sender]).fold(0, u64::max);
         match known.iter().find_map(|it| it.cut.clone()) {
             _ if origin == Origin::NothingLost => vec![u64::MAX; self.streams.len()],
