@@ -44,6 +44,17 @@ fn the_same_seeds_keep_every_promise_without_stops() {
 }
 
 #[test]
+fn durable_groups_keep_every_promise() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
+    for (seeds, members) in [(2_000, None), (20, Some(16))] {
+        let options = Options { members, durable: true, ..Options::default() };
+        let campaign = Campaign::run(0..seeds, threads, 3, options);
+        assert!(campaign.failures.is_empty(), "with {options:?}:\n{campaign}");
+        assert!(campaign.reached.contains_key("wrote a checkpoint"), "{campaign}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..50 {
         let elsewhere = std::thread::spawn(move || run(seed, Options::default()));

@@ -9,6 +9,7 @@ mod broadcast;
 mod calls;
 mod committed;
 mod distant_members;
+mod durable;
 mod eviction;
 mod evidence;
 mod false_orders;

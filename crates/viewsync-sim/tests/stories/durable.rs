@@ -1,0 +1,273 @@
+//! Durable groups: nothing is said before it is on disk, and a power cut needs no operator.
+
+use viewsync_proto::{Delivery, Origin, Phase, Refusal, SendError};
+use viewsync_sim::{Disk, Health, Layout, MS, MessageId, SECOND};
+
+use crate::stage::Stage;
+
+/// Long enough for any answer, and too short for an eviction.
+const A_MOMENT: u64 = 80 * MS;
+
+fn layout(servers: usize) -> Layout {
+    Layout { durable: true, starts_by_itself: false, ..Layout::plain(servers, Delivery::OnReceipt) }
+}
+
+/// Each disk has old copies, and all of them lack the sale.
+fn after_a_sale<const N: usize>() -> (Stage, [usize; N], MessageId) {
+    let (mut stage, everyone) = Stage::from(layout(N));
+    stage.chatter(&everyone[..1], 500 * MS);
+    let sale = stage.send_until_stable(everyone[0]);
+    stage.wait(A_MOMENT);
+    (stage, everyone, sale)
+}
+
+fn cut_power(stage: &mut Stage, servers: &[usize]) {
+    for &server in servers {
+        stage.lose_last_words(server);
+        stage.vanish(server);
+    }
+}
+
+fn set_durable(stage: &mut Stage, durable: bool) {
+    let mut file = stage.first_file(0);
+    file.durable = durable;
+    stage.servers().for_each(|server| stage.set_file(server, 0, Some(file.clone())));
+}
+
+#[track_caller]
+fn assert_returns_whole(stage: &mut Stage, everyone: &[usize], sale: MessageId) {
+    stage.until_view_of(everyone);
+    stage.send_until_stable(everyone[0]);
+    assert!(everyone.iter().all(|&server| stage.has(server, sale)));
+    assert!(stage.history(0).all(|view| view.origin != Origin::MayHaveLost));
+}
+
+#[test]
+fn a_power_cut_is_mended_by_a_flush_in_the_same_epoch() {
+    for cut in [2, 3] {
+        let (mut stage, everyone, sale) = after_a_sale::<3>();
+        cut_power(&mut stage, &everyone[..cut]);
+        stage.start_all(&everyone);
+        assert_returns_whole(&mut stage, &everyone, sale);
+        assert_eq!((stage.epochs(), stage.count("began to learn")), (1, 0));
+    }
+}
+
+#[test]
+fn a_roster_of_one_comes_back_by_itself() {
+    let (mut stage, only, sale) = after_a_sale::<1>();
+    stage.restart(only[0], Disk::Kept);
+    assert_returns_whole(&mut stage, &only, sale);
+}
+
+#[test]
+fn a_send_that_two_disks_committed_outlives_either_of_them() {
+    for disk in [Disk::Empty, Disk::TornSave, Disk::OldSave(9)] {
+        for victim in 0..2 {
+            let (mut stage, everyone @ [a, _, c], _) = after_a_sale();
+            stage.isolate(c);
+            let sale = stage.send(a);
+            stage.until(|stage| stage.is_committed(0, sale));
+            cut_power(&mut stage, &everyone);
+            stage.heal();
+            stage.start(everyone[victim], disk);
+            stage.start_all(&everyone);
+            assert_returns_whole(&mut stage, &everyone, sale);
+        }
+    }
+}
+
+#[test]
+fn an_old_disk_never_founds_whichever_server_has_it() {
+    for victim in 0..3 {
+        let (mut stage, everyone, sale) = after_a_sale::<3>();
+        cut_power(&mut stage, &everyone);
+        stage.start(victim, Disk::OldSave(9));
+        stage.start_all(&everyone);
+        assert_returns_whole(&mut stage, &everyone, sale);
+        assert_eq!(stage.epochs(), 2);
+    }
+}
+
+#[test]
+fn two_disks_of_three_wait_for_force_and_then_lose_nothing() {
+    let (mut stage, everyone @ [a, b, gone], sale) = after_a_sale();
+    let views = stage.views();
+    cut_power(&mut stage, &everyone);
+    stage.start_all(&[a, b]);
+    stage.wait(10 * SECOND);
+    assert_eq!(stage.views(), views);
+    stage.force_as_printed(&[gone]);
+    assert_returns_whole(&mut stage, &[a, b], sale);
+}
+
+#[test]
+fn one_disk_beside_two_empty_ones_waits_for_force() {
+    let (mut stage, everyone @ [a, b, c], _) = after_a_sale();
+    stage.isolate(c);
+    let sale = stage.send(a);
+    stage.until(|stage| stage.is_committed(0, sale));
+    cut_power(&mut stage, &everyone);
+    stage.heal();
+    [a, b].into_iter().for_each(|server| stage.start(server, Disk::Empty));
+    stage.start(c, Disk::Kept);
+    stage.force_as_asked();
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+#[test]
+fn a_chunk_is_neither_acknowledged_nor_delivered_before_it_is_synced() {
+    let (mut stage, [a, b, c], _) = after_a_sale();
+    [a, b].into_iter().for_each(|server| stage.set_health(server, Health::Hung));
+    let sale = stage.send(a);
+    stage.wait(A_MOMENT);
+    assert!(stage.has(c, sale), "the others sync while the sender does");
+    assert!(!stage.is_committed(0, sale) && !stage.has(a, sale) && !stage.has(b, sale));
+    stage.set_health(b, Health::Sound);
+    stage.until(|stage| stage.is_committed(0, sale));
+}
+
+#[test]
+fn a_barrier_waits_for_no_disk() {
+    let (mut stage, everyone @ [a, ..], _) = after_a_sale::<3>();
+    everyone.into_iter().for_each(|server| stage.set_health(server, Health::Hung));
+    stage.chatter(&everyone, 5 * MS);
+    stage.begin_barrier(a, 0).unwrap();
+    stage.wait(10 * MS);
+    assert_eq!(stage.app(a, 0).unwrap().open_barriers(), 0);
+}
+
+/// One of two survivors has its disk hang as it reaches `step` of the flush, and then nobody may reach `next`.
+fn assert_flush_waits(step: &'static str, next: &'static str) {
+    for slow in 0..2 {
+        let (mut stage, everyone @ [a, b, c], _) = after_a_sale();
+        stage.crash(c);
+        stage.until_it(everyone[slow], step);
+        stage.set_health(everyone[slow], Health::Hung);
+        stage.wait(A_MOMENT);
+        assert_eq!(stage.count(next), 0);
+        stage.set_health(everyone[slow], Health::Sound);
+        stage.until_view_of(&[a, b]);
+    }
+}
+
+#[test]
+fn a_promise_waits_for_the_disk() {
+    assert_flush_waits("wedged", "proposed");
+}
+
+#[test]
+fn an_acceptance_waits_for_the_disk() {
+    assert_flush_waits("accepted a proposal", "decided");
+}
+
+#[test]
+fn no_application_is_handed_a_view_that_is_on_too_few_disks() {
+    let (mut stage, [a, b, c], _) = after_a_sale();
+    let views = stage.views();
+    stage.crash(c);
+    let first = stage.until_anyone("installed a view");
+    stage.set_health(first, Health::Hung);
+    stage.wait(A_MOMENT);
+    assert_eq!(stage.views(), views);
+    stage.set_health(first, Health::Sound);
+    stage.until_view_of(&[a, b]);
+}
+
+#[test]
+fn a_founder_is_not_confirmed_while_a_log_could_bring_back_a_place() {
+    let (mut stage, everyone @ [a, b, c], sale) = after_a_sale();
+    cut_power(&mut stage, &everyone);
+    stage.start_all(&[a, b]);
+    stage.wait(2 * SECOND);
+    stage.set_health(a.max(b), Health::Hung);
+    stage.start(c, Disk::Empty);
+    stage.wait(2 * SECOND);
+    assert_eq!(stage.epochs(), 1);
+    stage.set_health(a.max(b), Health::Sound);
+    assert_returns_whole(&mut stage, &everyone, sale);
+}
+
+#[test]
+fn a_founder_sends_nothing_alone_and_can_be_forced_once_it_is_deserted() {
+    let (mut stage, [a, b], sale) = after_a_sale();
+    stage.restart(b, Disk::Empty);
+    stage.until(|stage| stage.epochs() == 2);
+    stage.crash(b);
+    let waiting = stage.send(a);
+    stage.until(|stage| stage.outcome(waiting).is_some());
+    assert!(!stage.has(a, waiting));
+    stage.force_as_printed(&[b]);
+    stage.until(|stage| stage.epochs() == 3);
+    assert_returns_whole(&mut stage, &[a], sale);
+}
+
+#[test]
+fn a_log_remembers_having_confirmed_a_founder_that_may_have_sold_alone() {
+    let (mut stage, both @ [a, b], _) = after_a_sale();
+    stage.abandon(b, 0);
+    stage.wait(2 * SECOND);
+    assert!(stage.force(0, &[]));
+    stage.until_view_of(&[a]);
+    stage.send_until_stable(a);
+    cut_power(&mut stage, &both);
+    stage.start(a, Disk::Empty);
+    stage.start(b, Disk::Kept);
+    stage.force_as_asked();
+    assert_eq!(stage.view().origin, Origin::MayHaveLost);
+}
+
+#[test]
+fn a_bad_disk_costs_only_its_members_place() {
+    for health in [Health::Full, Health::Hung, Health::ReadOnly, Health::Dead] {
+        let (mut stage, everyone @ [a, b, c], _) = after_a_sale();
+        stage.set_health(a, health);
+        let sale = stage.send(b);
+        stage.until_view_of(&[b, c]);
+        stage.chatter(&[b], 3 * SECOND);
+        assert!(stage.is_stable(sale) && stage.view().members.len() == 2, "{health:?}");
+        stage.set_health(a, Health::Sound);
+        assert_returns_whole(&mut stage, &everyone, sale);
+    }
+}
+
+#[test]
+fn a_group_with_no_room_refuses_sends_and_goes_on_once_it_has_some() {
+    let (mut stage, everyone @ [a, b, c], sale) = after_a_sale();
+    [a, b].into_iter().for_each(|server| stage.set_health(server, Health::Full));
+    stage.wait(2 * SECOND);
+    assert_eq!(stage.status(c, 0).unwrap().phase, Phase::Primary);
+    assert_eq!(stage.try_send(c, false), Err(SendError::Refused(Refusal::DiskFull)));
+    [a, b].into_iter().for_each(|server| stage.set_health(server, Health::Sound));
+    stage.wait(SECOND);
+    assert_returns_whole(&mut stage, &everyone, sale);
+}
+
+#[test]
+fn a_group_that_is_made_durable_confirms_nothing_more_until_its_state_is_on_disk() {
+    let (mut stage, everyone @ [a, ..], old_sale) = after_a_sale::<3>();
+    set_durable(&mut stage, false);
+    stage.until(|stage| everyone.iter().all(|&server| !stage.has_log(server, 0)));
+    stage.send_until_stable(a);
+    set_durable(&mut stage, true);
+    stage.until_it(a, "wedged");
+    let sale = stage.send_until_stable(a);
+    cut_power(&mut stage, &everyone);
+    stage.start_all(&everyone);
+    assert_returns_whole(&mut stage, &everyone, sale);
+    assert!(stage.has(a, old_sale));
+}
+
+#[test]
+fn a_group_that_stops_being_durable_says_nothing_until_its_logs_have_gone() {
+    let (mut stage, [a, b], _) = after_a_sale();
+    set_durable(&mut stage, false);
+    stage.until_it(b, "installed a view");
+    stage.set_health(b, Health::Hung);
+    let sale = stage.send(a);
+    stage.wait(A_MOMENT);
+    assert!(stage.has_log(b, 0) && !stage.is_committed(0, sale));
+    stage.set_health(b, Health::Sound);
+    stage.until(|stage| stage.is_stable(sale));
+    assert!(!stage.has_log(b, 0));
+}
