@@ -24,6 +24,7 @@ def _noted_roster(note: Path) -> list[str] | None:
 class Disks:
     def __init__(self, folder: Path, servers: list[str], fillable: bool):
         self._folder, self._servers = folder, servers
+        self._damage: dict[str, str] = {}  # what has been done to each server's saves since it last started
         for server in servers:
             self.data_dir(server).mkdir(parents=True)
             if fillable:
@@ -60,8 +61,11 @@ class Disks:
             with suppress(shutil.Error):  # a file was renamed meanwhile; the rest is copied
                 shutil.copytree(self.data_dir(server), self._folder / age / server)
 
-    def prepare(self, server: str, disk: str) -> None:
-        """It is "kept", "empty", "old", "recent", or "without GROUP"."""
+    def prepare(self, server: str, disk: str) -> dict[str, str]:
+        """It is "kept", "empty", "old", "recent", or "without GROUP".
+
+        Returns the groups whose places it may hold, each with whether that is its "own" or an "old" copy.
+        """
         if disk.startswith("without "):
             self.note(server, disk.removeprefix("without ")).unlink(missing_ok=True)
         elif disk != "kept":
@@ -69,11 +73,15 @@ class Disks:
         if disk in ("old", "recent"):
             shutil.copytree(self._folder / disk / server, self.data_dir(server))
         self.data_dir(server).mkdir(exist_ok=True)
+        damage = self._damage.pop(server, None)
+        files = [*self.data_dir(server).glob("*.saved"), *self.data_dir(server).glob("*.checkpoint")]
+        age = "old" if damage == "old" or disk in ("old", "recent") else "own"
+        return {file.stem: age for file in files if damage in (None, "old")}
 
     def damage_saves(self, server: str, how: str, rng: random.Random) -> int:
         """What it has saved is "deleted", "truncated", "flipped", or "old" as on the recent copy. Counts the files."""
         source = self._folder / "recent" / server if how == "old" else self.data_dir(server)
-        files = sorted(source.glob("*.saved"))
+        files, self._damage[server] = sorted(source.glob("*.saved")), how
         for file in files:
             contents = bytearray(file.read_bytes())
             # A header and a trailer are short, and would seldom be hit by chance.

@@ -79,7 +79,7 @@ class Injector:
         return fault
 
     def undo(self, fault: Fault, disks: dict[str, str]) -> None:
-        fleet, began = self._fleet, now()
+        fleet, began, places = self._fleet, now(), {}
         self._network.heal(fault.id)
         fault.over.set()
         for server in fault.servers:
@@ -90,7 +90,7 @@ class Injector:
                         with suppress(subprocess.TimeoutExpired):  # one that never connected dials on
                             fleet.clients[server].wait(EXIT_S if fault.kind == "stop" else 0.3)
                         fleet.start_client(server)
-                    fleet.start_server(server, disks[server])
+                    places[server] = fleet.start_server(server, disks[server])
                 case "pause":
                     fleet.servers[server].send_signal(signal.SIGCONT)
                 case "slow":
@@ -99,7 +99,9 @@ class Injector:
                     self.await_exit(fleet.clients[server], server, fault)
                     fleet.start_client(server)
         do = AS_RECORDED.get(fault.kind, fault.kind)
-        self._record.write("undo", id=fault.id, do=do, servers=fault.servers, began=began, disks=disks)
+        self._record.write(
+            "undo", id=fault.id, do=do, servers=fault.servers, began=began, disks=disks, places=places
+        )
         self.in_force.remove(fault)
 
     def await_exit(self, process: subprocess.Popen, server: str, fault: Fault) -> None:

@@ -61,14 +61,16 @@ class Fleet:
         for server in servers:
             self.servers[server].send_signal(signal.SIGHUP)
 
-    def start_server(self, server: str, disk: str = "kept") -> None:
-        self.disks.prepare(server, disk)
+    def start_server(self, server: str, disk: str = "kept") -> dict[str, str]:
+        """Returns the places that it found on its disk."""
+        places = self.disks.prepare(server, disk)
         program = self._programs / ("viewsync-cache" if self.plan.cache else "viewsync")
         command = [*inside(server), program, "serve", "--fleet", f"{server}.toml", "--name", server]
         command += ["--data-dir", self.disks.data_dir(server), "--log-format", "json"]
         with (self.folder / "logs" / f"{server}.log").open("a") as log:
             how = {"cwd": self.folder, "stdout": log, "stderr": log}
             self.servers[server] = subprocess.Popen(command, env=os.environ | self._logging, **how)
+        return places
 
     def start_client(self, server: str) -> None:
         self.kill_client(server)

@@ -14,6 +14,10 @@ def restart(began, seconds, keepers, lossless):
     return line(seconds, "restart", group="g", began=began * SECOND, keepers=list(keepers), lossless=lossless)
 
 
+def start(seconds, number, server, **places):
+    return line(seconds, "undo", id=number, began=seconds * SECOND, places={server: places})
+
+
 def state(count, total):
     return {"tally": {"a": [count, total]}}
 
@@ -46,6 +50,7 @@ def group_record():
         ]
     record["a.2"] += [send(9.5, 1), told(9.7, "stable", 1, "a/2")]
     faults = [fault(5 + number / 10, number, "stop", server) for number, server in enumerate("abc")]
+    faults += [start(7, 0, "a", g="own"), start(7.1, 1, "b", g="own")]
     return record | {
         "faults": [*faults, restart(4, 9, "abc", True), restart(10, 14, "b", False), line(15, "end")]
     }
@@ -68,9 +73,11 @@ def resume_with(**fields):
 
 GROUP_CASES = [
     ("one-primary", resume_with(members=["a/2"])),
-    ("one-primary", drop("b.1", 6.1)),
-    ("one-primary", change("faults", 5.1, do="kill")),
-    ("one-primary", add("faults", line(7, "undo", id=1, began=7 * SECOND, disks={"b": "empty"}))),
+    ("one-primary", drop("faults", 7.1)),
+    ("one-primary", change("faults", 7.1, places={"b": {}})),
+    ("one-primary", change("faults", 7.1, places={"b": {"another": "own"}})),
+    ("one-primary", change("faults", 7.1, places={"b": {"g": "old"}})),
+    ("one-primary", add("faults", start(7.5, 9, "b"))),
     ("resumed-views-lose-nothing", resume_with(**state(0, 0))),
     ("resumed-views-lose-nothing", resume_with(**state(1, 1))),
     ("resumed-views-lose-nothing", resume_with(**state(2, 1 + 3))),
@@ -112,13 +119,13 @@ class Doctored(Trial):
         self.hold(cache_record, judge_cache, CACHE_CASES)
 
     def test_a_member_that_read_no_view_does_not_count_if_it_may_have_been_killed(self):
-        for faults, broken in (([], 0), ([fault(7, 9, "kill", "b")], 1)):
+        for faults, broken in (([], 0), ([start(7.5, 9, "b")], 1)):
             record = group_record() | {"b.1": [line(0.5, "reset"), line(6.1, "left")]}
             record["faults"] += faults
             self.assertEqual(judge_group(record)["one-primary"].broken, broken)
 
     def test_the_audit_is_overruled_only_for_a_majority_that_saved(self):
-        for doctor, still_broken in ((both(), 0), (drop("b.1", 6.1), 1)):
+        for doctor, still_broken in ((both(), 0), (drop("faults", 7.1), 1)):
             doctor(record := group_record())
             audit.allow_for_resuming(verdict := Verdict(1, 1), history_of(record))
             self.assertEqual(verdict.broken, still_broken)

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 
 from ..record import NEVER, SECOND
-from .history import History, Process, Stay, last_view, server_of
+from .history import History, Stay, last_view, server_of
 from .verdict import Verdict
 
 DEADLINE = 5 * SECOND
@@ -25,30 +25,25 @@ def one_story(history: History, verdict: Verdict):
 
 
 def resumed(history: History, before: Stay, after: Stay) -> set[str]:
-    """The members of one view that were stopped, saved their place, and are in the next under a new name."""
-    timeline = history.timeline
-    disks = {undo["id"]: undo["disks"] for undo in timeline.lines["undo"] if "disks" in undo}
+    """The members of one view that restarted with their places on disk, and are in the next under new names."""
 
-    def left_a_file(process: Process) -> bool:
-        if not process.left or process.left >= after.t:
-            return False
-        stops = timeline.hits(process.server, process.first, process.left, ("stop",))
-        return bool(stops) and disks.get(stops[-1]["id"], {}).get(process.server) != "empty"
-
-    def has_saved(name: str) -> bool:
-        if name in history.members:
-            return left_a_file(history.members[name].process)
-        # It ended before it had read any view, so any process of about that time may have had the name.
+    def places(name: str) -> list[str | None]:
+        """What its server found at each start since, as the driver saw it."""
         server = server_of(name)
-        kills = timeline.hits(server, 0, after.t, ("kill", "vanish"))
-        return any(
-            left_a_file(process) and all(kill["t"] < min(process.last, before.t) for kill in kills)
-            for process in history.processes
-            if process.server == server and process.last > before.t - DEADLINE
-        )
+        undos = history.timeline.lines["undo"]
+        starts = [undo for undo in undos if server in undo.get("places", ()) and undo["began"] < after.t]
+        if name in history.members:
+            starts = [undo for undo in starts if undo["began"] > history.members[name].stays[0].t]
+        else:  # It ended before it had read any view, so only the last start is certain to have come later.
+            starts = [undo for undo in starts[-1:] if undo["t"] > before.t - DEADLINE]
+        return [undo["places"][server].get(history.group.name) for undo in starts]
 
     renamed = {server_of(name) for name in after.members if name not in before.members}
-    return {name for name in before.members if server_of(name) in renamed and has_saved(name)}
+    found = {name: places(name) for name in before.members if server_of(name) in renamed}
+    with_place = {name for name, ages in found.items() if ages and all(ages)}
+    # An old copy counts only among so many that they meet every majority in two.
+    has_slack = 2 * len(with_place | set(before.members) & set(after.members)) >= len(before.members) + 2
+    return {name for name in with_place if has_slack or "old" not in found[name]}
 
 
 def one_primary(history: History, verdict: Verdict):

@@ -156,9 +156,9 @@ impl<'a> Story<'a> {
         self.death_of(member).map_or(NEVER, |fault| fault.at)
     }
 
-    /// Whether SIGTERM ended a member's process, and no kill or crash cut its stop short.
-    pub fn was_stopped(&self, member: &Member) -> bool {
-        self.death_of(member).is_some_and(|fault| fault.kind == Kind::Stop)
+    /// Whether SIGTERM ended a member's process, nothing cut its stop short, and it kept its disk.
+    pub fn has_saved(&self, member: &Member) -> bool {
+        self.death_of(member).is_some_and(|fault| fault.kind == Kind::Stop && !fault.swaps_disk)
             && self
                 .actors
                 .iter()

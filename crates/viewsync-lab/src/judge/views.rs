@@ -72,7 +72,7 @@ fn successions(story: &Story<'_>, findings: &mut Findings) {
         // A member that was stopped votes from its saved file, and goes on under a new name.
         let is_back =
             |member: &Member| new.view.members.iter().any(|it| it.server == member.server);
-        let resumed = gone.iter().filter(|it| story.was_stopped(it) && is_back(it)).count();
+        let resumed = gone.iter().filter(|it| story.has_saved(it) && is_back(it)).count();
         let kept = old.view.members.len() - gone.len() + resumed;
         if new.view.id.number == old.view.id.number + 1 && !old.is_majority(kept) {
             let size = old.view.members.len();

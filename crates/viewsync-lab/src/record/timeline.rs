@@ -29,6 +29,9 @@ pub struct Fault {
     pub undo_slack: Micros,
     /// The group, and the number of the view, in whose flush its victims stopped themselves.
     pub trapped_in: Option<(usize, u64)>,
+    /// Whether its servers come back with an empty or an old disk.
+    #[serde(default)]
+    pub swaps_disk: bool,
 }
 
 impl Fault {
@@ -45,6 +48,7 @@ impl Fault {
             slack: 0,
             undo_slack: 0,
             trapped_in: None,
+            swaps_disk: false,
         }
     }
 

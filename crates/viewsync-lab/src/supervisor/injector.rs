@@ -11,7 +11,7 @@ use super::site::Site;
 use crate::clock::{MILLISECOND, Micros, NEVER, Window};
 use crate::plan::faults::{Firing, Victims, firings, forecast};
 use crate::plan::layout::group_name;
-use crate::plan::scenario::{Direction, Kind, Pick};
+use crate::plan::scenario::{Direction, Disk, Kind, Pick};
 use crate::record::board::{ANY_GROUP, Gauge};
 use crate::record::diary::Jotting;
 use crate::record::timeline::Fault;
@@ -242,6 +242,7 @@ impl<'a> Injector<'a> {
             far: victims.far,
             direction: spec.direction.unwrap_or(Direction::Both),
             trapped_in,
+            swaps_disk: spec.disk.unwrap_or_default() != Disk::Kept,
             ..Fault::new(firing.id, spec.kind, here.clone(), at)
         };
         self.site.diary.jot(&Jotting::Fault(fault.clone()))?;
