@@ -119,6 +119,11 @@ impl Layout {
         self.wiring.latency + self.wiring.jitter + self.turn_delay
     }
 
+    /// The longest that a chunk waits for a sound disk: for the append under way, and for its own.
+    pub(crate) fn longest_sync(&self) -> Micros {
+        if self.durable { 4 * self.disk_delay } else { 0 }
+    }
+
     /// Adds stops and their disks to most runs.
     pub(crate) fn with_stops(self, dice: &mut Dice) -> Layout {
         Layout {

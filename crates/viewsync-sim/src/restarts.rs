@@ -26,7 +26,9 @@ pub(crate) fn calm_restart(world: &mut World, operators: &[Operator], dice: &mut
     world.set_load(Some(Load { gap: 20 * MS, burst: 2, bytes: 200 }));
     let (mut end, mut bad_disk): (fn(&mut World, usize), _) = (World::stop, None);
     if world.layout().durable {
-        world.run_for(200 * MS)?;
+        // One from before a `force` is of another history, and rightly takes an operator.
+        world.discard_backups();
+        world.run_for(500 * MS)?;
         if world.is_all_on_disk() {
             end = dice.pick(&[World::stop, World::crash, World::vanish]);
             let has_slack = operators.iter().all(|it| it.plan().roster.len() > 1);

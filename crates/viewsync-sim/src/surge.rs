@@ -129,7 +129,9 @@ impl Surge<'_> {
     /// A send is stable as soon as the last application has delivered it and word of that has gone
     /// round. If a wake-up is lost, an alarm still comes to the rescue, so only a deadline shows it.
     fn demand_promptness(&mut self) -> Checked {
-        let deadline = PROMPT_HOPS * self.world.layout().longest_hop() + 3 * SHORTEST_TICK;
+        let layout = self.world.layout();
+        let deadline =
+            PROMPT_HOPS * layout.longest_hop() + 3 * SHORTEST_TICK + layout.longest_sync();
         for laggard in self.dice.shuffled(self.members.clone()).into_iter().take(3) {
             await_that(self.world, "no-lost-sends", PATIENCE, |world| unfinished(world))?;
             let (sender, world) = (self.anyone(), &mut *self.world);

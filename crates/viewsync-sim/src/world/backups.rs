@@ -93,6 +93,10 @@ impl World {
         }
     }
 
+    pub(crate) fn discard_backups(&mut self) {
+        self.servers.iter_mut().flat_map(|it| &mut it.seats).for_each(|seat| seat.backups.clear());
+    }
+
     /// The server whose saved file is an old copy, or was when it last started.
     pub(crate) fn restored_server(&self, group: usize) -> Option<usize> {
         let rollback = |server: &usize| self.servers[*server].seats[group].rollback;
