@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::puppet::{PROCESS, Victim, name, names};
-use crate::wire::{Claim, InView, Message, Place, Recovery, Split, Standing, Transfer};
+use crate::wire::{Claim, InView, Learn, Message, Place, Recovery, Split, Standing, Transfer};
 use crate::*;
 
 const BALLOT: Epoch = Epoch { round: 1 << 41, nonce: 1 };
@@ -143,7 +143,7 @@ fn a_server_that_is_cut_off_takes_its_state_into_no_epoch_of_an_outsiders() {
     let standing = Standing { place, ..a.blank_standing("x") };
     a.hear(x, Recovery::Standing(Box::new(standing)));
     let member = Member { server: name("x"), process: PROCESS, stay: 1 };
-    let learn = Transfer::Learn { member, window_bytes: view.window_bytes };
+    let learn = Transfer::Learn(Learn { member, window_bytes: view.window_bytes, position: None });
     a.deliver(x, Victim::frame(&Message::Transfer(1, learn)));
     assert_eq!(phase(&mut a), Phase::Seeking);
 }

@@ -74,6 +74,11 @@ impl Settings {
         self.group_budget_bytes / 4
     }
 
+    /// What a member retains for one that was dropped. It has a feed's room, and borrows half a window.
+    pub(crate) fn trail_bytes(&self) -> usize {
+        self.group_budget_bytes / 8 * 3
+    }
+
     /// What a learner keeps in memory of a snapshot that it holds back from its application. In a
     /// budget below 16 MiB, up to two parts on their way to the disk may overshoot it.
     pub(crate) fn stash_bytes(&self) -> usize {
@@ -154,8 +159,8 @@ pub struct GroupConfig {
     pub note: SavedNote,
     /// What happens if no server remembers the group.
     pub first_start: FirstStart,
-    /// Where a learner puts messages that pile up behind a snapshot. Without one, a join starts
-    /// over when they outgrow the budget.
+    /// Where a learner puts messages that pile up behind a snapshot. Without one, the group's
+    /// senders wait for the snapshot once those have filled a quarter of the budget.
     pub spill: Option<Box<dyn Spill>>,
 }
 

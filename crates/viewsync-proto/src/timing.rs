@@ -22,6 +22,8 @@ pub(crate) const LONGEST_EVICT_AFTER: Duration = Duration::from_secs(3600);
 
 /// How long an operator's `init` or `force` stays in effect.
 pub const ORDER_LASTS: Duration = Duration::from_secs(10);
+/// How long members retain what a dropped member has missed, if they have the room.
+pub(crate) const TRAIL_LASTS: Duration = Duration::from_secs(60);
 /// How long a server rests before it asks again for a write to a saved file that has failed.
 pub(crate) const FILE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -485,22 +487,18 @@ impl Timing {
         20 * self.beat
     }
 
-    /// The same for a learner that its donor has slowed down for, and so holds up stability (200 ms).
-    pub fn pacing_learner_timeout(self) -> Duration {
-        2 * self.beat
+    /// How long a donor holds its group up for a learner that does no work (200 ms, and two round trips).
+    pub fn patience_with_learner(self, lateness: Duration, distance: Duration) -> Duration {
+        (2 * (self.beat + lateness + distance)).min(self.learner_timeout())
     }
 
-    /// How long a learner of a lone founder may apply nothing before the next stops waiting for it (2 s).
-    pub fn turn_to_learn(self) -> Duration {
-        20 * self.beat
+    /// What a learner can add to that by having worked for so long, since to start over costs as long again
+    /// (a quarter of all but the first second, up to 800 ms).
+    pub fn grace_after_learning(self, worked: Duration) -> Duration {
+        (worked.saturating_sub(10 * self.beat) / 4).min(8 * self.beat)
     }
 
-    /// How long a server with a state gives those without one to ask a lone founder first (500 ms).
-    pub fn head_start(self) -> Duration {
-        5 * self.beat
-    }
-
-    /// How long a learner waits for its disk to take more of a snapshot (1.5 s). Its turn lasts longer.
+    /// How long a learner waits for its disk to take more of a snapshot (1.5 s).
     pub fn stash_timeout(self) -> Duration {
         15 * self.beat
     }

@@ -50,10 +50,14 @@ pub struct Layout {
     pub snapshot_ballast: usize,
     /// How many records a learner may spill to disk, if it has one.
     pub spill_records: Option<usize>,
+    /// Whether one spill in eight fails a read.
+    pub spills_fail: bool,
     /// How much of a spill is read at a time. With 0, a learner waits for every record.
     pub read_ahead_bytes: usize,
     /// A story sets this for as long as no disk is to give back what was spilled to it.
     pub disks_hang: Arc<AtomicBool>,
+    /// Whether applications allow a quick return.
+    pub quick_return: bool,
     /// Whether servers have somewhere to save their states.
     pub saves: bool,
     /// The longest that a disk takes to carry out a request on a saved file, and again to answer it.
@@ -80,8 +84,10 @@ impl Layout {
             naps: false,
             snapshot_ballast: 0,
             spill_records: None,
+            spills_fail: true,
             read_ahead_bytes: 0,
             disks_hang: Arc::default(),
+            quick_return: false,
             saves: true,
             disk_delay: MS,
             stops_for_each_bad_disk: None,
@@ -177,8 +183,10 @@ impl Layout {
             naps: size >= LARGE_VIEW && dice.one_in(2),
             snapshot_ballast: dice.weighted(&[(12, 0), (7, 3_000), (1, 70_000)]),
             spill_records: dice.pick(&[None, Some(4), Some(10_000)]),
+            spills_fail: true,
             read_ahead_bytes: 0,
             disks_hang: Arc::default(),
+            quick_return: false,
             saves: true,
             disk_delay: MS,
             stops_for_each_bad_disk: None,

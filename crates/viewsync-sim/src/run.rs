@@ -71,6 +71,8 @@ pub fn run(seed: u64, options: Options) -> Report {
     if options.durable {
         layout = layout.with_logs(&mut dice);
     }
+    // It takes nothing from the dice, so the other seeds play as they would without it.
+    layout.quick_return = seed % 3 == 1;
     let mut world = World::new(layout, dice.any(), options.verbosity);
     tell!("== seed {seed}: {:?}", world.layout());
     let result = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut dice)));

@@ -157,7 +157,7 @@ impl Installer {
         }
         let mut queued = streams.all_queued().into_iter().zip(&decision.cut);
         assert!(queued.all(|(queued, &last)| queued >= last), "the application gets the whole cut");
-        donor.record_decision(cx, decision);
+        donor.record_decision(cx, view, decision, streams);
         true
     }
 }

@@ -98,6 +98,17 @@ impl Group {
         self.logging.trail = Some(Trail { view, streams, ballots });
     }
 
+    /// Call as a learner's feed begins. If it returns in the log's own view, it needs no checkpoint.
+    pub(super) fn log_feed_start(&mut self, cx: &mut Context, returns_in: Option<ViewId>) {
+        let Some(view) = returns_in.filter(|&it| self.logging.is_in(it) && cx.is_log_whole())
+        else {
+            return self.break_log(cx);
+        };
+        cx.file().append(self.tails.marks());
+        self.tails.start_recording().into_iter().for_each(|record| cx.file().append(record));
+        self.logging.trail = Some(Trail { view, streams: None, ballots: [None; 2] });
+    }
+
     /// Call as a member's view has been closed.
     pub(super) fn log_decision(&mut self, cx: &mut Context) {
         self.log_news(cx);

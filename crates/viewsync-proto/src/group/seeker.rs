@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use super::context::Context;
+use super::join::Learner;
 use super::recovery::Survey;
 use crate::configuration::Configuration;
 use crate::name::Name;
 use crate::status::{Wait, Why};
 use crate::time::Time;
-use crate::view::{MAX_MEMBERS, Member, View, ViewId};
+use crate::view::{MAX_MEMBERS, Member, View};
 use crate::wire::{Stage, Standing};
 
 #[derive(Default)]
@@ -16,20 +17,22 @@ pub(super) struct Seeker {
     /// The donors of the attempts that have failed since it was last a member, the latest last.
     tried: Vec<Name>,
     rest_until: Time,
-    /// The last view of one that it has seen, and when it first did.
-    lone_view: Option<(ViewId, Time)>,
+    /// How many of those attempts the group's traffic has outrun.
+    outrun: u32,
 }
 
 impl Seeker {
-    /// An attempt to learn from this donor has failed.
-    pub fn give_up_on(mut self, cx: &mut Context, donor: &Name) -> Seeker {
+    /// An attempt to learn has failed. One that was outrun may have held the group up, so those become rarer.
+    pub fn give_up_on(mut self, cx: &mut Context, learner: &Learner) -> Seeker {
+        let (donor, mut rest) = (learner.donor(), cx.timing().rest_between_attempts());
+        if learner.was_outrun() {
+            rest *= 4u32.pow(self.outrun.min(3));
+            self.outrun = self.outrun.saturating_add(1);
+        }
         self.tried.retain(|tried| tried != donor);
         self.tried.push(donor.clone());
         self.tried.drain(..self.tried.len().saturating_sub(MAX_MEMBERS));
-        Seeker {
-            rest_until: cx.now + cx.timing().rest_between_attempts() + cx.jitter(cx.beat()),
-            ..self
-        }
+        Seeker { rest_until: cx.now + rest + cx.jitter(cx.beat()), ..self }
     }
 
     /// What keeps it out of this primary.
@@ -48,24 +51,6 @@ impl Seeker {
         bridged.iter().filter(|_| 2 * bridged.len() > view.members.len()).map(wait).collect()
     }
 
-    /// A lone founder keeps a server with a state waiting while one without is learning. So that the
-    /// latter is the first to ask, it is given a head start.
-    fn lets_others_go_first(&mut self, cx: &mut Context, survey: &Survey, view: &View) -> bool {
-        if view.members.len() > 1 {
-            return false;
-        }
-        self.lone_view.take_if(|(seen, _)| *seen != view.id);
-        let until = self.lone_view.get_or_insert((view.id, cx.now)).1 + cx.timing().head_start();
-        cx.wake_at(until);
-        let has_nothing = |it: &Standing| {
-            it.state().is_none()
-                && it.has_joined
-                && view.configuration.lists(&it.server)
-                && view.rank_of_server(&it.server).is_none()
-        };
-        cx.now < until && survey.answers().any(has_nothing)
-    }
-
     /// Chooses a member of `view`, a live primary, to learn from.
     pub fn choose_donor(
         &mut self,
@@ -73,6 +58,7 @@ impl Seeker {
         own: &Standing,
         survey: &Survey,
         view: &Arc<View>,
+        returns_from: Option<&View>,
     ) -> Option<Member> {
         let knows_better = (own.place.view.as_ref())
             .is_some_and(|known| known.id.epoch == view.id.epoch && known.id > view.id);
@@ -81,8 +67,7 @@ impl Seeker {
         let reaches_all = view.members.iter().all(|member| survey.has_answer_from(&member.server));
         let is_apart = !Seeker::apart_from(cx, view).is_empty();
         cx.wake_at(self.rest_until);
-        let is_held_back = cx.now < self.rest_until || knows_better || !reaches_all || is_apart;
-        if is_held_back || own.state().is_some() && self.lets_others_go_first(cx, survey, view) {
+        if cx.now < self.rest_until || knows_better || !reaches_all || is_apart {
             return None;
         }
         let on_roster = view.configuration.lists(cx.server());
@@ -99,7 +84,9 @@ impl Seeker {
         // Each donor gets a turn before any gets a second. The younger half has the least other work.
         let donor = ranks.min_by_key(|&rank| {
             let tried = self.tried.iter().position(|tried| *tried == view.members[rank].server);
-            (tried, rank < view.members.len() / 2, cx.random())
+            let lacks_trail =
+                returns_from.is_some_and(|it| !it.members.contains(&view.members[rank]));
+            (tried, lacks_trail, rank < view.members.len() / 2, cx.random())
         })?;
         Some(view.members[donor].clone())
     }

@@ -246,21 +246,26 @@ impl Want {
 /// Between a learner and its donor.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Transfer {
-    Learn {
-        member: Member,
-        window_bytes: u64,
-    },
+    Learn(Learn),
     /// The feed's items are the frame's pieces.
     Feed,
     Report(Report),
     Withdraw,
     /// "I am not feeding you." If a view is named, also: "and I will not sponsor you in it."
     Decline(Option<ViewId>),
-    /// The same as `Learn`, from a server that has a state to lose.
-    Relearn {
-        member: Member,
-        window_bytes: u64,
-    },
+    /// "The group has left you too far behind." A `Decline` follows, if it is needed.
+    Outrun,
+}
+
+/// A view, and the last chunk of each sender there that a state has.
+pub(crate) type Position = (ViewId, Vec<u64>);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Learn {
+    pub member: Member,
+    pub window_bytes: u64,
+    /// Where its application stands, if that can go on without a snapshot.
+    pub position: Option<Position>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -269,8 +274,16 @@ pub(crate) struct Report {
     pub received: u64,
     /// Parts of the snapshot that the application has applied.
     pub applied_parts: u64,
+    /// The cost of those that its application has been through, which may be long after they were stored.
+    pub loaded_bytes: u64,
+    /// Of the items that follow the snapshot: the cost of all that it has ever had room for, and of those
+    /// that it has queued for its application.
+    pub granted_bytes: u64,
+    pub replayed_bytes: u64,
+    /// Whether it would be ready if it were level.
+    pub is_eligible: bool,
     /// Whether its application is slow to take what it is given.
     pub strained: bool,
     /// If it is ready to be admitted: in which view, and its last chunk of each sender there.
-    pub ready: Option<(ViewId, Vec<u64>)>,
+    pub ready: Option<Position>,
 }

@@ -96,13 +96,6 @@ fn outrun_a_learner(joiners_path: Micros, steps: usize) -> (Stage, [usize; 20]) 
 }
 
 #[test]
-fn a_donor_does_not_slow_down_for_a_learner_that_carries_little_of_the_traffic() {
-    let (stage, _) = outrun_a_learner(60 * MS, 300);
-    assert!(stage.count("gave up on a learner") > 0);
-    assert_eq!(stage.count(SLOWED_DOWN), 0);
-}
-
-#[test]
 fn a_learner_that_sets_the_pace_and_then_pauses_holds_up_stability_no_longer_than_a_member() {
     let (mut stage, [senders @ .., joiner]) = outrun_a_learner(20 * MS, 300);
     assert_eq!(stage.count(SLOWED_DOWN), 1);
@@ -339,10 +332,9 @@ fn a_learner_whose_application_is_stuck_does_not_slow_the_senders() {
     senders_keep_their_rate_beside_a_stuck_learner(2_000);
 }
 
-/// More is on its way in one round trip than half of a feed, so its donor slows down for it.
+/// It must not, although its path carries less than the traffic.
 #[test]
-#[should_panic(expected = "senders do not wait for a learner that is stuck")]
-fn known_issue_a_stuck_learner_slows_the_senders_to_what_its_path_carries() {
+fn a_stuck_learner_slows_the_senders_to_what_its_path_carries() {
     senders_keep_their_rate_beside_a_stuck_learner(4_000);
 }
 
@@ -401,14 +393,12 @@ fn what_a_donor_keeps_of_a_snapshots_unstable_chunks_does_not_keep_the_learner_o
 
 /// More is on its way to the learner in one round trip than the donor may keep for it.
 #[test]
-#[should_panic(expected = "it is kept out for as long as the load lasts")]
-fn known_issue_a_distant_server_rejoins_under_a_heavy_load_with_the_smallest_budget() {
+fn a_distant_server_rejoins_under_a_heavy_load_with_the_smallest_budget() {
     rejoins_from_afar([1, 1, 1], 20 * MS, 5_000, MS);
 }
 
 /// One connection carries far less than 40 MB a second at this distance.
 #[test]
-#[should_panic(expected = "it is kept out for as long as the load lasts")]
-fn known_issue_a_server_rejoins_over_a_path_that_carries_little_of_the_traffic() {
+fn a_server_rejoins_over_a_path_that_carries_little_of_the_traffic() {
     rejoins_from_afar([64, 64, 64], 20 * MS, 20_000, MS);
 }

@@ -71,9 +71,9 @@ fn draw_layout(rng: &mut Rng) -> Layout {
 }
 
 impl Storm {
-    fn new(seed: u64) -> Storm {
+    fn new(seed: u64, quick_return: bool) -> Storm {
         let mut rng = Rng::with_seed(Rng::with_seed(seed).u64(..));
-        let mut stage = Stage::boot(draw_layout(&mut rng));
+        let mut stage = Stage::boot(Layout { quick_return, ..draw_layout(&mut rng) });
         let everyone: Vec<_> = stage.servers().collect();
         stage.init(0, &[]);
         stage.until_view_of(&everyone);
@@ -308,7 +308,7 @@ impl Storm {
     }
 }
 
-fn play(usual: impl Iterator<Item = u64>, story: fn(Storm)) {
+fn play(usual: impl Iterator<Item = u64>, quick_return: bool, story: fn(Storm)) {
     let seeds: Vec<u64> = match std::env::var("STORMS") {
         Ok(range) => {
             let (from, to) = range.split_once("..").expect("STORMS is FROM..TO");
@@ -319,7 +319,7 @@ fn play(usual: impl Iterator<Item = u64>, story: fn(Storm)) {
     let failed: Vec<_> = seeds
         .into_iter()
         .filter(|&seed| {
-            catch_unwind(|| story(Storm::new(seed)))
+            catch_unwind(|| story(Storm::new(seed, quick_return)))
                 .inspect_err(|_| eprintln!("that was storm {seed}"))
                 .is_err()
         })
@@ -329,10 +329,19 @@ fn play(usual: impl Iterator<Item = u64>, story: fn(Storm)) {
 
 #[test]
 fn majorities_that_are_lost_while_servers_learn_break_no_promise() {
-    play((0..200).chain(FRUITFUL), Storm::play);
+    play((0..200).chain(FRUITFUL), false, Storm::play);
+}
+
+#[test]
+fn majorities_that_are_lost_while_members_return_break_no_promise() {
+    play(0..200, true, Storm::play);
 }
 
 #[test]
 fn views_that_only_learners_survive_break_no_promise() {
-    play((0..200).chain(FRUITFUL_WITH_ONLY_LEARNERS), Storm::play_until_only_learners_are_left);
+    play(
+        (0..200).chain(FRUITFUL_WITH_ONLY_LEARNERS),
+        false,
+        Storm::play_until_only_learners_are_left,
+    );
 }

@@ -205,7 +205,7 @@ fn crash_the_founder_after(stage: &mut Stage, span: Micros) {
 }
 
 #[test]
-fn servers_with_no_state_learn_from_a_lone_founder_before_a_survivor_does() {
+fn a_survivor_that_learns_beside_servers_with_no_state_outlives_a_lone_founder() {
     for span in (1..12).map(|step| step * 100 * MS) {
         let (mut stage, sale) = with_a_large_state::<5>();
         lose(&mut stage, &[2, 3, 4]);
@@ -215,7 +215,7 @@ fn servers_with_no_state_learn_from_a_lone_founder_before_a_survivor_does() {
 }
 
 #[test]
-fn survivors_learn_from_a_lone_founder_one_at_a_time() {
+fn survivors_that_all_learn_at_once_all_outlive_a_lone_founder() {
     for span in (1..12).map(|step| step * 100 * MS) {
         let (mut stage, sale) = with_a_large_state::<7>();
         let gone = [3, 4, 5, 6];
@@ -226,12 +226,12 @@ fn survivors_learn_from_a_lone_founder_one_at_a_time() {
         stage.wait(span);
         lose(&mut stage, &[0]);
         stage.wait(SECOND);
-        assert!(stage.has(1, sale) || stage.has(2, sale), "{KEEPS_ITS_STATE}, after {span} µs");
+        assert!(stage.has(1, sale) && stage.has(2, sale), "{KEEPS_ITS_STATE}, after {span} µs");
     }
 }
 
 #[test]
-fn learners_that_are_stuck_or_never_finish_keep_a_survivor_out_only_for_a_while() {
+fn learners_that_are_stuck_or_never_finish_do_not_keep_a_survivor_out() {
     let (mut stage, _) = with_a_large_state::<5>();
     lose(&mut stage, &[2, 3, 4]);
     [2, 3].into_iter().for_each(|server| stage.set_pace(server, 0, NEVER));
@@ -241,12 +241,11 @@ fn learners_that_are_stuck_or_never_finish_keep_a_survivor_out_only_for_a_while(
         stage.restart(4, Disk::Kept);
         stage.wait(400 * MS);
     }
-    assert!(stage.count("kept a server that holds a state waiting for its turn") > 0);
     assert!(stage.number_at(1).is_some());
 }
 
 #[test]
-fn a_first_attempt_that_lasts_keeps_a_survivor_out_for_a_turn_after_it_ends() {
+fn another_servers_first_attempt_does_not_keep_a_survivor_out_however_long_it_lasts() {
     for lasts in [0, 200 * MS, 400 * MS] {
         let (mut stage, _) = with_a_large_state::<5>();
         lose(&mut stage, &[2, 3, 4]);
@@ -402,10 +401,8 @@ fn a_survivor_that_never_took_its_reset_still_fetches_what_another_has() {
     gone.into_iter().for_each(|server| stage.crash(server));
     stage.wait(2 * SECOND);
     assert!(stage.force(0, &gone));
-    // The other is kept waiting for its turn, so it too has heard of the founder's view.
     stage.set_pace(other, 0, NEVER);
-    stage.until_it(slow, "a learner holds a whole snapshot");
-    stage.until_it(other, "began to learn");
+    stage.until(|stage| stage.count("a learner holds a whole snapshot") == 2);
     lose(&mut stage, &[founder]);
     gone.into_iter().for_each(|server| stage.start(server, Disk::Kept));
     stage.wait(3 * SECOND);

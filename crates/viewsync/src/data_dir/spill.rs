@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use super::write_behind::Store;
 
-pub(super) const MAX_BYTES: u64 = 1 << 30;
+const MAX_BYTES: u64 = 1 << 30;
 /// A file looks at the disk's free space each time that it has grown by this much.
 const STEP_BYTES: u64 = 1 << 20;
 /// What all the files together leave for notes. Several may take a step at once.
@@ -31,12 +31,14 @@ pub(super) struct SpillFile {
 }
 
 impl Store for SpillFile {
+    /// A backlog that is full slows the donor. A snapshot must fit whole, so it fails instead.
+    fn has_room_for(&mut self, record: &[u8]) -> bool {
+        self.is_for_a_snapshot || self.reserve(record).is_ok()
+    }
+
     fn push(&mut self, record: &[u8]) -> io::Result<()> {
         let length = record.len() as u64;
-        if self.used() + HEADER_BYTES + length > self.capacity {
-            return Err(ErrorKind::FileTooLarge.into());
-        }
-        self.make_room(self.written + HEADER_BYTES + length, free_bytes)?;
+        self.reserve(record)?;
         self.write_at(self.written, &header(self.written, record).to_le_bytes())?;
         self.write_at(self.written + HEADER_BYTES, record)?;
         self.written += HEADER_BYTES + length;
@@ -69,11 +71,26 @@ impl SpillFile {
         Ok(SpillFile { file, capacity, read: 0, written: 0, allowed: 0, is_for_a_snapshot: false })
     }
 
+    /// It wraps round before it has taken the third of the disk that it may.
+    pub fn for_a_backlog(dir: &Path) -> io::Result<SpillFile> {
+        let spill = SpillFile::create(dir, MAX_BYTES)?;
+        let capacity = free_bytes(&spill.file).map_or(MAX_BYTES, |free| STEP_BYTES.max(free / 4));
+        Ok(SpillFile { capacity, ..spill })
+    }
+
     /// A snapshot that does not fit costs its learner the state that it has, so this may be larger.
     pub fn for_a_snapshot(dir: &Path) -> io::Result<SpillFile> {
         let spill = SpillFile::create(dir, MAX_BYTES)?;
         let capacity = snapshot_capacity(free_bytes(&spill.file).unwrap_or(0));
         Ok(SpillFile { capacity, is_for_a_snapshot: true, ..spill })
+    }
+
+    fn reserve(&mut self, record: &[u8]) -> io::Result<()> {
+        let length = HEADER_BYTES + record.len() as u64;
+        if self.used() + length > self.capacity {
+            return Err(ErrorKind::FileTooLarge.into());
+        }
+        self.make_room(self.written + length, free_bytes)
     }
 
     /// Other groups' files grow at the same time, so what was free when this one was made says little.
@@ -83,7 +100,7 @@ impl SpillFile {
             let to_leave = match self.is_for_a_snapshot {
                 true if length > MAX_BYTES => length,
                 true => RESERVE_BYTES,
-                // A backlog that does not fit costs only another attempt, so it must be the first to give up.
+                // A backlog that does not fit costs only time, so it must be the first to stop.
                 false => RESERVE_BYTES + 2 * length,
             };
             if free(&self.file).is_some_and(|free| free < to_leave) {

@@ -2,7 +2,7 @@
 //!
 //! The node calls its spill under the lock that every group shares, so those calls touch only two
 //! queues in memory. A thread moves records from one to the disk, and from the disk to the other.
-//! The node bounds the first, by starting the join over when it grows too long.
+//! The node bounds the first, by taking no more from its donor while that is long.
 
 use std::collections::VecDeque;
 use std::io;
@@ -21,6 +21,10 @@ const OVERHEAD_BYTES: usize = 64;
 
 /// A queue on a disk. Any call may block, and so may dropping it.
 pub(super) trait Store {
+    /// If not, the record waits in memory until others have been popped.
+    fn has_room_for(&mut self, _record: &[u8]) -> bool {
+        true
+    }
     fn push(&mut self, record: &[u8]) -> io::Result<()>;
     /// Only called when there is a record.
     fn pop(&mut self) -> io::Result<Bytes>;
@@ -87,6 +91,13 @@ impl Queue {
             self.back_bytes -= cost(&record);
             self.read_ahead(record);
         }
+    }
+
+    /// The store had no room for the record that the thread took to write.
+    fn put_back(&mut self, record: Bytes, read_ahead_bytes: usize) {
+        self.stored -= 1;
+        self.back.push_front(record);
+        self.bypass_disk(read_ahead_bytes);
     }
 
     fn fail(&mut self, error: &io::Error) {
@@ -209,22 +220,30 @@ impl Shared {
 
     /// Returns when the store is no longer needed. Reads come first, since they empty it.
     fn serve(&self, store: &mut dyn Store, generation: u64) -> io::Result<()> {
+        let mut is_full = false;
         while let Some(mut state) = self.lock_if_current(generation) {
             let queue = &mut state.queue;
             if queue.stored > 0 && queue.front_bytes < self.read_ahead_bytes {
                 drop(state);
                 let record = store.pop()?;
+                is_full = false;
                 if let Some(mut state) = self.lock_if_current(generation) {
                     state.queue.stored -= 1;
                     state.queue.read_ahead(record);
                     state.queue.bypass_disk(self.read_ahead_bytes);
                 }
-            } else if let Some(record) = queue.back.pop_front() {
+            } else if !is_full && let Some(record) = queue.back.pop_front() {
                 queue.stored += 1;
                 drop(state);
-                store.push(&record)?;
+                is_full = !store.has_room_for(&record);
+                if !is_full {
+                    store.push(&record)?;
+                }
                 if let Some(mut state) = self.lock_if_current(generation) {
-                    state.queue.back_bytes -= cost(&record);
+                    match is_full {
+                        true => state.queue.put_back(record, self.read_ahead_bytes),
+                        false => state.queue.back_bytes -= cost(&record),
+                    }
                 }
             } else if queue.stored == 0 && queue.front.is_empty() {
                 break;
@@ -241,6 +260,7 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
+    use crate::data_dir::spill::SpillFile;
 
     const READ_AHEAD_BYTES: usize = 64 << 10;
 
@@ -359,6 +379,18 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn records_that_a_full_store_cannot_take_wait_in_memory_and_keep_their_order() {
+        let dir = tempfile::tempdir().unwrap();
+        let room_for_three = move || SpillFile::create(dir.path(), 2 * READ_AHEAD_BYTES as u64);
+        let mut spill = WriteBehind::new(READ_AHEAD_BYTES, move || Ok(Box::new(room_for_three()?)));
+        assert!((0..10).all(|number| spill.push(&record(number))));
+        while spill.memory_bytes() > 7 * cost(&record(0)) {
+            std::thread::yield_now();
+        }
+        assert!((0..10).all(|number| next(&mut spill) == Some(record(number))));
     }
 
     #[test]

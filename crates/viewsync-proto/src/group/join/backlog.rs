@@ -9,50 +9,47 @@ use tracing::debug;
 use crate::chunk::cost_of;
 use crate::settings::{MAX_MESSAGE_BYTES, Spill};
 
-/// The spill is full, broken, too slow or missing.
+/// The spill is full, broken or missing.
 pub(crate) struct Overflow;
 
+#[derive(Default)]
 pub(crate) struct Backlog {
     /// Each record is an item's tag and then its bytes. These are older than any in the spill.
     memory: VecDeque<Bytes>,
     bytes: usize,
+    /// For those, and for what the spill holds in memory while its disk catches up.
     limit_bytes: usize,
-    /// The cost of the largest item since the memory was last empty.
-    largest_bytes: usize,
-    /// For what the spill holds in memory while its disk catches up.
-    spill_limit_bytes: usize,
     spill: Option<Box<dyn Spill>>,
     spilled: usize,
     awaits_disk: bool,
+    has_spill_failed: bool,
+    /// A spill that failed sits out the next attempt, which then fits in memory or slows the senders.
+    benched: Option<Box<dyn Spill>>,
 }
 
 impl Backlog {
     pub fn new(limit_bytes: usize, spill: Option<Box<dyn Spill>>) -> Backlog {
-        let spill_share = if spill.is_some() { limit_bytes / 4 * 3 } else { 0 };
-        Backlog {
-            memory: VecDeque::new(),
-            bytes: 0,
-            limit_bytes: limit_bytes - spill_share,
-            largest_bytes: 0,
-            spill_limit_bytes: spill_share + MAX_MESSAGE_BYTES,
-            spill,
-            spilled: 0,
-            awaits_disk: false,
-        }
+        Backlog { limit_bytes, spill, ..Backlog::default() }
     }
 
+    /// How much more it can take. One item may overshoot that, and so may one that the spill has read ahead.
+    pub fn room_bytes(&self) -> usize {
+        let read_ahead = (self.bytes() - self.bytes).min(MAX_MESSAGE_BYTES);
+        (self.limit_bytes + read_ahead).saturating_sub(self.bytes())
+    }
+
+    fn share_of_memory(&self) -> usize {
+        if self.spill.is_some() { self.limit_bytes / 4 } else { self.limit_bytes }
+    }
+
+    /// For an item that it had room for.
     pub fn push(&mut self, tag: u8, item: &[u8]) -> Result<(), Overflow> {
-        // One item may overshoot, and it need not be the last. Small ones often follow it in the same read.
-        let largest = if self.memory.is_empty() { 0 } else { self.largest_bytes };
-        let cost = cost_of(item.len() + 1);
-        self.largest_bytes = largest.max(cost);
-        let is_needed = self.spill.is_none() && self.bytes + cost < self.limit_bytes + largest;
-        self.append(tag, item, self.bytes < self.limit_bytes || is_needed)
+        self.append(tag, item, self.spill.is_none() || self.bytes < self.share_of_memory())
     }
 
-    /// The same, but an item that would overshoot the share of memory goes to the spill, if there is one.
+    /// For any item. One that would overshoot the share of memory goes to the spill, if there is one.
     pub fn push_or_spill(&mut self, tag: u8, item: &[u8]) -> Result<(), Overflow> {
-        self.append(tag, item, self.bytes + cost_of(item.len() + 1) <= self.limit_bytes)
+        self.append(tag, item, self.bytes + cost_of(item.len() + 1) <= self.share_of_memory())
     }
 
     fn append(&mut self, tag: u8, item: &[u8], fits: bool) -> Result<(), Overflow> {
@@ -60,18 +57,21 @@ impl Backlog {
         if self.spilled == 0 && fits {
             self.bytes += cost_of(record.len());
             self.memory.push_back(record.into());
-        } else if let Some(spill) = &mut self.spill
-            && spill.memory_bytes() < self.spill_limit_bytes
-            && spill.push(&record)
-        {
+        } else if self.spill.as_mut().is_some_and(|spill| spill.push(&record)) {
             if self.spilled == 0 {
                 debug!("a learner's backlog spilled out of memory");
             }
             self.spilled += 1;
         } else {
-            return Err(Overflow);
+            return Err(self.fail());
         }
         Ok(())
+    }
+
+    fn fail(&mut self) -> Overflow {
+        debug!("a learner's backlog overflowed");
+        self.has_spill_failed = true;
+        Overflow
     }
 
     pub fn pop(&mut self) -> Result<Option<(u8, Bytes)>, Overflow> {
@@ -83,7 +83,7 @@ impl Backlog {
             self.awaits_disk = read.is_pending();
             let Poll::Ready(record) = read else { return Ok(None) };
             self.spilled -= 1;
-            record.ok_or(Overflow)?
+            record.ok_or_else(|| self.fail())?
         } else {
             return Ok(None);
         };
@@ -93,6 +93,13 @@ impl Backlog {
     pub fn clear(&mut self) {
         (self.memory, self.bytes, self.spilled, self.awaits_disk) = Default::default();
         self.spill.iter_mut().for_each(|spill| spill.clear());
+    }
+
+    /// Call while it is empty, as an attempt to learn begins.
+    pub fn choose_place(&mut self) {
+        let spill = self.spill.take().or(self.benched.take());
+        let is_benched = std::mem::take(&mut self.has_spill_failed);
+        *(if is_benched { &mut self.benched } else { &mut self.spill }) = spill;
     }
 
     /// Whether its next item is on the way from the disk.
@@ -134,10 +141,12 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn a_disk_that_cannot_keep_up_overflows_the_backlog_and_not_the_budget() {
+    fn a_disk_that_cannot_keep_up_uses_up_the_room_and_not_the_budget() {
         let limit = 4 << 20;
         let mut backlog = Backlog::new(limit, Some(Box::new(Stuck(0))));
-        assert!((0..10_000).any(|_| backlog.push(0, &[0; 1000]).is_err()));
+        while backlog.room_bytes() > 0 {
+            assert!(backlog.push(0, &[0; 1000]).is_ok());
+        }
         assert!((limit..limit + 2 * MAX_MESSAGE_BYTES).contains(&backlog.bytes()));
         while let Ok(Some(_)) = backlog.pop() {}
         assert!(backlog.awaits_disk() && !backlog.is_empty());

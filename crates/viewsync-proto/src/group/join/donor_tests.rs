@@ -15,7 +15,7 @@ use crate::settings::MAX_MESSAGE_BYTES;
 use crate::status::Change;
 use crate::timing::Timing;
 use crate::view::Member;
-use crate::wire::{Proposal, Report};
+use crate::wire::{Learn, Proposal, Report};
 
 const TRANSFER: u64 = 7;
 /// The cost of every chunk and part here. The tests count in these units.
@@ -45,19 +45,22 @@ impl Scene {
         scene
     }
 
-    /// A feed that has just begun to set the pace, with a backlog of 66.
-    fn paced() -> Scene {
+    /// The learner has served its probation, and is 64 behind.
+    fn closing_in() -> Scene {
         let mut scene = Scene::new();
-        scene.queue(33 + 66);
-        scene.receive(33);
-        assert!(!scene.donor.takes_chunks());
+        scene.queue(128);
+        scene.report.is_eligible = true;
+        scene.replay(32);
+        scene.rig.now = scene.rig.now + beat();
+        scene.replay(32);
         scene
     }
 
     fn begin(&mut self, rank: Rank) -> SnapshotId {
         let learner = Member { server: name(rank), process: 1, stay: 1 };
         let (view, streams) = (self.rig.view.clone(), self.rig.streams(&[]));
-        self.donor.begin(&self.rig.cx(), TRANSFER, learner, u64::MAX, &view, &streams)
+        let learn = Learn { member: learner, window_bytes: u64::MAX, position: None };
+        self.donor.begin(&self.rig.cx(), TRANSFER, learn, &view, &streams).unwrap()
     }
 
     fn queue(&mut self, units: usize) {
@@ -81,8 +84,33 @@ impl Scene {
 
     /// The learner reports this many more items. Returns whether it still has a feed.
     fn receive(&mut self, items: u64) -> bool {
+        while items > 0 && !self.transmit().is_empty() {}
         self.report.received += items;
         self.donor.handle_report(&self.rig.cx(), &name(D), TRANSFER, self.report.clone())
+    }
+
+    /// The learner receives this many chunks, and queues them for its application.
+    fn replay(&mut self, units: u64) {
+        self.report.replayed_bytes += units * UNIT_BYTES as u64;
+        self.receive(units);
+        self.review();
+    }
+
+    fn review(&mut self) -> bool {
+        let view = self.rig.view.clone();
+        let (streams, wishes) = (self.rig.streams(&[]), Wishes::new(view.clone(), A));
+        self.donor.review(&mut self.rig.cx(), &view, &streams, &self.inbox, &wishes)
+    }
+
+    /// Returns how long the donor waits for a learner that does nothing more.
+    fn patience(&mut self) -> Duration {
+        let since = self.rig.now;
+        self.fill();
+        while !self.donor.takes_chunks() {
+            self.rig.wait(1);
+            self.review();
+        }
+        self.rig.now - since
     }
 
     /// Returns whether the feed outlasts this silence.
@@ -107,9 +135,9 @@ impl Scene {
         self.rig.now = self.rig.now + span;
         let view = self.rig.view.clone();
         self.report.ready.get_or_insert((view.id, vec![1; view.members.len()]));
+        self.report.is_eligible = true;
         self.receive(0);
-        let (streams, wishes) = (self.rig.streams(&[]), Wishes::new(view.clone(), A));
-        let any = self.donor.review(&mut self.rig.cx(), &view, &streams, &self.inbox, &wishes);
+        let any = self.review();
         assert_eq!(self.donor.sponsored(&view).len(), usize::from(any));
         any
     }
@@ -118,7 +146,8 @@ impl Scene {
     fn decide(&mut self, change: Change) {
         let proposal = self.rig.proposal(&vec![1; self.rig.view.members.len()], A);
         let decision = Proposal { changes: vec![(name(D), change)], ..proposal };
-        self.donor.record_decision(&self.rig.cx(), &decision);
+        let (view, streams) = (self.rig.view.clone(), self.rig.streams(&[]));
+        self.donor.record_decision(&self.rig.cx(), &view, &decision, &streams);
     }
 
     /// Returns how many beats the learner must stay ready before it is put forward.
@@ -135,30 +164,47 @@ fn beat() -> Duration {
 const INSTANT: Duration = Duration::from_micros(1);
 
 #[test]
-fn a_donor_slows_down_only_for_a_feed_that_is_losing_and_yet_carries_a_third_of_the_traffic() {
-    // A feed is losing when it is a quarter of its limit and one item behind.
-    for (received, backlog, slows) in [(40, 65, false), (33, 66, true), (32, 66, false)] {
-        let mut scene = Scene::new();
-        scene.queue(received + backlog);
-        scene.receive(received as u64);
-        assert_eq!(scene.donor.takes_chunks(), !slows, "{received} and {backlog}");
+fn a_donor_with_a_full_feed_goes_at_the_learners_rate_and_at_its_own_once_there_is_room() {
+    let mut scene = Scene::new();
+    assert_eq!(scene.fill(), LIMIT / 2);
+    for units in [8, 8, LIMIT / 2] {
+        scene.receive(units as u64);
+        assert_eq!(scene.fill(), units);
     }
 }
 
 #[test]
-fn it_goes_at_half_the_learners_rate_until_that_is_nearly_level_and_then_at_its_rate() {
-    let mut scene = Scene::paced();
-    let rates = [(); 17].map(|_| {
-        scene.receive(8);
-        scene.fill()
-    });
-    assert_eq!(rates, [4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 6, 8, 8]);
-    assert_eq!(scene.donor.bytes(), LIMIT / 32 * UNIT_BYTES);
+fn after_probation_it_goes_at_half_the_learners_rate_until_that_is_level() {
+    let mut scene = Scene::closing_in();
+    assert_eq!(scene.fill(), 13, "a beat's traffic");
+    for _ in 0..16 {
+        scene.replay(8);
+        assert_eq!(scene.fill(), 4);
+    }
+    assert!(scene.is_sponsored_after(Duration::ZERO));
+    assert_eq!(scene.patience(), 2 * beat(), "for a flush that does not come");
+}
+
+#[test]
+fn a_learner_that_stops_working_is_waited_for_briefly_and_longer_if_it_has_come_far() {
+    for (beats_worked, beats) in [(0, 2), (10, 2), (18, 4), (100, 10)] {
+        let mut scene = Scene::new();
+        for _ in 0..beats_worked {
+            scene.rig.now = scene.rig.now + beat();
+            scene.queue(1);
+            scene.receive(1);
+        }
+        assert_eq!(scene.patience(), beats * beat());
+    }
+    let mut scene = Scene::closing_in();
+    assert_eq!(scene.patience(), 2 * beat());
+    assert!(scene.survives(Duration::ZERO), "since its feed has room");
 }
 
 #[test]
 fn the_slowest_feed_sets_the_pace_until_it_ends() {
-    let mut scene = Scene::paced();
+    let mut scene = Scene::new();
+    scene.fill();
     scene.begin(E);
     for (server, transfer) in [(E, TRANSFER + 1), (D, TRANSFER + 1), (B, TRANSFER)] {
         scene.donor.handle_withdraw(&name(server), transfer);
@@ -169,23 +215,19 @@ fn the_slowest_feed_sets_the_pace_until_it_ends() {
 }
 
 #[test]
-fn a_silent_learner_is_given_up_and_sooner_if_it_sets_the_pace() {
-    let timing = Timing::default();
-    for (mut scene, timeout) in [
-        (Scene::new(), timing.learner_timeout()),
-        (Scene::paced(), timing.pacing_learner_timeout()),
-    ] {
-        assert!(scene.survives(timeout) && scene.survives(timeout));
-        assert!(!scene.survives(timeout + INSTANT));
-        assert!(scene.donor.takes_chunks());
-    }
+fn a_silent_learner_is_given_up() {
+    let (mut scene, timeout) = (Scene::new(), Timing::default().learner_timeout());
+    assert!(scene.survives(timeout) && scene.survives(timeout));
+    assert!(!scene.survives(timeout + INSTANT));
 }
 
 #[test]
-fn a_feed_may_be_its_limit_and_one_item_behind_not_counting_the_snapshot() {
+fn a_learner_that_is_not_waited_for_may_be_a_full_feed_and_one_item_behind_not_counting_the_snapshot()
+ {
     let mut scene = Scene::new();
     scene.write_part().unwrap();
-    scene.queue(LIMIT + 1);
+    scene.patience();
+    scene.queue(LIMIT / 2 + 1);
     assert!(scene.survives(Duration::ZERO));
     scene.queue(1);
     assert!(!scene.survives(Duration::ZERO));
@@ -265,9 +307,11 @@ fn history_is_kept_for_as_long_as_a_learner_may_be_silent() {
 #[test]
 fn a_learner_is_put_forward_once_it_is_level_and_stays_so_for_the_view() {
     let mut scene = Scene::new();
-    scene.queue(17);
-    assert!(!scene.is_sponsored_after(beat()) && !scene.is_sponsored_after(beat()));
-    scene.receive(1);
+    scene.queue(18);
+    for _ in 0..2 {
+        assert!(!scene.is_sponsored_after(beat()));
+        scene.replay(1);
+    }
     assert!(scene.is_sponsored_after(Duration::ZERO), "within half of the history");
     scene.queue(17);
     assert!(scene.is_sponsored_after(beat()));

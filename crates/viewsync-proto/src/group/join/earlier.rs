@@ -7,6 +7,7 @@ use crate::chunk::Chunk;
 use crate::group::stream::Streams;
 use crate::ranks::Rank;
 
+#[derive(Default)]
 pub(super) struct Earlier {
     /// Each with its sender. The last is fed first.
     chunks: Vec<(Rank, Chunk)>,

@@ -1,4 +1,4 @@
-//! Joining: all the slow work happens before the view change, and holds nobody up.
+//! Joining: all the slow work happens before the view change.
 
 mod backlog;
 mod damping;
@@ -7,13 +7,16 @@ mod donor;
 mod donor_tests;
 mod earlier;
 mod feed;
+mod item;
 mod learner;
+mod recipient;
 mod stash;
 mod tail;
-mod turns;
+mod throttle;
+mod trail;
 
 pub(crate) use backlog::Backlog;
 pub(crate) use donor::Donor;
-pub(crate) use learner::{Learner, Lesson};
+pub(crate) use learner::{Learner, Lesson, Stores};
 pub(crate) use stash::Stash;
-pub(crate) use tail::{Learnt, Tails};
+pub(crate) use tail::{Foothold, Learnt, Tails};

@@ -58,7 +58,7 @@ impl Stash {
         }
         self.largest_bytes = self.largest_bytes.max(cost);
         // What a donor may still send after it was last told to go on.
-        let on_the_way = self.limit_bytes / 8 + self.largest_bytes;
+        let on_the_way = self.limit_bytes / 2 + self.largest_bytes;
         if self.uses_disk() && self.bytes() + cost > self.pause_bytes() + on_the_way {
             return Err(Overflow);
         }
@@ -68,7 +68,7 @@ impl Stash {
     /// Never less than is in memory once the disk has caught up: a quarter of the limit here, and
     /// an eighth and one part that the spill has read ahead.
     fn pause_bytes(&self) -> usize {
-        (self.limit_bytes / 4 * 3).max(self.limit_bytes / 8 * 3 + self.largest_bytes)
+        (self.limit_bytes / 2).max(self.limit_bytes / 8 * 3 + self.largest_bytes)
     }
 
     /// Whether the donor should pause, so that the disk can catch up.
@@ -171,7 +171,7 @@ mod tests {
                 let mut stash = Stash::new(limit, Some(Box::new(disk)));
                 for _ in 0..20 {
                     // The donor sends all that it may, and the disk writes only when it must.
-                    for _ in 0..(budget / 64).div_ceil(cost_of(size)) {
+                    for _ in 0..(budget / 16).div_ceil(cost_of(size)) {
                         assert!(stash.push(&part).is_ok(), "parts of {size} in {budget}");
                     }
                     let most = if budget < 4 << 20 { limit + 2 * size } else { budget / 5 };

@@ -16,7 +16,7 @@ use crate::event::Messages;
 use crate::group::app::{Inbox, Unread};
 use crate::group::context::Context;
 use crate::group::flush::{ClosedView, serve_fetch, take_fetched};
-use crate::group::join::Learnt;
+use crate::group::join::{Foothold, Learnt};
 use crate::group::saved::{Record, RemainsMarks};
 use crate::group::stream::Streams;
 use crate::name::Name;
@@ -39,6 +39,8 @@ pub(crate) struct Salvage {
     unread: Unread,
     /// The last view that was queued for the application.
     installed: Option<ViewId>,
+    /// Whether the application has given up on what it was handed, and so needs a snapshot.
+    pub has_resigned: bool,
 }
 
 impl Salvage {
@@ -52,6 +54,14 @@ impl Salvage {
         // A joiner is given the rest of the cut as it installs the next view, and none of it before.
         learnt.fed.take_if(|_| self.is_beyond(learnt.view.id));
         self.keep(Remains::of_learner(learnt, closed));
+    }
+
+    /// `None` unless the application's state is just what it took as a member.
+    pub fn foothold(&self) -> Option<Foothold<'_>> {
+        let is_exact = |it: &&Remains| it.me.is_some() && it.is_reached && !it.follows_unread;
+        let Remains { view, given, streams, .. } =
+            self.views.iter().filter(is_exact).max_by_key(|it| it.view.id)?;
+        (!self.has_resigned).then_some(Foothold { view, position: given, streams })
     }
 
     pub fn handle_install(&mut self, view: ViewId) {

@@ -57,7 +57,7 @@ pub(crate) enum Record {
     /// It stopped while it was fetching the cut of the closed view.
     #[n(12)]
     Installer,
-    /// It was a learner in the view, and the streams are what it kept.
+    /// It was a learner in the view, and the streams are what it kept. Appended, it begins a quick return.
     #[n(13)]
     Learner,
     /// These senders' marks in the last streams have moved on.
@@ -156,6 +156,7 @@ impl Head {
                 self.view = decision.next.clone();
                 self.has_place &= self.view.rank_of_server(&self.server).is_some();
             }
+            Record::Learner => self.state.mark.as_member = false,
             Record::GaveUp => self.has_place = false,
             Record::Break => (self.has_place, self.is_broken_off) = (false, true),
             Record::Clock(at_ms) => self.saved_at_ms = *at_ms,
