@@ -1,0 +1,171 @@
+//! Which member owns which keys.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use viewsync_proto::{MAX_MEMBERS, Member, View, ViewId};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// How a view's keys are owned. Every member must choose the same for the same view.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Policy {
+    /// When a decision is settled, and may be answered.
+    pub settle_at: Stage,
+    /// How many partitions the keys are divided into, if not one for each member. A decision can cover
+    /// any keys of one partition, so with one partition it can cover any keys at all.
+    pub partitions: Option<u8>,
+}
+
+/// How far a decision must have spread.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    // Gains: beside a member that pauses for 120 ms each second, the cache's p99 is 1.3 ms and not 117.
+    // Off because it can confirm what a survivor lacks. See journal/2027-01-08-every-refill-names-its-halt.md.
+    /// A majority holds it. No one slow member delays that, and a slow owner loses its keys. But a member
+    /// that survives the crash of a majority may lack it, so choose this only for data that can be put back.
+    Committed,
+    /// Every member has it. A slow member then delays every decision, so keys move only with the view.
+    #[default]
+    Stable,
+}
+
+/// One owner's unbroken hold on one partition of the keys.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Term {
+    /// A term ends with its view, if not before.
+    pub view: ViewId,
+    /// Which partition.
+    pub partition: u8,
+    /// 0 when the view begins, and one more each time that the partition changes hands.
+    pub number: u32,
+}
+
+/// A view, and the present term of each of its partitions. It can be sent to a server outside the
+/// group, which can then find any key's owner. One that is out of date is harmless.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "Unchecked")]
+pub struct Assignment {
+    view: Arc<View>,
+    settle_at: Stage,
+    terms: Vec<u32>,
+}
+
+#[derive(Deserialize)]
+struct Unchecked(Arc<View>, Stage, Vec<u32>);
+
+impl TryFrom<Unchecked> for Assignment {
+    type Error = &'static str;
+
+    fn try_from(Unchecked(view, settle_at, terms): Unchecked) -> Result<Assignment, Self::Error> {
+        let fits =
+            [view.members.len(), terms.len()].iter().all(|it| (1..=MAX_MEMBERS).contains(it));
+        fits.then_some(Assignment { view, settle_at, terms }).ok_or("an impossible assignment")
+    }
+}
+
+impl Assignment {
+    pub(super) fn new(view: Arc<View>, policy: Policy) -> Assignment {
+        let partitions = policy.partitions.map_or(view.members.len(), usize::from);
+        let terms = vec![0; partitions.clamp(1, MAX_MEMBERS)];
+        Assignment { view, settle_at: policy.settle_at, terms }
+    }
+
+    pub(super) fn set(&mut self, term: Term) {
+        self.terms[usize::from(term.partition)] = term.number;
+    }
+
+    /// The view.
+    pub fn view(&self) -> &Arc<View> {
+        &self.view
+    }
+
+    /// When this view's decisions are settled.
+    pub fn settle_at(&self) -> Stage {
+        self.settle_at
+    }
+
+    /// The present term of each partition, in order.
+    pub fn terms(&self) -> impl ExactSizeIterator<Item = Term> {
+        (0..self.terms.len()).map(|partition| self.term_at(partition))
+    }
+
+    /// The present term of this key's partition. Every member holds every key, so it costs nothing that
+    /// most keys change partition whenever the size of the view does.
+    pub fn term_of(&self, key: &[u8]) -> Term {
+        self.term_at(xxh3_64(key) as u32 as usize % self.terms.len())
+    }
+
+    fn term_at(&self, partition: usize) -> Term {
+        Term { view: self.view.id, partition: partition as u8, number: self.terms[partition] }
+    }
+
+    /// The present term of the same partition, if the view is the same.
+    pub fn latest(&self, term: Term) -> Option<Term> {
+        let number = *self.terms.get(usize::from(term.partition))?;
+        (term.view == self.view.id).then_some(Term { number, ..term })
+    }
+
+    /// Who decides in a term of this view.
+    pub fn owner(&self, term: Term) -> &Member {
+        &self.view.members[self.panel(term).owner]
+    }
+
+    /// Who would take over from that owner, if anyone could before the view ends.
+    pub fn successor(&self, term: Term) -> Option<&Member> {
+        self.panel(term).deputies.map(|(successor, _)| &self.view.members[successor])
+    }
+
+    /// Takes whatever another assignment knows that is newer. Returns whether there was anything.
+    pub fn merge(&mut self, other: &Assignment) -> bool {
+        let (ours, theirs) = (self.view.id, other.view.id);
+        if ours.epoch != theirs.epoch || ours < theirs {
+            *self = other.clone();
+            return true;
+        }
+        let mut is_news = false;
+        for (known, heard) in self.terms.iter_mut().zip(&other.terms).filter(|_| ours == theirs) {
+            is_news |= heard > known;
+            *known = (*known).max(*heard);
+        }
+        is_news
+    }
+
+    fn panel(&self, term: Term) -> Panel {
+        Panel::of(term, self.view.members.len(), self.settle_at)
+    }
+}
+
+/// The ranks of the members that look after a partition in one term.
+#[derive(Clone, Copy)]
+pub(super) struct Panel {
+    pub owner: usize,
+    /// The successor and the witness. There are none if the partition cannot change hands.
+    pub deputies: Option<(usize, usize)>,
+}
+
+impl Panel {
+    pub fn of(term: Term, members: usize, settle_at: Stage) -> Panel {
+        let after_home = |steps: u32| (usize::from(term.partition) + steps as usize) % members;
+        let away = term.number % 2;
+        let can_move = members >= 3 && settle_at == Stage::Committed;
+        Panel {
+            owner: after_home(away),
+            deputies: can_move.then(|| (after_home(1 - away), after_home(2))),
+        }
+    }
+
+    pub fn has_deputy(&self, rank: usize) -> bool {
+        self.deputies.is_some_and(|(successor, witness)| rank == successor || rank == witness)
+    }
+}
+
+/// Which of these servers has a group's first partition, if its [`Policy`] fixes how many there are. Groups that
+/// share servers choose unrelated ones, and the choice changes only when the chosen server comes or goes.
+pub fn likely_owner<'a>(
+    group: &Name,
+    servers: impl IntoIterator<Item = &'a Name>,
+) -> Option<&'a Name> {
+    let seed = xxh3_64(group.as_bytes());
+    servers.into_iter().max_by_key(|server| xxh3_64_with_seed(server.as_bytes(), seed))
+}

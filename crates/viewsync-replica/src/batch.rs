@@ -1,0 +1,140 @@
+//! What a router gives a group's owner, and what it gets back.
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use viewsync_owners::Term;
+use viewsync_proto::{Epoch, ViewId};
+
+use crate::era::{EraAge, EraId};
+
+/// Requests from one router, for a group's owner.
+///
+/// To have them happen exactly once, a router sends the same batch to whoever owns the group, until it is
+/// answered. It keeps to three rules:
+///
+/// 1. A session has one batch under way at a time. A router may have several sessions with a group, and reuses them.
+/// 2. A batch is sent again only after [`Batch::retry_in`], and with the same runs.
+/// 3. Only the answer to the latest attempt counts.
+///
+/// A router may give up on a batch. Once a later one of its session has been answered, it can no longer happen.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Batch {
+    /// Random, and never used by another process.
+    pub session: u64,
+    /// Higher for each batch of the session, from 1.
+    pub number: u64,
+    /// How often it has been sent before.
+    pub attempt: u32,
+    /// This attempt is carried out in this term or not at all.
+    pub term: Term,
+    /// The view of the earliest attempt that may have been carried out, other than this one.
+    pub in_doubt_since: Option<ViewId>,
+    /// At most one for each connection.
+    pub runs: Vec<Run>,
+}
+
+impl Batch {
+    /// The first attempt.
+    pub fn new(session: u64, number: u64, term: Term, runs: Vec<Run>) -> Batch {
+        Batch { session, number, attempt: 0, term, in_doubt_since: None, runs }
+    }
+
+    /// Says that the latest attempt may have been carried out: it got [`Answer::InDoubt`], or no answer.
+    pub fn doubt(&mut self) {
+        self.in_doubt_since.get_or_insert(self.term.view);
+    }
+
+    /// Makes this the next attempt.
+    pub fn retry_in(&mut self, term: Term) {
+        (self.attempt, self.term) = (self.attempt + 1, term);
+    }
+}
+
+/// Consecutive requests of one connection. They take effect in order.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Run {
+    /// Who sent them.
+    pub caller: Caller,
+    /// As [`request`](crate::request) encodes them.
+    pub requests: Bytes,
+}
+
+/// What an owner needs to know of a connection.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Caller {
+    /// Otherwise it speaks RESP2.
+    pub speaks_resp3: bool,
+    /// For the user `operator`, from [`KnownEra::operator`](crate::KnownEra::operator).
+    pub operator: Option<Operator>,
+}
+
+/// Which halt an operator's writes are meant for.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Operator {
+    pub(crate) refill: Option<Epoch>,
+    pub(crate) era: EraId,
+    /// The connection was opened before that era began.
+    pub(crate) is_outdated: bool,
+}
+
+/// What became of one attempt at a batch.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Answer {
+    /// These may go to the clients. The era is for [`KnownEra::hear`](crate::KnownEra::hear).
+    Replies(Replies, EraAge),
+    /// This attempt did nothing and never will, since this server does not own the group in that term.
+    NotOwner,
+    /// The owner lost its term or its majority too soon to know. The next attempt finds out.
+    InDoubt,
+    /// Nobody will ever know whether an earlier attempt happened, or what its replies were. This one did nothing.
+    Forgotten,
+}
+
+/// The replies to the first so many requests of each run. The rest did not happen, and belong in a new batch.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Replies {
+    /// For each run. Those at the end that have no replies may be left out.
+    #[n(0)]
+    pub(crate) counts: Vec<u32>,
+    /// For each reply.
+    #[n(1)]
+    pub(crate) lengths: Vec<u32>,
+    #[cbor(n(2), with = "viewsync_owners::cbor_bytes")]
+    pub(crate) bytes: Bytes,
+}
+
+/// The replies to one run.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct RunReplies<'a> {
+    /// The length of each.
+    pub lengths: &'a [u32],
+    /// All of them, as they go to the client.
+    pub bytes: &'a [u8],
+}
+
+impl Replies {
+    /// For each run in turn. It never ends, so zip it with the runs.
+    pub fn runs(&self) -> impl Iterator<Item = RunReplies<'_>> {
+        let (mut lengths, mut bytes) = (&self.lengths[..], &self.bytes[..]);
+        let runs = self.counts.iter().map_while(move |&count| {
+            let lengths = lengths.split_off(..count as usize)?;
+            let bytes = bytes.split_off(..lengths.iter().map(|&it| it as usize).sum::<usize>())?;
+            Some(RunReplies { lengths, bytes })
+        });
+        runs.chain(std::iter::repeat(RunReplies::default()))
+    }
+
+    /// Every reply, for [`Bytes::slice_ref`].
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+impl<'a> RunReplies<'a> {
+    /// One for each request that was carried out.
+    pub fn iter(mut self) -> impl Iterator<Item = &'a [u8]> {
+        self.lengths.iter().map_while(move |&length| self.bytes.split_off(..length as usize))
+    }
+}

@@ -1,0 +1,112 @@
+//! Keeps what is left of an abandoned refill out of a later halt. An open group takes no refill at all.
+//!
+//! A broken connection can deliver its commands minutes later. Its `REFILL` names an epoch, but a
+//! group can halt twice in one. So a group's life is divided into eras, each of which begins with a loss or
+//! with a `RESUME`, and the operator may write only on a connection that was opened in the present one.
+//!
+//! The client's server judges the connection's age, and its batch names the era that it judged by. An owner
+//! that is in another leaves the write undone, so it does not matter how long a batch is on its way.
+
+use std::time::Duration;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use viewsync_proto::{Epoch, Time};
+
+use crate::batch::Operator;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub(crate) struct EraId {
+    /// The latest epoch that may have lost data.
+    #[n(0)]
+    lost_in: Option<Epoch>,
+    #[n(1)]
+    resumes: u64,
+}
+
+/// An era as one server tells it to another. The age leaves out the time in transit or on disk, so the era
+/// seems to have begun later than it did, which is the safe side.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct EraAge {
+    #[n(0)]
+    id: EraId,
+    #[n(1)]
+    age: Duration,
+}
+
+/// An era, and when it had that age.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Era(EraAge, Time);
+
+impl Era {
+    pub fn of_loss(epoch: Epoch, now: Time) -> Era {
+        Era(EraAge { id: EraId { lost_in: Some(epoch), resumes: 0 }, age: Duration::ZERO }, now)
+    }
+
+    pub fn next(self, now: Time) -> Era {
+        let id = EraId { resumes: self.id().resumes.wrapping_add(1), ..self.id() };
+        Era(EraAge { id, age: Duration::ZERO }, now)
+    }
+
+    pub fn heard(age: EraAge, now: Time) -> Era {
+        Era(age, now)
+    }
+
+    pub fn id(self) -> EraId {
+        self.0.id
+    }
+
+    pub fn age(self, now: Time) -> EraAge {
+        EraAge { age: self.0.age.saturating_add(now - self.1), ..self.0 }
+    }
+}
+
+/// What a group's owners have told a router of its era.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct KnownEra {
+    id: EraId,
+    began: Option<Time>,
+    /// When the latest batch that was served in it was sent. Any other era begins after that, even
+    /// if this server's clock has stood still since.
+    lasted_until: Option<Time>,
+}
+
+impl KnownEra {
+    /// Call it for each [`Answer::Replies`](crate::Answer::Replies), with the time when that attempt was sent.
+    pub fn hear(&mut self, heard: EraAge, sent_at: Time, now: Time) {
+        if heard.id == self.id {
+            self.lasted_until = self.lasted_until.max(Some(sent_at));
+        } else {
+            self.id = heard.id;
+            self.began = self.began.max(self.lasted_until).max(Some(now - heard.age));
+        }
+    }
+
+    /// Whether a connection that was opened then is too old for the operator to write on.
+    pub fn began_after(&self, opened: Time) -> bool {
+        self.began.is_some_and(|began| began >= opened)
+    }
+
+    /// Describes an operator's connection, afresh for each new batch. `refill` is the epoch that it has named for
+    /// this group. A connection that has itself resumed the group counts as opened then.
+    pub fn operator(&self, opened: Time, refill: Option<Epoch>) -> Operator {
+        Operator { refill, era: self.id, is_outdated: self.began_after(opened) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_that_has_written_is_outdated_though_its_servers_clock_stood_still() {
+        let (mut known, opened) = (KnownEra::default(), Time::from_micros(1 << 40));
+        known.hear(EraAge::default(), opened, opened);
+        assert!(!known.began_after(opened));
+        let id = Era::default().next(opened).id();
+        known.hear(EraAge { id, age: Duration::from_secs(3600) }, opened, opened);
+        assert!(known.began_after(opened));
+    }
+}

@@ -1,0 +1,86 @@
+//! What a replica is given when it starts, and what it tells its router.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use viewsync_proto::{Configuration, Epoch, Name};
+
+use crate::{Answer, GroupSettings, Route};
+
+/// What a replica starts with.
+pub struct Config {
+    /// This server.
+    pub server: Name,
+    /// The group.
+    pub group: Name,
+    /// For `SPOP` and the like.
+    pub seed: u64,
+    /// Reads the agreed `app` table. One that cannot be read halts the group.
+    pub read_settings: fn(&Configuration) -> Result<GroupSettings, String>,
+    /// What it asks in the middle of a request.
+    pub surroundings: Arc<dyn Surroundings>,
+}
+
+/// The server's part of [`viewsync_engine::Host`].
+pub trait Surroundings: Send + Sync {
+    /// As [`viewsync_engine::Host::stopwatch`]. It also ends a turn of work.
+    fn stopwatch(&self) -> Duration;
+
+    /// As [`viewsync_engine::Host::subscribers`].
+    fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize;
+}
+
+/// What a replica tells its router, in order.
+#[derive(Debug)]
+pub enum Output {
+    /// For the batch that was submitted with this token. Each gets exactly one.
+    Answer(u64, Answer),
+    /// [`Replica::route`](crate::Replica::route) has changed to this.
+    Route(Route),
+    /// The data has changed. Every member says so, in the same order.
+    Changed(Changes),
+    /// The data has been replaced, or some may have been lost, so subscribers and tracking clients may have missed something.
+    Gap,
+}
+
+/// One decision's edits. They can be passed on to a server outside the group, which has missed nothing for as long
+/// as each `from` is the last `to`, whichever members they came by.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Changes {
+    /// Where the group was before them.
+    pub from: Position,
+    /// Where it is after them.
+    pub to: Position,
+    /// For [`viewsync_engine::effects`].
+    pub edits: Bytes,
+}
+
+/// A point in a group's history.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// Positions of different epochs cannot be compared.
+    pub epoch: Epoch,
+    /// How many edits the group has made.
+    pub edits: u64,
+}
+
+/// A replica's figures, for `INFO`, metrics and health checks.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct Summary {
+    /// Whether this process has ever been in a view of the group.
+    pub has_caught_up: bool,
+    /// Whether it serves only the operator.
+    pub is_halted: bool,
+    /// Whether it is the owner, in a view whose majority it can reach.
+    pub is_owner: bool,
+    /// How many keys it holds.
+    pub keys: usize,
+    /// What they count against the limit.
+    pub memory_bytes: usize,
+    /// That limit.
+    pub max_memory_bytes: usize,
+    /// The end of the last [`Changes`].
+    pub position: Position,
+}

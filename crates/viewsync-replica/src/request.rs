@@ -1,0 +1,147 @@
+//! A client's requests, encoded so that many share one buffer and reading one allocates nothing.
+//!
+//! Each function appends one request, which gets one reply. A [`Run`](crate::Run) holds any number, end to end.
+//! They pass between servers, and never reach a disk.
+
+use bytes::{Buf, BufMut};
+use smallvec::SmallVec;
+use viewsync_engine::Version;
+use viewsync_proto::Epoch;
+
+const COMMAND: u8 = 0;
+const WATCH: u8 = 1;
+const TRANSACTION: u8 = 2;
+const RESUME: u8 = 3;
+/// A length from here up is this byte, and then four more.
+const LONG: u8 = u8::MAX;
+
+/// A command of the engine's, as its name and then its arguments.
+pub fn command(out: &mut impl BufMut, words: &[impl AsRef<[u8]>]) {
+    out.put_u8(COMMAND);
+    put_words(out, words);
+}
+
+/// `WATCH`. Give its reply to [`Watch::from_reply`].
+pub fn watch(out: &mut impl BufMut, keys: &[impl AsRef<[u8]>]) {
+    out.put_u8(WATCH);
+    put_words(out, keys);
+}
+
+/// `EXEC`. The reply is nil if a watched key has changed, or the group has been formed anew since it was watched.
+pub fn transaction<W: AsRef<[u8]>>(
+    out: &mut impl BufMut,
+    watched: &[(impl AsRef<[u8]>, Watch)],
+    commands: &[impl AsRef<[W]>],
+) {
+    out.put_u8(TRANSACTION);
+    put_length(out, watched.len());
+    for (key, watch) in watched {
+        put_word(out, key.as_ref());
+        watch.put(out);
+    }
+    put_length(out, commands.len());
+    commands.iter().for_each(|words| put_words(out, words.as_ref()));
+}
+
+/// `RESUME`, from a client that has shown the right to send it. It opens the group if that is still in this epoch.
+pub fn resume(out: &mut impl BufMut, epoch: Epoch) {
+    out.put_u8(RESUME);
+    out.put_u64(epoch.round);
+    out.put_u64(epoch.nonce);
+}
+
+/// The point in a group's history at which some keys were watched.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Watch {
+    pub(crate) epoch_nonce: u64,
+    pub(crate) version: Version,
+}
+
+impl Watch {
+    /// `None` if the reply is an error, which is for the client.
+    pub fn from_reply(reply: &[u8]) -> Option<Watch> {
+        Watch::take(&mut reply.strip_prefix(&[WATCH])?)
+    }
+
+    pub(crate) fn to_reply(self) -> Vec<u8> {
+        let mut reply = vec![WATCH];
+        self.put(&mut reply);
+        reply
+    }
+
+    fn put(self, out: &mut impl BufMut) {
+        out.put_u64(self.epoch_nonce);
+        out.put_u64(self.version.0);
+    }
+
+    fn take(bytes: &mut &[u8]) -> Option<Watch> {
+        let epoch_nonce = bytes.try_get_u64().ok()?;
+        Some(Watch { epoch_nonce, version: Version(bytes.try_get_u64().ok()?) })
+    }
+}
+
+pub(crate) type Words<'a> = SmallVec<[&'a [u8]; 6]>;
+
+pub(crate) enum Request<'a> {
+    Command(Words<'a>),
+    Watch(Words<'a>),
+    Transaction { watched: Vec<(&'a [u8], Watch)>, commands: Vec<Words<'a>> },
+    Resume(Epoch),
+}
+
+impl<'a> Request<'a> {
+    /// Takes the first request off these bytes. `None` at their end, or if they are damaged.
+    pub fn take(bytes: &mut &'a [u8]) -> Option<Request<'a>> {
+        Some(match bytes.try_get_u8().ok()? {
+            COMMAND => Request::Command(take_list(bytes, take_word)?),
+            WATCH => Request::Watch(take_list(bytes, take_word)?),
+            TRANSACTION => Request::Transaction {
+                watched: take_list(bytes, |it| take_word(it).zip(Watch::take(it)))?,
+                commands: take_list(bytes, |it| take_list(it, take_word))?,
+            },
+            RESUME => Request::Resume(Epoch {
+                round: bytes.try_get_u64().ok()?,
+                nonce: bytes.try_get_u64().ok()?,
+            }),
+            _ => return None,
+        })
+    }
+}
+
+fn put_length(out: &mut impl BufMut, length: usize) {
+    if length < usize::from(LONG) {
+        out.put_u8(length as u8);
+    } else {
+        out.put_u8(LONG);
+        out.put_u32(length.try_into().expect("no client may send 4 GiB at once"));
+    }
+}
+
+fn put_word(out: &mut impl BufMut, word: &[u8]) {
+    put_length(out, word.len());
+    out.put_slice(word);
+}
+
+fn put_words(out: &mut impl BufMut, words: &[impl AsRef<[u8]>]) {
+    put_length(out, words.len());
+    words.iter().for_each(|word| put_word(out, word.as_ref()));
+}
+
+fn take_length(bytes: &mut &[u8]) -> Option<usize> {
+    match bytes.try_get_u8().ok()? {
+        LONG => bytes.try_get_u32().ok()?.try_into().ok(),
+        short => Some(short.into()),
+    }
+}
+
+fn take_word<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = take_length(bytes)?;
+    bytes.split_off(..length)
+}
+
+fn take_list<'a, T, L: FromIterator<T>>(
+    bytes: &mut &'a [u8],
+    take: impl Fn(&mut &'a [u8]) -> Option<T>,
+) -> Option<L> {
+    (0..take_length(bytes)?).map(|_| take(bytes)).collect()
+}

@@ -1,0 +1,51 @@
+//! Who owns a group.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use viewsync_owners::{Assignment, Term};
+use viewsync_proto::{Name, View};
+
+/// Where a group's requests should go, as far as one of its replicas knows.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub enum Route {
+    /// This server is in no view of the group.
+    #[default]
+    Loading,
+    /// It is in one, and cannot reach a majority.
+    Minority,
+    /// To this owner.
+    Primary(Placement),
+}
+
+/// A view, and its owner. It can be sent to a server outside the group. One that is out of date is harmless.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Placement(pub(crate) Arc<Assignment>);
+
+impl Placement {
+    /// The view.
+    pub fn view(&self) -> &Arc<View> {
+        self.0.view()
+    }
+
+    /// The owner's unbroken hold on the group. It ends with the view, if not before.
+    pub fn term(&self) -> Term {
+        self.0.terms().next().expect("an assignment has a partition")
+    }
+
+    /// The server that carries out every request.
+    pub fn owner(&self) -> &Name {
+        &self.0.owner(self.term()).server
+    }
+
+    /// Whose [`Replica::suspect`](crate::Replica::suspect) to call when the owner is slow. There is one only at committed.
+    pub fn successor(&self) -> Option<&Name> {
+        self.0.successor(self.term()).map(|member| &member.server)
+    }
+
+    /// Whether this should replace `known`. Epochs are not compared: another is always news.
+    pub fn is_news_after(&self, known: &Placement) -> bool {
+        let (new, old) = (self.term(), known.term());
+        new.view.epoch != old.view.epoch || (new.view, new.number) > (old.view, old.number)
+    }
+}

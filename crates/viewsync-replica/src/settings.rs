@@ -1,0 +1,62 @@
+//! What a group's members agree on.
+
+use serde::{Deserialize, Serialize};
+use viewsync_owners::Stage;
+
+use crate::share::Share;
+
+/// A group's `app` table.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct GroupSettings {
+    /// A key goes to one of the groups with the longest prefix that it starts with.
+    pub prefix: String,
+    /// A request that would grow the data beyond this is refused.
+    pub max_memory_mib: usize,
+    /// What to do when data may have been lost.
+    pub on_loss: OnLoss,
+    // `"committed"` gains: no write waits for a stalled member. Beside one that pauses for 120 ms
+    // each second, the p99 was 1.3 to 1.4 ms, against 117 ms at `"stable"` with the other fixes of
+    // that time. Off because two crashes of three then lost 123 to 162 confirmed sales that the
+    // survivor lacked. Turn it on only if such sales can be put back from elsewhere. See
+    // journal/2027-01-05-w2-answer-at-stable.md and journal/2027-01-05-the-fixes-together.md.
+    /// How far a write spreads before it is answered.
+    pub answer_at: Stage,
+    /// A request that has waited this long is refused with `BUSY`. With 0, none is.
+    pub deadline_ms: u64,
+    /// Not for operators to write: the server fills it in.
+    pub share: Share,
+}
+
+/// What a group does when it is formed anew and may have lost data.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OnLoss {
+    /// It refuses its keys until an operator has refilled and resumed it.
+    Halt,
+    // Gains: the group serves again with no operator. The time that saves was not measured. Off
+    // because a seat whose sale was lost is then sold again. Turn it on only for keys that may be
+    // lost, such as cached pages. See journal/2027-01-05-refilling.md.
+    /// It serves whatever is left.
+    CarryOn,
+}
+
+impl Default for GroupSettings {
+    fn default() -> GroupSettings {
+        let (prefix, answer_at, deadline_ms, share) = Default::default();
+        GroupSettings {
+            prefix,
+            max_memory_mib: 1024,
+            on_loss: OnLoss::Halt,
+            answer_at,
+            deadline_ms,
+            share,
+        }
+    }
+}
+
+impl GroupSettings {
+    pub(crate) fn max_memory_bytes(&self) -> usize {
+        self.max_memory_mib.saturating_mul(1 << 20)
+    }
+}

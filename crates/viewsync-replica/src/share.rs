@@ -1,0 +1,88 @@
+//! Which group holds a key.
+//!
+//! The fleet file gives each group a prefix. From all of those comes each group's [`Share`] of the
+//! keys, which is written into the group's configuration when it first starts and never changes.
+
+use std::collections::BTreeMap;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Deserializer, Serialize, de};
+use viewsync_engine::{SLOTS, slot};
+use viewsync_proto::Name;
+
+/// Far more groups than any fleet has. It keeps the sums of a share that came from a peer in range.
+const MOST_PARTS: usize = 1 << 24;
+
+/// The keys that one group holds. The default is all of them.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Share {
+    /// Each of its keys starts with this.
+    #[n(0)]
+    pub prefix: String,
+    /// Longer prefixes, whose keys other groups hold.
+    #[n(1)]
+    except: Vec<String>,
+    /// Groups with the same prefix divide its keys by slot. This many come before this group in
+    /// the order of their names, and this many after.
+    #[serde(deserialize_with = "count_of_groups")]
+    #[n(2)]
+    before: usize,
+    #[serde(deserialize_with = "count_of_groups")]
+    #[n(3)]
+    after: usize,
+}
+
+fn count_of_groups<'de, D: Deserializer<'de>>(deserializer: D) -> Result<usize, D::Error> {
+    let count = Some(usize::deserialize(deserializer)?).filter(|count| *count < MOST_PARTS);
+    count.ok_or_else(|| de::Error::custom("no fleet has a share like that"))
+}
+
+impl Share {
+    /// The share of one of these groups, which are given with their prefixes.
+    pub fn of(group: &Name, prefixes: &BTreeMap<Name, String>) -> Share {
+        let prefix = prefixes[group].clone();
+        let alike = prefixes.iter().filter(|(_, other)| **other == prefix).map(|(name, _)| name);
+        let longer = prefixes.values().filter(|it| it.starts_with(&prefix) && **it != prefix);
+        let mut except: Vec<String> = longer.cloned().collect();
+        except.sort();
+        except.dedup_by(|next, kept| next.starts_with(kept.as_str()));
+        let before = alike.clone().filter(|name| *name < group).count();
+        let after = alike.filter(|name| *name > group).count();
+        Share { prefix, except, before, after }
+    }
+
+    pub(crate) fn is_possible(&self) -> bool {
+        self.before.max(self.after) < MOST_PARTS
+    }
+
+    /// Whether the group holds this key. Groups with one prefix have equal ranges of Redis's slots.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        let part = || slot(key) as usize * self.parts() / SLOTS as usize;
+        self.covers(key) && (self.parts() == 1 || part() == self.before)
+    }
+
+    /// Whether the key belongs to this group or to another with the same prefix.
+    fn covers(&self, key: &[u8]) -> bool {
+        let has = |prefix: &String| key.starts_with(prefix.as_bytes());
+        has(&self.prefix) && !self.except.iter().any(has)
+    }
+
+    /// Whether some key may be in both.
+    pub fn overlaps(&self, other: &Share) -> bool {
+        if self.prefix == other.prefix {
+            self.parts() != other.parts() || self.before == other.before
+        } else {
+            self.covers(other.prefix.as_bytes()) || other.covers(self.prefix.as_bytes())
+        }
+    }
+
+    /// Whether the two might hold a key in common, whatever other groups there were when they started.
+    pub fn is_related_to(&self, prefix: &str) -> bool {
+        self.prefix.starts_with(prefix) || prefix.starts_with(&self.prefix)
+    }
+
+    fn parts(&self) -> usize {
+        self.before + 1 + self.after
+    }
+}
