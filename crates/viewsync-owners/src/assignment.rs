@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use viewsync_proto::{MAX_MEMBERS, Member, View, ViewId};
+use viewsync_proto::{MAX_MEMBERS, Member, Name, View, ViewId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// How a view's keys are owned. Every member must choose the same for the same view.
