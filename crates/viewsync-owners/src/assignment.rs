@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use viewsync_proto::{MAX_MEMBERS, Member, Name, View, ViewId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -12,7 +13,8 @@ pub struct Policy {
     /// When a decision is settled, and may be answered.
     pub settle_at: Stage,
     /// How many partitions the keys are divided into, if not one for each member. A decision can cover
-    /// any keys of one partition, so with one partition it can cover any keys at all.
+    /// any keys of one partition, so with one partition it can cover any keys at all. The first then goes to
+    /// a member that the group's name chooses, so that groups which share servers have different owners.
     pub partitions: Option<u8>,
 }
 
@@ -31,13 +33,16 @@ pub enum Stage {
 }
 
 /// One owner's unbroken hold on one partition of the keys.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
 pub struct Term {
     /// A term ends with its view, if not before.
+    #[n(0)]
     pub view: ViewId,
     /// Which partition.
+    #[n(1)]
     pub partition: u8,
     /// 0 when the view begins, and one more each time that the partition changes hands.
+    #[n(2)]
     pub number: u32,
 }
 
@@ -49,30 +54,42 @@ pub struct Assignment {
     view: Arc<View>,
     settle_at: Stage,
     terms: Vec<u32>,
+    /// The rank of the member that owns partition 0 when the view begins. The others follow it.
+    first_home: u8,
 }
 
 #[derive(Deserialize)]
-struct Unchecked(Arc<View>, Stage, Vec<u32>);
+struct Unchecked(Arc<View>, Stage, Vec<u32>, u8);
 
 impl TryFrom<Unchecked> for Assignment {
     type Error = &'static str;
 
-    fn try_from(Unchecked(view, settle_at, terms): Unchecked) -> Result<Assignment, Self::Error> {
+    fn try_from(
+        Unchecked(view, settle_at, terms, first_home): Unchecked,
+    ) -> Result<Assignment, Self::Error> {
         let fits =
             [view.members.len(), terms.len()].iter().all(|it| (1..=MAX_MEMBERS).contains(it));
-        fits.then_some(Assignment { view, settle_at, terms }).ok_or("an impossible assignment")
+        fits.then_some(Assignment { view, settle_at, terms, first_home })
+            .ok_or("an impossible assignment")
     }
 }
 
 impl Assignment {
-    pub(super) fn new(view: Arc<View>, policy: Policy) -> Assignment {
+    pub(super) fn new(group: &Name, view: Arc<View>, policy: Policy) -> Assignment {
+        let mut servers = view.members.iter().map(|member| &member.server);
+        let chosen = policy.partitions.and_then(|_| likely_owner(group, servers.clone()));
+        let first_home = servers.position(|it| Some(it) == chosen).unwrap_or(0) as u8;
         let partitions = policy.partitions.map_or(view.members.len(), usize::from);
         let terms = vec![0; partitions.clamp(1, MAX_MEMBERS)];
-        Assignment { view, settle_at: policy.settle_at, terms }
+        Assignment { view, settle_at: policy.settle_at, terms, first_home }
     }
 
     pub(super) fn set(&mut self, term: Term) {
         self.terms[usize::from(term.partition)] = term.number;
+    }
+
+    pub(super) fn first_home(&self) -> usize {
+        self.first_home.into()
     }
 
     /// The view.
@@ -132,7 +149,7 @@ impl Assignment {
     }
 
     fn panel(&self, term: Term) -> Panel {
-        Panel::of(term, self.view.members.len(), self.settle_at)
+        Panel::of(term, self.view.members.len(), self.first_home(), self.settle_at)
     }
 }
 
@@ -145,8 +162,9 @@ pub(super) struct Panel {
 }
 
 impl Panel {
-    pub fn of(term: Term, members: usize, settle_at: Stage) -> Panel {
-        let after_home = |steps: u32| (usize::from(term.partition) + steps as usize) % members;
+    pub fn of(term: Term, members: usize, first_home: usize, settle_at: Stage) -> Panel {
+        let after_home =
+            |steps: u32| (first_home + usize::from(term.partition) + steps as usize) % members;
         let away = term.number % 2;
         let can_move = members >= 3 && settle_at == Stage::Committed;
         Panel {

@@ -190,6 +190,17 @@ pub enum Refusal {
     DiskFull,
 }
 
+/// Why a send is not known to be committed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Uncommitted {
+    /// Nobody has delivered it or ever will, so it is safe to try again.
+    #[error(transparent)]
+    Refused(Refusal),
+    /// The sender lost its majority, or was excluded, before it could know.
+    #[error("the send may or may not have reached a majority of the group")]
+    InDoubt,
+}
+
 /// Why a send was not taken in.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum SendError {

@@ -130,6 +130,22 @@ impl Replies {
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }
+
+    /// At least what they take, in memory or encoded.
+    pub(crate) fn size(&self) -> usize {
+        self.bytes.len() + 5 * (self.counts.len() + self.lengths.len())
+    }
+
+    /// The first so many of each run.
+    pub(crate) fn cut_to(&self, counts: Vec<u32>) -> Replies {
+        let (mut lengths, mut bytes) = (Vec::with_capacity(self.lengths.len()), Vec::new());
+        for (run, &count) in self.runs().zip(&counts) {
+            let kept = &run.lengths[..count as usize];
+            lengths.extend_from_slice(kept);
+            bytes.extend_from_slice(&run.bytes[..kept.iter().sum::<u32>() as usize]);
+        }
+        Replies { counts, lengths, bytes: bytes.into() }
+    }
 }
 
 impl<'a> RunReplies<'a> {

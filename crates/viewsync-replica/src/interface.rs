@@ -84,3 +84,20 @@ pub struct Summary {
     /// The end of the last [`Changes`].
     pub position: Position,
 }
+
+/// Why a replica does not simply serve.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Trouble {
+    /// It gave up on its latest snapshot, for this reason.
+    UnreadableSnapshot(String),
+    /// It is in no view yet, and its state is halted.
+    JoiningHalted,
+    /// It is halted for something that it could not read, and that another member may have.
+    Skipped,
+    /// The group is halted in this epoch, and waits for a refill.
+    Halted(Epoch),
+    /// Writes get `OOM`.
+    Full,
+    /// Its settings give it other keys than those that it holds and serves.
+    OtherShare,
+}

@@ -1,19 +1,42 @@
 //! One member of one group of the seat cache, as a state machine with no I/O and no clock.
-#![allow(dead_code)]
+//!
+//! A group has one owner at a time. Routers give it [`Batch`]es of requests. It runs them on the engine at once, and
+//! gathers their edits into *rounds*. A round with edits is one decision, which is broadcast. A round with none is one
+//! barrier. Either way its replies are held until it is settled. The other members only apply decisions.
+//!
+//! ```text
+//! replica.rs     the interface: handle_* and submit in, poll, poll_output out
+//! owner.rs       the owner's rounds, and expiry
+//! execution.rs   one batch: what may be run, and the replies
+//! state.rs       what is the same on every member, and applying a decision to it
+//! ledger.rs      the replies to each session's latest write, so that a batch happens once
+//! format.rs      decisions and snapshots, as they are sent and stored
+//! clocks.rs      asking other members the time, for group_time.rs
+//! ```
 
 mod batch;
+mod clocks;
 mod era;
+mod execution;
+mod format;
+mod group_time;
+mod host;
 mod interface;
+mod ledger;
+mod owner;
 pub mod refusal;
 mod replica;
 pub mod request;
 mod route;
 mod settings;
 mod share;
+mod skipped;
+mod state;
 
 pub use batch::{Answer, Batch, Caller, Operator, Replies, Run, RunReplies};
 pub use era::{EraAge, KnownEra};
-pub use interface::{Changes, Config, Output, Position, Summary, Surroundings};
+pub use group_time::{Moment, REPORTED_SKEW_SECONDS};
+pub use interface::{Changes, Config, Output, Position, Summary, Surroundings, Trouble};
 pub use replica::Replica;
 pub use request::Watch;
 pub use route::{Placement, Route};

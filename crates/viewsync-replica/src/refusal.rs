@@ -2,7 +2,7 @@
 
 use viewsync_proto::Name;
 
-pub(crate) const RESUMES_ANOTHER_EPOCH: &str = "ERR the group is in another epoch, so it may have \
+pub(crate) const NAMES_ANOTHER_EPOCH: &str = "ERR the group is in another epoch, so it may have \
     lost data again: start over from `viewsync status`";
 
 /// For an operator's connection that is older than the group's era.
@@ -45,4 +45,14 @@ pub(crate) fn not_halted(group: &Name) -> String {
 
 pub(crate) fn foreign_key(group: &Name) -> String {
     format!("CLUSTERDOWN group {group} does not hold this key: see the fleet file")
+}
+
+pub(crate) fn not_empty(group: &Name) -> String {
+    format!("ERR group {group} is open and holds keys, so it cannot be halted")
+}
+
+pub(crate) fn disk_full(group: &Name) -> String {
+    format!(
+        "MISCONF group {group} takes no writes, since a disk is full: see `viewsync status {group}`"
+    )
 }

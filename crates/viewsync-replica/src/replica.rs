@@ -1,27 +1,379 @@
-//! The replica.
-use crate::*;
+//! The interface: the group's events and the routers' batches in, and answers out.
+
+use std::collections::VecDeque;
+use std::fmt::Display;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use viewsync_owners::{Apply, Decision, Input, Network, Ownership, Policy, Receipt, Term, Update};
+use viewsync_proto::{Name, Time, View, ViewId};
+
+use crate::batch::{Answer, Batch};
+use crate::clocks::Clocks;
+use crate::format::{self, Announcement};
+use crate::group_time::Moment;
+use crate::interface::{Config, Output, Summary, Trouble};
+use crate::owner::{Owner, Turn};
+use crate::route::{Placement, Route};
+use crate::settings::GroupSettings;
+use crate::state::{State, Unreadable};
+
+/// The longest between polls, so that a wall clock that has jumped is noticed.
+const TICK_US: u64 = 250_000;
+/// A group with less room than this is reported to be full.
+const LEAST_ROOM_BYTES: usize = 128 << 10;
+
 /// One member of one group.
-pub struct Replica;
-#[allow(unused_variables)]
+///
+/// Its driver hands in events, notes and batches. It then [polls](Replica::poll), and takes every
+/// [output](Replica::poll_output) and the [garbage](Replica::take_garbage).
+pub struct Replica {
+    config: Config,
+    ownership: Ownership,
+    state: State,
+    /// As agreed in the latest view.
+    settings: GroupSettings,
+    clocks: Clocks,
+    route: Route,
+    /// While the term is this member's.
+    owner: Option<Owner>,
+    is_in_minority: bool,
+    has_caught_up: bool,
+    suspected: Option<Term>,
+    /// Why the snapshot that the state came from was given up on, if it was.
+    unreadable_snapshot: Option<String>,
+    /// Its latest [`Announcement`], with the view and the digest.
+    announced: Option<(ViewId, u64, Box<dyn Receipt>)>,
+    outputs: VecDeque<Output>,
+    old_states: Vec<State>,
+}
+
 impl Replica {
+    /// `budget_bytes` is the group's budget in the protocol.
+    pub fn new(config: Config, budget_bytes: usize, now: Moment) -> Replica {
+        let read_settings = config.read_settings;
+        // Settings that cannot be read halt the group as soon as the view is applied.
+        let policy = move |view: &View| Policy {
+            settle_at: read_settings(&view.configuration).unwrap_or_default().answer_at,
+            partitions: Some(1),
+        };
+        Replica {
+            ownership: Ownership::new(config.group.clone(), budget_bytes, policy),
+            state: State::new(config.surroundings.clone()),
+            config,
+            settings: GroupSettings::default(),
+            clocks: Clocks::new(now),
+            route: Route::Loading,
+            owner: None,
+            is_in_minority: false,
+            has_caught_up: false,
+            suspected: None,
+            unreadable_snapshot: None,
+            announced: None,
+            outputs: VecDeque::new(),
+            old_states: Vec::new(),
+        }
+    }
+
     /// Takes a batch, from this server's router or another's. An [`Output::Answer`] with this token follows.
     pub fn submit(&mut self, token: u64, batch: Batch) {
-        todo!()
+        match &mut self.owner {
+            Some(owner) if owner.term == batch.term && !self.is_in_minority => {
+                owner.submit(token, batch)
+            }
+            _ => self.outputs.push_back(Output::Answer(token, Answer::NotOwner)),
+        }
     }
+
     /// Says that a batch has waited 10 ms for this term's owner. Call it at the successor, and again while the batch waits.
     pub fn suspect(&mut self, term: Term) {
-        todo!()
+        self.suspected = Some(term);
     }
+
+    /// Takes the group's next event.
+    pub fn handle_event(&mut self, network: &mut dyn Network, now: Moment, event: Input<'_>) {
+        if let Input::SnapshotEnd = event {
+            let restored = self.state.finish_restoring();
+            self.judge_snapshot(network, restored);
+        }
+        self.ownership.handle(network, now.steady(), event);
+        self.take_updates(network, now.steady());
+    }
+
+    /// Takes a note from another server's replica. `is_behind` is whether events have long been waiting here.
+    pub fn handle_note(
+        &mut self,
+        network: &mut dyn Network,
+        now: Moment,
+        from: &Name,
+        note: &[u8],
+        is_behind: bool,
+    ) {
+        if !self.clocks.handle_note(network, now, from, note) {
+            self.ownership.handle_note(network, now.steady(), from, note, is_behind);
+        }
+    }
+
+    /// Does about a millisecond's work at most. Returns when to call it again if nothing else happens, by the steady
+    /// clock. That is now if there is more to do.
+    pub fn poll(&mut self, network: &mut dyn Network, now: Moment) -> Time {
+        let steady = now.steady();
+        if let Some(term) = self.suspected.take() {
+            self.ownership.suspect(network, steady, term);
+        }
+        let mut again_at = self.settle(network, steady);
+        self.answer(steady);
+        if let Some(owner) = self.owner.as_mut().filter(|_| !self.is_in_minority) {
+            let work_at = owner.work(&mut Turn {
+                group: &self.config.group,
+                seed: self.config.seed,
+                now,
+                state: &mut self.state,
+                time: &mut self.clocks.time,
+                ownership: &mut self.ownership,
+                network,
+                outputs: &mut self.outputs,
+            });
+            again_at = self.settle(network, steady).min(work_at);
+            if self.answer(steady) {
+                again_at = steady;
+            }
+        }
+        if self.state.engine.next_deadline_ms().is_none() {
+            self.clocks.time.forget_steps(now);
+        }
+        if matches!(self.route, Route::Primary(_)) {
+            self.clocks.poll(network, now);
+            self.announce_what_is_skipped(network);
+        }
+        self.state.ledger.drop_replies(steady);
+        // Rounded, so that a server's groups share one wake-up.
+        again_at.min(Time::from_micros((steady.as_micros() / TICK_US + 1) * TICK_US))
+    }
+
     /// The next thing for the router. Take them all after each poll.
     pub fn poll_output(&mut self) -> Option<Output> {
-        todo!()
+        self.outputs.pop_front()
     }
+
+    /// Large values that are no longer needed. Drop them on another thread.
+    pub fn take_garbage(&mut self) -> Option<impl Send + use<>> {
+        let garbage = (self.state.engine.take_garbage(), std::mem::take(&mut self.old_states));
+        (garbage.0.is_some() || !garbage.1.is_empty()).then_some(garbage)
+    }
+
+    /// The parts of a snapshot of the state as it is now. They are made on demand, on any thread.
+    pub fn snapshot(&self, now: Moment) -> impl Iterator<Item = Bytes> + Send + use<> {
+        self.ownership.snapshot_preface().into_iter().chain(self.state.snapshot(now.steady()))
+    }
+
+    /// At the owner, begins a read. Once that is settled, [`Replica::data`] has every write that was answered
+    /// before this call. Poll afterwards.
+    pub fn begin_backup(&mut self, network: &mut dyn Network, now: Moment) -> Option<Decision> {
+        let term = self.owner.as_ref()?.term;
+        self.ownership.decide(network, now.steady(), term, Bytes::new(), Apply::OnDelivery).ok()
+    }
+
+    /// The keys and scripts, as the decisions that have been applied here left them.
+    pub fn data(&self) -> viewsync_engine::Snapshot {
+        self.state.engine.snapshot()
+    }
+
     /// Where the group's requests should go.
     pub fn route(&self) -> &Route {
-        todo!()
+        &self.route
     }
+
     /// Its figures.
     pub fn summary(&self) -> Summary {
-        todo!()
+        Summary {
+            has_caught_up: self.has_caught_up,
+            is_halted: self.state.is_halted,
+            is_owner: self.owner.is_some() && !self.is_in_minority,
+            keys: self.state.engine.key_count(),
+            memory_bytes: self.state.engine.memory_bytes(),
+            max_memory_bytes: self.settings.max_memory_bytes(),
+            position: self.state.position(),
+        }
+    }
+
+    /// The worst that operators should be told of, apart from clocks.
+    pub fn trouble(&self) -> Option<Trouble> {
+        let (state, limit) = (&self.state, self.settings.max_memory_bytes());
+        Some(match (self.ownership.assignment(), &self.unreadable_snapshot) {
+            (None, Some(why)) => Trouble::UnreadableSnapshot(why.clone()),
+            (None, None) if state.is_halted => Trouble::JoiningHalted,
+            (None, None) => return None,
+            _ if state.is_halted && state.skipped.may_differ_from_others() => Trouble::Skipped,
+            _ if state.is_halted => Trouble::Halted(state.epoch?),
+            _ if state.engine.memory_bytes() + LEAST_ROOM_BYTES > limit => Trouble::Full,
+            _ if *state.host.share.get()? != self.settings.share => Trouble::OtherShare,
+            _ => return None,
+        })
+    }
+
+    /// By how many seconds this server's clock may be ahead of the group's time.
+    pub fn own_skew(&self, now: Moment) -> f64 {
+        self.clocks.time.own_skew(now)
+    }
+
+    /// The servers whose clocks are far from this one's, and by how many seconds each is ahead.
+    pub fn skewed(&self, now: Moment) -> impl Iterator<Item = (&Name, f64)> {
+        self.clocks.time.skewed(now)
+    }
+
+    /// Applies all that has become settled. Returns when [`Ownership`] has more to do.
+    fn settle(&mut self, network: &mut dyn Network, now: Time) -> Time {
+        let mut again_at = self.ownership.poll(network, now);
+        if self.take_updates(network, now) {
+            again_at = self.ownership.poll(network, now);
+        }
+        again_at.unwrap_or(Time::NEVER)
+    }
+
+    /// Returns whether any of the owner's rounds is over.
+    fn answer(&mut self, now: Time) -> bool {
+        self.owner.as_mut().is_some_and(|it| it.answer(&mut self.state, &mut self.outputs, now))
+    }
+
+    /// Returns whether there were any.
+    fn take_updates(&mut self, network: &mut dyn Network, now: Time) -> bool {
+        let (was_halted, mut were_any) = (self.state.is_halted, false);
+        while let Some(update) =
+            self.ownership.poll_update().or_else(|| self.ownership.take_settled(network.waker()))
+        {
+            self.handle_update(network, now, update);
+            were_any = true;
+        }
+        if self.state.is_halted && !was_halted && self.unreadable_snapshot.is_none() {
+            tracing::error!(group = %self.config.group, "data may have been lost: halted until refilled and resumed");
+        }
+        were_any
+    }
+
+    fn handle_update(&mut self, network: &mut dyn Network, now: Time, update: Update) {
+        match update {
+            Update::Apply(view, decision) => return self.apply(view, &decision, now),
+            Update::Announcement(message) => {
+                return match format::decode(&message) {
+                    Ok(Announcement { rank, digest }) => self.state.skipped.hear(rank, digest),
+                    Err(why) => self.skip(&message, why),
+                };
+            }
+            Update::Unreadable(message) => {
+                return self.skip(&message, "its message has no known header");
+            }
+            Update::SnapshotPart(part) => {
+                let restored = self.state.restore(&part, now);
+                return self.judge_snapshot(network, restored);
+            }
+            Update::View(view) => self.enter(&view, now),
+            Update::Moved(_) => {}
+            Update::Primary => self.is_in_minority = false,
+            Update::Minority => {
+                self.is_in_minority = true;
+                self.clocks.forget_readings();
+                self.stand_down(now);
+            }
+            // The state stays, since the group may have to be formed anew from it.
+            Update::Excluded => {
+                (self.is_in_minority, self.state.max_memory_bytes) = (false, None);
+                self.clocks.forget_readings();
+                self.outputs.push_back(Output::Gap);
+            }
+            Update::Reset => {
+                let empty = State::new(self.config.surroundings.clone());
+                self.old_states.push(std::mem::replace(&mut self.state, empty));
+                self.unreadable_snapshot = None;
+                self.outputs.push_back(Output::Gap);
+            }
+        }
+        self.follow_assignment(now);
+    }
+
+    fn apply(&mut self, view: ViewId, decision: &Bytes, now: Time) {
+        let own = self.owner.as_mut().and_then(|owner| owner.recognise(decision));
+        // Only a faulty member decides beside an owner.
+        if own.is_none() && self.state.engine.version().0 != self.state.position().edits {
+            self.stand_down(now);
+        }
+        match self.state.apply(view, decision, own, now) {
+            Ok(changes) => self.outputs.extend(changes.map(Output::Changed)),
+            Err(why) => self.skip(decision, why),
+        }
+    }
+
+    fn enter(&mut self, view: &View, now: Time) {
+        (self.is_in_minority, self.has_caught_up) = (false, true);
+        self.clocks.enter_view(view, &self.config.server);
+        if self.state.epoch.is_some_and(|epoch| epoch != view.id.epoch) {
+            self.outputs.push_back(Output::Gap);
+        }
+        let agreed = (self.config.read_settings)(&view.configuration);
+        self.state.enter(view, agreed.as_ref().ok(), now);
+        self.settings = agreed.inspect_err(|why| self.halt_for(why)).unwrap_or_default();
+    }
+
+    /// Takes up or lays down the owner's work, and tells the router.
+    fn follow_assignment(&mut self, now: Time) {
+        let placement = self.ownership.assignment().map(|it| Placement(Arc::new(it.clone())));
+        let own = placement.as_ref().filter(|it| *it.owner() == self.config.server);
+        if self.owner.as_ref().map(|owner| owner.term) != own.map(Placement::term) {
+            self.stand_down(now);
+            self.owner = own.map(|it| Owner::new(it.term(), it.view().members.len()));
+        }
+        let route = match placement {
+            Some(_) if self.is_in_minority => Route::Minority,
+            Some(placement) => Route::Primary(placement),
+            None => Route::Loading,
+        };
+        if route != self.route {
+            self.route = route.clone();
+            self.outputs.push_back(Output::Route(route));
+        }
+    }
+
+    fn stand_down(&mut self, now: Time) {
+        if let Some(owner) = &mut self.owner {
+            owner.answer(&mut self.state, &mut self.outputs, now);
+            owner.stand_down(&mut self.state, &mut self.outputs);
+        }
+    }
+
+    /// What cannot be read may have been a sale, so it halts the group here. The server's other groups go on.
+    fn skip(&mut self, unreadable: &[u8], why: impl Display) {
+        self.state.skipped.add(unreadable);
+        self.halt_for(why);
+    }
+
+    fn halt_for(&mut self, why: impl Display) {
+        if !std::mem::replace(&mut self.state.is_halted, true) {
+            tracing::error!(group = %self.config.group, "a member is faulty, or is another program or build: {why}");
+        }
+    }
+
+    /// A state that lacks a part is disowned, so that it is never served, given to a joiner or saved.
+    fn judge_snapshot(&mut self, network: &mut dyn Network, restored: Result<(), Unreadable>) {
+        if let (Err(why), None) = (restored, &self.unreadable_snapshot) {
+            let why = self.unreadable_snapshot.insert(why.to_string());
+            self.state.skipped.add(why.as_bytes());
+            self.state.is_halted = true;
+            self.ownership.refuse_snapshot(network, why);
+        }
+    }
+
+    /// Once in each view, and whenever it changes. What cannot be sent now is sent at a later call.
+    fn announce_what_is_skipped(&mut self, network: &mut dyn Network) -> Option<()> {
+        let (digest, view) = (self.state.skipped.digest()?, self.ownership.assignment()?.view());
+        let is_told = self.announced.as_ref().is_some_and(|(id, told, receipt)| {
+            (*id, *told) == (view.id, digest) && receipt.refusal().is_none()
+        });
+        if !is_told {
+            let rank = view.members.iter().position(|it| it.server == self.config.server)?;
+            let message =
+                Ownership::announcement(&format::encode(&Announcement { rank, digest }, 0));
+            self.announced = Some((view.id, digest, network.broadcast(view.id, &message).ok()?));
+        }
+        Some(())
     }
 }

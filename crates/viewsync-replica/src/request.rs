@@ -8,10 +8,13 @@ use smallvec::SmallVec;
 use viewsync_engine::Version;
 use viewsync_proto::Epoch;
 
+use crate::format::Order;
+
 const COMMAND: u8 = 0;
 const WATCH: u8 = 1;
 const TRANSACTION: u8 = 2;
 const RESUME: u8 = 3;
+const HALT: u8 = 4;
 /// A length from here up is this byte, and then four more.
 const LONG: u8 = u8::MAX;
 
@@ -45,7 +48,16 @@ pub fn transaction<W: AsRef<[u8]>>(
 
 /// `RESUME`, from a client that has shown the right to send it. It opens the group if that is still in this epoch.
 pub fn resume(out: &mut impl BufMut, epoch: Epoch) {
-    out.put_u8(RESUME);
+    put_order(out, RESUME, epoch);
+}
+
+/// `HALT`, likewise. It closes a group that holds no key, so that it can be filled from a backup.
+pub fn halt(out: &mut impl BufMut, epoch: Epoch) {
+    put_order(out, HALT, epoch);
+}
+
+fn put_order(out: &mut impl BufMut, kind: u8, epoch: Epoch) {
+    out.put_u8(kind);
     out.put_u64(epoch.round);
     out.put_u64(epoch.nonce);
 }
@@ -86,12 +98,21 @@ pub(crate) enum Request<'a> {
     Command(Words<'a>),
     Watch(Words<'a>),
     Transaction { watched: Vec<(&'a [u8], Watch)>, commands: Vec<Words<'a>> },
-    Resume(Epoch),
+    Order(Order, Epoch),
 }
 
 impl<'a> Request<'a> {
-    /// Takes the first request off these bytes. `None` at their end, or if they are damaged.
-    pub fn take(bytes: &mut &'a [u8]) -> Option<Request<'a>> {
+    /// Those that these bytes hold, as far as they are not damaged.
+    pub fn all(mut bytes: &'a [u8]) -> impl Iterator<Item = Request<'a>> {
+        std::iter::from_fn(move || Request::take(&mut bytes))
+    }
+
+    /// Good enough to prefetch.
+    pub fn likely_key(&self) -> Option<&'a [u8]> {
+        if let Request::Command(words) = self { words.get(1).copied() } else { None }
+    }
+
+    fn take(bytes: &mut &'a [u8]) -> Option<Request<'a>> {
         Some(match bytes.try_get_u8().ok()? {
             COMMAND => Request::Command(take_list(bytes, take_word)?),
             WATCH => Request::Watch(take_list(bytes, take_word)?),
@@ -99,10 +120,8 @@ impl<'a> Request<'a> {
                 watched: take_list(bytes, |it| take_word(it).zip(Watch::take(it)))?,
                 commands: take_list(bytes, |it| take_list(it, take_word))?,
             },
-            RESUME => Request::Resume(Epoch {
-                round: bytes.try_get_u64().ok()?,
-                nonce: bytes.try_get_u64().ok()?,
-            }),
+            RESUME => Request::Order(Order::Resume, take_epoch(bytes)?),
+            HALT => Request::Order(Order::Halt, take_epoch(bytes)?),
             _ => return None,
         })
     }
@@ -125,6 +144,10 @@ fn put_word(out: &mut impl BufMut, word: &[u8]) {
 fn put_words(out: &mut impl BufMut, words: &[impl AsRef<[u8]>]) {
     put_length(out, words.len());
     words.iter().for_each(|word| put_word(out, word.as_ref()));
+}
+
+fn take_epoch(bytes: &mut &[u8]) -> Option<Epoch> {
+    Some(Epoch { round: bytes.try_get_u64().ok()?, nonce: bytes.try_get_u64().ok()? })
 }
 
 fn take_length(bytes: &mut &[u8]) -> Option<usize> {

@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+pub use viewsync_proto::Uncommitted;
 use viewsync_proto::{Outcome, Refusal};
 
 use crate::answer::Answer;
@@ -49,17 +50,6 @@ impl Receipt {
     pub fn resolved(&self) -> impl Future<Output = Outcome> + Send + use<> {
         self.0.clone().settled()
     }
-}
-
-/// Why a send is not known to be committed.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum Uncommitted {
-    /// Nobody has delivered it or ever will, so it is safe to try again.
-    #[error(transparent)]
-    Refused(Refusal),
-    /// The sender lost its majority, or was excluded, before it could know.
-    #[error("the send may or may not have reached a majority of the group")]
-    InDoubt,
 }
 
 async fn commitment(answer: Answer<Outcome>, patient: bool) -> Result<(), Uncommitted> {

@@ -377,9 +377,9 @@ async fn a_member_whose_logs_outgrow_the_budget_gives_up_its_place() {
     .await;
     tokio::spawn(async move { while events.next().await.is_some() {} });
 
-    // An entry of a term that never opens: its kind, its term, and its place in the log.
-    let head = (0u8, Term { view, partition: 0, number: 9 }, 1u64, 0u64, false);
-    let mut entry = postcard::to_extend(&head, Vec::new()).unwrap();
+    // An entry of a term that never opens: the format, its kind, its term, and its place in the log.
+    let head = (1, (0, (Term { view, partition: 0, number: 9 }, (1, 0, 0, 1))));
+    let mut entry = minicbor::to_vec(head).unwrap();
     entry.resize(250_000, 0);
     let flood = async {
         for _ in 0..400 {

@@ -8,13 +8,38 @@ mod following;
 mod stories;
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+use std::task::Waker;
+use std::time::Duration;
 
-use viewsync_proto::Outcome;
+use bytes::Bytes;
+use viewsync_proto::{Refusal, SendError, Time, Uncommitted, View, ViewId};
 
-use super::assignment::Panel;
-use super::wire::{Kind, Place};
-use super::*;
-use crate::answer::Answer;
+use crate::assignment::Panel;
+use crate::log::Log;
+use crate::partition::{Partition, Seat};
+use crate::wire::{HEADER_BYTES, Header, Kind, Note, Outlet, Place};
+use crate::{Apply, Assignment, Decision, Policy, Stage, Term};
+
+/// The furthest stage that it has reached, or its refusal.
+#[derive(Clone, Default)]
+struct Receipt(Arc<Mutex<Option<Result<Stage, Refusal>>>>);
+
+impl Receipt {
+    fn set(&self, outcome: Result<Stage, Refusal>) {
+        *self.0.lock().unwrap() = Some(outcome);
+    }
+}
+
+impl crate::Receipt for Receipt {
+    fn has_reached(&mut self, stage: Stage, _: &Waker) -> bool {
+        matches!(*self.0.lock().unwrap(), Some(Ok(it)) if it == stage || it == Stage::Stable)
+    }
+
+    fn refusal(&self) -> Option<Refusal> {
+        self.0.lock().unwrap().and_then(Result::err)
+    }
+}
 
 type Message = (Header, Bytes, Receipt);
 
@@ -23,23 +48,35 @@ struct Network {
     waiting: VecDeque<Message>,
     sealed: Vec<Message>,
     notes: Vec<(usize, Term, Note)>,
+    /// Those that have yet to pass.
+    barriers: Vec<Receipt>,
     is_full: bool,
 }
 
 impl Outlet for Network {
-    fn broadcast(&mut self, header: Header, payload: &[u8]) -> Result<Receipt, SendError> {
-        assert!(encode(&header, &[]).len() <= HEADER_BYTES);
+    fn broadcast(
+        &mut self,
+        header: Header,
+        payload: &[u8],
+    ) -> Result<Box<dyn crate::Receipt>, SendError> {
+        assert!(header.encode_with(&[]).len() <= HEADER_BYTES);
         if self.is_full {
             return Err(SendError::Full);
         }
-        let receipt = Receipt(Answer::new());
+        let receipt = Receipt::default();
         self.waiting.push_back((header, Bytes::copy_from_slice(payload), receipt.clone()));
-        Ok(receipt)
+        Ok(Box::new(receipt))
+    }
+
+    fn barrier(&mut self) -> Box<dyn crate::Receipt> {
+        let receipt = Receipt::default();
+        self.barriers.push(receipt.clone());
+        Box::new(receipt)
     }
 
     fn tell(&mut self, rank: usize, term: Term, note: Note) {
         // Takeovers come from the dice here, and not from the watch.
-        if let Note::Confirm(_) = note {
+        if let Note::Confirm(_) | Note::Check(_) | Note::Checked(_) = note {
             self.notes.push((rank, term, note));
         }
     }
@@ -65,14 +102,14 @@ struct Request {
     count: usize,
     /// The highest count that had been answered when it was made.
     at_least: usize,
-    verdict: Verdict,
+    verdict: Decision,
 }
 
 struct World {
     members: Vec<Member>,
     requests: Vec<Request>,
     dice: fastrand::Rng,
-    now: Instant,
+    now: Time,
     loses_notes: bool,
 }
 
@@ -83,9 +120,10 @@ impl World {
 
     fn settling_at(settle_at: Stage, seed: u64, size: usize) -> World {
         let (now, term) =
-            (Instant::now(), Term { view: ViewId::default(), partition: 0, number: 0 });
+            (Time::default(), Term { view: ViewId::default(), partition: 0, number: 0 });
         let member = |me| {
-            let (seat, log) = (Seat { me, members: size, settle_at }, Log::default());
+            let (seat, log) =
+                (Seat { me, members: size, first_home: 0, settle_at }, Log::default());
             let (partition, applied, out) =
                 (Partition::new(seat, term, &log, now), vec![], Network::default());
             Member { partition, log, applied, out, held: vec![0; size], delivered: vec![0; size] }
@@ -101,7 +139,7 @@ impl World {
     }
 
     fn answered(&self) -> impl Iterator<Item = &Request> {
-        self.requests.iter().filter(|it| it.verdict.latest() == Some(Ok(())))
+        self.requests.iter().filter(|it| it.verdict.peek() == Some(Ok(())))
     }
 
     fn skips(&self) -> usize {
@@ -109,7 +147,7 @@ impl World {
         sealed.filter(|it| matches!(it.0, Header::Entry(_, Place { kind: Kind::Skip, .. }))).count()
     }
 
-    fn request(&mut self, at: usize, is_write: bool) -> Option<Verdict> {
+    fn request(&mut self, at: usize, is_write: bool) -> Option<Decision> {
         let at_least = self.answered().map(|it| it.count).max().unwrap_or(0);
         let Member { partition, log, applied, out, .. } = &mut self.members[at];
         let count = applied.len() + partition.unapplied(log).count() + usize::from(is_write);
@@ -118,7 +156,8 @@ impl World {
         } else {
             String::new()
         });
-        let verdict = partition.decide(out, log, write.clone(), self.now)?.unwrap();
+        let verdict =
+            partition.decide(out, log, write.clone(), Apply::OnceSettled, self.now)?.unwrap();
         self.requests.push(Request { write, count, at_least, verdict: verdict.clone() });
         Some(verdict)
     }
@@ -130,8 +169,8 @@ impl World {
     }
 
     fn refuse(&mut self, at: usize) {
-        let refused = Outcome::Refused(Refusal::Minority);
-        self.members[at].out.waiting.drain(..).for_each(|it| it.2.0.settle(refused));
+        let refused = Err(Refusal::Minority);
+        self.members[at].out.waiting.drain(..).for_each(|it| it.2.set(refused));
     }
 
     fn hold(&mut self, at: usize, from: usize) {
@@ -139,15 +178,17 @@ impl World {
         self.members[at].held[from] = sealed.min(self.members[at].held[from] + 1);
     }
 
+    /// The view has no successor yet, so any barrier may pass.
     fn commit(&mut self, from: usize) {
+        self.members[from].out.barriers.drain(..).for_each(|it| it.set(Ok(Stage::Stable)));
         for (index, (.., receipt)) in self.members[from].out.sealed.iter().enumerate() {
             if self.members.iter().filter(|it| it.held[from] > index).count()
                 > self.members.len() / 2
             {
-                receipt.0.pass_milestone();
+                receipt.set(Ok(Stage::Committed));
             }
             if self.members.iter().all(|it| it.delivered[from] > index) {
-                receipt.0.settle(Outcome::Stable);
+                receipt.set(Ok(Stage::Stable));
             }
         }
     }
@@ -175,11 +216,11 @@ impl World {
     }
 
     /// Returns when the member asks to be polled again.
-    fn poll(&mut self, at: usize) -> Option<Instant> {
+    fn poll(&mut self, at: usize) -> Option<Time> {
         let Member { partition, log, applied, out, .. } = &mut self.members[at];
-        let again_at = partition.poll(&Context::from_waker(Waker::noop()), out, log, self.now);
+        let again_at = partition.poll(out, log, self.now);
         while let Some(entry) = log.take_settled() {
-            partition.tenure().into_iter().for_each(|tenure| tenure.handle_applied(log.applied));
+            partition.tenure().into_iter().for_each(|tenure| tenure.answer(Waker::noop(), log));
             applied.extend(Some(entry).filter(|it| !it.is_empty()));
         }
         again_at
@@ -197,7 +238,7 @@ impl World {
                 0 => self.members[at].partition.take_over(),
                 1 => self.refuse(at),
                 2 => self.pass_note(from, true),
-                3 => self.now += Duration::from_millis(60),
+                3 => self.now = self.now + Duration::from_millis(60),
                 roll @ 4..12 => drop(self.request(at, roll > 6)),
                 12..20 => self.seal(at),
                 20..24 => self.commit(at),
@@ -224,7 +265,7 @@ impl World {
             let stalls = matches!(next, Some(Header::Entry(_, Place { kind: Kind::Opening, .. })));
             match self.dice.u8(..64) {
                 0 if self.dice.u8(..4) == 0 => self.refuse(at),
-                0 => self.now += Duration::from_millis(60),
+                0 => self.now = self.now + Duration::from_millis(60),
                 1 => self.members[at].partition.take_over(),
                 2..8 if !is_successor => self.members[at].partition.take_over(),
                 roll @ 8..12 => drop(self.request(at, roll > 8)),
@@ -245,7 +286,7 @@ impl World {
     fn run_calm(&mut self) -> bool {
         let (size, mut verdict) = (self.members.len(), None);
         (0..500).any(|_| {
-            self.now += Duration::from_millis(20);
+            self.now = self.now + Duration::from_millis(20);
             for at in 0..size {
                 self.poll(at);
                 self.seal(at);
@@ -255,10 +296,10 @@ impl World {
                     self.deliver(at, from);
                     self.pass_note(from, false);
                 }
-                verdict.take_if(|it: &mut Verdict| matches!(it.latest(), Some(Err(_))));
+                verdict.take_if(|it: &mut Decision| matches!(it.peek(), Some(Err(_))));
                 verdict = verdict.take().or_else(|| self.request(at, true));
             }
-            verdict.as_ref().is_some_and(|it| it.latest() == Some(Ok(())))
+            verdict.as_ref().is_some_and(|it| it.peek() == Some(Ok(())))
         })
     }
 
@@ -315,7 +356,7 @@ impl World {
             assert!(write.is_empty() || state[count - 1] == write, "an answered write was lost");
         }
         for Request { write, verdict, .. } in &self.requests {
-            let is_refused = matches!(verdict.latest(), Some(Err(Uncommitted::Refused(_))));
+            let is_refused = matches!(verdict.peek(), Some(Err(Uncommitted::Refused(_))));
             assert!(!is_refused || !state.contains(write), "a refused write was applied");
         }
     }
@@ -386,6 +427,7 @@ fn a_partition_has_three_different_keepers_and_each_owner_is_the_last_ones_succe
             Panel::of(
                 Term { view: ViewId::default(), partition, number },
                 members,
+                0,
                 Stage::Committed,
             )
         };
@@ -408,7 +450,7 @@ fn a_successor_decides_once_a_majority_has_its_opening_and_no_sooner() {
     world.run_among(&[1, 2, 4]);
     let write = world.request(1, true).unwrap();
     world.run_among(&[1, 2, 4]);
-    assert_eq!(write.latest(), Some(Ok(())));
+    assert_eq!(write.peek(), Some(Ok(())));
 }
 
 /// A member owns every other term, and a note may be late by any amount.
@@ -422,7 +464,7 @@ fn only_a_deputys_confirmation_of_this_very_term_settles_a_decision() {
         let term = Term { number, ..partition.term() };
         partition.handle_note(out, from, (term, Note::Confirm(1)), world.now);
         world.poll(0);
-        assert_eq!(write.latest(), expected);
+        assert_eq!(write.peek(), expected);
     }
 }
 
@@ -441,9 +483,9 @@ fn an_idle_owner_makes_up_for_lost_notes_has_everyone_apply_and_then_falls_silen
 
     let write = world.request(1, true).unwrap();
     run(&mut world, true);
-    assert_eq!(write.latest(), None);
+    assert_eq!(write.peek(), None);
     run(&mut world, false);
-    assert_eq!(write.latest(), Some(Ok(())));
+    assert_eq!(write.peek(), Some(Ok(())));
     let broadcasts = run(&mut world, false);
     assert!(world.members.iter().all(|it| it.applied.len() == 1));
     assert_eq!(run(&mut world, false), broadcasts);

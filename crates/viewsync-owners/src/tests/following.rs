@@ -1,19 +1,21 @@
 //! Several views of several partitions, as a member, a joiner and the founder of an epoch each come to know them.
 //!
-//! A [`World`] makes each partition's broadcasts. They are then handed to an [`Owners`] in any order that the
-//! library allows, with a snapshot or an exclusion at any point. The application takes its updates from
-//! [`Owners::poll_next`], and may be any way behind. All must end with the same state.
+//! A [`World`] makes each partition's broadcasts. They are then handed to an [`Ownership`] in any order that the
+//! library allows, with a snapshot or an exclusion at any point. The application takes its updates as
+//! the library hands them out, and may be any way behind. All must end with the same state.
 
 use std::collections::HashMap;
-use std::sync::Mutex;
-use std::sync::mpsc::{Receiver, Sender, channel};
 
-use viewsync_proto::Epoch;
+use viewsync_proto::{
+    Config, Configuration, Epoch, Event, FirstStart, GroupConfig, MAX_MESSAGE_BYTES, Name, Node,
+};
 
 use super::*;
-use crate::Fleet;
+use crate::logs::Logs;
+use crate::{Input, Ownership, Update, stored};
 
 const PARTITIONS: u8 = 2;
+const POLICY: Policy = Policy { settle_at: Stage::Committed, partitions: Some(PARTITIONS) };
 
 /// The decisions that have been applied for each partition, in order.
 type State = [Vec<Bytes>; PARTITIONS as usize];
@@ -30,26 +32,46 @@ enum Step {
     SnapshotEnd,
 }
 
-struct Script {
-    steps: Mutex<Receiver<Step>>,
-    current: Step,
+impl Step {
+    fn as_input(&self) -> Input<'_> {
+        match self {
+            Step::View(view) => Input::View { view, me: view.members.last().unwrap() },
+            Step::Message(from, payload) | Step::Replay(from, payload) => {
+                Input::Message { from, payload }
+            }
+            Step::Excluded => Input::Excluded,
+            // This event too is passed straight on to the application.
+            Step::SnapshotWanted => Input::Primary,
+            Step::Reset => Input::Reset,
+            Step::SnapshotPart(part) => Input::SnapshotPart(part),
+            Step::SnapshotEnd => Input::SnapshotEnd,
+        }
+    }
 }
 
-impl Source for Script {
-    fn poll_next(&mut self, _: &mut Context<'_>) -> Poll<Option<Event<'_>>> {
-        let Ok(step) = self.steps.get_mut().unwrap().try_recv() else { return Poll::Pending };
-        self.current = step;
-        Poll::Ready(Some(match &self.current {
-            Step::View(view) => Event::View { view, me: view.members.last().unwrap() },
-            Step::Message(from, payload) => Event::Message { from, payload },
-            Step::Replay(from, payload) => Event::Replay { from, payload },
-            Step::Excluded => Event::Excluded,
-            // Only a real request has a writer. This event too is passed straight on to the application.
-            Step::SnapshotWanted => Event::Primary,
-            Step::Reset => Event::Reset,
-            Step::SnapshotPart(part) => Event::SnapshotPart(part),
-            Step::SnapshotEnd => Event::SnapshotEnd,
-        }))
+/// Nothing that is sent arrives.
+#[derive(Default)]
+struct Void {
+    has_resigned: bool,
+}
+
+impl crate::Network for Void {
+    fn broadcast(&mut self, _: ViewId, _: &[u8]) -> Result<Box<dyn crate::Receipt>, SendError> {
+        Ok(Box::new(Receipt::default()))
+    }
+
+    fn barrier(&mut self, _: ViewId) -> Box<dyn crate::Receipt> {
+        Box::new(Receipt::default())
+    }
+
+    fn tell(&mut self, _: &Name, _: Bytes) {}
+
+    fn distance(&self, _: &Name) -> Duration {
+        Duration::ZERO
+    }
+
+    fn resign(&mut self) {
+        self.has_resigned = true;
     }
 }
 
@@ -67,6 +89,7 @@ impl History {
             let size = dice.usize(2..=5);
             let view = view_like(template, ViewId { number, ..ViewId::default() }, size);
             let mut state = history.states.last().unwrap().clone();
+            let first_home = Assignment::new(&group(), view.clone(), POLICY).first_home();
             let mut streams = vec![Vec::new(); size];
             for partition in 0..PARTITIONS {
                 let mut world = World::new(dice.u64(..), size);
@@ -80,7 +103,7 @@ impl History {
                 state[usize::from(partition)].extend(writes.iter().map(label));
                 let place = |term| Term { view: view.id, partition, ..term };
                 for (rank, member) in world.members.iter().enumerate() {
-                    let stream = &mut streams[(rank + usize::from(partition)) % size];
+                    let stream = &mut streams[(first_home + rank + usize::from(partition)) % size];
                     for (header, payload, _) in &member.out.sealed[..cut[rank]] {
                         let header = match *header {
                             Header::Entry(term, at) => Header::Entry(place(term), at),
@@ -88,7 +111,7 @@ impl History {
                             Header::Fenced(term, length) => Header::Fenced(place(term), length),
                             Header::Announcement => unreachable!("a partition announces nothing"),
                         };
-                        stream.push(encode(&header, &label(payload)));
+                        stream.push(header.encode_with(&label(payload)).into());
                     }
                 }
             }
@@ -127,12 +150,36 @@ pub(super) fn view_like(template: &View, id: ViewId, size: usize) -> Arc<View> {
     Arc::new(view)
 }
 
-/// Its events come from the test. The server is there only because an `Owners` cannot be made without one.
-pub(super) struct Follower {
-    owners: Owners,
-    script: Sender<Step>,
-    /// Dropping them would leave the group.
-    _real_events: Box<dyn Source>,
+pub(super) fn group() -> Name {
+    "g".parse().unwrap()
+}
+
+/// Only a node can make a view.
+pub(super) fn template() -> Arc<View> {
+    let (wall_clock, settings, note, mut now) = Default::default();
+    let config = Config { cluster: group(), server: group(), seed: 1, wall_clock, settings };
+    let mut node = Node::new(config, now);
+    let wanted = Some(Configuration::new([group()]));
+    let first_start = FirstStart::ByItself { neighbours: Vec::new() };
+    let id = node
+        .join(now, GroupConfig { name: group(), wanted, note, first_start, spill: None })
+        .unwrap();
+    loop {
+        now = now + Duration::from_millis(10);
+        node.start_question(now, id).into_iter().for_each(|it| node.permit_start(now, id, it));
+        node.poll(now);
+        match node.poll_event(id) {
+            Some(Event::View { view, .. }) => return view,
+            Some(_) => node.acknowledge(id, 1),
+            None => assert!(now.as_micros() < 60_000_000, "no view"),
+        }
+    }
+}
+
+struct Follower {
+    owners: Ownership,
+    network: Void,
+    script: VecDeque<Step>,
     state: State,
     /// For each term that it has said it has outlived, how many decisions of that partition it had applied.
     outlived: HashMap<Term, usize>,
@@ -142,41 +189,35 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    /// Also returns a view, since only the library can make one.
-    pub async fn start() -> (Follower, Arc<View>) {
-        let fleet = Fleet::builder("test").server("a", "127.0.0.1:1").listen("a", "127.0.0.1:0");
-        let server = Server::start(fleet.auto_init(true).group("g", ["a"]).build().unwrap(), "a")
-            .await
-            .unwrap();
-        let policy =
-            |_: &View| Policy { settle_at: Stage::Committed, partitions: Some(PARTITIONS) };
-        let mut owners = Owners::join_with(&server, "g", policy).unwrap();
-        let view = loop {
-            if let Update::View(view) = owners.next().await.unwrap() {
-                break view;
-            }
-        };
-        let (script, steps) = channel();
-        let scripted = Box::new(Script { steps: Mutex::new(steps), current: Step::Reset });
-        let _real_events = std::mem::replace(&mut owners.events, scripted);
-        let (state, outlived, snapshot, snapshots_behind) = Default::default();
-        let it =
-            Follower { owners, script, _real_events, state, outlived, snapshot, snapshots_behind };
-        (it, view)
+    fn start() -> (Follower, Arc<View>) {
+        let owners = Ownership::new(group(), 64 << 20, |_| POLICY);
+        let (network, script, state, outlived, snapshot, snapshots_behind) = Default::default();
+        let it = Follower { owners, network, script, state, outlived, snapshot, snapshots_behind };
+        (it, template())
     }
 
-    /// Pending only if there is no update, and not because the task has had its turn.
-    fn poll(&mut self) -> Poll<Option<Update>> {
-        let next = std::pin::pin!(tokio::task::unconstrained(self.owners.next()));
-        next.poll(&mut Context::from_waker(Waker::noop()))
+    /// While there are events, it takes only one settled decision for each.
+    fn poll(&mut self) -> Option<Update> {
+        let Follower { owners, network, script, .. } = self;
+        let mut next = owners.poll_update();
+        while next.is_none()
+            && let Some(step) = script.pop_front()
+        {
+            owners.handle(network, Time::default(), step.as_input());
+            next = owners.poll_update().or_else(|| owners.take_settled(Waker::noop()));
+        }
+        next.or_else(|| {
+            owners.poll(network, Time::default());
+            owners.take_settled(Waker::noop())
+        })
     }
 
     /// The application was busy while all of these arrived, and now takes every update that there is.
     fn catch_up(&mut self, steps: &[Step], history: Option<&History>) {
-        steps.iter().for_each(|step| self.script.send(step.clone()).unwrap());
-        while let Poll::Ready(update) = self.poll() {
-            match update.unwrap() {
-                Update::Apply(it) | Update::SnapshotPart(it) => {
+        self.script.extend(steps.iter().cloned());
+        while let Some(update) = self.poll() {
+            match update {
+                Update::Apply(_, it) | Update::SnapshotPart(it) => {
                     self.state[usize::from(it[0])].push(it);
                 }
                 Update::Reset => (self.state, self.outlived) = Default::default(),
@@ -228,7 +269,7 @@ impl Follower {
     }
 
     fn donate(&mut self) {
-        let logs = &self.owners.core.logs;
+        let logs = &self.owners.logs;
         let is_behind = logs.by_partition.iter().any(|log| log.settled > log.applied);
         self.snapshots_behind += usize::from(is_behind);
         let logs = logs.encode();
@@ -242,14 +283,14 @@ impl Follower {
     }
 
     fn unapplied(&self) -> usize {
-        self.owners.core.logs.by_partition.iter().map(|log| log.unapplied().count()).sum()
+        self.owners.logs.by_partition.iter().map(|log| log.unapplied().count()).sum()
     }
 }
 
 /// The term in which each write was decided.
 fn terms_of(steps: &[Step]) -> HashMap<&[u8], Term> {
     let entries = steps.iter().filter_map(|step| match step {
-        Step::Message(_, message) => match postcard::take_from_bytes(message).unwrap() {
+        Step::Message(_, message) => match Header::split(message).unwrap() {
             (Header::Entry(term, _), write) => Some((write, term)),
             _ => None,
         },
@@ -258,18 +299,18 @@ fn terms_of(steps: &[Step]) -> HashMap<&[u8], Term> {
     entries.collect()
 }
 
-#[tokio::test]
-async fn a_member_a_joiner_and_a_founder_all_come_to_the_same_state() {
-    all_come_to_the_same_state(World::run_wild, 0).await;
+#[test]
+fn a_member_a_joiner_and_a_founder_all_come_to_the_same_state() {
+    all_come_to_the_same_state(World::run_wild, 0);
 }
 
-#[tokio::test]
-async fn skipped_terms_bring_a_member_a_joiner_and_a_founder_a_view_behind_to_the_same_state() {
-    all_come_to_the_same_state(World::run_rivals, 1).await;
+#[test]
+fn skipped_terms_bring_a_member_a_joiner_and_a_founder_a_view_behind_to_the_same_state() {
+    all_come_to_the_same_state(World::run_rivals, 1);
 }
 
-async fn all_come_to_the_same_state(run: fn(&mut World), views_behind: usize) {
-    let (mut it, template) = Follower::start().await;
+fn all_come_to_the_same_state(run: fn(&mut World), views_behind: usize) {
+    let (mut it, template) = Follower::start();
     let next_view = view_like(&template, ViewId { number: 4, ..ViewId::default() }, 3);
     let next_epoch =
         view_like(&template, ViewId { epoch: Epoch { round: 1, nonce: 0 }, number: 1 }, 1);
@@ -332,13 +373,13 @@ async fn all_come_to_the_same_state(run: fn(&mut World), views_behind: usize) {
 
 fn entry(view: &View, number: u32, index: u64, settled: u64, write: &[u8]) -> Bytes {
     let kind = if number > 0 && write.is_empty() { Kind::Opening } else { Kind::Decision };
-    let place = Place { index, settled, kind };
-    encode(&Header::Entry(Term { view: view.id, partition: 0, number }, place), write)
+    let place = Place { index, settled, kind, pieces: 1 };
+    Header::Entry(Term { view: view.id, partition: 0, number }, place).encode_with(write).into()
 }
 
-#[tokio::test]
-async fn a_joiner_is_given_the_whole_snapshot_before_what_its_donor_had_yet_to_apply() {
-    let (mut it, template) = Follower::start().await;
+#[test]
+fn a_joiner_is_given_the_whole_snapshot_before_what_its_donor_had_yet_to_apply() {
+    let (mut it, template) = Follower::start();
     let view = view_like(&template, ViewId::default(), 3);
     let from_owner = |index, settled, write| {
         Step::Message(view.members[0].clone(), entry(&view, 0, index, settled, write))
@@ -362,9 +403,9 @@ async fn a_joiner_is_given_the_whole_snapshot_before_what_its_donor_had_yet_to_a
 }
 
 /// An opening may yet be left out of the cut, and the old owner's later decisions then stand.
-#[tokio::test]
-async fn a_term_is_outlived_only_once_the_next_ones_opening_is_settled_and_only_in_its_view() {
-    let (mut it, template) = Follower::start().await;
+#[test]
+fn a_term_is_outlived_only_once_the_next_ones_opening_is_settled_and_only_in_its_view() {
+    let (mut it, template) = Follower::start();
     let view = view_like(&template, ViewId::default(), 3);
     let old = Term { view: view.id, partition: 0, number: 0 };
     it.enter(&view);
@@ -379,55 +420,23 @@ async fn a_term_is_outlived_only_once_the_next_ones_opening_is_settled_and_only_
     assert!(!it.owners.has_outlived(Term { view: template.id, ..old }));
 }
 
-#[tokio::test]
-async fn nobody_owns_anything_in_a_view_until_the_last_ones_decisions_have_been_handed_out() {
-    let (mut it, template) = Follower::start().await;
+#[test]
+fn nobody_owns_anything_in_a_view_until_the_last_ones_decisions_have_been_handed_out() {
+    let (mut it, template) = Follower::start();
     let [first, second] =
         [1, 2].map(|number| view_like(&template, ViewId { number, ..ViewId::default() }, 1));
     let (term, me) = (Term { view: second.id, partition: 0, number: 0 }, &first.members[0]);
     it.enter(&first);
     it.handle(Step::Message(me.clone(), entry(&first, 0, 1, 0, b"\0write")));
-    it.script.send(Step::View(second.clone())).unwrap();
-    assert!(matches!(it.poll(), Poll::Ready(Some(Update::Apply(write))) if write == "\0write"));
+    it.script.push_back(Step::View(second.clone()));
+    assert!(matches!(it.poll(), Some(Update::Apply(_, write)) if write == "\0write"));
     assert!(!it.owners.owns(term) && it.owners.assignment().is_none());
-    assert!(matches!(it.poll(), Poll::Ready(Some(Update::View(_)))));
+    assert!(matches!(it.poll(), Some(Update::View(_))));
     assert!(it.owners.owns(term) && !it.owners.owns(Term { view: first.id, ..term }));
 
     // Decisions are tied to their view. One that was not would be ignored.
     it.handle(Step::Message(me.clone(), entry(&first, 0, 1, 0, b"\0late")));
     assert!(it.owners.owns(term) && it.unapplied() == 0);
-}
-
-/// On one thread, the protocol's driver is such a task, and a server that it cannot run looks dead.
-#[tokio::test]
-async fn other_tasks_run_while_a_long_run_of_settled_decisions_is_applied() {
-    const DECISIONS: u64 = 100_000;
-    let (mut it, template) = Follower::start().await;
-    let view = view_like(&template, ViewId::default(), 3);
-    let from_owner = |index, settled| {
-        Step::Message(view.members[0].clone(), entry(&view, 0, index, settled, b"\0write"))
-    };
-    it.enter(&view);
-    it.catch_up(&Vec::from_iter((1..=DECISIONS).map(|index| from_owner(index, 0))), None);
-    it.script.send(from_owner(DECISIONS + 1, DECISIONS)).unwrap();
-    tokio::task::yield_now().await;
-    let other = tokio::spawn(async {});
-    for _ in 0..DECISIONS {
-        assert!(matches!(it.owners.next().await, Some(Update::Apply(_))));
-    }
-    assert!(other.is_finished(), "no other task ran");
-}
-
-/// Otherwise a takeover would wait for some other partition's reminder.
-#[tokio::test]
-async fn the_timer_is_brought_forward_and_never_put_back() {
-    let (mut it, _) = Follower::start().await;
-    let (cx, now) = (&mut Context::from_waker(Waker::noop()), Instant::now());
-    let in_hours = |hours: u64| now + Duration::from_secs(3600 * hours);
-    for (asked, expected) in [(2, 2), (3, 2), (1, 1)] {
-        assert!(it.owners.poll_timer(cx, Some(in_hours(asked))).is_pending());
-        assert_eq!(it.owners.timer.as_ref().unwrap().deadline(), in_hours(expected));
-    }
 }
 
 /// A record that decodes, and whose numbers are small or at the edge of their types.
@@ -440,14 +449,14 @@ fn absurd_record(dice: &mut fastrand::Rng, view: ViewId) -> Bytes {
     let term = Term { view, partition: number() as u8, number: number() as u32 };
     let (index, settled) = (number(), number());
     let kind = *[Kind::Opening, Kind::Skip].get(number() as usize).unwrap_or(&Kind::Decision);
-    let place = Place { index, settled, kind };
+    let place = Place { index, settled, kind, pieces: number() as u32 };
     let headers = [Header::Fence(term), Header::Fenced(term, number()), Header::Entry(term, place)];
-    encode(&headers[dice.usize(..6).min(2)], &[0, 0][..dice.usize(..=2)])
+    headers[dice.usize(..6).min(2)].encode_with(&[0, 0][..dice.usize(..=2)]).into()
 }
 
-#[tokio::test]
-async fn no_run_of_absurd_records_panics_a_member_or_a_learner() {
-    let (mut follower, template) = Follower::start().await;
+#[test]
+fn no_run_of_absurd_records_panics_a_member_or_a_learner() {
+    let (mut follower, template) = Follower::start();
     let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let first = setting("NONSENSE_FROM", 0);
     for seed in first..first + setting("NONSENSE_SEEDS", 2000) {
@@ -455,76 +464,70 @@ async fn no_run_of_absurd_records_panics_a_member_or_a_learner() {
         let id = ViewId { number: seed, ..ViewId::default() };
         let view = view_like(&template, id, dice.usize(1..=5));
         if dice.u8(..4) > 0 {
-            follower.script.send(Step::View(view.clone())).unwrap();
+            follower.script.push_back(Step::View(view.clone()));
         } else {
-            let mut logs = follower.owners.core.logs.encode().to_vec();
+            let mut logs = follower.owners.logs.encode().to_vec();
             let at = dice.usize(..logs.len());
             logs.splice(at..=at, minicbor::to_vec(dice.choice([0, 1, u64::MAX])).unwrap());
             let parts = [logs.into(), Bytes::new()].map(Step::SnapshotPart);
             let steps = [Step::Reset].into_iter().chain(parts).chain([Step::SnapshotEnd]);
-            steps.for_each(|step| follower.script.send(step).unwrap());
+            follower.script.extend(steps);
         }
         for _ in 0..40 {
             let (from, record) =
                 (dice.choice(&view.members).unwrap(), absurd_record(&mut dice, id));
-            follower.script.send(Step::Message(from.clone(), record)).unwrap();
-            while follower.poll().is_ready() {}
+            follower.script.push_back(Step::Message(from.clone(), record));
+            while follower.poll().is_some() {}
             let terms = follower.owners.assignment().into_iter().flat_map(|it| it.terms());
             if let Some(term) = dice.choice(Vec::from_iter(terms)) {
-                follower.owners.suspect(term);
-                drop(follower.owners.decide(term, Bytes::new()));
+                let (Follower { owners, network, .. }, now) = (&mut follower, Time::default());
+                owners.suspect(network, now, term);
+                let decision = Bytes::from_static(&[0][..dice.usize(..2)]);
+                drop(owners.decide(network, now, term, decision, Apply::OnceSettled));
                 let length = dice.choice([0, 1, 2, u64::MAX]).unwrap();
-                let note = dice.choice([Note::Ping, Note::Pong, Note::Confirm(length)]).unwrap();
-                let (from, now) = (dice.usize(..view.members.len()), Instant::now());
-                follower.owners.core.with_partition(term, |partition, _, out| {
-                    partition.handle_note(out, from, (term, note), now)
-                });
+                let notes = [Note::Ping, Note::Pong, Note::Confirm(length), Note::Checked(length)];
+                let note = dice.choice(notes).unwrap().encode(term);
+                let from = &dice.choice(&view.members).unwrap().server;
+                owners.handle_note(network, now, from, &note, false);
             }
         }
     }
 }
 
-#[tokio::test]
-async fn a_donors_log_that_is_longer_than_any_can_be_is_not_taken_up() {
-    let (mut follower, _) = Follower::start().await;
+#[test]
+fn a_donors_log_that_is_longer_than_any_can_be_is_not_taken_up() {
+    let (mut follower, _) = Follower::start();
     let mut endless = Log::default();
     endless.applied = u64::MAX;
     let logs = Logs { view: ViewId::default(), by_partition: vec![endless] }.encode();
     follower.restore(&mut fastrand::Rng::with_seed(1), &[logs, Bytes::new()]);
-    assert!(follower.owners.core.logs.by_partition.is_empty());
+    assert!(follower.owners.logs.by_partition.is_empty());
 }
 
-#[tokio::test]
-async fn a_donor_whose_logs_never_end_is_given_up_on() {
-    let (mut follower, _) = Follower::start().await;
+#[test]
+fn a_donor_whose_logs_never_end_is_given_up_on() {
+    let (mut follower, _) = Follower::start();
     let part = Step::SnapshotPart(vec![1; MAX_MESSAGE_BYTES].into());
     follower.catch_up(&[Step::Reset], None);
     follower.catch_up(&vec![part; (112 << 20) / MAX_MESSAGE_BYTES], None);
-    assert!(gives_up(&mut follower).await, "it takes logs without end");
+    assert!(follower.network.has_resigned, "it takes logs without end");
 }
 
-/// The real group has this server as a member, so to give up is to be excluded.
-async fn gives_up(follower: &mut Follower) -> bool {
-    let real = &mut follower._real_events;
-    let excluded = poll_fn(|cx| real.poll_next(cx).map(|it| matches!(it, Some(Event::Excluded))));
-    tokio::time::timeout(Duration::from_secs(30), excluded).await == Ok(true)
-}
-
-#[tokio::test]
-async fn a_snapshot_whose_logs_are_missing_or_cannot_be_read_is_given_up_on() {
+#[test]
+fn a_snapshot_whose_logs_are_missing_or_cannot_be_read_is_given_up_on() {
     let unreadable = vec![Bytes::from_static(b"a sale"), Bytes::new()];
     for parts in [Vec::new(), unreadable[..1].to_vec(), unreadable] {
-        let (mut follower, _) = Follower::start().await;
+        let (mut follower, _) = Follower::start();
         let mut steps = vec![Step::Reset];
         steps.extend(parts.into_iter().map(Step::SnapshotPart).chain([Step::SnapshotEnd]));
         follower.catch_up(&steps, None);
-        assert!(gives_up(&mut follower).await, "it joins without the state");
+        assert!(follower.network.has_resigned, "it joins without the state");
     }
 }
 
-#[tokio::test]
-async fn a_donors_logs_that_would_swell_in_memory_are_not_taken_up() {
-    let ((mut follower, _), entries) = (Follower::start().await, 8_usize << 20);
+#[test]
+fn a_donors_logs_that_would_swell_in_memory_are_not_taken_up() {
+    let ((mut follower, _), entries) = (Follower::start(), 8_usize << 20);
     let log = stored::Log { entries: vec![Default::default(); entries], ..Default::default() };
     let logs = stored::Logs { view: ViewId::default(), by_partition: vec![log] }.to_bytes();
     let parts = logs.chunks(MAX_MESSAGE_BYTES).map(|part| logs.slice_ref(part));

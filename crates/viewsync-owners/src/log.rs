@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::stored::{self, Early, Payload};
-use super::wire::{Kind, Place};
+use crate::stored::{self, Early, Entry};
+use crate::wire::{Kind, Place};
 
 #[derive(Default)]
 pub(super) struct Log {
@@ -18,7 +18,7 @@ pub(super) struct Log {
     pub settled: u64,
     pub applied: u64,
     /// From the index after `applied`.
-    entries: VecDeque<Bytes>,
+    entries: VecDeque<Entry>,
     /// Their cost. It is exact only in a log that began empty, as every member's did.
     unapplied_bytes: usize,
     /// Of later terms. They wait until the log reaches the place where the next one opens.
@@ -29,24 +29,24 @@ pub(super) struct Log {
     skip_opens_at: Option<u64>,
 }
 
-fn cost(entry: &Bytes) -> usize {
-    size_of_val(entry) + entry.len()
+fn cost(entry: &Entry) -> usize {
+    size_of_val(entry) + entry.payload.len()
 }
 
 impl Log {
     pub fn to_stored(&self) -> stored::Log {
         let &Log { term, opened_at, settled, applied, .. } = self;
-        let entries = self.entries.iter().cloned().map(Payload).collect();
-        let early = self.early.iter().map(|it| Early(it.0, it.1, Payload(it.2.clone()))).collect();
+        let entries = self.entries.iter().cloned().collect();
+        let early = self.early.iter().map(|it| Early(it.0, it.1, it.2.clone())).collect();
         stored::Log { term, opened_at, settled, applied, entries, early }
     }
 
     /// `None` if no member could have had it.
     pub fn from_stored(stored: stored::Log) -> Option<Log> {
         let stored::Log { term, opened_at, settled, applied, entries, early } = stored;
-        let entries = entries.into_iter().map(|Payload(entry)| entry).collect();
+        let entries = entries.into();
         let mut log = Log { term, opened_at, settled, applied, entries, ..Log::default() };
-        early.into_iter().for_each(|Early(term, place, entry)| log.keep(term, place, entry.0));
+        early.into_iter().for_each(|Early(term, place, entry)| log.keep(term, place, entry));
         log.is_possible().then_some(log)
     }
 
@@ -56,7 +56,7 @@ impl Log {
     }
 
     pub fn unapplied(&self) -> impl DoubleEndedIterator<Item = &Bytes> {
-        self.entries.iter()
+        self.entries.iter().filter(|entry| entry.pieces > 0).map(|entry| &entry.payload)
     }
 
     pub fn unapplied_bytes(&self) -> usize {
@@ -110,22 +110,28 @@ impl Log {
             self.keep(term, place, payload);
         } else if term == self.term && place.index == self.len() + 1 {
             self.settled = self.settled.max(place.settled);
-            self.unapplied_bytes += cost(&payload);
-            self.entries.push_back(payload);
+            let entry = Entry { payload, pieces: place.pieces };
+            self.unapplied_bytes += cost(&entry);
+            self.entries.push_back(entry);
         }
     }
 
-    /// The next entry that is settled. The caller must apply it.
+    /// The next decision that is settled. The caller must apply it. Pieces that belong to no whole one are dropped.
     pub fn take_settled(&mut self) -> Option<Bytes> {
-        let entry = (self.applied < self.settled).then(|| self.entries.pop_front())??;
-        self.applied += 1;
-        self.unapplied_bytes = self.unapplied_bytes.saturating_sub(cost(&entry));
-        Some(entry)
+        let settled = usize::try_from(self.settled.saturating_sub(self.applied)).ok()?;
+        let count = self.entries.iter().take(settled).position(|entry| entry.pieces > 0)? + 1;
+        let pieces = count.min(self.entries[count - 1].pieces as usize);
+        self.applied += count as u64;
+        let bytes = self.entries.range(..count).map(cost).sum();
+        self.unapplied_bytes = self.unapplied_bytes.saturating_sub(bytes);
+        let mut taken = self.entries.drain(..count).skip(count - pieces).map(|entry| entry.payload);
+        if pieces == 1 { taken.next() } else { Some(Vec::from_iter(taken).concat().into()) }
     }
 
-    /// The view is over. All who survive it have this same log, so all of it stands.
-    pub fn into_rest(self) -> VecDeque<Bytes> {
-        self.entries
+    /// The view is over. All who survive it have this same log, so each whole decision in it stands.
+    pub fn into_rest(mut self) -> impl Iterator<Item = Bytes> {
+        self.settled = self.len();
+        std::iter::from_fn(move || self.take_settled())
     }
 }
 
@@ -134,7 +140,7 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use super::*;
-    use crate::owners::Logs;
+    use crate::logs::Logs;
 
     fn through_a_snapshot(log: Log) -> Log {
         let logs = Logs { by_partition: vec![log], ..Logs::default() };
@@ -157,11 +163,18 @@ mod tests {
             let (mut log, mut order) = (Log::default(), skipper.to_vec());
             order.splice(skipped_at..skipped_at, [(1, 3, Kind::Opening), (1, 4, Kind::Decision)]);
             for (term, index, kind) in order {
-                log.insert(term.into(), Place { index, settled: 0, kind }, vec![term].into());
+                log.insert(
+                    term.into(),
+                    Place { index, settled: 0, kind, pieces: 1 },
+                    vec![term].into(),
+                );
                 log = through_a_snapshot(log);
             }
             assert_eq!((log.term, log.opened_at, log.early.len()), (2, 2, 0));
-            assert_eq!(log.entries, [[0], [2], [2]].map(|it| Bytes::copy_from_slice(&it)));
+            assert_eq!(
+                Vec::from_iter(log.unapplied().cloned()),
+                [[0], [2], [2]].map(|it| Bytes::copy_from_slice(&it))
+            );
         }
     }
 
@@ -174,7 +187,7 @@ mod tests {
         for (term, index) in later.chain((1..=EACH).map(|index| (0, index))) {
             log.insert(
                 term,
-                Place { index, settled: 0, kind: kind(index == EACH + 1) },
+                Place { index, settled: 0, kind: kind(index == EACH + 1), pieces: 1 },
                 Bytes::new(),
             );
             // It needs a fraction of a second, unless each entry costs a search of all the others.
@@ -192,7 +205,11 @@ mod tests {
             let first = u64::from(term) * EACH + 1;
             for index in first..first + EACH {
                 let opens = term > 0 && index == first;
-                log.insert(term, Place { index, settled: 0, kind: kind(opens) }, Bytes::new());
+                log.insert(
+                    term,
+                    Place { index, settled: 0, kind: kind(opens), pieces: 1 },
+                    Bytes::new(),
+                );
                 assert!(began.elapsed() < Duration::from_secs(90), "it has only come to {index}");
             }
         }
@@ -201,7 +218,7 @@ mod tests {
 
     #[test]
     fn a_joiner_opens_a_term_whose_opening_was_waiting_in_its_snapshot() {
-        let place = |index, opens| Place { index, settled: 0, kind: kind(opens) };
+        let place = |index, opens| Place { index, settled: 0, kind: kind(opens), pieces: 1 };
         let mut donors = Log::default();
         donors.insert(1, place(2, true), Bytes::new());
         let mut log = through_a_snapshot(donors);
@@ -214,7 +231,12 @@ mod tests {
         let mut first = 1;
         let term = |term| {
             let count = 1 + below(5);
-            let place = |index| Place { index, settled: 0, kind: kind(term > 0 && index == first) };
+            let place = |index| Place {
+                index,
+                settled: 0,
+                kind: kind(term > 0 && index == first),
+                pieces: 1,
+            };
             let places = (first..first + count).map(place).collect();
             first += 1 + below(count + 1);
             places
@@ -254,7 +276,11 @@ mod tests {
                 let Some(&place) = terms[term].get(delivered[term].len()) else { continue };
                 delivered[term].push(place);
                 log.insert(term as u32, place, label(term, place));
-                assert_eq!(log.entries, sorted(&delivered), "{delivered:?}");
+                assert_eq!(
+                    Vec::from_iter(log.unapplied().cloned()),
+                    sorted(&delivered),
+                    "{delivered:?}"
+                );
                 if below(8) == 0 {
                     log = through_a_snapshot(log);
                 }

@@ -5,12 +5,12 @@
 
 use bytes::Bytes;
 use minicbor::decode::Error;
-use minicbor::{Decode, Decoder, Encode, Encoder, encode};
+use minicbor::{Decode, Decoder, Encode, Encoder};
 use viewsync_proto::ViewId;
 
-use super::wire::Place;
+use crate::wire::Place;
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 #[derive(Encode, Decode)]
 #[cbor(context_bound = "AsMut<Room>")]
@@ -34,34 +34,28 @@ pub(super) struct Log {
     #[n(3)]
     pub applied: u64,
     #[cbor(n(4), decode_with = "list_within_room")]
-    pub entries: Vec<Payload>,
+    pub entries: Vec<Entry>,
     #[cbor(n(5), decode_with = "list_within_room")]
     pub early: Vec<Early>,
 }
 
 #[derive(Encode, Decode)]
-pub(super) struct Early(#[n(0)] pub u32, #[n(1)] pub Place, #[n(2)] pub Payload);
+pub(super) struct Early(
+    #[n(0)] pub u32,
+    #[n(1)] pub Place,
+    #[cbor(n(2), with = "crate::cbor_bytes")] pub Bytes,
+);
 
-#[derive(Clone, Default)]
-pub(super) struct Payload(pub Bytes);
-
-impl<C> Encode<C> for Payload {
-    fn encode<W: encode::Write>(
-        &self,
-        encoder: &mut Encoder<W>,
-        _: &mut C,
-    ) -> Result<(), encode::Error<W::Error>> {
-        encoder.bytes(&self.0)?.ok()
-    }
+#[derive(Clone, Default, Encode, Decode)]
+pub(super) struct Entry {
+    #[cbor(n(0), with = "crate::cbor_bytes")]
+    pub payload: Bytes,
+    /// As in its [`Place`].
+    #[n(1)]
+    pub pieces: u32,
 }
 
-impl<C> Decode<'_, C> for Payload {
-    fn decode(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Payload, Error> {
-        decoder.bytes().map(Bytes::copy_from_slice).map(Payload)
-    }
-}
-
-/// The bytes of memory that lists may still take. An empty entry is one byte in a snapshot, and many in memory.
+/// The bytes of memory that lists may still take. An empty entry is three bytes in a snapshot, and many in memory.
 pub(super) struct Room(usize);
 
 impl AsMut<Room> for Room {
@@ -106,18 +100,19 @@ impl Logs {
 mod tests {
     use viewsync_proto::{Epoch, ViewId};
 
-    use crate::owners::wire::{Header, Kind, Place, encode};
-    use crate::owners::{Logs, Term};
+    use crate::Term;
+    use crate::logs::Logs;
+    use crate::wire::{Header, Kind, Place};
 
     const VIEW: ViewId = ViewId { epoch: Epoch { round: 7, nonce: 9 }, number: 3 };
 
     /// Servers have such bytes on disk, so never edit them.
-    const SAMPLE: &[u8] = b"\x01\x82\xa2\0\xa2\0\x07\x01\t\x01\x03\x82\x86\0\0\0\0\x80\x80\x86\0\0\x01\0\x81Dsale\x81\x83\x01\x83\x03\x01\x01Eearly";
+    const SAMPLE: &[u8] = b"\x02\x82\xa2\0\xa2\0\x07\x01\t\x01\x03\x82\x86\0\0\0\0\x80\x80\x86\0\0\x01\0\x81\x82Dsale\x01\x81\x83\x01\x84\x03\x01\x01\x01Eearly";
 
     #[test]
-    fn version_1_is_written_and_read_as_its_sample() {
+    fn version_2_is_written_and_read_as_its_sample() {
         let mut logs = Logs { view: VIEW, by_partition: Vec::new() };
-        let place = |index, kind| Place { index, settled: 1, kind };
+        let place = |index, kind| Place { index, settled: 1, kind, pieces: 1 };
         logs.reach(1).insert(0, place(1, Kind::Decision), "sale".into());
         logs.reach(1).insert(1, place(3, Kind::Opening), "early".into());
         assert!(logs.encode() == SAMPLE, "{:?}", logs.encode());
@@ -130,8 +125,8 @@ mod tests {
 
     #[test]
     fn another_version_is_refused_by_name_and_so_is_any_part_of_the_sample() {
-        let error = Logs::decode(&[&[2], &SAMPLE[1..]].concat(), 1000).err().unwrap();
-        assert!(error.to_string().contains("version 2"), "{error}");
+        let error = Logs::decode(&[&[3], &SAMPLE[1..]].concat(), 1000).err().unwrap();
+        assert!(error.to_string().contains("version 3"), "{error}");
         assert!((0..SAMPLE.len()).all(|length| Logs::decode(&SAMPLE[..length], 1000).is_err()));
     }
 
@@ -139,10 +134,15 @@ mod tests {
     #[test]
     fn the_headers_of_broadcasts_have_not_changed() {
         let term = Term { view: VIEW, partition: 1, number: 2 };
-        let entry = Header::Entry(term, Place { index: 5, settled: 4, kind: Kind::Skip });
+        let entry =
+            Header::Entry(term, Place { index: 5, settled: 4, kind: Kind::Skip, pieces: 1 });
         let headers = [entry, Header::Fence(term), Header::Fenced(term, 5), Header::Announcement];
-        let samples: [&[u8]; 4] =
-            [&[0, 7, 9, 3, 1, 2, 5, 4, 2], &[1, 7, 9, 3, 1, 2], &[2, 7, 9, 3, 1, 2, 5], &[3]];
-        assert_eq!(headers.map(|header| encode(&header, &[])), samples);
+        let samples: [&[u8]; 4] = [
+            b"\x82\x01\x82\0\x82\x83\xa2\0\xa2\0\x07\x01\t\x01\x03\x01\x02\x84\x05\x04\x02\x01",
+            b"\x82\x01\x82\x01\x81\x83\xa2\0\xa2\0\x07\x01\t\x01\x03\x01\x02",
+            b"\x82\x01\x82\x02\x82\x83\xa2\0\xa2\0\x07\x01\t\x01\x03\x01\x02\x05",
+            b"\x82\x01\x82\x03\x80",
+        ];
+        assert_eq!(headers.map(|header| header.encode_with(&[])), samples);
     }
 }

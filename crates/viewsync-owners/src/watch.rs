@@ -1,13 +1,13 @@
 //! When a successor should take a partition over: because its owner has stalled, or to have it back.
 //!
-//! This is the only part that reads a clock. A wrong choice here moves some keys, and does no harm.
+//! This is the only part that goes by the time. A wrong choice here moves some keys, and does no harm.
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use viewsync_proto::Time;
 
-use super::assignment::Term;
-use super::wire::{Note, Outlet};
+use crate::assignment::Term;
+use crate::wire::{Note, Outlet};
 
 /// How long a suspected owner has to answer, beyond what the path to it needs.
 const STALLED_AFTER: Duration = Duration::from_millis(15);
@@ -24,27 +24,27 @@ pub(super) struct Watch {
     suspicion: Suspicion,
     probation: Option<Probation>,
     /// When it next suspects the owner of its own accord.
-    suspects_at: Option<Instant>,
+    suspects_at: Option<Time>,
 }
 
 #[derive(PartialEq)]
 enum Suspicion {
     None,
     AskedOwner {
-        until: Instant,
+        until: Time,
     },
     /// If the witness answers first, then it is the owner that has stalled, and not this member.
     AskedWitness,
 }
 
 struct Probation {
-    well_since: Instant,
-    heard_at: Instant,
-    ping_at: Instant,
+    well_since: Time,
+    heard_at: Time,
+    ping_at: Time,
 }
 
 impl Watch {
-    pub fn new(term: Term, owner: usize, witness: usize, now: Instant) -> Watch {
+    pub fn new(term: Term, owner: usize, witness: usize, now: Time) -> Watch {
         let is_home = term.number % 2 == 1;
         let probation =
             is_home.then_some(Probation { well_since: now, heard_at: now, ping_at: now });
@@ -52,17 +52,17 @@ impl Watch {
     }
 
     /// For an owner that has been fenced. The keys wait for its successor, which it treats as their owner.
-    pub fn on_successor(term: Term, successor: usize, witness: usize, now: Instant) -> Watch {
+    pub fn on_successor(term: Term, successor: usize, witness: usize, now: Time) -> Watch {
         let (probation, suspects_at) = (None, Some(now + PING_EVERY));
         Watch { probation, suspects_at, ..Watch::new(term, successor, witness, now) }
     }
 
     /// This member is not well, though it may hear pongs in time.
-    pub fn restart_probation(&mut self, now: Instant) {
+    pub fn restart_probation(&mut self, now: Time) {
         self.probation.iter_mut().for_each(|probation| probation.well_since = now);
     }
 
-    pub fn suspect(&mut self, out: &mut impl Outlet, now: Instant) {
+    pub fn suspect(&mut self, out: &mut impl Outlet, now: Time) {
         out.tell(self.owner, self.term, Note::Ping);
         match self.suspicion {
             Suspicion::None => {
@@ -79,7 +79,7 @@ impl Watch {
     }
 
     /// Returns whether to take over.
-    pub fn handle_pong(&mut self, from: usize, now: Instant) -> bool {
+    pub fn handle_pong(&mut self, from: usize, now: Time) -> bool {
         if from != self.owner {
             return self.suspicion == Suspicion::AskedWitness;
         }
@@ -92,7 +92,7 @@ impl Watch {
     }
 
     /// Returns when to call it again.
-    pub fn poll(&mut self, out: &mut impl Outlet, now: Instant) -> Option<Instant> {
+    pub fn poll(&mut self, out: &mut impl Outlet, now: Time) -> Option<Time> {
         if let Some(probation) = self.probation.as_mut().filter(|it| now >= it.ping_at) {
             probation.ping_at = now + PING_EVERY;
             out.tell(self.owner, self.term, Note::Ping);
@@ -120,9 +120,9 @@ impl Watch {
 mod tests {
     use viewsync_proto::{SendError, ViewId};
 
-    use super::super::wire::Header;
     use super::*;
-    use crate::receipt::Receipt;
+    use crate::network::Receipt;
+    use crate::wire::Header;
 
     const OWNER: usize = 0;
     const WITNESS: usize = 2;
@@ -134,7 +134,11 @@ mod tests {
     struct Pings(Vec<usize>);
 
     impl Outlet for Pings {
-        fn broadcast(&mut self, _: Header, _: &[u8]) -> Result<Receipt, SendError> {
+        fn broadcast(&mut self, _: Header, _: &[u8]) -> Result<Box<dyn Receipt>, SendError> {
+            unreachable!("a watch only pings")
+        }
+
+        fn barrier(&mut self) -> Box<dyn Receipt> {
             unreachable!("a watch only pings")
         }
 
@@ -147,8 +151,8 @@ mod tests {
         }
     }
 
-    fn watch(number: u32) -> (Watch, Pings, Instant) {
-        let (term, now) = (Term { view: ViewId::default(), partition: 0, number }, Instant::now());
+    fn watch(number: u32) -> (Watch, Pings, Time) {
+        let (term, now) = (Term { view: ViewId::default(), partition: 0, number }, Time::default());
         (Watch::new(term, OWNER, WITNESS, now), Pings::default(), now)
     }
 
@@ -183,7 +187,7 @@ mod tests {
             if watch.handle_pong(OWNER, now) || now > began + 2 * PROBATION {
                 break;
             }
-            now += if now == stalled_at { LONGEST_GAP } else { PING_EVERY };
+            now = now + if now == stalled_at { LONGEST_GAP } else { PING_EVERY };
         }
         assert_eq!(now, stalled_at + LONGEST_GAP + PROBATION);
     }

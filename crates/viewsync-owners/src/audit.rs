@@ -6,7 +6,7 @@
 
 use viewsync_proto::{MAX_MEMBERS, MAX_MESSAGE_BYTES, View};
 
-use super::log::Log;
+use crate::log::Log;
 
 /// Covers what a log keeps beside an entry's bytes.
 const OVERHEAD_BYTES: usize = 64;

@@ -44,7 +44,7 @@ fn a_late_fence_of_an_earlier_term_does_not_lift_a_later_one() {
     assert!(matches!(world.waiting(WITNESS)[..], [Header::Fenced(Term { number: 1, .. }, 0)]));
 
     world.run_among(&[1, WITNESS]);
-    assert_eq!((world.members[WITNESS].log.len(), write.latest()), (2, None));
+    assert_eq!((world.members[WITNESS].log.len(), write.peek()), (2, None));
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn a_reply_that_was_refused_is_sent_again_although_an_earlier_one_has_come_back(
     world.catch_up(WITNESS, 0);
     world.poll(WITNESS);
     let (.., receipt) = world.members[WITNESS].out.waiting.pop_front().unwrap();
-    receipt.0.settle(Outcome::Refused(Refusal::Minority));
+    receipt.set(Err(Refusal::Minority));
 
     world.catch_up(WITNESS, WITNESS);
     world.poll(WITNESS);
@@ -88,7 +88,7 @@ fn only_a_decision_of_the_present_term_clears_its_owner_of_suspicion() {
 
         let Member { partition, out, .. } = &mut world.members[0];
         partition.suspect(out, world.now);
-        world.now += Duration::from_secs(1);
+        world.now = world.now + Duration::from_secs(1);
         world.poll(0);
         world.catch_up(0, heard_from);
         let Member { partition, out, .. } = &mut world.members[0];
@@ -110,7 +110,7 @@ fn a_decision_costs_one_note_from_each_deputy_and_needs_only_one_of_them() {
     world.commit(0);
     world.pass_note(WITNESS, false);
     world.poll(0);
-    assert_eq!(write.latest(), Some(Ok(())));
+    assert_eq!(write.peek(), Some(Ok(())));
 }
 
 /// Until then some member may not have applied the views before, on which the answer rests.
@@ -120,9 +120,9 @@ fn at_stable_a_views_first_read_waits_for_everyone_and_later_ones_for_a_majority
     for (is_write, with_two) in [(false, None), (false, Some(Ok(()))), (true, None)] {
         let verdict = world.request(0, is_write).unwrap();
         world.run_among(&[0, 1]);
-        assert_eq!(verdict.latest(), with_two);
+        assert_eq!(verdict.peek(), with_two);
         world.run_among(&[0, 1, 2]);
-        assert_eq!(verdict.latest(), Some(Ok(())));
+        assert_eq!(verdict.peek(), Some(Ok(())));
     }
 }
 
@@ -130,7 +130,7 @@ fn at_stable_a_views_first_read_waits_for_everyone_and_later_ones_for_a_majority
 fn an_owner_reminds_only_after_a_pause_and_only_of_what_is_unconfirmed() {
     let mut world = World::new(0, 5);
     assert_eq!(world.poll(0), None);
-    world.request(0, false).unwrap();
+    drop(world.request(0, true).unwrap());
     world.loses_notes = true;
     world.run_among(&[0, 1, 2]);
     assert_eq!(world.members[0].out.sealed.len(), 1);
@@ -150,16 +150,16 @@ fn a_decision_that_a_minority_left_in_doubt_is_still_settled_if_the_majority_ret
     let mut world = World::new(0, 3);
     let write = world.request(0, true).unwrap();
     world.members[0].partition.tenure().unwrap().doubt();
-    assert_eq!(write.latest(), Some(Err(Uncommitted::InDoubt)));
+    assert_eq!(write.peek(), Some(Err(Uncommitted::InDoubt)));
     world.run_among(&[0, 1]);
-    assert_eq!(write.latest(), Some(Ok(())));
+    assert_eq!(write.peek(), Some(Ok(())));
 }
 
 impl World {
     /// Member 1 has fenced term 0, and its opening has reached nobody. The owner has begun to skip it.
-    fn with_a_stalled_successor(size: usize) -> (World, Verdict) {
+    fn with_a_stalled_successor(size: usize) -> (World, Decision) {
         let mut world = World::new(0, size);
-        world.request(0, true).unwrap();
+        drop(world.request(0, true).unwrap());
         world.run_among(&[0, 1, WITNESS]);
         world.members[1].partition.take_over();
         world.poll(1);
@@ -173,7 +173,7 @@ impl World {
         assert!(matches!(world.waiting(1)[..], [Header::Entry(Term { number: 1, .. }, _)]));
 
         for _ in 0..2 {
-            world.now += Duration::from_secs(1);
+            world.now = world.now + Duration::from_secs(1);
             world.poll(0);
         }
         let Member { partition, out, .. } = &mut world.members[0];
@@ -185,7 +185,7 @@ impl World {
         self.run_among(awake);
         let write = self.request(owner, true).expect("nobody serves the keys");
         self.run_among(awake);
-        assert_eq!(write.latest(), Some(Ok(())));
+        assert_eq!(write.peek(), Some(Ok(())));
     }
 }
 
@@ -193,7 +193,7 @@ impl World {
 fn a_successor_that_stalls_after_its_fence_is_skipped_and_catches_up_when_it_wakes() {
     let (mut world, unsettled) = World::with_a_stalled_successor(3);
     world.write_among(0, &[0, WITNESS]);
-    assert_eq!((world.skips(), unsettled.latest()), (1, Some(Err(Uncommitted::InDoubt))));
+    assert_eq!((world.skips(), unsettled.peek()), (1, Some(Err(Uncommitted::InDoubt))));
     world.catch_up(1, 1);
     assert_eq!(world.members[1].log.term, 1);
     world.write_among(0, &[0, 1, WITNESS]);
@@ -232,7 +232,7 @@ fn an_owner_that_is_behind_loses_its_keys_only_to_a_successor_that_is_not() {
         partition.is_behind = is_behind;
         partition.suspect(out, world.now);
         partition.handle_note(out, 0, (partition.term(), Note::Behind), world.now);
-        world.now += Duration::from_secs(1);
+        world.now = world.now + Duration::from_secs(1);
         world.poll(1);
         let Member { partition, out, .. } = &mut world.members[1];
         partition.handle_note(out, WITNESS, (partition.term(), Note::Pong), world.now);
@@ -254,7 +254,7 @@ fn known_issue_a_stall_in_a_takeover_that_overtakes_another_holds_keys_up() {
     (1..3).for_each(|at| world.catch_up(at, 0));
     world.loses_notes = false;
     for _ in 0..5 {
-        world.now += Duration::from_secs(1);
+        world.now = world.now + Duration::from_secs(1);
         world.members[1].partition.take_over();
         world.run_among(&[1, WITNESS]);
     }
@@ -268,7 +268,7 @@ fn known_issue_an_opening_that_has_reached_only_the_witness_holds_keys_up() {
     let (mut world, _) = World::with_a_stalled_successor(3);
     world.catch_up(WITNESS, 1);
     for _ in 0..5 {
-        world.now += Duration::from_secs(1);
+        world.now = world.now + Duration::from_secs(1);
         world.members[0].partition.take_over();
         world.run_among(&[0, WITNESS]);
     }

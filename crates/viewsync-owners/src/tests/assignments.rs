@@ -2,7 +2,7 @@
 
 use viewsync_proto::{Epoch, MAX_MEMBERS};
 
-use super::following::{Follower, view_like};
+use super::following::{group, template, view_like};
 use super::*;
 
 const COMMITTED: Policy = Policy { settle_at: Stage::Committed, partitions: None };
@@ -15,11 +15,11 @@ fn numbers(assignment: &Assignment) -> Vec<u32> {
     assignment.terms().map(|term| term.number).collect()
 }
 
-#[tokio::test]
-async fn a_later_term_a_later_view_and_any_other_epoch_are_news() {
-    let (_, template) = Follower::start().await;
+#[test]
+fn a_later_term_a_later_view_and_any_other_epoch_are_news() {
+    let template = template();
     let assignment = |view, terms: [u32; 3]| {
-        let mut it = Assignment::new(view_like(&template, view, 3), COMMITTED);
+        let mut it = Assignment::new(&group(), view_like(&template, view, 3), COMMITTED);
         (0..).zip(terms).for_each(|(partition, number)| it.set(Term { view, partition, number }));
         it
     };
@@ -41,10 +41,10 @@ async fn a_later_term_a_later_view_and_any_other_epoch_are_news() {
 }
 
 /// Servers that disagreed about this would send a key to a member that turns it back for ever.
-#[tokio::test]
-async fn keys_and_partitions_are_dealt_out_in_a_way_that_never_changes() {
-    let (_, template) = Follower::start().await;
-    let assignment = Assignment::new(view_like(&template, id(1, 1), 3), COMMITTED);
+#[test]
+fn keys_and_partitions_are_dealt_out_in_a_way_that_never_changes() {
+    let template = template();
+    let assignment = Assignment::new(&group(), view_like(&template, id(1, 1), 3), COMMITTED);
     let partitions = ["a", "b", "c", "d", "e", "f"].map(|key| assignment.term_of(key.as_bytes()));
     assert_eq!(partitions.map(|term| term.partition), [1, 2, 2, 1, 0, 1]);
     let keepers = assignment.terms().map(|term| {
@@ -54,19 +54,23 @@ async fn keys_and_partitions_are_dealt_out_in_a_way_that_never_changes() {
 
     for (size, settle_at) in [(2, Stage::Committed), (3, Stage::Stable)] {
         let policy = Policy { settle_at, partitions: Some(1) };
-        let fixed = Assignment::new(view_like(&template, id(1, 1), size), policy);
+        let fixed = Assignment::new(&group(), view_like(&template, id(1, 1), size), policy);
         assert_eq!((fixed.settle_at(), numbers(&fixed)), (settle_at, vec![0]));
         assert_eq!(fixed.successor(fixed.term_of(b"a")), None);
     }
 }
 
-#[tokio::test]
-async fn an_assignment_from_another_server_has_some_members_and_some_partitions() {
-    let (_, template) = Follower::start().await;
+#[test]
+fn an_assignment_from_another_server_has_some_members_and_some_partitions() {
+    let template = template();
     for (size, partitions, is_possible) in
         [(3, 3, true), (0, 3, false), (3, 0, false), (3, MAX_MEMBERS + 1, false)]
     {
-        let sent = (view_like(&template, id(1, 1), size), Stage::Committed, vec![0u32; partitions]);
-        assert_eq!(postcard::from_bytes::<Assignment>(&encode(&sent, &[])).is_ok(), is_possible);
+        let sent =
+            (view_like(&template, id(1, 1), size), Stage::Committed, vec![0u32; partitions], 0u8);
+        assert_eq!(
+            postcard::from_bytes::<Assignment>(&postcard::to_stdvec(&sent).unwrap()).is_ok(),
+            is_possible
+        );
     }
 }

@@ -5,19 +5,18 @@
 //! two to stop, and starts from a log that is as long as that one's. If it stalls before it has opened
 //! its term, the old owner and the witness skip that term. `docs/protocol.md` has the argument.
 
-use std::task::Context;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::Instant;
-use viewsync_proto::{Outcome, SendError};
+use viewsync_proto::{SendError, Time};
 
-use super::assignment::{Panel, Stage, Term};
-use super::log::Log;
-use super::tenure::{Tenure, Verdict};
-use super::watch::Watch;
-use super::wire::{Header, Kind, Note, Outlet, Place};
-use crate::receipt::Receipt;
+use crate::assignment::{Panel, Stage, Term};
+use crate::decision::{Apply, Decision};
+use crate::log::Log;
+use crate::network::Receipt;
+use crate::tenure::Tenure;
+use crate::watch::Watch;
+use crate::wire::{Header, Kind, Note, Outlet, Place};
 
 /// How soon a broadcast that found no room, or was refused, is tried again.
 const RETRY_AFTER: Duration = Duration::from_millis(10);
@@ -27,6 +26,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(10);
 pub(super) struct Seat {
     pub me: usize,
     pub members: usize,
+    pub first_home: usize,
     pub settle_at: Stage,
 }
 
@@ -63,12 +63,12 @@ struct Takeover {
 
 /// A broadcast that must go out, and only once.
 #[derive(Default)]
-struct Once(Option<Receipt>);
+struct Once(Option<Box<dyn Receipt>>);
 
 impl Once {
     /// Returns whether it is on its way.
     fn send(&mut self, out: &mut impl Outlet, header: Header) -> bool {
-        if self.0.as_ref().is_none_or(|it| matches!(it.peek(), Some(Outcome::Refused(_)))) {
+        if self.0.as_ref().is_none_or(|it| it.refusal().is_some()) {
             self.0 = out.broadcast(header, &[]).ok();
         }
         self.0.is_some()
@@ -76,11 +76,9 @@ impl Once {
 }
 
 impl Partition {
-    pub fn new(seat: Seat, term: Term, log: &Log, now: Instant) -> Partition {
-        let panel = Panel::of(term, seat.members, seat.settle_at);
-        let (majority, has_deputies) = (seat.members / 2 + 1, panel.deputies.is_some());
-        let tenure = (panel.owner == seat.me)
-            .then(|| Tenure::new(term, log, seat.settle_at, majority, has_deputies, now));
+    pub fn new(seat: Seat, term: Term, log: &Log, now: Time) -> Partition {
+        let panel = Panel::of(term, seat.members, seat.first_home, seat.settle_at);
+        let tenure = (panel.owner == seat.me).then(|| Tenure::new(term, log, seat, panel, now));
         let watch = (panel.deputies.filter(|&(successor, _)| successor == seat.me))
             .map(|(_, witness)| Watch::new(term, panel.owner, witness, now));
         let (fenced_below, confirmed, reply, takeover, is_behind) = Default::default();
@@ -126,27 +124,23 @@ impl Partition {
         out: &mut impl Outlet,
         log: &Log,
         payload: Bytes,
-        now: Instant,
-    ) -> Option<Result<Verdict, SendError>> {
+        apply: Apply,
+        now: Time,
+    ) -> Option<Result<Decision, SendError>> {
         let is_owner = self.is_owner(log);
-        Some(self.tenure.as_mut().filter(|_| is_owner)?.decide(out, log, payload, now))
+        Some(self.tenure.as_mut().filter(|_| is_owner)?.decide(out, payload, apply, now))
     }
 
     /// Call it once the log has taken the broadcast in. Returns whether a new term has begun.
-    pub fn handle_broadcast(
-        &mut self,
-        log: &Log,
-        from: usize,
-        header: Header,
-        now: Instant,
-    ) -> bool {
+    pub fn handle_broadcast(&mut self, log: &Log, from: usize, header: Header, now: Time) -> bool {
         let me = self.seat.me;
         match header {
             Header::Entry(term, _) if term == self.term => {
                 self.watch.iter_mut().for_each(Watch::hear_from_owner);
             }
             Header::Fence(term) if from != me && term.number >= self.fenced_below => {
-                let panel = Panel::of(term, self.seat.members, self.seat.settle_at);
+                let panel =
+                    Panel::of(term, self.seat.members, self.seat.first_home, self.seat.settle_at);
                 if panel.owner == me || panel.has_deputy(me) {
                     self.fenced_below = term.number.saturating_add(1);
                     // The owner's decisions all go ahead of its reply, so its length does not matter.
@@ -185,7 +179,7 @@ impl Partition {
         out: &mut impl Outlet,
         from: usize,
         (term, note): (Term, Note),
-        now: Instant,
+        now: Time,
     ) {
         match note {
             Note::Ping if self.is_behind && self.tenure.is_some() => {
@@ -206,13 +200,18 @@ impl Partition {
             }
             Note::Confirm(length) => {
                 if let Some(tenure) = &mut self.tenure {
-                    tenure.handle_confirm(from, self.panel.has_deputy(from), length);
+                    tenure.handle_confirm(from, length);
                 }
+            }
+            Note::Check(_) if self.is_fenced() => {}
+            Note::Check(number) => out.tell(from, term, Note::Checked(number)),
+            Note::Checked(number) => {
+                self.tenure.iter_mut().for_each(|it| it.handle_checked(number))
             }
         }
     }
 
-    pub fn suspect(&mut self, out: &mut impl Outlet, now: Instant) {
+    pub fn suspect(&mut self, out: &mut impl Outlet, now: Time) {
         self.watch.iter_mut().for_each(|watch| watch.suspect(out, now));
     }
 
@@ -226,7 +225,7 @@ impl Partition {
     }
 
     /// Until an owner's opening is settled its own term may be skipped, so it cannot skip the next.
-    fn watch_successor(&mut self, log: &Log, now: Instant) {
+    fn watch_successor(&mut self, log: &Log, now: Time) {
         let is_fenced_owner =
             self.tenure.is_some() && self.is_fenced() && log.settled >= log.opened_at;
         if is_fenced_owner && self.watch.is_none() && self.takeover.is_none() {
@@ -237,19 +236,13 @@ impl Partition {
     }
 
     /// Sends whatever is due, and settles what it can. Returns when to call it again.
-    pub fn poll(
-        &mut self,
-        cx: &Context<'_>,
-        out: &mut impl Outlet,
-        log: &mut Log,
-        now: Instant,
-    ) -> Option<Instant> {
+    pub fn poll(&mut self, out: &mut impl Outlet, log: &mut Log, now: Time) -> Option<Time> {
         self.confirm(out, log);
         let is_fenced = self.is_fenced();
         // A skip drops whatever is not settled, so an owner that may make one settles no more.
         let tenure = self.tenure.as_mut().filter(|_| self.takeover.is_none());
         let remind_at = tenure.and_then(|tenure| {
-            tenure.settle(cx, log);
+            tenure.settle(out.waker(), log);
             if is_fenced { None } else { tenure.remind(out, log, now) }
         });
         self.watch_successor(log, now);
@@ -286,6 +279,8 @@ impl Partition {
                 .send(out, Header::Fence(Term { number: takeover.ends, ..self.term }));
         };
         let next = Term { number: takeover.ends.saturating_add(1), ..self.term };
-        takeover.opening.send(out, Header::Entry(next, Place { index: last + 1, settled: 0, kind }))
+        takeover
+            .opening
+            .send(out, Header::Entry(next, Place { index: last + 1, settled: 0, kind, pieces: 1 }))
     }
 }

@@ -1,0 +1,41 @@
+//! All that an [`Ownership`](crate::Ownership) can do to the world. The library and the simulator each provide it.
+
+use std::task::Waker;
+use std::time::Duration;
+
+use bytes::Bytes;
+use viewsync_proto::{Name, Refusal, SendError, ViewId};
+
+use crate::assignment::Stage;
+
+/// One server's place in one group. No call may block.
+pub trait Network {
+    /// Broadcasts a message that is tied to this view. After [`SendError::Full`], the driver polls again once there is room.
+    fn broadcast(&mut self, view: ViewId, message: &[u8]) -> Result<Box<dyn Receipt>, SendError>;
+
+    /// Begins a barrier. Once that has passed, its receipt has reached every stage.
+    fn barrier(&mut self, view: ViewId) -> Box<dyn Receipt>;
+
+    /// Sends a note to one server, for its part in the same group. It may be lost.
+    fn tell(&mut self, server: &Name, note: Bytes);
+
+    /// The round trip that the path to a server needs.
+    fn distance(&self, server: &Name) -> Duration;
+
+    /// Gives up this server's place, or the snapshot that it is being given.
+    fn resign(&mut self);
+
+    /// Has the driver poll again. One that polls whenever anything happens needs none.
+    fn waker(&self) -> &Waker {
+        Waker::noop()
+    }
+}
+
+/// What has become of a broadcast or a barrier.
+pub trait Receipt: Send + Sync {
+    /// Whether it has come this far. If not, the waker is woken when it has, or is refused.
+    fn has_reached(&mut self, stage: Stage, waker: &Waker) -> bool;
+
+    /// Why it was refused, if it has been.
+    fn refusal(&self) -> Option<Refusal>;
+}

@@ -1,0 +1,109 @@
+//! Asks other servers what their wall clocks say, and answers them, for the [group's time](crate::group_time).
+
+use serde::{Deserialize, Serialize};
+use viewsync_owners::{NOTE_TAG, Network};
+use viewsync_proto::{Name, View};
+
+use crate::group_time::{GroupTime, Moment};
+
+const TAG: u8 = NOTE_TAG + 1;
+
+/// A question or its answer may be lost, so it is repeated this often. A server outside the view that has not
+/// answered by then is taken to be down.
+const REPEAT_AFTER_US: i64 = 200_000;
+
+#[derive(Serialize, Deserialize)]
+enum Note {
+    /// It is named by the asker's steady clock.
+    Question {
+        asked_us: i64,
+    },
+    Answer {
+        asked_us: i64,
+        wall_us: i64,
+    },
+}
+
+struct Question {
+    peer: Name,
+    asked: Moment,
+    repeat_at_us: i64,
+}
+
+pub struct Clocks {
+    pub time: GroupTime,
+    members: Vec<Name>,
+    under_way: Vec<Question>,
+}
+
+impl Clocks {
+    pub fn new(now: Moment) -> Clocks {
+        Clocks { time: GroupTime::new(now), members: Vec::new(), under_way: Vec::new() }
+    }
+
+    pub fn enter_view(&mut self, view: &View, me: &Name) {
+        self.members = view.members.iter().map(|it| it.server.clone()).collect();
+        let rank = self.members.iter().position(|it| it == me);
+        self.members.rotate_left(rank.unwrap_or_default());
+        let mut roster = view.configuration.roster.clone();
+        [&mut self.members, &mut roster].iter_mut().for_each(|list| list.retain(|it| it != me));
+        self.time.enter_view(&self.members, &roster);
+        self.under_way.clear();
+    }
+
+    /// This server has been out of touch, perhaps because it was suspended with both its clocks.
+    pub fn forget_readings(&mut self) {
+        self.time.forget_readings();
+        self.under_way.clear();
+    }
+
+    /// Returns whether it was one of the clocks' notes.
+    pub fn handle_note(
+        &mut self,
+        network: &mut dyn Network,
+        now: Moment,
+        from: &Name,
+        note: &[u8],
+    ) -> bool {
+        let Some(note) = note.strip_prefix(&[TAG]) else { return false };
+        match postcard::from_bytes(note) {
+            Ok(Note::Question { asked_us }) => {
+                tell(network, from, Note::Answer { asked_us, wall_us: now.wall_us });
+            }
+            Ok(Note::Answer { asked_us, wall_us }) => {
+                let is_answered =
+                    |it: &mut Question| it.peer == *from && it.asked.steady_us == asked_us;
+                for question in self.under_way.extract_if(.., is_answered) {
+                    self.time.hear(from, question.asked, Some(wall_us), now);
+                }
+            }
+            Err(_) => {}
+        }
+        true
+    }
+
+    /// Call it a few times a second, and whenever the time was needed and not known.
+    pub fn poll(&mut self, network: &mut dyn Network, now: Moment) {
+        let is_down = |it: &mut Question| {
+            now.steady_us >= it.repeat_at_us && !self.members.contains(&it.peer)
+        };
+        for Question { peer, asked, .. } in self.under_way.extract_if(.., is_down) {
+            self.time.hear(&peer, asked, None, now);
+        }
+        let due = self.time.take_due(now).into_iter();
+        self.under_way.extend(due.map(|peer| Question {
+            peer,
+            asked: now,
+            repeat_at_us: i64::MIN,
+        }));
+        for question in self.under_way.iter_mut().filter(|it| now.steady_us >= it.repeat_at_us) {
+            question.repeat_at_us = now.steady_us + REPEAT_AFTER_US;
+            tell(network, &question.peer, Note::Question { asked_us: question.asked.steady_us });
+        }
+    }
+}
+
+fn tell(network: &mut dyn Network, peer: &Name, note: Note) {
+    let note = postcard::to_stdvec(&(TAG, note)).expect("writing to a Vec cannot fail");
+    network.tell(peer, note.into());
+}

@@ -1,0 +1,123 @@
+//! Decisions, announcements and snapshots. They go to other members and to disk, from where a later build may load them.
+//!
+//! Each is two CBOR items: the [`VERSION`], and the thing itself. Fields have numbers, which are never reused. A new
+//! field must be optional, and older builds skip it. A change that they must not overlook needs a new version.
+
+use bytes::Bytes;
+use minicbor::decode::Error;
+use minicbor::{Decode, Decoder, Encode, Encoder};
+use viewsync_owners::MAX_SPANNING_BYTES;
+use viewsync_proto::{Epoch, MAX_MESSAGE_BYTES, ViewId};
+
+use crate::batch::Replies;
+use crate::era::EraAge;
+use crate::share::Share;
+use crate::skipped::Skipped;
+
+const VERSION: u32 = 2;
+
+/// All that one round changes. It has results and not commands, so that applying it needs no clock and no judgement.
+#[derive(Default, Encode, Decode)]
+#[cbor(map)]
+pub struct Decision<'a> {
+    /// As the engine sealed them.
+    #[cbor(b(0), with = "minicbor::bytes")]
+    pub edits: Option<&'a [u8]>,
+    #[n(1)]
+    pub records: Vec<Record>,
+    /// It takes effect after the edits.
+    #[n(2)]
+    pub order: Option<Order>,
+}
+
+/// A batch that changed something.
+#[derive(Clone, Encode, Decode)]
+#[cbor(map)]
+pub struct Record {
+    #[n(0)]
+    pub session: u64,
+    #[n(1)]
+    pub number: u64,
+    /// As far as each run's last change, since the requests after that can be made again. `None` if there was no room.
+    #[n(2)]
+    pub replies: Option<Replies>,
+}
+
+/// An operator's.
+#[derive(Clone, Copy, PartialEq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Order {
+    #[n(0)]
+    Resume,
+    #[n(1)]
+    Halt,
+}
+
+/// The [digest](Skipped::digest) of the member with this rank. One that has skipped nothing says nothing.
+#[derive(Encode, Decode)]
+#[cbor(map)]
+pub struct Announcement {
+    #[n(0)]
+    pub rank: usize,
+    #[n(1)]
+    pub digest: u64,
+}
+
+/// A snapshot is a header, the ledger's records from the oldest on, and the engine's parts.
+#[derive(Encode, Decode)]
+#[cbor(map)]
+pub enum Part<'a> {
+    #[n(0)]
+    Header {
+        #[n(0)]
+        share: Option<Share>,
+        #[n(1)]
+        epoch: Option<Epoch>,
+        #[n(2)]
+        is_halted: bool,
+        #[n(3)]
+        era: EraAge,
+        #[n(4)]
+        skipped: Skipped,
+        #[n(5)]
+        ledger_covers_from: Option<ViewId>,
+    },
+    #[n(1)]
+    Record(#[n(0)] ViewId, #[n(1)] Record),
+    #[n(2)]
+    Data(#[cbor(b(0), with = "minicbor::bytes")] &'a [u8]),
+}
+
+/// `bytes` is about how long it will be.
+pub fn encode(value: &impl Encode<()>, bytes: usize) -> Bytes {
+    let mut encoder = Encoder::new(Vec::with_capacity(bytes + 64));
+    encoder.u32(VERSION).and_then(|it| it.encode(value)).expect("writing to a Vec cannot fail");
+    encoder.into_writer().into()
+}
+
+pub fn decode<'a, T: Decode<'a, ()>>(bytes: &'a [u8]) -> Result<T, Error> {
+    let mut decoder = Decoder::new(bytes);
+    let version = decoder.u32()?;
+    if version != VERSION {
+        let why = format!("its format is version {version}, and this build's is {VERSION}");
+        return Err(Error::message(why));
+    }
+    let value = decoder.decode()?;
+    let is_whole = decoder.position() == bytes.len();
+    is_whole.then_some(value).ok_or_else(|| Error::message("it has bytes after its end"))
+}
+
+/// Cuts a part to fit messages. Only its last piece is shorter than one.
+pub fn pieces(mut part: Bytes) -> impl Iterator<Item = Bytes> {
+    (0..=part.len() / MAX_MESSAGE_BYTES)
+        .map(move |_| part.split_to(part.len().min(MAX_MESSAGE_BYTES)))
+}
+
+/// Gives the part once this is its last piece.
+pub fn join_pieces(so_far: &mut Vec<u8>, piece: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+    if so_far.len() > MAX_SPANNING_BYTES {
+        return Err(Error::message("a part is larger than any decision"));
+    }
+    so_far.extend_from_slice(piece);
+    Ok((piece.len() < MAX_MESSAGE_BYTES).then(|| std::mem::take(so_far)))
+}

@@ -1,0 +1,160 @@
+//! The replies to each session's latest batch that changed something, so that a batch which is sent again happens once.
+//!
+//! A record is part of the decision that has the batch's edits, and goes into snapshots. An owner has applied all that
+//! earlier owners decided. So if it has no record of a batch, and has dropped none as recent, the batch did not happen.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use viewsync_proto::{Time, ViewId};
+
+use crate::batch::{Batch, Replies};
+use crate::format::Record;
+
+/// Beyond this much, replies are dropped once they are so old that no client waits for them.
+const LASTING_REPLY_BYTES: usize = 8 << 20;
+const REPLIES_LAST: Duration = Duration::from_secs(10);
+/// Beyond this much, they are dropped however recent.
+const MAX_REPLY_BYTES: usize = 256 << 20;
+const MAX_RECORDS: usize = 1 << 16;
+
+#[derive(Debug, PartialEq)]
+pub enum Fate<'a> {
+    Happened(&'a Replies),
+    DidNotHappen,
+    Forgotten,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    /// No record has been dropped that is from this view or a later one.
+    pub covers_from: Option<ViewId>,
+    /// By a serial, which is higher for each.
+    entries: BTreeMap<u64, Entry>,
+    serial_of_session: BTreeMap<u64, u64>,
+    serials: u64,
+    /// Those with lower serials have lost their replies.
+    replies_from: u64,
+    reply_bytes: usize,
+}
+
+struct Entry {
+    view: ViewId,
+    record: Record,
+    given_at: Time,
+}
+
+impl Ledger {
+    /// The record is of a decision that was made in this view.
+    pub fn insert(&mut self, view: ViewId, record: Record, now: Time) {
+        self.serials += 1;
+        self.reply_bytes += reply_bytes(&record);
+        let replaced = self.serial_of_session.insert(record.session, self.serials);
+        if let Some(old) = replaced.and_then(|serial| self.entries.remove(&serial)) {
+            self.reply_bytes -= reply_bytes(&old.record);
+        }
+        self.entries.insert(self.serials, Entry { view, record, given_at: now });
+        if self.entries.len() > MAX_RECORDS
+            && let Some((_, Entry { view, record, .. })) = self.entries.pop_first()
+        {
+            self.serial_of_session.remove(&record.session);
+            self.reply_bytes -= reply_bytes(&record);
+            let next = ViewId { number: view.number.saturating_add(1), ..view };
+            self.covers_from = self.covers_from.max(Some(next));
+        }
+        self.drop_replies(now);
+    }
+
+    /// Drops the replies that there is no room for, or no more need of.
+    pub fn drop_replies(&mut self, now: Time) {
+        while self.reply_bytes > LASTING_REPLY_BYTES
+            && let Some((serial, entry)) = self.entries.range_mut(self.replies_from..).next()
+            && (now >= entry.given_at + REPLIES_LAST || self.reply_bytes > MAX_REPLY_BYTES)
+        {
+            self.reply_bytes -= reply_bytes(&entry.record);
+            (entry.record.replies, self.replies_from) = (None, serial + 1);
+        }
+    }
+
+    /// What became of the batch's earlier attempts, once every decision that may have one has been applied.
+    pub fn fate(&self, batch: &Batch) -> Fate<'_> {
+        let serial = self.serial_of_session.get(&batch.session);
+        match serial.map(|serial| &self.entries[serial].record) {
+            Some(Record { number, replies: Some(replies), .. }) if *number == batch.number => {
+                Fate::Happened(replies)
+            }
+            Some(record) if record.number >= batch.number => Fate::Forgotten,
+            _ if batch.in_doubt_since.is_some_and(|it| Some(it) < self.covers_from) => {
+                Fate::Forgotten
+            }
+            _ => Fate::DidNotHappen,
+        }
+    }
+
+    /// Oldest first, so that a joiner drops them in the same order.
+    pub fn records(&self) -> Vec<(ViewId, Record)> {
+        self.entries.values().map(|entry| (entry.view, entry.record.clone())).collect()
+    }
+}
+
+pub fn reply_bytes(record: &Record) -> usize {
+    record.replies.as_ref().map_or(0, Replies::size)
+}
+
+#[cfg(test)]
+mod tests {
+    use viewsync_owners::Term;
+
+    use super::*;
+
+    const START: Time = Time::from_micros(0);
+
+    fn view(number: u64) -> ViewId {
+        ViewId { number, ..ViewId::default() }
+    }
+
+    fn record(session: u64, number: u64, bytes: usize) -> Record {
+        let replies = Replies { bytes: vec![0; bytes].into(), ..Replies::default() };
+        Record { session, number, replies: Some(replies) }
+    }
+
+    fn resent(session: u64, number: u64, since: u64) -> Batch {
+        let term = Term { view: view(since), partition: 0, number: 0 };
+        let mut batch = Batch::new(session, number, term, Vec::new());
+        batch.doubt();
+        batch
+    }
+
+    #[test]
+    fn only_a_batch_that_is_later_than_its_sessions_record_is_said_not_to_have_happened() {
+        let mut ledger = Ledger::default();
+        ledger.insert(view(1), record(7, 5, 0), START);
+        let fates = [4, 5, 6].map(|number| ledger.fate(&resent(7, number, 1)));
+        assert_eq!(
+            fates,
+            [Fate::Forgotten, Fate::Happened(&Replies::default()), Fate::DidNotHappen]
+        );
+    }
+
+    #[test]
+    fn recent_replies_are_kept_up_to_one_limit_and_old_ones_up_to_a_lower() {
+        let mut ledger = Ledger::default();
+        (0..300).for_each(|session| ledger.insert(view(1), record(session, 1, 1 << 20), START));
+        for (now, kept) in [(START, 256), (START + REPLIES_LAST, 8)] {
+            ledger.drop_replies(now);
+            assert_eq!(ledger.reply_bytes, (kept as usize) << 20);
+            assert_eq!(ledger.fate(&resent(299 - kept, 1, 1)), Fate::Forgotten);
+            assert!(matches!(ledger.fate(&resent(300 - kept, 1, 1)), Fate::Happened(_)));
+        }
+    }
+
+    #[test]
+    fn made_up_sessions_do_not_grow_the_ledger_and_it_does_not_speak_for_what_they_displace() {
+        let mut ledger = Ledger::default();
+        ledger.insert(view(1), record(0, 1, 0), START);
+        (1..=MAX_RECORDS as u64).for_each(|it| ledger.insert(view(2), record(it, 1, 0), START));
+        assert_eq!(ledger.records().len(), MAX_RECORDS);
+        assert_eq!(ledger.fate(&resent(0, 1, 1)), Fate::Forgotten);
+        assert_eq!(ledger.fate(&resent(0, 2, 2)), Fate::DidNotHappen);
+    }
+}

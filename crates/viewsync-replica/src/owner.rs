@@ -1,0 +1,350 @@
+//! The owner's work in one term: it runs batches as they come, and gathers them into rounds.
+//!
+//! Every reply may rest on edits that are not settled, and on the belief that this member still owns the group. So it
+//! is held until its round is settled, which shows both. Rounds are settled in order.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use viewsync_engine::{Context, Host, MAX_WRITE_BYTES, Version};
+use viewsync_owners::{Apply, MAX_SPANNING_BYTES, Network, Ownership, Term};
+use viewsync_proto::{Name, Refusal, Time, Uncommitted};
+
+use crate::batch::{Answer, Batch, Replies};
+use crate::execution::{Executed, Execution};
+use crate::format::{self, Decision, Order, Record};
+use crate::group_time::{GroupTime, Moment};
+use crate::interface::Output;
+use crate::ledger::{Fate, reply_bytes};
+use crate::state::State;
+
+/// One poll begins no more work after this long, so that the server's other tasks run.
+const TURN: Duration = Duration::from_millis(1);
+/// A round of this size is full: it takes no more, and waits for no earlier one.
+const ROUND_BYTES: usize = 128 << 10;
+const MOST_FULL_ROUNDS: usize = 32;
+/// In a view of up to this many, two rounds may be under way. A larger one has one at a time.
+const SMALL_VIEW: usize = 5;
+/// A round wakes every member, so in a larger view they begin at least this far apart, for each member.
+const GAP_PER_MEMBER: Duration = Duration::from_micros(250);
+/// Keys that nobody reads are removed this often, so that they share rounds.
+const SWEEP_EVERY: Duration = Duration::from_millis(50);
+/// A write is tried again this long after the disk had no room for one.
+const DISK_FULL_FOR: Duration = Duration::from_millis(250);
+/// No real fleet has this many in a term. To forget one would let in an attempt that its router has given up on.
+const MOST_SESSIONS: usize = 1 << 20;
+/// Covers a decision's own fields, and each record's.
+const OVERHEAD_BYTES: usize = 64;
+
+/// What an owner works with, for one poll.
+pub struct Turn<'a> {
+    pub group: &'a Name,
+    pub seed: u64,
+    pub now: Moment,
+    pub state: &'a mut State,
+    pub time: &'a mut GroupTime,
+    pub ownership: &'a mut Ownership,
+    pub network: &'a mut dyn Network,
+    pub outputs: &'a mut VecDeque<Output>,
+}
+
+/// A batch that has been run.
+struct Held {
+    token: u64,
+    session: u64,
+    number: u64,
+    replies: Replies,
+}
+
+/// The round that batches are being added to. Its edits are in the engine.
+#[derive(Default)]
+struct Open {
+    held: Vec<Held>,
+    records: Vec<Record>,
+    order: Option<Order>,
+    /// Of its records, and of its replies.
+    record_bytes: usize,
+    reply_bytes: usize,
+}
+
+struct Round {
+    held: Vec<Held>,
+    /// Until it has been applied here. It is empty if nothing changed.
+    encoded: Bytes,
+    apply: Apply,
+    /// Where its edits end.
+    end: Version,
+    /// `None` until there has been room to send it.
+    decision: Option<viewsync_owners::Decision>,
+}
+
+pub struct Owner {
+    pub term: Term,
+    members: usize,
+    /// With their tokens.
+    waiting: VecDeque<(u64, Batch)>,
+    /// For each session, the number and the attempt of the latest batch.
+    latest: BTreeMap<u64, (u64, u32)>,
+    open: Open,
+    rounds: VecDeque<Round>,
+    /// It runs nothing until it has applied all that it has sent, since the engine or the halt does not reflect that.
+    must_catch_up: bool,
+    /// Until then it changes nothing, and refuses writes.
+    disk_full_until: Time,
+    next_round_at: Time,
+    next_sweep_at: Time,
+}
+
+impl Owner {
+    pub fn new(term: Term, members: usize) -> Owner {
+        // At stable a term's first round is a broadcast, even if it is empty. So no read has to be.
+        let (held, encoded, decision) = Default::default();
+        let rounds =
+            [Round { held, encoded, apply: Apply::OnDelivery, end: Version(0), decision }].into();
+        let (waiting, latest, open, disk_full_until, next_round_at, next_sweep_at) =
+            Default::default();
+        let must_catch_up = true;
+        Owner {
+            term,
+            members,
+            waiting,
+            latest,
+            open,
+            rounds,
+            must_catch_up,
+            disk_full_until,
+            next_round_at,
+            next_sweep_at,
+        }
+    }
+
+    pub fn submit(&mut self, token: u64, batch: Batch) {
+        self.waiting.push_back((token, batch));
+    }
+
+    /// Where this decision's edits end, if it is the next that this owner has yet to apply.
+    pub fn recognise(&mut self, encoded: &Bytes) -> Option<Version> {
+        let round = self.rounds.iter_mut().find(|round| !round.encoded.is_empty())?;
+        (std::mem::take(&mut round.encoded) == *encoded).then_some(round.end)
+    }
+
+    /// Answers every batch, and takes back the edits that have not been applied. If they stand after all, they are
+    /// applied like anybody else's.
+    pub fn stand_down(&mut self, state: &mut State, outputs: &mut VecDeque<Output>) {
+        state.engine.discard();
+        self.must_catch_up = true;
+        for round in self.rounds.drain(..) {
+            let answer = match round.decision.map(|it| it.peek()) {
+                None | Some(Some(Err(Uncommitted::Refused(_)))) => Answer::NotOwner,
+                Some(_) => Answer::InDoubt,
+            };
+            outputs
+                .extend(round.held.iter().map(|held| Output::Answer(held.token, answer.clone())));
+        }
+        let unsent = std::mem::take(&mut self.open).held.into_iter().map(|held| held.token);
+        let undone = unsent.chain(self.waiting.drain(..).map(|(token, _)| token));
+        outputs.extend(undone.map(|token| Output::Answer(token, Answer::NotOwner)));
+    }
+
+    /// Answers the rounds that are settled. Nothing may be built on one that has failed, so call it before any work.
+    /// Returns whether any round is over.
+    pub fn answer(&mut self, state: &mut State, outputs: &mut VecDeque<Output>, now: Time) -> bool {
+        let before = self.rounds.len();
+        let outcome = |round: &Round| round.decision.as_ref()?.peek();
+        while self.rounds.front().and_then(outcome) == Some(Ok(()))
+            && let Some(round) = self.rounds.pop_front()
+        {
+            let era = state.era.age(now);
+            let answer =
+                |held: Held| Output::Answer(held.token, Answer::Replies(held.replies, era));
+            outputs.extend(round.held.into_iter().map(answer));
+        }
+        if let Some(failure) = self.rounds.iter().find_map(|round| outcome(round)?.err()) {
+            if failure == Uncommitted::Refused(Refusal::DiskFull) {
+                self.disk_full_until = now + DISK_FULL_FOR;
+            }
+            self.stand_down(state, outputs);
+        }
+        self.rounds.len() < before
+    }
+
+    /// Returns when it has more to do, if nothing else happens.
+    pub fn work(&mut self, turn: &mut Turn) -> Time {
+        if !turn.ownership.owns(self.term) {
+            return Time::NEVER;
+        }
+        if self.must_catch_up && self.rounds.is_empty() && self.open.order.is_none() {
+            self.must_catch_up = turn.ownership.unapplied(self.term).next().is_some();
+        }
+        let ends_at = turn.state.host.stopwatch() + TURN;
+        self.send(turn);
+        let mut again_at = self.sweep(turn);
+        let is_nearly_full = turn.state.max_memory_bytes.unwrap_or_default()
+            < turn.state.engine.memory_bytes() + MAX_WRITE_BYTES;
+        // No write is refused for room that expired keys take.
+        let must_sweep_first = is_nearly_full && again_at <= turn.now.steady();
+        while !must_sweep_first
+            && !self.waiting.is_empty()
+            && self.has_room(turn)
+            && let Some(context) = turn.context()
+            && let Some((token, batch)) = self.waiting.pop_front()
+        {
+            self.run(turn, context, token, &batch);
+            if self.is_full(turn) {
+                self.send(turn);
+            }
+            if turn.state.host.stopwatch() >= ends_at {
+                again_at = turn.now.steady();
+                break;
+            }
+        }
+        again_at.min(self.send(turn))
+    }
+
+    fn is_full(&self, turn: &Turn) -> bool {
+        turn.state.engine.unsealed_bytes() + self.open.reply_bytes >= ROUND_BYTES
+    }
+
+    fn has_room(&self, turn: &Turn) -> bool {
+        !self.must_catch_up && !self.is_full(turn)
+    }
+
+    /// Removes some keys whose time is up. Returns when more will be due.
+    fn sweep(&mut self, turn: &mut Turn) -> Time {
+        // What it has skipped may have given a key a longer life.
+        let may_differ = turn.state.skipped.may_differ_from_others();
+        if may_differ || !self.has_room(turn) || turn.now.steady() < self.disk_full_until {
+            return Time::NEVER;
+        }
+        let now = turn.now.steady();
+        if turn.next_expiry().max(self.next_sweep_at) <= now {
+            let Some(context) = turn.context() else { return Time::NEVER };
+            if turn.state.engine.expire(&context) == 0 || turn.next_expiry() > now {
+                self.next_sweep_at = now + SWEEP_EVERY;
+            }
+        }
+        turn.next_expiry().max(self.next_sweep_at)
+    }
+
+    fn run(&mut self, turn: &mut Turn, context: Context, token: u64, batch: &Batch) {
+        let &Batch { session, number, .. } = batch;
+        let mut answer = |token, answer| turn.outputs.push_back(Output::Answer(token, answer));
+        if !self.admit(batch) {
+            return answer(token, Answer::NotOwner);
+        }
+        if let Some(earlier) = self.earlier_attempt(batch) {
+            return answer(std::mem::replace(&mut earlier.token, token), Answer::InDoubt);
+        }
+        let replies = match turn.state.ledger.fate(batch) {
+            Fate::Forgotten => return answer(token, Answer::Forgotten),
+            // It waits for a round too, since an earlier owner's decision may not yet be at every member.
+            Fate::Happened(replies) => replies.clone(),
+            Fate::DidNotHappen => {
+                let Executed { replies, lasting, order } = Execution::new(
+                    turn.state,
+                    turn.group,
+                    context,
+                    turn.now.steady() < self.disk_full_until,
+                )
+                .run(&batch.runs);
+                if let Some(lasting) = lasting {
+                    let used = turn.state.engine.unsealed_bytes() + self.open.record_bytes;
+                    let fits = used + 3 * OVERHEAD_BYTES + lasting.size() <= MAX_SPANNING_BYTES;
+                    let record = Record { session, number, replies: fits.then_some(lasting) };
+                    self.open.record_bytes += OVERHEAD_BYTES + reply_bytes(&record);
+                    self.open.records.push(record);
+                }
+                (self.open.order, self.must_catch_up) = (order, order.is_some());
+                replies
+            }
+        };
+        self.open.reply_bytes += replies.size();
+        self.open.held.push(Held { token, session, number, replies });
+    }
+
+    /// Whether an attempt may be acted on: not if its router has since made a later one.
+    fn admit(&mut self, batch: &Batch) -> bool {
+        if self.latest.len() >= MOST_SESSIONS && !self.latest.contains_key(&batch.session) {
+            return false;
+        }
+        let (latest, this) =
+            (self.latest.entry(batch.session).or_default(), (batch.number, batch.attempt));
+        std::mem::replace(latest, this.max(*latest)) < this
+    }
+
+    fn earlier_attempt(&mut self, batch: &Batch) -> Option<&mut Held> {
+        let sealed = self.rounds.iter_mut().flat_map(|round| &mut round.held);
+        let mut held = sealed.chain(&mut self.open.held).take_while(|_| batch.attempt > 0);
+        held.find(|held| (held.session, held.number) == (batch.session, batch.number))
+    }
+
+    /// Sends the open round, if it is time. Returns when it will be, unless that depends on the rounds before it.
+    fn send(&mut self, turn: &mut Turn) -> Time {
+        let now = turn.now.steady();
+        let is_empty = self.open.held.is_empty() && turn.state.engine.unsealed_bytes() == 0;
+        let (most_rounds, due_at) = match self.members {
+            _ if self.is_full(turn) => (MOST_FULL_ROUNDS, now),
+            ..=SMALL_VIEW => (2, now),
+            _ => (1, self.next_round_at),
+        };
+        if !self.send_last(turn) || is_empty || self.rounds.len() >= most_rounds {
+            return Time::NEVER;
+        } else if now < due_at {
+            return due_at;
+        }
+        self.next_round_at = now + GAP_PER_MEMBER * self.members as u32;
+        self.seal(turn.state);
+        self.send_last(turn);
+        Time::NEVER
+    }
+
+    fn seal(&mut self, state: &mut State) {
+        let Open { held, records, order, record_bytes, .. } = std::mem::take(&mut self.open);
+        let (bytes, edits) = (state.engine.unsealed_bytes() + record_bytes, state.engine.seal());
+        let encoded = match edits.is_some() || order.is_some() {
+            true => format::encode(&Decision { edits: edits.as_deref(), records, order }, bytes),
+            false => Bytes::new(),
+        };
+        // A member passes a message to its subscribers as it applies it, and cannot take that back.
+        let apply = if state.host.take_published() {
+            Apply::PromptlyOnceSettled
+        } else {
+            Apply::OnDelivery
+        };
+        let end = state.engine.version();
+        self.rounds.push_back(Round { held, encoded, apply, end, decision: None });
+    }
+
+    /// Returns whether every round that is sealed has been sent.
+    fn send_last(&mut self, turn: &mut Turn) -> bool {
+        let Some(last) = self.rounds.back_mut().filter(|it| it.decision.is_none()) else {
+            return true;
+        };
+        let (now, encoded) = (turn.now.steady(), last.encoded.clone());
+        last.decision =
+            turn.ownership.decide(turn.network, now, self.term, encoded, last.apply).ok();
+        last.decision.is_some()
+    }
+}
+
+impl Turn<'_> {
+    /// `None` until more clocks have been heard from.
+    fn context(&mut self) -> Option<Context> {
+        let time = self.time.now(self.now)?;
+        Some(Context {
+            expired_before_ms: time.earliest_ms.max(0) as u64,
+            seed: self.seed,
+            max_memory_bytes: self.state.max_memory_bytes.unwrap_or_default(),
+            ..Context::at(time.latest_ms.max(0) as u64)
+        })
+    }
+
+    /// A guess, so that a group whose keys all have time left asks nobody what the time is.
+    fn next_expiry(&self) -> Time {
+        let Some(deadline_ms) = self.state.engine.next_deadline_ms() else { return Time::NEVER };
+        let now_ms = self.time.guess(self.now).earliest_ms.max(0) as u64;
+        self.now.steady()
+            + Duration::from_millis(deadline_ms.saturating_add(1).saturating_sub(now_ms))
+    }
+}

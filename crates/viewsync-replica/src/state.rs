@@ -1,0 +1,173 @@
+//! The replicated state: all that is the same on every member, because only views, decisions and snapshots change it.
+//! The owner's engine also holds edits that are still on their way, which it can take back.
+
+use std::error::Error;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use viewsync_engine::{Engine, Loader, Version};
+use viewsync_proto::{Epoch, Origin, Time, View, ViewId};
+
+use crate::era::Era;
+use crate::format::{self, Decision, Order, Part};
+use crate::host::Host;
+use crate::interface::{Changes, Position, Surroundings};
+use crate::ledger::{Ledger, reply_bytes};
+use crate::settings::{GroupSettings, OnLoss};
+use crate::skipped::Skipped;
+
+pub type Unreadable = Box<dyn Error>;
+
+pub struct State {
+    pub engine: Engine,
+    pub host: Arc<Host>,
+    pub ledger: Ledger,
+    /// Data may have been lost, and no operator has yet said to go on.
+    pub is_halted: bool,
+    pub era: Era,
+    pub skipped: Skipped,
+    /// That of the latest view.
+    pub epoch: Option<Epoch>,
+    /// The end of the last decision that has been applied.
+    applied: Version,
+    /// That of the present view. A learner is not told which view, and so which limit, a decision belongs to.
+    pub max_memory_bytes: Option<usize>,
+    /// A decision has outgrown that limit, so its owner is faulty.
+    is_overrun: bool,
+    /// Of a snapshot that is arriving: the start of its next part, and the engine's data.
+    arriving: Vec<u8>,
+    loader: Loader,
+}
+
+impl State {
+    pub fn new(surroundings: Arc<dyn Surroundings>) -> State {
+        let host = Arc::new(Host::new(surroundings));
+        State {
+            engine: Engine::new(host.clone()),
+            host,
+            ledger: Ledger::default(),
+            is_halted: false,
+            era: Era::default(),
+            skipped: Skipped::default(),
+            epoch: None,
+            applied: Version(0),
+            max_memory_bytes: None,
+            is_overrun: false,
+            arriving: Vec::new(),
+            loader: Loader::default(),
+        }
+    }
+
+    pub fn position(&self) -> Position {
+        Position { epoch: self.epoch.unwrap_or_default(), edits: self.applied.0 }
+    }
+
+    /// Every view of an epoch tells how the epoch began, but it is news only once. There are no
+    /// settings if the view's cannot be read.
+    pub fn enter(&mut self, view: &View, settings: Option<&GroupSettings>, now: Time) {
+        if let Some(settings) = settings {
+            self.host.share.get_or_init(|| settings.share.clone());
+        }
+        self.max_memory_bytes = settings.map(GroupSettings::max_memory_bytes);
+        let formed_anew = self.epoch.replace(view.id.epoch) != Some(view.id.epoch);
+        // An old note may say to carry on although every file has since been changed to halt.
+        let halts =
+            settings.is_none_or(|it| it.on_loss == OnLoss::Halt) || view.app_settings_in_doubt;
+        if formed_anew && view.origin == Origin::MayHaveLost {
+            self.is_halted |= halts;
+            // Also with no halt, or a state that is empty again would be back in its first era.
+            self.era = Era::of_loss(view.id.epoch, now);
+        }
+        if formed_anew && view.origin != Origin::NothingLost {
+            self.ledger.covers_from = Some(view.id);
+        }
+        self.skipped.enter_view(view.members.len());
+    }
+
+    /// `own` is where the decision ends, if it is the oldest that this engine has in flight.
+    pub fn apply(
+        &mut self,
+        view: ViewId,
+        encoded: &Bytes,
+        own: Option<Version>,
+        now: Time,
+    ) -> Result<Option<Changes>, Unreadable> {
+        let Decision { edits, records, order } = format::decode(encoded)?;
+        let from = Position { epoch: view.epoch, edits: self.applied.0 };
+        match (edits, own) {
+            (None, _) => {}
+            (Some(edits), None) => self.apply_edits(edits)?,
+            (Some(_), Some(end)) => {
+                self.engine.settle();
+                self.applied = end;
+            }
+        }
+        records.into_iter().for_each(|record| self.ledger.insert(view, record, now));
+        self.is_halted |= order == Some(Order::Halt);
+        if order == Some(Order::Resume) {
+            self.is_halted &= self.skipped.may_differ_from_others();
+            (self.era, self.is_overrun) = (self.era.next(now), false);
+        }
+        let to = Position { edits: self.applied.0, ..from };
+        Ok(edits.map(|edits| Changes { from, to, edits: encoded.slice_ref(edits) }))
+    }
+
+    fn apply_edits(&mut self, edits: &[u8]) -> Result<(), Unreadable> {
+        if !self.is_overrun {
+            let allowed =
+                self.max_memory_bytes.unwrap_or(usize::MAX).max(self.engine.memory_bytes());
+            self.engine.apply(edits)?;
+            self.applied = self.engine.version();
+            self.is_overrun = self.engine.memory_bytes() > allowed;
+        }
+        if self.is_overrun {
+            return Err("it has sent a write that max_memory_mib cannot have allowed".into());
+        }
+        Ok(())
+    }
+
+    /// Captures the state now, in a time that does not depend on how many keys there are.
+    pub fn snapshot(&self, now: Time) -> impl Iterator<Item = Bytes> + Send + use<> {
+        let header = Part::Header {
+            share: self.host.share.get().cloned(),
+            epoch: self.epoch,
+            is_halted: self.is_halted,
+            era: self.era.age(now),
+            skipped: self.skipped.clone(),
+            ledger_covers_from: self.ledger.covers_from,
+        };
+        let records = self.ledger.records().into_iter().map(|(view, record)| {
+            let bytes = reply_bytes(&record);
+            format::encode(&Part::Record(view, record), bytes)
+        });
+        let data =
+            self.engine.snapshot().map(|part| format::encode(&Part::Data(&part), part.len()));
+        let parts = [format::encode(&header, 0)].into_iter().chain(records).chain(data);
+        parts.flat_map(format::pieces)
+    }
+
+    pub fn restore(&mut self, piece: &[u8], now: Time) -> Result<(), Unreadable> {
+        let Some(part) = format::join_pieces(&mut self.arriving, piece)? else { return Ok(()) };
+        match format::decode(&part)? {
+            Part::Header { share, epoch, is_halted, era, skipped, ledger_covers_from } => {
+                if let Some(share) = share {
+                    let share = Some(share).filter(|it| it.is_possible());
+                    let _ = self.host.share.set(share.ok_or("no fleet has its share")?);
+                }
+                (self.epoch, self.era) = (epoch, Era::heard(era, now));
+                self.is_halted |= is_halted;
+                self.skipped.inherit(&skipped);
+                self.ledger.covers_from = ledger_covers_from;
+            }
+            Part::Record(view, record) => self.ledger.insert(view, record, now),
+            Part::Data(part) => self.loader.add(part)?,
+        }
+        Ok(())
+    }
+
+    pub fn finish_restoring(&mut self) -> Result<(), Unreadable> {
+        self.engine.install(std::mem::take(&mut self.loader))?;
+        self.applied = self.engine.version();
+        Ok(())
+    }
+}
