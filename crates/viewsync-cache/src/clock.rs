@@ -1,11 +1,11 @@
 //! This server's two clocks. Nothing else in the cache reads the time of day, and only the
-//! [group's time](crate::group_time) is believed.
+//! group's time is believed.
 
 use std::time::UNIX_EPOCH;
 
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::group_time::Moment;
+use viewsync_replica::Moment;
 
 /// If reading both clocks took longer, the thread was interrupted in between, which would look like a jump.
 const LONGEST_READING_US: i64 = 200;
@@ -26,11 +26,11 @@ pub fn read() -> Moment {
     }
 }
 
-pub fn wall_us() -> i64 {
+fn wall_us() -> i64 {
     UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64)
 }
 
-fn steady_us() -> i64 {
+pub fn steady_us() -> i64 {
     let time = clock_gettime(STEADY);
     time.tv_sec * 1_000_000 + time.tv_nsec / 1000
 }

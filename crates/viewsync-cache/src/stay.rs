@@ -1,191 +1,163 @@
-//! This server's part in a group, for as long as a roster lists it: feeds the replica its updates and
-//! other servers' clocks, and tells operators how it is doing.
+//! This server's part in one group: connects a [`Replica`] to the library and the clocks, and tells operators how
+//! it is doing.
 
-use std::future::poll_fn;
-use std::sync::Mutex;
-use std::task::{Context, Poll, ready};
+mod health;
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use tokio::time::{MissedTickBehavior, interval};
-use viewsync::owners::Update;
-use viewsync::{AppState, Name, Server};
+use bytes::Bytes;
+use tokio::task::{spawn_blocking, yield_now};
+use tokio::time::Instant;
+use viewsync::owners::{Heard, Port};
+use viewsync::{AppState, Error, JoinError, Name, Server, SnapshotWriter};
+use viewsync_replica::{Config, Moment, Replica, Surroundings, Trouble};
 
-use crate::clock;
-use crate::finding;
-use crate::group_time::Moment;
-use crate::health;
-use crate::metrics::Metrics;
-use crate::replica::Replica;
-use crate::shard::Shard;
-use crate::wire::Route;
+use crate::metrics::GroupGauges;
+use crate::{clock, layout};
 
-const SWEEP_EVERY: Duration = Duration::from_millis(250);
-/// While keys are expiring. An idle server is not woken so often.
-const SWEEP_AGAIN_AFTER: Duration = Duration::from_millis(50);
+const MEASURE_EVERY_US: i64 = 100_000;
 
-struct Stay<'a> {
-    shard: &'a Shard,
-    /// What operators were last told.
-    reported: Mutex<AppState>,
+/// What `PUBLISH` answers for a channel, which may be sharded.
+pub type Subscribers = Arc<dyn Fn(&[u8], bool) -> usize + Send + Sync>;
+
+pub struct Stay {
+    port: Port,
+    /// `None` only while it is being dropped.
+    replica: Option<Box<Replica>>,
+    gauges: GroupGauges,
+    measure_at_us: i64,
+    /// What operators were last told, and why.
+    reported: (AppState, Option<Trouble>),
 }
 
-/// Joins the group whenever the agreed roster or the wanted one lists this server.
-pub async fn run(shard: &Shard, metrics: &Metrics) -> anyhow::Result<()> {
-    let server = &shard.server;
-    let mut fleets = server.watch_fleet();
-    loop {
-        fleets.mark_unchanged();
-        let joined = server.groups().contains(&shard.name).then(|| join(server, &shard.name));
-        *shard.replica() = match joined {
-            None | Some(Ok(None)) => {
-                fleets.changed().await?;
-                continue;
+struct Process(Subscribers);
+
+impl Surroundings for Process {
+    fn stopwatch(&self) -> Duration {
+        Duration::from_micros(clock::steady_us() as u64)
+    }
+
+    fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize {
+        self.0(channel, is_sharded)
+    }
+}
+
+impl Stay {
+    /// `None` if no roster lists this server. A reload runs on another thread, and can take the group away
+    /// just before it is joined.
+    pub fn join(
+        server: &Server,
+        group: &Name,
+        subscribers: Subscribers,
+        gauges: GroupGauges,
+    ) -> Result<Option<Stay>, Error> {
+        let port = match Port::join(server, group) {
+            Err(Error::UnknownGroup(_) | Error::Join(JoinError::NotOnRoster { .. })) => {
+                return Ok(None);
             }
-            Some(Err(viewsync::Error::Stopped)) => return Ok(()),
-            Some(joined) => joined?,
+            joined => joined?,
         };
-        tokio::select! {
-            () = Stay { shard, reported: Mutex::default() }.follow(metrics) => {}
-            never = finding::learn_what_the_file_lacks(shard) => match never {},
-        }
-        shard.replica().take().into_iter().for_each(|mut replica| replica.state.reset());
+        port.group().allow_quick_return();
+        let config = Config {
+            server: server.name().clone(),
+            group: group.clone(),
+            seed: fastrand::u64(..),
+            read_settings: |agreed| layout::agreed(agreed).map_err(|error| format!("{error:#}")),
+            surroundings: Arc::new(Process(subscribers)),
+        };
+        let budget_bytes = (server.fleet().settings().group_budget_mib as usize) << 20;
+        let replica = Some(Box::new(Replica::new(config, budget_bytes, clock::read())));
+        Ok(Some(Stay { port, replica, gauges, measure_at_us: 0, reported: Default::default() }))
     }
-}
 
-/// `None` if no roster lists this server. A reload runs on another thread, and can take the group away
-/// just before it is joined.
-fn join(server: &Server, group: &Name) -> Result<Option<Replica>, viewsync::Error> {
-    use viewsync::{Error, JoinError};
-    match Replica::join(server, group) {
-        Err(Error::UnknownGroup(_) | Error::Join(JoinError::NotOnRoster { .. })) => Ok(None),
-        joined => joined.map(Some),
+    /// Poll after giving it anything.
+    pub fn replica(&mut self) -> &mut Replica {
+        self.parts().1
     }
-}
 
-impl Stay<'_> {
-    /// Returns when the server has left the group.
-    async fn follow(self, metrics: &Metrics) {
-        let gauges = metrics.group(&self.shard.name);
-        let mut sweeps = interval(SWEEP_EVERY);
-        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let time_wanted = self.with_replica(|replica| replica.time_wanted.clone());
-        let mut readings = FuturesUnordered::new();
+    fn parts(&mut self) -> (&mut Port, &mut Replica) {
+        (&mut self.port, self.replica.as_mut().expect("it is there until the stay is dropped"))
+    }
+
+    /// One turn of work, after which the replica may have outputs. Ready once the group has been left.
+    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         loop {
-            let (now, due) = self.clocks_due();
-            readings.extend(due.into_iter().map(|peer| self.read_clock(peer, now)));
-            tokio::select! {
-                () = poll_fn(|cx| self.with_replica(|replica| self.poll(cx, replica))) => return,
-                () = time_wanted.notified() => {}
-                Some(()) = readings.next() => {}
-                _ = sweeps.tick() => self.with_replica(|replica| {
-                    if replica.sweep() {
-                        sweeps.reset_after(SWEEP_AGAIN_AFTER);
-                    }
-                    gauges.measure(&replica.state.store, replica.settings.max_memory_mib);
-                    gauges.set_clock_skew(replica.time.own_skew(clock::read()));
-                    self.report(replica);
-                }),
+            let (port, replica) = self.parts();
+            match port.poll_event(cx) {
+                Poll::Ready(Some(Heard::Input(event, network))) => {
+                    let now = clock::read();
+                    replica.handle_event(network, now, event);
+                    // Before the next event, since a joiner counts as ready once it has taken its view.
+                    self.report(now);
+                }
+                Poll::Ready(Some(Heard::SnapshotWanted(writer))) => {
+                    tokio::spawn(write_snapshot(writer, replica.snapshot(clock::read())));
+                }
+                Poll::Ready(None) => return Poll::Ready(()),
+                Poll::Pending => break,
             }
         }
-    }
-
-    fn clocks_due(&self) -> (Moment, Vec<Name>) {
+        let (port, replica) = self.parts();
+        port.take_notes(cx, |network, note, is_behind| {
+            replica.handle_note(network, clock::read(), &note.from, &note.payload, is_behind);
+        });
         let now = clock::read();
-        let due = self.with_replica(|it| it.is_in_primary().then(|| it.time.take_due(now)));
-        (now, due.unwrap_or_default())
-    }
-
-    async fn read_clock(&self, peer: Name, asked: Moment) {
-        let wall_us = self.shard.peers.ask_the_time(&peer).await;
-        self.with_replica(|replica| replica.time.hear(&peer, asked, wall_us, clock::read()));
-    }
-
-    fn poll(&self, cx: &mut Context<'_>, replica: &mut Replica) -> Poll<()> {
-        while let Some(update) = ready!(replica.poll_next(cx)) {
-            self.handle(replica, update);
+        let wait = replica.poll(port.network(), now) - now.steady();
+        if wait.is_zero() || port.poll_timer(cx, Some(Instant::now() + wait)).is_ready() {
+            wake_after_others(cx);
         }
-        Poll::Ready(())
+        replica.take_garbage().into_iter().for_each(free_elsewhere);
+        self.report(now);
+        Poll::Pending
     }
 
-    fn handle(&self, replica: &mut Replica, update: Update) {
-        let was_halted = replica.state.halted;
-        let is_view = matches!(update, Update::View(_));
-        let moves = is_view
-            || matches!(
-                update,
-                Update::Moved(_) | Update::Minority | Update::Primary | Update::Excluded
-            );
-        replica.handle(update);
-        if moves {
-            self.shard.set_route(match replica.route() {
-                Route::Minority if self.is_shrinking_to_one(replica) => Route::Loading,
-                route => route,
-            });
+    /// Reporting wakes the protocol's driver, so it is done only for a change.
+    fn report(&mut self, now: Moment) {
+        let Some(replica) = &self.replica else { return };
+        let (group, trouble) = (self.port.group(), replica.trouble());
+        if trouble == self.reported.1 && now.steady_us < self.measure_at_us {
+            return;
         }
-        if replica.state.halted && !was_halted && replica.state.unreadable.is_none() {
-            tracing::error!(group = %self.shard.name, "data may have been lost: halted until refilled and resumed");
+        self.measure_at_us = now.steady_us + MEASURE_EVERY_US;
+        self.gauges.measure(&replica.summary());
+        self.gauges.set_clock_skew(replica.own_skew(now));
+        let health = health::of(group.name(), replica, now);
+        if health != self.reported.0 {
+            group.report(health.clone());
         }
-        if is_view || replica.state.halted != was_halted {
-            self.report(replica);
-        }
-    }
-
-    /// Reporting wakes the protocol's driver, so an idle server must not do it at every sweep.
-    fn report(&self, replica: &Replica) {
-        let mut reported = self.reported.lock().expect("nothing panics while holding this lock");
-        let (group, state) = (&self.shard.name, &replica.state);
-        let now = match replica.view() {
-            Some(view) => match health::of(group, view.id.epoch, state, &replica.settings) {
-                AppState::Serving => health::of_clocks(&replica.time, clock::read()),
-                trouble => trouble,
-            },
-            None if state.halted == matches!(*reported, AppState::Halted(_)) => return,
-            // A joiner counts as ready a moment before it handles its view, unless it has said this.
-            None if state.halted => AppState::Halted(match &state.unreadable {
-                Some(why) => format!(
-                    "it cannot read a snapshot, which is damaged or is another build's: {why}"
-                ),
-                None => "it is joining a halted group".into(),
-            }),
-            None => AppState::Serving,
-        };
-        if *reported != now {
-            replica.group().report(now.clone());
-            *reported = now;
-        }
-    }
-
-    /// A group of two shrinks to one by forming anew. The minority on the way is expected, and over
-    /// in a moment, so requests wait for it.
-    fn is_shrinking_to_one(&self, replica: &Replica) -> bool {
-        let (server, fleet) = (&self.shard.server, self.shard.server.fleet());
-        replica.view().is_some_and(|view| view.configuration.roster.len() == 2)
-            && fleet.group(&self.shard.name).is_some_and(|it| it.roster == [server.name().clone()])
-    }
-
-    fn with_replica<T>(&self, act: impl FnOnce(&mut Replica) -> T) -> T {
-        act(self.shard.replica().as_mut().expect("the replica is there for the whole stay"))
+        self.reported = (health, trouble);
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn a_group_that_a_reload_has_just_taken_away_does_not_end_the_server() {
-        let address = format!("127.0.0.1:{}", viewsync_ops::free_ports(1).unwrap());
-        let fleet =
-            viewsync::Fleet::builder("test").server("a", address).server("b", "127.0.0.1:1");
-        let server =
-            Server::start(fleet.group("moved", ["b"]).build().unwrap(), "a").await.unwrap();
-        for group in ["moved", "deleted"] {
-            assert!(matches!(join(&server, &group.parse().unwrap()), Ok(None)), "{group}");
-        }
+impl Drop for Stay {
+    fn drop(&mut self) {
+        free_elsewhere(self.replica.take());
     }
 }
 
-#[cfg(test)]
-mod readiness_tests;
+/// Unlike a plain wake, this lets the runtime look at its sockets first.
+fn wake_after_others(cx: &mut Context<'_>) {
+    let _ = std::pin::pin!(yield_now()).poll(cx);
+}
+
+/// Freeing a large store on this thread would silence the server for long enough to be evicted.
+fn free_elsewhere(large: impl Send + 'static) {
+    spawn_blocking(move || drop(large));
+}
+
+/// A part takes well under a millisecond to make, and requests are served between any two.
+async fn write_snapshot(
+    mut writer: SnapshotWriter,
+    mut parts: impl Iterator<Item = Bytes> + Send + 'static,
+) {
+    while let Some(part) = parts.next() {
+        if writer.write(part).await.is_err() {
+            // The joiner has gone, or has turned to another donor.
+            return free_elsewhere(parts);
+        }
+        yield_now().await;
+    }
+    writer.finish();
+}
