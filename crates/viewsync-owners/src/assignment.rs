@@ -13,8 +13,7 @@ pub struct Policy {
     /// When a decision is settled, and may be answered.
     pub settle_at: Stage,
     /// How many partitions the keys are divided into, if not one for each member. A decision can cover
-    /// any keys of one partition, so with one partition it can cover any keys at all. The first then goes to
-    /// a member that the group's name chooses, so that groups which share servers have different owners.
+    /// any keys of one partition, so with one partition it can cover any keys at all.
     pub partitions: Option<u8>,
 }
 
@@ -75,9 +74,10 @@ impl TryFrom<Unchecked> for Assignment {
 }
 
 impl Assignment {
-    pub(super) fn new(group: &Name, view: Arc<View>, policy: Policy) -> Assignment {
+    /// With a group, the first partition goes to its [`likely_owner`], and otherwise to the oldest member.
+    pub(super) fn new(group: Option<&Name>, view: Arc<View>, policy: Policy) -> Assignment {
         let mut servers = view.members.iter().map(|member| &member.server);
-        let chosen = policy.partitions.and_then(|_| likely_owner(group, servers.clone()));
+        let chosen = group.and_then(|group| likely_owner(group, servers.clone()));
         let first_home = servers.position(|it| Some(it) == chosen).unwrap_or(0) as u8;
         let partitions = policy.partitions.map_or(view.members.len(), usize::from);
         let terms = vec![0; partitions.clamp(1, MAX_MEMBERS)];
@@ -178,7 +178,7 @@ impl Panel {
     }
 }
 
-/// Which of these servers has a group's first partition, if its [`Policy`] fixes how many there are. Groups that
+/// Which of these servers has a group's first partition, if [owners are spread](crate::Ownership::spreading_owners). Groups that
 /// share servers choose unrelated ones, and the choice changes only when the chosen server comes or goes.
 pub fn likely_owner<'a>(
     group: &Name,

@@ -68,6 +68,7 @@ pub enum Update {
 pub struct Ownership {
     group: Name,
     policy: Box<dyn Fn(&View) -> Policy + Send + Sync>,
+    spreads_owners: bool,
     pub(crate) logs: Logs,
     audit: Audit,
     /// While this server is a member.
@@ -90,7 +91,24 @@ impl Ownership {
     ) -> Ownership {
         let (policy, audit) = (Box::new(policy), Audit::new(budget_bytes));
         let (logs, stay, ready, arriving, is_restoring, is_learning) = Default::default();
-        Ownership { group, policy, logs, audit, stay, ready, arriving, is_restoring, is_learning }
+        Ownership {
+            group,
+            policy,
+            spreads_owners: false,
+            logs,
+            audit,
+            stay,
+            ready,
+            arriving,
+            is_restoring,
+            is_learning,
+        }
+    }
+
+    /// Gives the first partition to a member that the group's name chooses, and not to the oldest. So groups that
+    /// share servers have different owners. Every member must do the same.
+    pub fn spreading_owners(self) -> Ownership {
+        Ownership { spreads_owners: true, ..self }
     }
 
     /// Who owns which keys, as far as this member knows. `None` while this server is not a member.
@@ -370,7 +388,11 @@ impl Ownership {
     }
 
     fn enter(&mut self, now: Time, view: &Arc<View>, me: usize) -> Update {
-        let assignment = Assignment::new(&self.group, view.clone(), (self.policy)(view));
+        let assignment = Assignment::new(
+            self.spreads_owners.then_some(&self.group),
+            view.clone(),
+            (self.policy)(view),
+        );
         let (first_home, settle_at) = (assignment.first_home(), assignment.settle_at());
         let seat = Seat { me, members: view.members.len(), first_home, settle_at };
         let partition =

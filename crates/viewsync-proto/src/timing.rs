@@ -383,6 +383,11 @@ impl Timing {
         self.beat / 2
     }
 
+    /// How long a barrier waits for the members that answered the last one, which `took` so long (4 to 50 ms).
+    pub fn barrier_asks_the_rest_after(self, took: Duration) -> Duration {
+        (took * 2).max(Duration::from_millis(4)).min(self.barrier_asks_after())
+    }
+
     /// How long a member lets `ahead` able members of lower rank start a ballot first (100 ms for
     /// each, and at most 800 ms).
     pub fn turn_to_coordinate(self, ahead: usize) -> Duration {

@@ -58,7 +58,8 @@ impl Replica {
             partitions: Some(1),
         };
         Replica {
-            ownership: Ownership::new(config.group.clone(), budget_bytes, policy),
+            ownership: Ownership::new(config.group.clone(), budget_bytes, policy)
+                .spreading_owners(),
             state: State::new(config.surroundings.clone()),
             config,
             settings: GroupSettings::default(),

@@ -2,7 +2,7 @@
 
 use viewsync_proto::{Epoch, MAX_MEMBERS};
 
-use super::following::{group, template, view_like};
+use super::following::{template, view_like};
 use super::*;
 
 const COMMITTED: Policy = Policy { settle_at: Stage::Committed, partitions: None };
@@ -19,7 +19,7 @@ fn numbers(assignment: &Assignment) -> Vec<u32> {
 fn a_later_term_a_later_view_and_any_other_epoch_are_news() {
     let template = template();
     let assignment = |view, terms: [u32; 3]| {
-        let mut it = Assignment::new(&group(), view_like(&template, view, 3), COMMITTED);
+        let mut it = Assignment::new(None, view_like(&template, view, 3), COMMITTED);
         (0..).zip(terms).for_each(|(partition, number)| it.set(Term { view, partition, number }));
         it
     };
@@ -44,7 +44,7 @@ fn a_later_term_a_later_view_and_any_other_epoch_are_news() {
 #[test]
 fn keys_and_partitions_are_dealt_out_in_a_way_that_never_changes() {
     let template = template();
-    let assignment = Assignment::new(&group(), view_like(&template, id(1, 1), 3), COMMITTED);
+    let assignment = Assignment::new(None, view_like(&template, id(1, 1), 3), COMMITTED);
     let partitions = ["a", "b", "c", "d", "e", "f"].map(|key| assignment.term_of(key.as_bytes()));
     assert_eq!(partitions.map(|term| term.partition), [1, 2, 2, 1, 0, 1]);
     let keepers = assignment.terms().map(|term| {
@@ -54,7 +54,7 @@ fn keys_and_partitions_are_dealt_out_in_a_way_that_never_changes() {
 
     for (size, settle_at) in [(2, Stage::Committed), (3, Stage::Stable)] {
         let policy = Policy { settle_at, partitions: Some(1) };
-        let fixed = Assignment::new(&group(), view_like(&template, id(1, 1), size), policy);
+        let fixed = Assignment::new(None, view_like(&template, id(1, 1), size), policy);
         assert_eq!((fixed.settle_at(), numbers(&fixed)), (settle_at, vec![0]));
         assert_eq!(fixed.successor(fixed.term_of(b"a")), None);
     }
@@ -73,4 +73,19 @@ fn an_assignment_from_another_server_has_some_members_and_some_partitions() {
             is_possible
         );
     }
+}
+
+#[test]
+fn groups_on_the_same_servers_spread_their_owners_and_keep_them_when_another_member_goes() {
+    let (template, mut owned) = (template(), [0; 5]);
+    for group in 0..500 {
+        let group = format!("event-{group}").parse().unwrap();
+        let home = |size| {
+            let view = view_like(&template, id(1, 1), size);
+            Assignment::new(Some(&group), view, COMMITTED).first_home()
+        };
+        owned[home(5)] += 1;
+        assert!(home(5) == 4 || home(4) == home(5));
+    }
+    assert!(owned.iter().all(|count| (70..130).contains(count)), "{owned:?}");
 }

@@ -89,7 +89,7 @@ impl History {
             let size = dice.usize(2..=5);
             let view = view_like(template, ViewId { number, ..ViewId::default() }, size);
             let mut state = history.states.last().unwrap().clone();
-            let first_home = Assignment::new(&group(), view.clone(), POLICY).first_home();
+            let first_home = Assignment::new(Some(&group()), view.clone(), POLICY).first_home();
             let mut streams = vec![Vec::new(); size];
             for partition in 0..PARTITIONS {
                 let mut world = World::new(dice.u64(..), size);
@@ -190,7 +190,7 @@ struct Follower {
 
 impl Follower {
     fn start() -> (Follower, Arc<View>) {
-        let owners = Ownership::new(group(), 64 << 20, |_| POLICY);
+        let owners = Ownership::new(group(), 64 << 20, |_| POLICY).spreading_owners();
         let (network, script, state, outlived, snapshot, snapshots_behind) = Default::default();
         let it = Follower { owners, network, script, state, outlived, snapshot, snapshots_behind };
         (it, template())

@@ -156,6 +156,80 @@ fn a_decision_that_a_minority_left_in_doubt_is_still_settled_if_the_majority_ret
 }
 
 impl World {
+    fn decide(&mut self, at: usize, payload: &[u8], apply: Apply) -> Decision {
+        let Member { partition, log, out, .. } = &mut self.members[at];
+        partition.decide(out, log, payload.to_vec().into(), apply, self.now).unwrap().unwrap()
+    }
+
+    fn applied_lengths(&self, at: usize) -> Vec<usize> {
+        self.members[at].applied.iter().map(Bytes::len).collect()
+    }
+}
+
+#[test]
+fn at_stable_a_decision_that_is_applied_on_delivery_is_one_broadcast_and_a_read_is_none() {
+    let mut world = World::settling_at(Stage::Stable, 0, 3);
+    let write = world.decide(0, b"sale", Apply::OnDelivery);
+    let read = world.decide(0, b"", Apply::OnDelivery);
+    world.run_among(&[0, 1]);
+    assert_eq!((world.applied_lengths(1), write.peek(), read.peek()), (vec![4], None, None));
+    for _ in 0..3 {
+        world.now = world.now + Duration::from_secs(1);
+        world.run_among(&[0, 1, 2]);
+    }
+    assert_eq!((write.peek(), read.peek()), (Some(Ok(())), Some(Ok(()))));
+    assert_eq!(world.members[0].out.sealed.len(), 1);
+}
+
+#[test]
+fn a_decision_that_must_first_be_settled_holds_back_later_ones_and_is_then_released_at_once() {
+    let mut world = World::settling_at(Stage::Stable, 0, 3);
+    drop(world.decide(0, b"message", Apply::PromptlyOnceSettled));
+    drop(world.decide(0, b"sale", Apply::OnDelivery));
+    world.run_among(&[0, 1]);
+    assert!(world.members[1].applied.is_empty());
+    world.run_among(&[0, 1, 2]);
+    assert_eq!(world.applied_lengths(1)[0], 7);
+}
+
+#[test]
+fn a_decision_that_spans_messages_is_applied_whole_or_not_at_all() {
+    let large = vec![0; 2 * crate::MAX_DECISION_BYTES + 1];
+    for ending in ["refusal", "takeover", "view"] {
+        let mut world = World::new(0, 3);
+        let cut_short = world.decide(0, &large, Apply::OnceSettled);
+        (0..2).for_each(|_| world.seal(0));
+        world.refuse(0);
+        world.run_among(&[0, 1, 2]);
+        assert!(matches!(cut_short.peek(), Some(Err(Uncommitted::Refused(_)))));
+        if ending == "view" {
+            assert!(world.end_view().is_empty());
+            continue;
+        }
+        let owner = usize::from(ending == "takeover");
+        world.members[owner].partition.take_over();
+        world.run_among(&[0, 1, 2]);
+        let whole = world.decide(owner, &large[1..], Apply::PromptlyOnceSettled);
+        world.run_among(&[0, 1, 2]);
+        assert_eq!((whole.peek(), world.applied_lengths(2)), (Some(Ok(())), vec![large.len() - 1]));
+    }
+}
+
+#[test]
+fn an_owner_that_has_been_replaced_without_knowing_answers_no_read() {
+    let mut world = World::new(0, 3);
+    world.members[1].partition.take_over();
+    world.write_among(1, &[1, WITNESS]);
+    let read = world.request(0, false).unwrap();
+    for from in (0..3).cycle().take(12) {
+        world.commit(0);
+        world.pass_note(from, false);
+        world.poll(0);
+    }
+    assert_eq!(read.peek(), None);
+}
+
+impl World {
     /// Member 1 has fenced term 0, and its opening has reached nobody. The owner has begun to skip it.
     fn with_a_stalled_successor(size: usize) -> (World, Decision) {
         let mut world = World::new(0, size);
