@@ -34,3 +34,8 @@ pub fn steady_us() -> i64 {
     let time = clock_gettime(STEADY);
     time.tv_sec * 1_000_000 + time.tv_nsec / 1000
 }
+
+/// The time for the router.
+pub fn now() -> viewsync_router::Time {
+    viewsync_router::Time::from_micros(steady_us() as u64)
+}

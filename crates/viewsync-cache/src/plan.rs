@@ -11,8 +11,9 @@ use std::sync::Arc;
 use anyhow::{bail, ensure};
 use viewsync::{Configuration, Fleet, GroupSpec, Name, Order, toml};
 use viewsync_ops::{Application, Census};
+use viewsync_replica::{GroupSettings, Share};
 
-use crate::layout::{GroupSettings, Share};
+use crate::layout;
 
 /// A group, and what it has agreed on, when this server asks it for another share.
 pub type Correction = (Name, Arc<Configuration>);
@@ -52,7 +53,7 @@ impl Application for Planner {
     }
 
     fn conflicts(&self, census: &Census) -> BTreeMap<Name, String> {
-        let shares = census.started.iter().map(|(it, agreed)| (it, GroupSettings::agreed(agreed)));
+        let shares = census.started.iter().map(|(it, agreed)| (it, layout::agreed(agreed)));
         let shares: Vec<_> = shares.filter_map(|(it, read)| Some((it, read.ok()?.share))).collect();
         let conflict = |(group, share): &(&Name, Share)| {
             let other = overlapping(&shares, group, share)?;
@@ -67,7 +68,7 @@ impl Application for Planner {
 }
 
 fn share_of(configuration: &Configuration) -> Option<Share> {
-    GroupSettings::agreed(configuration).ok().map(|it| it.share)
+    layout::agreed(configuration).ok().map(|it| it.share)
 }
 
 /// A share that cannot be read may hold any key.
@@ -101,19 +102,19 @@ impl<'a> Plan<'a> {
     fn new(file: &'a Fleet, census: &'a Census) -> anyhow::Result<Plan<'a>> {
         let (mut prefixes, mut held, mut planned) = (BTreeMap::new(), Vec::new(), Vec::new());
         for group in file.groups() {
-            prefixes.insert(group.name.clone(), GroupSettings::wanted(group)?.prefix);
+            prefixes.insert(group.name.clone(), layout::wanted(group)?.prefix);
         }
         for (group, configuration) in &census.started {
             // A group whose settings cannot be read is halted, and is asked to take the file's.
             let by_file = || prefixes.contains_key(group).then(|| Share::of(group, &prefixes));
-            let agreed = GroupSettings::agreed(configuration).ok().map(|it| it.share);
+            let agreed = layout::agreed(configuration).ok().map(|it| it.share);
             held.extend(agreed.or_else(by_file).map(|share| (group, share)));
         }
         let by_file = prefixes.keys().map(|group| (group.clone(), Share::of(group, &prefixes)));
         let mut shares: BTreeMap<_, _> = by_file.collect();
         shares.extend(held.iter().map(|(group, share)| ((*group).clone(), share.clone())));
         for (group, configuration) in &census.planned {
-            let share = GroupSettings::agreed(configuration)?.share;
+            let share = layout::agreed(configuration)?.share;
             planned.push((group, share));
         }
         Ok(Plan { file, census, prefixes, held, planned, shares })
@@ -182,14 +183,14 @@ impl<'a> Plan<'a> {
                 && spec.roster.iter().any(|server| self.census.silent.contains(server))
         };
         let specs = self.file.groups().iter().chain(running.groups()).filter(is_silent);
-        specs.map(|spec| Ok((&spec.name, GroupSettings::wanted(spec)?.prefix))).collect()
+        specs.map(|spec| Ok((&spec.name, layout::wanted(spec)?.prefix))).collect()
     }
 
     /// The groups of this server's own file that another operator may be starting just now. Each of
     /// two such orders asks the other's servers, so at least the later one is refused.
     fn rivals(&self, running: &'a Fleet) -> anyhow::Result<Vec<(&'a Name, Share)>> {
         let specs = running.groups().iter().filter(|spec| !self.census.has_started(&spec.name));
-        specs.map(|spec| Ok((&spec.name, GroupSettings::wanted(spec)?.share))).collect()
+        specs.map(|spec| Ok((&spec.name, layout::wanted(spec)?.share))).collect()
     }
 
     fn unstarted(&self) -> impl Iterator<Item = &Name> {

@@ -24,3 +24,4 @@ pub use host::{Context, Host};
 pub use limits::{MAX_KEY_BYTES, MAX_REPLY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES};
 pub use reply::Protocol;
 pub use slot::{SLOTS, slot};
+pub use text::glob::matches_pattern;

@@ -30,6 +30,7 @@ mod open_files;
 mod operations;
 mod output;
 mod overview;
+mod owned;
 mod part;
 mod ports;
 mod readiness;
@@ -57,6 +58,7 @@ pub use overview::{
     GroupOverview, Health, Move, Overview, Remedy, Role, ServerInGroup, Side, ViewSummary,
     differences,
 };
+pub use owned::OwnedGroups;
 pub use ports::free_ports;
 pub use prometheus_client;
 pub use reload::{Preview, Reloaded};

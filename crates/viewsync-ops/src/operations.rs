@@ -162,6 +162,11 @@ impl Operations {
         self.port.reloader().guard_client_port(address);
     }
 
+    /// Where the application says which groups it owns.
+    pub fn owned_groups(&self) -> crate::OwnedGroups {
+        self.port.owned.clone()
+    }
+
     /// Makes `/readyz` fail from now on. Call it before [`Server::shutdown`].
     pub fn begin_leaving(&self) {
         self.port.begin_leaving();

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use subtle::ConstantTimeEq;
@@ -10,10 +10,10 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio_rustls::rustls::ServerConfig;
 
 use crate::limits::Limits;
-use crate::value::Value;
 
 const LINGER: Duration = Duration::from_secs(5);
 const LINGER_WHEN_CROWDED: Duration = Duration::from_millis(100);
+const HANDSHAKES_PER_TURN: usize = 8;
 
 /// How clients are told from strangers.
 #[derive(Clone, Default)]
@@ -120,6 +120,10 @@ impl Gate {
         lock(&self.0).security.token.is_some()
     }
 
+    pub(crate) fn has_operator_token(&self) -> bool {
+        matches!(lock(&self.0).security.operator, Operator::Token(_))
+    }
+
     /// How long this takes depends on whether the length is right, but not on which bytes are.
     pub(crate) fn rights_of(&self, user: &[u8], offered: &[u8]) -> Option<Rights> {
         let security = &lock(&self.0).security;
@@ -137,9 +141,6 @@ impl Gate {
 /// Where a connection comes from. `None` for a Unix socket.
 pub(crate) type Source = Option<IpAddr>;
 
-/// Told the code of each error that is answered, and how many times in a row.
-pub(crate) type ErrorObserver = Box<dyn Fn(&str, usize) + Send + Sync>;
-
 /// What all the connections of a listener share.
 pub(crate) struct Admission {
     pub limits: Limits,
@@ -151,7 +152,7 @@ pub(crate) struct Admission {
     /// What small commands may have of that. They can wait long for their answers, and a large one has
     /// no memory of its own to fall back on.
     pub small_commands: Arc<Semaphore>,
-    pub on_error: OnceLock<ErrorObserver>,
+    handshakes: Semaphore,
     /// By connection id, so oldest first. Dropping the sender closes the connection.
     strangers: Mutex<BTreeMap<u64, (Source, oneshot::Sender<()>)>>,
 }
@@ -169,7 +170,7 @@ impl Admission {
             places: Arc::new(Semaphore::new(limits.clients)),
             client_memory: Arc::new(Semaphore::new(limits.shared_bytes)),
             small_commands: Arc::new(Semaphore::new(limits.shared_bytes / 2)),
-            on_error: OnceLock::new(),
+            handshakes: Semaphore::new(HANDSHAKES_PER_TURN),
             strangers: Mutex::default(),
             limits,
             gate,
@@ -183,22 +184,18 @@ impl Admission {
         if is_crowded { LINGER_WHEN_CROWDED } else { LINGER }
     }
 
-    /// Call for each reply.
-    pub fn observe(&self, reply: &Value) {
-        if let Value::Error(text) = reply {
-            self.observe_error(text.split(' ').next().unwrap_or_default(), 1);
-        }
-    }
-
-    pub fn observe_error(&self, code: &str, count: usize) {
-        self.on_error.get().inspect(|observer| observer(code, count));
+    /// Waits for a turn to begin TLS. A rush of handshakes would otherwise keep the runtime from all else.
+    pub async fn handshake_turn(&self) {
+        let _turn = self.handshakes.acquire().await;
+        tokio::task::yield_now().await;
     }
 
     pub fn start_probation(self: &Arc<Self>, id: u64, source: Source) -> Probation {
         let (keep, displaced) = oneshot::channel();
         let mut strangers = lock(&self.strangers);
         strangers.insert(id, (source.map(host_of), keep));
-        if strangers.len() > self.limits.strangers {
+        // Nobody is closed for whom there would be a place.
+        if strangers.len() > self.limits.strangers.max(self.places.available_permits()) {
             // A storm from one address then displaces itself, and not a caller from another.
             let mut counts = HashMap::<Source, usize>::new();
             strangers.values().for_each(|(source, _)| *counts.entry(*source).or_default() += 1);

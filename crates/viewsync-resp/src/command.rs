@@ -1,7 +1,5 @@
 //! Commands, and the table that describes them to clients.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 
 use crate::value::Value;
@@ -15,32 +13,6 @@ pub struct Command {
     pub args: Vec<Bytes>,
     /// Whether the connection has authenticated as the [operator](crate::Operator).
     pub by_operator: bool,
-    /// The longest that it may have waited, unread or behind the connection's earlier commands.
-    pub waited: Duration,
-    /// What the client has said that it is, with `CLIENT SETINFO LIB-NAME`.
-    pub library: Library,
-}
-
-/// The client libraries that take some errors as leave to resend a whole pipeline.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Library {
-    /// It does so if any reply is `LOADING`.
-    RedisPy,
-    /// It does so if the first reply is `LOADING` or `CLUSTERDOWN`, with a message.
-    GoRedis,
-    /// Any other, or one that has not said.
-    Other,
-}
-
-impl Library {
-    /// Both add details in brackets, such as the name of a framework.
-    pub(crate) fn named(name: &[u8]) -> Library {
-        match name {
-            _ if name.starts_with(b"redis-py") => Library::RedisPy,
-            _ if name.starts_with(b"go-redis") => Library::GoRedis,
-            _ => Library::Other,
-        }
-    }
 }
 
 /// One entry of a table of commands. Clients read it with `COMMAND`: cluster clients to find the
@@ -53,7 +25,6 @@ pub struct CommandSpec {
     summary: &'static str,
     flags: &'static [&'static str],
     keys: [i64; 3],
-    refusable: bool,
 }
 
 impl CommandSpec {
@@ -65,7 +36,7 @@ impl CommandSpec {
         syntax: &'static str,
         summary: &'static str,
     ) -> CommandSpec {
-        CommandSpec { name, arity, syntax, summary, flags: &[], keys: [0; 3], refusable: false }
+        CommandSpec { name, arity, syntax, summary, flags: &[], keys: [0; 3] }
     }
 
     /// Sets Redis's flags, such as `readonly` and `write`.
@@ -76,16 +47,6 @@ impl CommandSpec {
     /// Says which words are keys, counting the name as 0 and the last word as -1.
     pub const fn keys(self, first: i64, last: i64, step: i64) -> CommandSpec {
         CommandSpec { keys: [first, last, step], ..self }
-    }
-
-    /// Lets the command be answered with `BUSY`, unseen by the session, if it may have
-    /// waited a quarter of a second on a connection that the session has long been too slow for.
-    pub const fn refusable(self) -> CommandSpec {
-        CommandSpec { refusable: true, ..self }
-    }
-
-    pub(crate) fn is_refusable_as(&self, name: &[u8]) -> bool {
-        self.refusable && name.eq_ignore_ascii_case(self.name.as_bytes())
     }
 
     fn info(&self) -> Value {
@@ -108,9 +69,9 @@ impl CommandSpec {
     }
 }
 
-/// The connection's own commands, and then the session's.
+/// The connection's own commands, those that refuse transactions if there are none, and the caller's.
 #[derive(Clone, Copy)]
-pub(crate) struct Table(pub [&'static [CommandSpec]; 2]);
+pub(crate) struct Table(pub [&'static [CommandSpec]; 3]);
 
 impl Table {
     fn all(self) -> impl Iterator<Item = &'static CommandSpec> {
@@ -127,13 +88,7 @@ impl Table {
         let name = words.remove(0);
         let spec = self.find(&name).ok_or_else(|| unknown("command", &name))?;
         if count == spec.arity || (spec.arity < 0 && count >= -spec.arity) {
-            Ok(Command {
-                name: spec.name,
-                args: words,
-                by_operator: false,
-                waited: Duration::ZERO,
-                library: Library::Other,
-            })
+            Ok(Command { name: spec.name, args: words, by_operator: false })
         } else {
             Err(wrong_arity(spec.name))
         }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::admission::{Admission, Rights};
-use crate::command::{Command, CommandSpec, Library, Table, unknown, wrong_arity};
+use crate::admission::{Admission, Gate, Operator, Rights, Security};
+use crate::command::{Command, CommandSpec, Table, unknown, wrong_arity};
+use crate::limits::{Limits, STRANGER_COMMAND_BYTES};
 use crate::session::Session;
 use crate::transaction::Transaction;
 use crate::value::{Protocol, Value};
@@ -20,21 +21,29 @@ const COMMANDS: &[CommandSpec] = &[
     CommandSpec::new("client", -2, "ID|GETNAME|SETNAME name", "Names the connection"),
     CommandSpec::new("select", 2, "0", "Selects the only database"),
     CommandSpec::new("command", -1, "[COUNT|LIST|INFO|DOCS [name ...]]", "Describes commands"),
+];
+
+const NO_TRANSACTIONS: &[CommandSpec] = &[
     CommandSpec::new("multi", 1, "", "Starts a transaction, in which every command is refused"),
     CommandSpec::new("exec", 1, "", "Ends a transaction with EXECABORT"),
     CommandSpec::new("discard", 1, "", "Ends a transaction"),
 ];
 
 /// Clients decide from this what they may ask for, so it is the Redis whose manners we follow.
-const REDIS_VERSION: &str = "7.0.0";
+pub const REDIS_VERSION: &str = "7.4.0";
+/// A web page can make a browser post to a loopback port, with commands in the body.
+const HTTP: [&str; 2] = ["post", "host:"];
 const MAX_NAME_BYTES: usize = 256;
 const MAX_WRONG_TOKENS: u32 = 5;
 const NO_AUTH: &str = "NOAUTH Authentication required.";
 
 /// What to do about a command.
-pub(crate) enum Step {
+pub enum Step {
+    /// Answer this.
     Answer(Value),
+    /// Answer this, and read no more.
     AnswerAndClose(Value),
+    /// It is one of the caller's.
     Call(Command),
 }
 
@@ -48,49 +57,102 @@ enum Standing {
     Trusted,
 }
 
-pub(crate) struct Handshake {
+/// Who one connection's client is, and the commands with which it says so.
+pub struct Handshake {
     admission: Arc<Admission>,
     table: Table,
-    mode: &'static str,
+    /// What `HELLO` calls the server. redis-py keeps a near cache only for `redis`.
+    server: &'static str,
     id: u64,
     name: Option<Bytes>,
-    library: Library,
+    library: Bytes,
     wrong_tokens: u32,
     standing: Standing,
     is_operator: bool,
     on_admitted: Option<oneshot::Sender<()>>,
     transaction: Transaction,
+    /// What `HELLO` has chosen.
     pub protocol: Protocol,
 }
 
 impl Handshake {
-    pub fn new<S: Session>(
+    /// For a connection with no listener, as in a simulation. It needs no token, even to be the operator.
+    pub fn unguarded(id: u64, commands: &'static [CommandSpec]) -> Handshake {
+        let gate = Gate::new(Security { operator: Operator::AnyClient, ..Security::default() });
+        Handshake::new(Arc::new(Admission::new(Limits::default(), gate)), id, commands).0
+    }
+
+    /// The receiver is told when the client has been admitted.
+    pub(crate) fn new(
         admission: Arc<Admission>,
         id: u64,
-        on_admitted: oneshot::Sender<()>,
-    ) -> Handshake {
-        Handshake {
+        commands: &'static [CommandSpec],
+    ) -> (Handshake, oneshot::Receiver<()>) {
+        let (on_admitted, admitted) = oneshot::channel();
+        let mut handshake = Handshake {
             admission,
-            table: Table([COMMANDS, S::COMMANDS]),
-            mode: S::MODE,
+            table: Table([COMMANDS, &[], commands]),
+            server: "redis",
             id,
             name: None,
-            library: Library::Other,
+            library: Bytes::new(),
             wrong_tokens: 0,
             standing: Standing::Stranger,
             is_operator: false,
             on_admitted: Some(on_admitted),
             transaction: Transaction::default(),
             protocol: Protocol::Resp2,
-        }
+        };
+        // If there is no room, it may yet prove to be the operator. A client is told at its first command.
+        let _ = handshake.admit_if_open();
+        (handshake, admitted)
     }
 
+    pub(crate) fn for_session<S: Session>(
+        admission: Arc<Admission>,
+        id: u64,
+    ) -> (Handshake, oneshot::Receiver<()>) {
+        let (mut handshake, admitted) = Handshake::new(admission, id, S::COMMANDS);
+        handshake.server = "viewsync";
+        handshake.table = Table([COMMANDS, NO_TRANSACTIONS, S::COMMANDS]);
+        (handshake, admitted)
+    }
+
+    /// Whether this is the name of a command for [`Handshake::step`]. Until the client is admitted, all are.
+    pub fn takes(name: &[u8]) -> bool {
+        let mut names = COMMANDS.iter().map(|it| it.name).chain(HTTP);
+        names.any(|it| name.eq_ignore_ascii_case(it.as_bytes()))
+    }
+
+    /// What `CLIENT ID` answers.
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// What the client has said that it is, with `CLIENT SETINFO LIB-NAME`.
+    pub fn library(&self) -> &[u8] {
+        &self.library
+    }
+
+    /// Whether it has given a token, or needs none.
     pub fn is_admitted(&self) -> bool {
         !matches!(self.standing, Standing::Stranger)
     }
 
+    /// Whether it has authenticated as the [operator](Operator).
     pub fn is_operator(&self) -> bool {
         self.is_operator
+    }
+
+    /// Whether this is the operator's token. `None` if the operator has none of its own.
+    pub fn is_operator_token(&self, offered: &[u8]) -> Option<bool> {
+        let gate = &self.admission.gate;
+        gate.has_operator_token().then(|| gate.rights_of(b"operator", offered).is_some())
+    }
+
+    /// The largest command that it may send now, if an admitted client's may be this large.
+    pub fn command_bytes(&self, once_admitted: usize) -> usize {
+        if self.is_admitted() { once_admitted } else { STRANGER_COMMAND_BYTES }
     }
 
     /// Gives up any place among the clients.
@@ -115,9 +177,9 @@ impl Handshake {
         Ok(())
     }
 
+    /// Carries out a command, which is a name and then its arguments.
     pub fn step(&mut self, words: Vec<Bytes>) -> Step {
-        // A web page can make a browser post to a loopback port, with commands in the body.
-        if [&b"post"[..], b"host:"].iter().any(|http| words[0].eq_ignore_ascii_case(http)) {
+        if HTTP.iter().any(|http| words[0].eq_ignore_ascii_case(http.as_bytes())) {
             return Step::AnswerAndClose(Value::error("ERR this port speaks RESP, not HTTP"));
         }
         if let Err(no_room) = self.admit_if_open() {
@@ -155,8 +217,7 @@ impl Handshake {
             ("client", [verb, args @ ..]) => self.client(verb, args),
             ("command", args) => self.table.describe(args),
             _ => {
-                let (by_operator, library) = (self.is_operator, self.library);
-                return Step::Call(Command { by_operator, library, ..command });
+                return Step::Call(Command { by_operator: self.is_operator, ..command });
             }
         })
     }
@@ -205,11 +266,11 @@ impl Handshake {
         }
         self.protocol = protocol;
         Ok(Value::map([
-            ("server", Value::bulk("viewsync")),
+            ("server", Value::bulk(self.server)),
             ("version", Value::bulk(REDIS_VERSION)),
             ("proto", Value::Integer(protocol as i64)),
             ("id", Value::Integer(self.id as i64)),
-            ("mode", Value::bulk(self.mode)),
+            ("mode", Value::bulk("standalone")),
             ("role", Value::bulk("master")),
             ("modules", Value::array([])),
         ]))
@@ -221,7 +282,7 @@ impl Handshake {
             (b"getname", []) => self.name.clone().map_or(Value::Null, Value::Bulk),
             (b"setname", [name]) => self.set_name(name).err().unwrap_or(Value::OK),
             (b"setinfo", [what, name]) if what.eq_ignore_ascii_case(b"lib-name") => {
-                self.library = Library::named(name);
+                self.library = Bytes::copy_from_slice(&name[..name.len().min(MAX_NAME_BYTES)]);
                 Value::OK
             }
             (b"setinfo", [_, _]) => Value::OK,

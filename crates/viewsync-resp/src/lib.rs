@@ -3,8 +3,8 @@
 //!
 //! The crate looks after sockets, TLS, authentication, pipelining, and the commands that concern
 //! only the connection: `HELLO`, `AUTH`, `PING`, `ECHO`, `QUIT`, `CLIENT`, `SELECT` and `COMMAND`.
-//! There are no transactions: nothing between `MULTI` and `EXEC` reaches the caller.
-//! The caller supplies a table of its own commands, and a [`Session`] for each connection.
+//! The caller supplies a table of its own commands, and one of two things for each connection. A [`Session`] is
+//! called for each command, and has no transactions. A [`Conversation`] is given each read of the socket whole.
 //!
 //! ```no_run
 //! use viewsync_resp::{Command, CommandSpec, Limits, Listener, Reply, Security, Session, Value};
@@ -30,6 +30,7 @@
 mod admission;
 mod command;
 mod connection;
+mod conversation;
 mod far_end;
 mod handshake;
 mod inline;
@@ -38,7 +39,6 @@ mod limits;
 mod line;
 mod listener;
 mod outlet;
-mod overload;
 mod request;
 mod reserve;
 mod session;
@@ -49,10 +49,12 @@ mod value;
 mod wire;
 
 pub use admission::{Gate, Operator, Security, Unprotected};
-pub use command::{Command, CommandSpec, Library};
+pub use command::{Command, CommandSpec};
+pub use conversation::{Conversation, Flow};
+pub use handshake::{Handshake, REDIS_VERSION, Step};
 pub use limits::Limits;
 pub use listener::{ListenError, Listener};
-pub use request::{Request, RequestParser, encode_command};
+pub use request::{CUT_SHORT, Request, RequestParser, encode_command, split_command};
 pub use reserve::Reserve;
 pub use session::{Reply, Session};
 pub use unread::{Account, Unread};

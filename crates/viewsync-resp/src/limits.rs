@@ -23,17 +23,21 @@ pub(crate) const STRANGER_BYTES_PER_TURN: usize = 1 << 10;
 /// Bounds on the memory, time and number of clients.
 ///
 /// Memory is at most `shared_bytes`, plus about 100 KiB for each connection (and TLS's buffers), plus
-/// the [`Reserve`](crate::Reserve)s and the [`Unread`](crate::Unread) that its sessions give it. With
-/// `spare_command`, add `command_bytes` for each client.
+/// the [`Reserve`](crate::Reserve)s and the [`Unread`](crate::Unread) that its sessions give it.
+/// A [`Conversation`](crate::Conversation) has its own bounds in place of the last four.
 #[derive(Debug, Clone)]
 pub struct Limits {
     /// Authenticated clients. One more is told so at its first command, and closed.
     pub clients: usize,
-    /// Connections that have yet to be admitted. One more closes the oldest from the address that
-    /// has most, so that holding connections open cannot lock out those who know the token.
+    /// Connections that have yet to be admitted, or as many as there are free places for clients if that is more.
+    /// One more closes the oldest from the address that has most,
+    /// so that holding connections open cannot lock out those who know the token.
     pub strangers: usize,
     /// The time from connecting to having authenticated, TLS included.
     pub authenticate_within: Duration,
+    /// How long the kernel waits for a reply to be acknowledged, if not its usual quarter of an hour. It counts a
+    /// closed window too, so this also ends a client that writes for so long before it reads.
+    pub unacknowledged: Option<Duration>,
     /// The largest command, counting 64 bytes extra for each argument. A larger one is answered
     /// with an error and skipped.
     pub command_bytes: usize,
@@ -41,10 +45,6 @@ pub struct Limits {
     pub pipeline_bytes: usize,
     /// Unanswered commands of all connections together. Small ones may take half of it.
     pub shared_bytes: usize,
-    /// Whether a client may have one large command of its own while the shared memory is used up. Then
-    /// commands that wait for long, and keep their arguments, hold up no other connection's, unless
-    /// that is large and has more than 16 words.
-    pub spare_command: bool,
     /// How long a client may take to finish a large command, or to take a buffer of replies.
     /// Also how long the full socket of a client on another machine may be neither read nor written.
     pub stall: Duration,
@@ -56,10 +56,10 @@ impl Default for Limits {
             clients: 2048,
             strangers: 256,
             authenticate_within: Duration::from_secs(10),
+            unacknowledged: Some(Duration::from_secs(30)),
             command_bytes: 320 << 10,
             pipeline_bytes: 4 << 20,
             shared_bytes: 64 << 20,
-            spare_command: false,
             stall: Duration::from_secs(30),
         }
     }

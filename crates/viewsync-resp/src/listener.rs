@@ -14,18 +14,18 @@ use tokio::net::{TcpListener, TcpSocket, UnixListener};
 use tokio::task::JoinSet;
 
 use crate::admission::{Admission, Gate, Security, Source, Unprotected};
-use crate::connection;
+use crate::command::CommandSpec;
+use crate::connection::{self, Caller};
+use crate::conversation::Conversation;
+use crate::handshake::Handshake;
 use crate::limits::Limits;
 use crate::line::RawSocket;
 use crate::session::Session;
 
-const BACKLOG: u32 = 1024;
+const BACKLOG: u32 = 4096;
 /// A client whose machine has vanished is noticed after this, and a few unanswered probes.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
-/// Probes are not sent while a reply is unacknowledged, and retransmission alone takes minutes.
-#[cfg(target_os = "linux")]
-const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(30);
 /// Accepting fails when descriptors run out, and would fail again at once.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
@@ -70,16 +70,6 @@ impl Listener {
         self.admission.gate.clone()
     }
 
-    /// Has `observer` told the code of every error that is answered, such as `BUSY`, and how many
-    /// times in a row. That includes the errors that no session sees.
-    ///
-    /// # Panics
-    ///
-    /// If it is called twice.
-    pub fn on_error(&mut self, observer: impl Fn(&str, usize) + Send + Sync + 'static) {
-        assert!(self.admission.on_error.set(Box::new(observer)).is_ok());
-    }
-
     /// Listens on the first address of `host:port` that can be bound, and says which that was.
     ///
     /// # Errors
@@ -117,23 +107,30 @@ impl Listener {
 
     /// Serves each connection on a task of its own. Never returns: dropping the future closes the
     /// sockets and every connection.
-    pub async fn serve<S: Session>(mut self, mut new_session: impl FnMut() -> S) {
+    pub async fn serve<S: Session>(self, mut new_session: impl FnMut() -> S) {
+        self.accept(|caller| connection::run(caller, new_session())).await;
+    }
+
+    /// The same, with a [`Conversation`] for each connection. `commands` are for `COMMAND` to describe.
+    pub async fn converse<C: Conversation>(
+        self,
+        commands: &'static [CommandSpec],
+        begin: impl Fn(Handshake) -> C + Clone + Send + 'static,
+    ) {
+        self.accept(|caller| connection::converse(caller, commands, begin.clone())).await;
+    }
+
+    async fn accept<F>(mut self, mut serve: impl FnMut(Caller) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
         let mut connections = JoinSet::new();
         for id in 1.. {
             let accepted = poll_fn(|cx| self.poll_accept(cx)).await;
             while connections.try_join_next().is_some() {}
             match accepted {
                 Ok((socket, source)) => {
-                    let probation = self.admission.start_probation(id, source);
-                    let shared = self.admission.clone();
-                    connections.spawn(connection::run(
-                        socket,
-                        source,
-                        new_session(),
-                        id,
-                        shared,
-                        probation,
-                    ));
+                    connections.spawn(serve(Caller::new(socket, source, id, &self.admission)));
                     // Let it start, and a displaced one close, before taking another descriptor.
                     tokio::task::yield_now().await;
                 }
@@ -147,7 +144,8 @@ impl Listener {
 
     fn poll_accept(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Accepted>> {
         for index in 0..self.doors.len() {
-            if let Poll::Ready(accepted) = self.doors[index].poll_accept(cx) {
+            if let Poll::Ready(accepted) = self.doors[index].poll_accept(cx, &self.admission.limits)
+            {
                 // A flood at one door must not starve the others.
                 self.doors.rotate_left(index + 1);
                 return Poll::Ready(accepted);
@@ -158,7 +156,7 @@ impl Listener {
 }
 
 impl Door {
-    fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<Accepted>> {
+    fn poll_accept(&self, cx: &mut Context<'_>, limits: &Limits) -> Poll<io::Result<Accepted>> {
         Poll::Ready(Ok(match self {
             Door::Unix(listener, _) => (Box::new(ready!(listener.poll_accept(cx))?.0), None),
             Door::Tcp(listener) => {
@@ -169,7 +167,7 @@ impl Door {
                 let _ = socket.set_nodelay(true);
                 let _ = SockRef::from(&socket).set_tcp_keepalive(&probes);
                 #[cfg(target_os = "linux")]
-                let _ = SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT));
+                let _ = SockRef::from(&socket).set_tcp_user_timeout(limits.unacknowledged);
                 (Box::new(socket), Some(from.ip().to_canonical()))
             }
         }))

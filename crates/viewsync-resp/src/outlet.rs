@@ -3,17 +3,13 @@
 use std::io;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::io::AsyncWrite;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 
-use crate::admission::Admission;
 use crate::intake::{Lease, REPLY_BYTES, if_ready};
 use crate::limits::BUFFER_BYTES;
-use crate::overload::{BUSY, Overload};
 use crate::session::Reply;
 use crate::spool::Spool;
 use crate::value::{Protocol, Value};
@@ -26,37 +22,30 @@ enum Outgoing {
     Reply(Reply, Protocol),
     /// Short replies in a row, encoded already. More may be added until it is taken off the queue.
     Run(Arc<Mutex<BytesMut>>),
-    /// For this many commands in a row.
-    Busy(usize),
 }
 
 /// Where replies are put, in the order of their commands.
-pub(crate) struct Queue<'a> {
+pub(crate) struct Queue {
     sender: mpsc::UnboundedSender<Queued>,
     /// The last in the queue, if that is a run.
     run: Weak<Mutex<BytesMut>>,
-    admission: &'a Admission,
 }
 
 struct Outlet<'a, W> {
     spool: Spool<'a, W>,
     buffer: BytesMut,
-    admission: &'a Admission,
-    overload: &'a Overload,
 }
 
 /// The future writes what is put in the queue, and closes the output once that has been dropped.
-pub(crate) fn open<'a, W: AsyncWrite + Unpin>(
-    spool: Spool<'a, W>,
-    admission: &'a Admission,
-    overload: &'a Overload,
-) -> (Queue<'a>, impl Future<Output = io::Result<()>>) {
+pub(crate) fn open<W: AsyncWrite + Unpin>(
+    spool: Spool<'_, W>,
+) -> (Queue, impl Future<Output = io::Result<()>>) {
     let (sender, queued) = mpsc::unbounded_channel();
-    let outlet = Outlet { spool, buffer: BytesMut::new(), admission, overload };
-    (Queue { sender, run: Weak::new(), admission }, outlet.run(queued))
+    let outlet = Outlet { spool, buffer: BytesMut::new() };
+    (Queue { sender, run: Weak::new() }, outlet.run(queued))
 }
 
-impl Queue<'_> {
+impl Queue {
     pub fn push(&mut self, reply: Reply, protocol: Protocol, lease: Lease) {
         match reply {
             Reply::Now(value) if value.size() <= REPLY_BYTES / 2 => {
@@ -66,10 +55,6 @@ impl Queue<'_> {
         }
     }
 
-    pub fn push_busy(&mut self, count: usize, lease: Lease) {
-        self.send(Outgoing::Busy(count), Some(lease));
-    }
-
     pub fn finish(mut self, last: Value, protocol: Protocol) {
         self.send(Outgoing::Reply(last.into(), protocol), None);
     }
@@ -77,7 +62,6 @@ impl Queue<'_> {
     /// Short replies share a lease. The reply ahead of them may be waiting for the very commands that
     /// follow, as a read waits for acknowledgements, and those must not run out of memory first.
     fn push_short(&mut self, value: &Value, protocol: Protocol, lease: Lease) {
-        self.admission.observe(value);
         let has_room = |run: &Arc<_>| lock(run).len() <= REPLY_BYTES / 2;
         let run = self.run.upgrade().filter(has_room).unwrap_or_else(|| {
             let run = Arc::<Mutex<BytesMut>>::default();
@@ -100,12 +84,11 @@ fn lock(run: &Mutex<BytesMut>) -> MutexGuard<'_, BytesMut> {
 
 impl<W: AsyncWrite + Unpin> Outlet<'_, W> {
     async fn run(mut self, mut queued: mpsc::UnboundedReceiver<Queued>) -> io::Result<()> {
-        while let (Some((outgoing, _lease)), _) = self.flush_before(queued.recv()).await? {
+        while let Some((outgoing, _lease)) = self.flush_before(queued.recv()).await? {
             match outgoing {
                 Outgoing::Reply(Reply::Now(value), protocol) => self.write(value, protocol).await?,
                 Outgoing::Reply(Reply::Later(answer), protocol) => {
-                    let (value, waited) = self.flush_before(answer).await?;
-                    waited.inspect(|&waited| self.overload.note_wait(waited));
+                    let value = self.flush_before(answer).await?;
                     self.write(value, protocol).await?;
                 }
                 Outgoing::Run(run) => {
@@ -114,41 +97,28 @@ impl<W: AsyncWrite + Unpin> Outlet<'_, W> {
                     drop(run);
                     self.flush_if_full().await?;
                 }
-                Outgoing::Busy(count) => {
-                    self.admission.observe_error("BUSY", count);
-                    for _ in 0..count {
-                        self.buffer.extend_from_slice(BUSY);
-                        self.flush_if_full().await?;
-                    }
-                }
             }
         }
         self.flush().await?;
         self.spool.close().await
     }
 
-    /// Waits for something, but never while holding back replies that are ready. Also says how long
-    /// it had to wait, if at all.
-    async fn flush_before<T>(
-        &mut self,
-        wait: impl Future<Output = T>,
-    ) -> io::Result<(T, Option<Duration>)> {
+    /// Waits for something, but never while holding back replies that are ready.
+    async fn flush_before<T>(&mut self, wait: impl Future<Output = T>) -> io::Result<T> {
         let mut wait = pin!(wait);
         if let Some(ready) = if_ready(wait.as_mut()).await {
-            return Ok((ready, None));
+            return Ok(ready);
         }
         self.flush().await?;
-        let began = Instant::now();
         tokio::select! {
             biased;
             Err(error) = self.spool.catch_up() => Err(error),
-            ready = wait => Ok((ready, Some(began.elapsed()))),
+            ready = wait => Ok(ready),
         }
     }
 
     /// Encodes a piece at a time, so that a large reply never needs a large buffer.
     async fn write(&mut self, value: Value, protocol: Protocol) -> io::Result<()> {
-        self.admission.observe(&value);
         let mut next = Some(value);
         let mut later = Vec::new();
         while let Some(value) = next.take().or_else(|| later.pop()) {
@@ -157,7 +127,6 @@ impl<W: AsyncWrite + Unpin> Outlet<'_, W> {
                     put_line(&mut self.buffer, '$', bytes.len());
                     self.flush().await?;
                     self.spool.send(bytes).await?;
-                    self.overload.note_written(bytes.len());
                     self.buffer.extend_from_slice(b"\r\n");
                 }
                 small => small.encode_head(protocol, &mut self.buffer),
@@ -180,7 +149,6 @@ impl<W: AsyncWrite + Unpin> Outlet<'_, W> {
 
     async fn flush(&mut self) -> io::Result<()> {
         if !self.buffer.is_empty() {
-            self.overload.note_written(self.buffer.len());
             self.spool.send(&self.buffer).await?;
             self.buffer.clear();
         }

@@ -15,6 +15,10 @@ const MAX_DECLARED_ARGUMENTS: usize = 1 << 20;
 /// Windows puts this at the head of a text file. Redis would take it for part of a command's name.
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
+/// The error for input that ends [inside a command](RequestParser::is_inside_a_command).
+pub const CUT_SHORT: &str =
+    "ERR the input ended inside a command, which had no effect: end every line with a newline";
+
 /// What a client sent.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Request {
@@ -101,22 +105,13 @@ impl RequestParser {
         }
     }
 
-    /// Takes whole commands off the front of `input` for as long as their names are `unwanted`, and
-    /// counts them. It allocates nothing, and leaves anything unusual to [`RequestParser::parse`].
-    pub(crate) fn skim(&self, input: &mut BytesMut, unwanted: impl Fn(&[u8]) -> bool) -> usize {
-        let (mut rest, mut count) = (&input[..], 0);
-        while matches!(self.state, State::Start)
-            && let Some((name, after)) = split_command(rest)
-            && unwanted(name)
-        {
-            (rest, count) = (after, count + 1);
-        }
-        input.advance(input.len() - rest.len());
-        count
+    /// Whether the next byte begins a command, so that [`split_command`] may be tried first.
+    pub fn is_between_commands(&self) -> bool {
+        matches!(self.state, State::Start)
     }
 
     /// The size of as much of the unfinished command as has arrived.
-    pub(crate) fn held_bytes(&self) -> usize {
+    pub fn held_bytes(&self) -> usize {
         match self.state {
             _ if self.skipping => 0,
             State::Body(left) => self.size - left,
@@ -125,7 +120,7 @@ impl RequestParser {
     }
 
     /// Whether a command has begun, given what [`RequestParser::parse`] has left of the input.
-    pub(crate) fn is_inside_a_command(&self, input: &[u8]) -> bool {
+    pub fn is_inside_a_command(&self, input: &[u8]) -> bool {
         !self.skipping && (self.words_left > 0 || !input.trim_ascii().is_empty())
     }
 
@@ -185,12 +180,18 @@ pub(crate) fn size_of_command(words: &[Bytes]) -> usize {
     words.iter().map(|word| word.len() + ARGUMENT_OVERHEAD).sum()
 }
 
-/// The name of the first command, and what follows the command.
-fn split_command(input: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (words, rest) = split_length(b'*', input)?;
-    let (name, rest) = split_word(rest)?;
-    let after = (0..words.checked_sub(1)?).try_fold(rest, |rest, _| Some(split_word(rest)?.1))?;
-    Some((name, after))
+/// Takes a command off the front of `input` with no copying, if it is an array and all of it is there.
+/// Anything else is for a [`RequestParser`]. `words` is overwritten either way.
+pub fn split_command<'a>(input: &mut &'a [u8], words: &mut Vec<&'a [u8]>) -> Option<()> {
+    words.clear();
+    let (count, mut rest) = split_length(b'*', input).filter(|(count, _)| *count > 0)?;
+    for _ in 0..count {
+        let word;
+        (word, rest) = split_word(rest)?;
+        words.push(word);
+    }
+    *input = rest;
+    Some(())
 }
 
 fn split_word(input: &[u8]) -> Option<(&[u8], &[u8])> {
@@ -199,10 +200,10 @@ fn split_word(input: &[u8]) -> Option<(&[u8], &[u8])> {
     Some((word, rest.strip_prefix(b"\r\n")?))
 }
 
-/// Five digits are enough for whatever fits in a buffer.
+/// Eight digits are enough for any command that is taken.
 fn split_length(kind: u8, input: &[u8]) -> Option<(usize, &[u8])> {
     let input = input.strip_prefix(&[kind])?;
-    let end = input.iter().take(7).position(|&byte| byte == b'\n')?;
+    let end = input.iter().take(10).position(|&byte| byte == b'\n')?;
     Some((length(&input[..=end])?, &input[end + 1..]))
 }
 
@@ -242,19 +243,14 @@ mod tests {
             whole[at] = random.choice(*b"*$\r\n0129+-x").unwrap();
             whole.truncate(random.usize(..2 * whole.len()));
 
-            let mut parser = RequestParser::default();
-            let mut head = whole.split_to(random.usize(..=whole.len().min(12)));
-            if !matches!(parser.parse(&mut head, 1 << 20), Ok(None)) {
-                continue;
-            }
-            head.unsplit(whole);
-            let mut rest = head.clone();
-            for _ in 0..parser.skim(&mut rest, |name| name == b"set") {
-                let parsed = parser.parse(&mut head, 1 << 20);
-                assert!(matches!(parsed, Ok(Some(Request::Command(words))) if words[0] == "set"));
+            let (copy, mut parser) = (whole.clone(), RequestParser::default());
+            let (mut rest, mut words) = (&copy[..], Vec::new());
+            while split_command(&mut rest, &mut words).is_some() {
+                let parsed = parser.parse(&mut whole, 1 << 20);
+                assert!(matches!(parsed, Ok(Some(Request::Command(it))) if it == words));
                 skimmed += 1;
             }
-            assert_eq!(head, rest);
+            assert_eq!(whole, rest);
         }
         assert!(skimmed > 500, "{skimmed}");
     }

@@ -13,9 +13,6 @@ pub trait Session: Send + 'static {
     /// The commands that [`Session::call`] takes. Any other is answered with an error.
     const COMMANDS: &'static [CommandSpec];
 
-    /// What `HELLO` reports: `standalone` or `cluster`.
-    const MODE: &'static str = "standalone";
-
     /// Whether a command's arguments count against the [`Limits`](crate::Limits) until it is
     /// answered. Say no if [`Session::call`] has its own bound on them, while it waits and afterwards.
     const KEEPS_ARGUMENTS: bool = true;

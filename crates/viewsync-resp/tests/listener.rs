@@ -392,30 +392,3 @@ async fn large_replies_to_small_commands_do_not_pile_up() {
     sleep(Duration::from_millis(200)).await;
     assert!(counts.started.load(Ordering::SeqCst) <= 3, "{:?}", counts.started);
 }
-
-/// Four connections each send a large command that is never answered. The shared memory holds only two.
-async fn large_commands_started(words: &[&str]) -> usize {
-    let (command_bytes, shared_bytes) = (64 << 10, 128 << 10);
-    let limits = Limits { command_bytes, shared_bytes, spare_command: true, ..Limits::default() };
-    let (address, counts, _gate) = serve(limits, None).await;
-    let mut clients = Vec::new();
-    for _ in 0..4 {
-        let mut client = Client::connect(address).await;
-        client.write(command(&[&["NEVER"], words].concat())).await;
-        clients.push(client);
-    }
-    until(&counts.started, 2).await;
-    let _ = timeout(Duration::from_secs(2), until(&counts.started, 4)).await;
-    counts.started.load(Ordering::SeqCst)
-}
-
-#[tokio::test]
-async fn commands_of_many_words_start_only_within_the_shared_memory() {
-    assert_eq!(large_commands_started(&["k"; 800]).await, 2);
-}
-
-#[tokio::test]
-#[should_panic(expected = "it waits for no other connection")]
-async fn known_issue_a_command_of_many_keys_waits_for_no_stuck_group() {
-    assert!(large_commands_started(&["k"; 800]).await > 2, "it waits for no other connection");
-}

@@ -3,8 +3,21 @@
 use crate::error::Result;
 use crate::limits::Budget;
 
-/// On a mismatch only the last star takes more, so the work is at most the product of the lengths.
+/// Whether a name fits a pattern of `KEYS` or `PSUBSCRIBE`. The work is at most the product of their lengths.
+pub fn matches_pattern(pattern: &[u8], text: &[u8]) -> bool {
+    matches_paying(pattern, text, |_| Ok(())) == Ok(true)
+}
+
 pub fn matches(pattern: &[u8], text: &[u8], budget: &mut Budget) -> Result<bool> {
+    matches_paying(pattern, text, |steps| budget.spend(steps))
+}
+
+/// On a mismatch only the last star takes more.
+fn matches_paying(
+    pattern: &[u8],
+    text: &[u8],
+    mut spend: impl FnMut(usize) -> Result,
+) -> Result<bool> {
     if text.is_empty() {
         // In Redis, two stars do not match an empty name.
         return Ok(matches!(pattern, b"" | b"*"));
@@ -15,7 +28,7 @@ pub fn matches(pattern: &[u8], text: &[u8], budget: &mut Budget) -> Result<bool>
     let is_match = loop {
         work += 1;
         if work > 4096 {
-            budget.spend(std::mem::take(&mut work) / 4)?;
+            spend(std::mem::take(&mut work) / 4)?;
         }
         let (fits, after) = match (rest, text.get(at)) {
             ([b'*'], _) | ([], None) => break true,
@@ -44,7 +57,7 @@ pub fn matches(pattern: &[u8], text: &[u8], budget: &mut Budget) -> Result<bool>
             None => break false,
         }
     };
-    budget.spend(work / 4)?;
+    spend(work / 4)?;
     Ok(is_match)
 }
 

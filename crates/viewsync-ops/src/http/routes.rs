@@ -21,6 +21,7 @@ use crate::client::Client;
 use crate::metrics::{self, Scrape, Waited};
 use crate::output::lost_log_lines;
 use crate::overview::Overview;
+use crate::owned::OwnedGroups;
 use crate::part::Part;
 use crate::readiness::Readiness;
 use crate::reload::Reloader;
@@ -28,6 +29,7 @@ use crate::requests::{DryRun, Founding, Inquiry, Layout, Own, Removal};
 
 const JSON: &str = "application/json";
 const TEXT: &str = "text/plain; charset=utf-8";
+const OWNER: &str = "/owner/";
 const POLICY: &str =
     "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
 /// Room for the largest fleet file.
@@ -51,6 +53,7 @@ pub(crate) struct Port {
     waited: Mutex<Waited>,
     app_metrics: Mutex<Registry>,
     readiness: Readiness,
+    pub(crate) owned: OwnedGroups,
     /// Whether the server is ready. Finding out takes the lock that the groups work under.
     glance: Glance,
     /// The latest overview as JSON, and when it goes stale. Locked while a new one is gathered.
@@ -66,6 +69,7 @@ impl Port {
             reloader,
             waited: Mutex::default(),
             app_metrics: Mutex::default(),
+            owned: OwnedGroups::default(),
             glance: Glance::default(),
             survey: tokio::sync::Mutex::default(),
         }
@@ -126,6 +130,7 @@ impl Port {
         match (route, access) {
             (("GET", "/healthz"), _) => self.health().await,
             (("GET", "/readyz"), access) => self.readiness(access.is_ok()).await,
+            (("GET", path), _) if path.starts_with(OWNER) => self.owner(&path[OWNER.len()..]).await,
             (("GET", "/"), _) => file("text/html", include_str!("../page/index.html")),
             (("GET", "/page.css"), _) => file("text/css", include_str!("../page/page.css")),
             (("GET", "/page.js"), _) => file("text/javascript", include_str!("../page/page.js")),
@@ -154,6 +159,13 @@ impl Port {
                 "GET /, /healthz, /readyz, /metrics, /status, /layout or /fleet; \
                  POST /check, /conflicts, /reload, /standings, /rosters, /settled, /found or /remove",
             ),
+        }
+    }
+
+    async fn owner(&self, group: &str) -> Response {
+        match self.owned.contains(group) {
+            true => self.health().await,
+            false => say(StatusCode::SERVICE_UNAVAILABLE, "this server does not serve that group"),
         }
     }
 

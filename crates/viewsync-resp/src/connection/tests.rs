@@ -2,7 +2,7 @@
 
 use std::task::{Context, Poll};
 
-use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::io::DuplexStream;
 use tokio_rustls::TlsConnector;
 use viewsync::Fleet;
 use viewsync::tls::{Credentials, DEFAULT_VALIDITY, client_config, issue_missing};
@@ -33,8 +33,7 @@ impl Session for NoCommands {
 
 fn connect(admission: &Arc<Admission>, id: u64, from: &str) -> DuplexStream {
     let ((near, far), source) = (tokio::io::duplex(1 << 20), from.parse().ok());
-    let probation = admission.start_probation(id, source);
-    tokio::spawn(run(Box::new(far), source, NoCommands, id, admission.clone(), probation));
+    tokio::spawn(run(Caller::new(Box::new(far), source, id, admission), NoCommands));
     near
 }
 
@@ -75,7 +74,7 @@ async fn with_tls_other_machines_may_not_use_plain_text_unless_that_is_allowed()
 
 #[tokio::test]
 async fn a_storm_of_strangers_from_one_address_displaces_only_itself() {
-    let limits = Limits { strangers: 4, ..Limits::default() };
+    let limits = Limits { strangers: 4, clients: 4, ..Limits::default() };
     let admission = Arc::new(Admission::new(limits, Gate::new(with_token())));
     let early = connect(&admission, 0, "192.0.2.1");
     let mut storm: Vec<_> = (1..20).map(|id| connect(&admission, id, "192.0.2.2")).collect();
@@ -84,8 +83,16 @@ async fn a_storm_of_strangers_from_one_address_displaces_only_itself() {
 }
 
 #[tokio::test]
+async fn a_rush_of_as_many_clients_as_there_are_places_displaces_none() {
+    let admission = Arc::new(Admission::new(Limits::default(), Gate::new(with_token())));
+    for client in Vec::from_iter((0..2048).map(|id| connect(&admission, id, "192.0.2.1"))) {
+        assert_eq!(authenticate(client).await, "+OK\r\n+OK\r\n");
+    }
+}
+
+#[tokio::test]
 async fn a_storm_from_the_addresses_of_one_ipv6_host_displaces_only_itself() {
-    let limits = Limits { strangers: 4, ..Limits::default() };
+    let limits = Limits { strangers: 4, clients: 4, ..Limits::default() };
     let admission = Arc::new(Admission::new(limits, Gate::new(with_token())));
     let early = connect(&admission, 0, "2001:db8:0:1::1");
     let _storm =

@@ -1,0 +1,83 @@
+//! Connects the client port's sockets to the router.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Waker};
+
+use bytes::Bytes;
+use viewsync_resp::{Conversation, Flow, Handshake};
+use viewsync_router::{ClientId, Router};
+
+use crate::clock;
+
+/// The router, for the tasks that drive it. They are on one thread, so only the metrics ever wait for it.
+#[derive(Clone)]
+pub struct SharedRouter(Arc<Mutex<Driven>>);
+
+pub struct Driven {
+    pub router: Router,
+    /// The task that polls it.
+    pub poller: Waker,
+    connections: HashMap<ClientId, Waker>,
+}
+
+pub struct Client {
+    shared: SharedRouter,
+    id: ClientId,
+}
+
+impl SharedRouter {
+    pub fn new(router: Router) -> SharedRouter {
+        let driven = Driven { router, poller: Waker::noop().clone(), connections: HashMap::new() };
+        SharedRouter(Arc::new(Mutex::new(driven)))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Driven> {
+        self.0.lock().expect("a panic in the router ends the process")
+    }
+
+    pub fn open(&self, handshake: Handshake) -> Client {
+        Client { id: self.lock().router.open(clock::now(), handshake), shared: self.clone() }
+    }
+}
+
+impl Driven {
+    pub fn wake(&self, client: ClientId) {
+        self.connections.get(&client).into_iter().for_each(Waker::wake_by_ref);
+    }
+}
+
+impl Conversation for Client {
+    fn receive(&mut self, input: &[u8], is_behind: bool) {
+        self.shared.lock().router.handle_input(clock::now(), self.id, input, is_behind);
+    }
+
+    fn end_input(&mut self) {
+        self.shared.lock().router.handle_end_of_input(self.id);
+    }
+
+    fn poll_flow(&mut self, cx: &mut Context<'_>, written: usize, output: &mut Bytes) -> Flow {
+        let Driven { router, poller, connections } = &mut *self.shared.lock();
+        connections.entry(self.id).or_insert_with(|| cx.waker().clone());
+        if written > 0 {
+            router.handle_written(self.id, written);
+        }
+        if output.is_empty() {
+            *output = router.poll_output(self.id).unwrap_or_default();
+        }
+        let flow = router.flow(self.id);
+        if router.needs_poll() {
+            poller.wake_by_ref();
+        }
+        flow
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        let mut driven = self.shared.lock();
+        driven.router.close(self.id);
+        driven.connections.remove(&self.id);
+        driven.poller.wake_by_ref();
+    }
+}

@@ -1,0 +1,146 @@
+//! A connection whose bytes the caller handles itself, a whole read at a time.
+
+use std::future::poll_fn;
+use std::io;
+use std::mem::MaybeUninit;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes};
+use tokio::io::{AsyncWriteExt, ReadBuf};
+
+use crate::admission::Admission;
+use crate::line::{Line, Socket};
+
+/// The most that one connection is read of before every other task has had a turn.
+const READ_BYTES: usize = 64 << 10;
+
+/// The caller's side of one connection. It is dropped when the connection ends.
+///
+/// Unlike a [`Session`](crate::Session), it parses its own commands and bounds its own memory.
+pub trait Conversation: Send + 'static {
+    /// Takes one read. `is_behind` says that more was waiting in the socket.
+    fn receive(&mut self, input: &[u8], is_behind: bool);
+
+    /// The client has closed its side, and may still want its replies.
+    fn end_input(&mut self);
+
+    /// Says what to do next. `written` bytes have gone out since the last call. If `output` is empty, it is given
+    /// the next bytes to write. The task must be woken when there are more, or when the answer would change.
+    fn poll_flow(&mut self, cx: &mut Context<'_>, written: usize, output: &mut Bytes) -> Flow;
+}
+
+/// What a [`Conversation`] wants of its socket, besides writing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Flow {
+    /// It has room for more input.
+    Read,
+    /// It has none.
+    Wait,
+    /// It has handed over all of its output. Close once that is written.
+    Finish,
+    /// Close at once.
+    Abort,
+}
+
+struct Pump<S, C> {
+    socket: S,
+    conversation: C,
+    output: Bytes,
+    written: usize,
+    has_input: bool,
+}
+
+enum Event {
+    InputEnded,
+    Finished,
+}
+
+pub(crate) async fn run(
+    socket: impl Socket,
+    conversation: impl Conversation,
+    line: &Line,
+    admission: &Admission,
+) -> io::Result<()> {
+    let mut pump = Pump { socket, conversation, output: Bytes::new(), written: 0, has_input: true };
+    let first = poll_fn(|cx| pump.poll(cx)).await?;
+    let rest = async {
+        if let Event::InputEnded = first {
+            poll_fn(|cx| pump.poll(cx)).await?;
+        }
+        close(pump.socket).await
+    };
+    tokio::select! {
+        biased;
+        ended = rest => ended,
+        () = line.fallen_silent(|| admission.linger()) => Err(io::ErrorKind::TimedOut.into()),
+    }
+}
+
+/// Closing with unread input resets the connection, which can cost the client the error that says why.
+pub(crate) async fn close(mut socket: impl Socket) -> io::Result<()> {
+    socket.shutdown().await?;
+    tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.map(drop)
+}
+
+impl<S: Socket, C: Conversation> Pump<S, C> {
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Event>> {
+        let mut has_read = false;
+        loop {
+            let written = std::mem::take(&mut self.written);
+            let flow = self.conversation.poll_flow(cx, written, &mut self.output);
+            if flow == Flow::Abort {
+                return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+            }
+            let is_all_out = self.poll_write(cx)?.is_ready();
+            match flow {
+                _ if self.written > 0 => {}
+                Flow::Finish if is_all_out => return Poll::Ready(Ok(Event::Finished)),
+                Flow::Read if self.has_input && !has_read => {
+                    ready!(self.poll_read(cx));
+                    if !self.has_input {
+                        return Poll::Ready(Ok(Event::InputEnded));
+                    }
+                    has_read = true;
+                }
+                _ => return Poll::Pending,
+            }
+        }
+    }
+
+    fn poll_write(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let socket = Pin::new(&mut self.socket);
+        if self.output.is_empty() {
+            return socket.poll_flush(cx);
+        }
+        self.written = ready!(socket.poll_write(cx, &self.output))?;
+        self.output.advance(self.written);
+        if self.output.is_empty() {
+            self.output = Bytes::new();
+        }
+        Poll::Ready(if self.written == 0 { Err(io::ErrorKind::WriteZero.into()) } else { Ok(()) })
+    }
+
+    /// Reads until the socket is empty or the buffer full, and sees that the task is woken for the rest.
+    fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let mut room = [const { MaybeUninit::uninit() }; READ_BYTES];
+        let mut buffer = ReadBuf::uninit(&mut room);
+        while self.has_input && buffer.remaining() > 0 {
+            let before = buffer.remaining();
+            match Pin::new(&mut self.socket).poll_read(cx, &mut buffer) {
+                Poll::Ready(read) => self.has_input = read.is_ok() && buffer.remaining() < before,
+                Poll::Pending if buffer.filled().is_empty() => return Poll::Pending,
+                Poll::Pending => break,
+            }
+        }
+        let is_behind = buffer.remaining() == 0;
+        self.conversation.receive(buffer.filled(), is_behind);
+        if is_behind {
+            // Unlike a plain wake, this lets the runtime look at its sockets and timers first.
+            let _ = pin!(tokio::task::yield_now()).poll(cx);
+        } else if !self.has_input {
+            self.conversation.end_input();
+        }
+        Poll::Ready(())
+    }
+}

@@ -1,0 +1,213 @@
+//! One connection's unanswered requests for one group, and the ways in which each can end.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use viewsync_engine::Command;
+use viewsync_proto::Time;
+use viewsync_replica::{Caller, Run, RunReplies};
+use viewsync_resp::Protocol;
+
+use super::connection::Connection;
+use crate::Stats;
+use crate::limits::MODEST_BYTES;
+use crate::net::{GroupId, Net};
+
+const BUSY: &[u8] = b"-BUSY overloaded\r\n";
+const IN_DOUBT: &[u8] = b"-INDOUBT the write may or may not have happened\r\n";
+const ORDER_IN_DOUBT: &[u8] = b"-INDOUBT the command may have taken effect, or may yet: \
+                                do not refill the group again, but repeat this command\r\n";
+
+#[derive(Default)]
+pub struct Backlog {
+    /// Each as the owner takes it.
+    pub encoded: BytesMut,
+    pub requests: VecDeque<Request>,
+    /// While it has a run in a batch: how many of that run's requests have been given up on, and how many are left.
+    sent: Option<(usize, usize)>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub kind: Kind,
+    pub slot: u64,
+    pub part: u16,
+    pub encoded_bytes: u32,
+    /// The least that the client can have sent for it.
+    pub sent_bytes: u32,
+    /// The earliest that it may have reached the socket, and when it was read.
+    pub arrived: Time,
+    pub started: Time,
+    pub writes: bool,
+    /// Every earlier command had been answered, so it may begin a pipeline.
+    pub is_first: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Command(&'static Command),
+    Watch,
+    /// `RESUME` or `HALT`.
+    Order,
+}
+
+impl Request {
+    pub fn memory_bytes(&self) -> usize {
+        self.encoded_bytes as usize + size_of::<Request>()
+    }
+}
+
+impl Backlog {
+    fn pop(&mut self) -> Option<Request> {
+        let request = self.requests.pop_front()?;
+        self.encoded.advance(request.encoded_bytes as usize);
+        Some(request)
+    }
+}
+
+impl Connection {
+    /// The one rule for overload: what has waited beyond the deadline is refused, but not from a modest connection.
+    pub(super) fn shed(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
+        let deadline =
+            Duration::from_millis(self.deadline_ms.unwrap_or(net.groups[id].deadline_ms()));
+        let is_late = |it: &Request| net.clock.running - it.arrived > deadline;
+        while !deadline.is_zero()
+            && !self.handshake.is_operator()
+            && self.unanswered_bytes >= MODEST_BYTES
+            && let Some(backlog) =
+                self.backlogs.get_mut(&id).filter(|it| it.requests.front().is_some_and(is_late))
+            && let Some(request) = backlog.pop()
+        {
+            self.finish(net, stats, id, request, BUSY);
+        }
+    }
+
+    /// Also says whether any of them writes. They stay in the backlog until they are answered.
+    pub(super) fn take_run(
+        &mut self,
+        net: &Net,
+        id: GroupId,
+        most_bytes: usize,
+    ) -> Option<(Run, bool)> {
+        let backlog = self.backlogs.get_mut(&id)?;
+        let (mut count, mut bytes, mut has_writes) = (0, 0, false);
+        for request in &backlog.requests {
+            if count > 0 && bytes + request.encoded_bytes as usize > most_bytes {
+                break;
+            }
+            (count, bytes) = (count + 1, bytes + request.encoded_bytes as usize);
+            has_writes |= request.writes;
+        }
+        backlog.sent = Some((0, count));
+        let requests = Bytes::copy_from_slice(&backlog.encoded[..bytes]);
+        let operator = self.handshake.is_operator().then(|| self.orders.describe(net, id));
+        let caller = Caller { speaks_resp3: self.handshake.protocol == Protocol::Resp3, operator };
+        Some((Run { caller, requests }, has_writes))
+    }
+
+    /// Returns the size of the requests that were answered.
+    pub(super) fn answer(
+        &mut self,
+        net: &Net,
+        stats: &mut Stats,
+        id: GroupId,
+        replies: RunReplies,
+    ) -> usize {
+        let Some(mut backlog) = self.backlogs.remove(&id) else { return 0 };
+        let ((given_up, left), before) = (backlog.sent.unwrap_or_default(), backlog.encoded.len());
+        for reply in replies.iter().skip(given_up).take(left) {
+            let request = backlog.pop().expect("what was sent is still there");
+            self.finish(net, stats, id, request, reply);
+        }
+        let answered = before - backlog.encoded.len();
+        self.backlogs.insert(id, backlog);
+        answered
+    }
+
+    /// Its run is no longer in a batch. Returns whether it has more to send.
+    pub(super) fn unsend(&mut self, id: GroupId) -> bool {
+        let Some(backlog) = self.backlogs.get_mut(&id) else { return false };
+        backlog.sent = None;
+        !backlog.requests.is_empty() || self.backlogs.remove(&id).is_none()
+    }
+
+    /// Fails what has waited too long. Returns whether anything is left of its run or, if it has none, at all.
+    pub(super) fn expire(&mut self, net: &Net, stats: &mut Stats, id: GroupId) -> bool {
+        let is_due = |it: &Request| net.clock.running - it.arrived >= net.groups[id].patience();
+        while self.backlogs.get(&id).and_then(|it| it.requests.front()).is_some_and(is_due) {
+            self.fail_first(net, stats, id);
+        }
+        match self.backlogs.get(&id).and_then(|it| it.sent) {
+            Some((_, left)) => left > 0,
+            None => self.unsend(id),
+        }
+    }
+
+    /// Nobody will ever know what became of its run. One that only reads can be sent again.
+    pub(super) fn abandon(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
+        let Some(backlog) = self.backlogs.get(&id) else { return };
+        let (_, left) = backlog.sent.unwrap_or_default();
+        let last_write = backlog.requests.range(..left).rposition(|it| it.writes);
+        (0..last_write.map_or(0, |it| it + 1)).for_each(|_| self.fail_first(net, stats, id));
+    }
+
+    fn fail_first(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
+        let Some(backlog) = self.backlogs.get_mut(&id) else { return };
+        let Some(request) = backlog.pop() else { return };
+        let run = backlog.sent.as_mut().filter(|(_, left)| *left > 0);
+        let was_sent = run.map(|run| *run = (run.0 + 1, run.1 - 1)).is_some();
+        let reply = match request.kind {
+            Kind::Order if was_sent => ORDER_IN_DOUBT.into(),
+            _ if was_sent && request.writes => IN_DOUBT.into(),
+            _ => {
+                self.possible_writes -= u64::from(request.writes);
+                self.word_refusal(&request, &net.groups[id].unavailable()).into_bytes()
+            }
+        };
+        self.finish(net, stats, id, request, &reply);
+    }
+
+    /// In Redis, `LOADING` and `CLUSTERDOWN` mean that the server is carrying nothing out, so some clients take
+    /// them as leave to resend a whole pipeline. Here they concern one key's group, and the others go on.
+    ///
+    /// The rest of a pipeline may arrive only after an error has left. So a library that is known to resend never
+    /// gets the words that it resends on. Other clients get them when nothing that has arrived could be repeated.
+    fn word_refusal(&self, request: &Request, error: &str) -> String {
+        let is_followed = self.last_slot > request.slot || self.has_unstarted_input();
+        let may_be_followed_in =
+            |library: &[u8]| is_followed || self.handshake.library().starts_with(library);
+        match error.strip_prefix("LOADING") {
+            // go-redis resends a pipeline whose first reply is either word and then a space.
+            _ if request.is_first && may_be_followed_in(b"go-redis") => "-CLUSTERDOWN\r\n".into(),
+            // redis-py resends one with `LOADING` anywhere.
+            Some(why) if may_be_followed_in(b"redis-py") || self.possible_writes > 0 => {
+                format!("-CLUSTERDOWN{why}\r\n")
+            }
+            _ => format!("-{error}\r\n"),
+        }
+    }
+
+    fn finish(
+        &mut self,
+        net: &Net,
+        stats: &mut Stats,
+        id: GroupId,
+        request: Request,
+        mut reply: &[u8],
+    ) {
+        self.queued_bytes -= request.memory_bytes();
+        self.unanswered_bytes -= request.sent_bytes as usize;
+        self.unanswered_writes -= usize::from(request.writes);
+        match request.kind {
+            Kind::Command(command) if request.part == 0 => {
+                stats.of(command).observe(net.clock.now - request.started)
+            }
+            Kind::Command(_) => {}
+            Kind::Watch => reply = self.transaction.handle_watch_reply(reply),
+            Kind::Order => reply = self.orders.handle_reply(net, id, reply),
+        }
+        stats.note_reply(reply);
+        self.outbox.fill(request.slot, request.part, reply);
+    }
+}

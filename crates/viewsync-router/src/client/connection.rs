@@ -1,0 +1,308 @@
+//! One connection: its input, as commands that start in order.
+
+use std::collections::BTreeMap;
+
+use bytes::{Buf, Bytes, BytesMut};
+use viewsync_proto::Time;
+use viewsync_resp::{CUT_SHORT, Handshake, Request as Parsed, RequestParser, Value, split_command};
+
+use super::backlog::{Backlog, Kind, Request};
+use super::listening::Listening;
+use super::memory::Usage;
+use super::orders::Orders;
+use super::outbox::Outbox;
+use super::transaction::Transaction;
+use crate::feed::Feeds;
+use crate::limits::{REQUEST_BYTES, SPARE_BYTES};
+use crate::net::{GroupId, Net};
+use crate::{ClientId, Stats};
+
+/// All that a command can use outside its connection.
+pub struct Context<'a> {
+    pub net: &'a mut Net,
+    pub feeds: &'a mut Feeds,
+    pub stats: &'a mut Stats,
+    /// Connections that have begun to have requests for a group.
+    pub ready: &'a mut Vec<(GroupId, ClientId)>,
+    /// All but the present one.
+    pub others: &'a BTreeMap<ClientId, Box<Connection>>,
+}
+
+/// Why a command did not start.
+pub enum Halt {
+    /// It is tried again later, and nothing after it starts before.
+    Later,
+    Error(Value),
+}
+
+pub type Outcome<T = ()> = Result<T, Halt>;
+pub type Words<'a> = [&'a [u8]];
+
+pub fn fail<T>(text: impl Into<String>) -> Outcome<T> {
+    Err(Halt::Error(Value::error(text.into())))
+}
+
+pub fn number<T: std::str::FromStr>(word: &[u8]) -> Outcome<T> {
+    let parsed = str::from_utf8(word).ok().and_then(|it| it.parse().ok());
+    parsed.map_or_else(|| fail("ERR value is not an integer or out of range"), Ok)
+}
+
+/// How far a connection is from its end.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub enum Stage {
+    #[default]
+    Open,
+    InputEnded,
+    /// No more commands start.
+    Finishing,
+    Aborted,
+}
+
+pub struct Connection {
+    pub handshake: Handshake,
+    pub stage: Stage,
+    input: BytesMut,
+    parser: RequestParser,
+    /// A command that could not start yet, and since when.
+    pub held: Option<Vec<Bytes>>,
+    pub held_since: Option<Time>,
+    /// The earliest that the input may have reached the socket, and whether more is waiting there.
+    arrived: Time,
+    is_behind: bool,
+    pub read_at: Time,
+    /// When the client last took some output, or had none to take.
+    pub written_at: Time,
+    pub has_unread: bool,
+    /// When it last waited for a lookup in vain.
+    pub slow_lookup_at: Option<Time>,
+    pub deadline_ms: Option<u64>,
+
+    pub backlogs: BTreeMap<GroupId, Backlog>,
+    pub outbox: Outbox,
+    /// The memory that the backlogs take, and what the client sent for them.
+    pub queued_bytes: usize,
+    pub unanswered_bytes: usize,
+    pub unanswered_writes: usize,
+    /// All of its writes but those that are known to have been refused.
+    pub possible_writes: u64,
+    pub last_slot: u64,
+    pub last_group: Option<GroupId>,
+
+    pub transaction: Transaction,
+    pub orders: Orders,
+    pub listening: Listening,
+
+    /// What the server's totals include for it.
+    pub counted: Usage,
+    /// Its driver has yet to look since it was last woken.
+    pub is_woken: bool,
+}
+
+impl Connection {
+    pub fn new(handshake: Handshake, now: Time) -> Connection {
+        let (stage, input, parser, held, held_since, arrived, is_behind, read_at, written_at) =
+            Default::default();
+        let (slow_lookup_at, deadline_ms, backlogs, outbox, queued_bytes, unanswered_bytes) =
+            Default::default();
+        let (unanswered_writes, possible_writes, last_slot, last_group) = Default::default();
+        let (transaction, listening, counted, is_woken, has_unread) = Default::default();
+        Connection {
+            handshake,
+            stage,
+            input,
+            parser,
+            held,
+            held_since,
+            arrived,
+            is_behind,
+            read_at,
+            written_at,
+            slow_lookup_at,
+            deadline_ms,
+            backlogs,
+            outbox,
+            queued_bytes,
+            unanswered_bytes,
+            unanswered_writes,
+            possible_writes,
+            last_slot,
+            last_group,
+            transaction,
+            orders: Orders::new(now),
+            listening,
+            counted,
+            is_woken,
+            has_unread,
+        }
+    }
+
+    pub fn id(&self) -> ClientId {
+        self.handshake.id()
+    }
+
+    pub fn usage(&self) -> Usage {
+        let held = self.held.iter().flatten().map(Bytes::len).sum::<usize>();
+        let unstarted =
+            self.input.len() + self.parser.held_bytes() + held + self.transaction.bytes();
+        Usage {
+            requests: unstarted + self.queued_bytes + self.outbox.slot_bytes(),
+            writable: self.outbox.writable_bytes,
+            held: self.outbox.held_bytes,
+        }
+    }
+
+    pub fn has_unstarted_input(&self) -> bool {
+        self.held.is_some() || self.is_behind || self.parser.is_inside_a_command(&self.input)
+    }
+
+    pub fn receive(&mut self, input: &[u8], is_behind: bool, now: Time) {
+        if !std::mem::replace(&mut self.is_behind, is_behind) {
+            self.arrived = now;
+        }
+        self.read_at = now;
+        self.input.extend_from_slice(input);
+    }
+
+    /// Starts commands until the input runs out, and then returns true. It stops sooner at one that has to wait,
+    /// or once small commands have had large replies.
+    pub fn advance(&mut self, cx: &mut Context) -> bool {
+        let mut input = std::mem::take(&mut self.input);
+        let is_done = self.start_all(cx, &mut input).is_some() || self.stage >= Stage::Finishing;
+        // A buffer that is nearly empty is not kept.
+        self.input = if is_done { BytesMut::from(&input[..]) } else { input };
+        if is_done && self.stage == Stage::InputEnded {
+            self.stage = Stage::Finishing;
+            if self.parser.is_inside_a_command(&self.input) {
+                self.say(cx, Value::error(CUT_SHORT));
+            }
+        }
+        is_done
+    }
+
+    fn start_all(&mut self, cx: &mut Context, input: &mut BytesMut) -> Option<()> {
+        (self.stage < Stage::Finishing && self.finish_order(cx)).then_some(())?;
+        if let Some(words) = self.held.take() {
+            self.start_or_hold(cx, &Vec::from_iter(words.iter().map(|it| &it[..])))?;
+        }
+        let unread = |it: &Connection| it.outbox.writable_bytes + it.outbox.held_bytes;
+        let most_unread = unread(self) + SPARE_BYTES;
+        let may_go_on = |it: &Connection| {
+            it.stage < Stage::Finishing && !it.orders.is_under_way() && unread(it) < most_unread
+        };
+        loop {
+            let (mut rest, mut words) = (&input[..], Vec::with_capacity(8));
+            let mut is_plain = self.parser.is_between_commands() && self.handshake.is_admitted();
+            while is_plain && may_go_on(self) && split_command(&mut rest, &mut words).is_some() {
+                is_plain = self.start_or_hold(cx, &words).is_some();
+            }
+            input.advance(input.len() - rest.len());
+            (self.held.is_none() && may_go_on(self)).then_some(())?;
+            let max = self.handshake.command_bytes(REQUEST_BYTES);
+            match self.parser.parse(input, max) {
+                Ok(None) => return Some(()),
+                Ok(Some(Parsed::Command(words))) => {
+                    self.start_or_hold(cx, &Vec::from_iter(words.iter().map(|it| &it[..])))?;
+                }
+                Ok(Some(Parsed::TooLarge)) => {
+                    self.refuse(
+                        cx,
+                        Value::error(format!("ERR command is larger than {max} bytes")),
+                    );
+                    if !self.handshake.is_admitted() {
+                        self.stage = Stage::Finishing;
+                    }
+                }
+                Err(error) => {
+                    self.say(cx, Value::error(format!("ERR {error}")));
+                    self.stage = Stage::Finishing;
+                }
+            }
+        }
+    }
+
+    fn start_or_hold(&mut self, cx: &mut Context, words: &Words) -> Option<()> {
+        match self.start(cx, words) {
+            Ok(()) => {}
+            Err(Halt::Error(error)) => self.refuse(cx, error),
+            Err(Halt::Later) => {
+                self.held = Some(words.iter().map(|it| Bytes::copy_from_slice(it)).collect());
+                self.held_since.get_or_insert(cx.net.clock.running);
+                return None;
+            }
+        }
+        self.held_since = None;
+        Some(())
+    }
+
+    fn refuse(&mut self, cx: &mut Context, error: Value) {
+        self.transaction.doom();
+        self.say(cx, error);
+    }
+
+    /// Answers the present command.
+    pub fn say(&mut self, cx: &mut Context, reply: Value) {
+        let mut encoded = BytesMut::new();
+        reply.encode(self.handshake.protocol, &mut encoded);
+        cx.stats.note_reply(&encoded);
+        self.outbox.push(&encoded);
+    }
+
+    /// For a command that must follow all earlier ones.
+    pub fn once_settled(&self) -> Outcome {
+        if self.outbox.is_settled() { Ok(()) } else { Err(Halt::Later) }
+    }
+
+    /// Sends the present command to one group.
+    pub fn send(
+        &mut self,
+        cx: &mut Context,
+        id: GroupId,
+        kind: Kind,
+        writes: bool,
+        words: &Words,
+        encode: impl FnOnce(&mut BytesMut),
+    ) {
+        self.last_slot = self.outbox.reserve(None);
+        let request = self.request(cx, kind, writes, words);
+        self.enqueue(cx, id, request, encode);
+    }
+
+    /// For the last slot.
+    pub fn request(&self, cx: &Context, kind: Kind, writes: bool, words: &Words) -> Request {
+        Request {
+            kind,
+            slot: self.last_slot,
+            part: 0,
+            encoded_bytes: 0,
+            sent_bytes: words.iter().map(|word| word.len() as u32 + 1).sum(),
+            arrived: self.arrived,
+            started: cx.net.clock.now,
+            writes,
+            is_first: self.outbox.is_next(self.last_slot),
+        }
+    }
+
+    pub fn enqueue(
+        &mut self,
+        cx: &mut Context,
+        id: GroupId,
+        mut request: Request,
+        encode: impl FnOnce(&mut BytesMut),
+    ) {
+        let client = self.id();
+        let backlog = self.backlogs.entry(id).or_insert_with(|| {
+            cx.ready.push((id, client));
+            Backlog::default()
+        });
+        let before = backlog.encoded.len();
+        backlog.encoded.reserve(request.sent_bytes as usize + 32);
+        encode(&mut backlog.encoded);
+        request.encoded_bytes = (backlog.encoded.len() - before) as u32;
+        backlog.requests.push_back(request);
+        self.queued_bytes += request.memory_bytes();
+        self.unanswered_bytes += request.sent_bytes as usize;
+        self.unanswered_writes += usize::from(request.writes);
+        self.possible_writes += u64::from(request.writes);
+        self.last_group = Some(id);
+    }
+}

@@ -1,0 +1,144 @@
+//! Where each command goes.
+
+use bytes::Bytes;
+use viewsync_engine::{CROSS_SLOT, Command, Route};
+use viewsync_replica::request;
+use viewsync_resp::Step;
+
+use super::backlog::Kind;
+use super::connection::{Connection, Context, Halt, Outcome, Stage, Words, fail};
+use crate::net::GroupId;
+use crate::timing::PATIENCE;
+
+const NO_GROUP: &str = "ERR the fleet file has no group";
+
+/// The groups that some keys are in.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Span {
+    #[default]
+    Any,
+    One(GroupId),
+    Several,
+}
+
+impl Span {
+    pub fn and(self, other: Span) -> Span {
+        match (self, other) {
+            (Span::Any, span) | (span, Span::Any) => span,
+            _ if self == other => self,
+            _ => Span::Several,
+        }
+    }
+
+    /// A command with no key always goes to the same group.
+    pub fn group(self, cx: &Context) -> Outcome<GroupId> {
+        match self {
+            Span::Any => {
+                cx.net.groups.holders().first().copied().map_or_else(|| fail(NO_GROUP), Ok)
+            }
+            Span::One(id) => Ok(id),
+            Span::Several => fail(CROSS_SLOT.text()),
+        }
+    }
+}
+
+impl Connection {
+    pub(super) fn start(&mut self, cx: &mut Context, words: &Words) -> Outcome {
+        if !self.handshake.is_admitted() {
+            return self.greet(cx, words);
+        }
+        self.check_allowed_while_subscribed(words[0])?;
+        let command = match Command::resolve(words) {
+            Ok(command) => command,
+            Err(error) => return self.start_own(cx, words).unwrap_or_else(|| fail(error.text())),
+        };
+        if matches!(command.name, "ping" | "echo") && !self.transaction.is_open() {
+            return self.ping(cx, words);
+        }
+        self.orders.check_not_barred(&self.handshake)?;
+        if command.route == Route::Connection {
+            self.control_transaction(cx, command, words)?;
+        } else {
+            self.start_data(cx, command, words)?;
+        }
+        self.orders.has_written |= command.writes && self.handshake.is_operator();
+        cx.stats.of(command).started += 1;
+        Ok(())
+    }
+
+    /// A command that the handshake knows.
+    pub(super) fn greet(&mut self, cx: &mut Context, words: &Words) -> Outcome {
+        match self.handshake.step(words.iter().map(|it| Bytes::copy_from_slice(it)).collect()) {
+            Step::Answer(reply) => self.say(cx, reply),
+            Step::AnswerAndClose(reply) => {
+                self.say(cx, reply);
+                self.stage = Stage::Finishing;
+            }
+            // A place has come free, and it needs no token.
+            Step::Call(_) => return self.start(cx, words),
+        }
+        Ok(())
+    }
+
+    fn start_data(
+        &mut self,
+        cx: &mut Context,
+        command: &'static Command,
+        words: &Words,
+    ) -> Outcome {
+        let span = match command.route {
+            Route::EveryGroup if cx.net.groups.holders().len() > 1 => Span::Several,
+            // Subscribers hear of every group, so it can go wherever the rest of its transaction does.
+            Route::Channel if command.name == "publish" && self.transaction.is_open() => Span::Any,
+            Route::Channel => cx.net.groups.home_of_channel(words[1]).map_or(Span::Any, Span::One),
+            _ => self.span_of(cx, command.keys(words))?,
+        };
+        self.track_reads(cx, command, words)?;
+        if self.transaction.is_open() {
+            return self.queue(command, words, span);
+        }
+        match (span, command.route) {
+            (Span::Several, Route::EachKey) => self.send_to_each_key(cx, command, words),
+            (Span::Several, Route::EveryGroup) => self.send_to_every_group(cx, command, words),
+            _ => {
+                let (id, kind) = (span.group(cx)?, Kind::Command(command));
+                self.send(cx, id, kind, command.writes, words, |out| request::command(out, words));
+                Ok(())
+            }
+        }
+    }
+
+    /// Any lookups that they need are made side by side.
+    pub(super) fn span_of<'a>(
+        &mut self,
+        cx: &mut Context,
+        keys: impl Iterator<Item = &'a [u8]>,
+    ) -> Outcome<Span> {
+        let mut span = Ok(Span::Any);
+        for key in keys {
+            let group = self.group_of(cx, key);
+            span = span.and_then(|span| Ok(span.and(Span::One(group?))));
+        }
+        span
+    }
+
+    /// A key for which the directory has only a guess is looked up first. A connection that has lately waited
+    /// for that in vain goes by the guess at once.
+    pub(super) fn group_of(&mut self, cx: &mut Context, key: &[u8]) -> Outcome<GroupId> {
+        let guess = match cx.net.groups.place(key) {
+            Some(place) if place.is_certain || !cx.net.groups[place.group].is_outside() => {
+                return Ok(place.group);
+            }
+            guess => guess.map(|place| place.group),
+        };
+        let now = cx.net.clock.running;
+        let is_impatient =
+            guess.is_some() && self.slow_lookup_at.is_some_and(|at| now - at < PATIENCE);
+        match cx.net.look_up_key(key, guess) {
+            None if !is_impatient => return Err(Halt::Later),
+            Some(true) if !is_impatient => self.slow_lookup_at = Some(now),
+            _ => {}
+        }
+        guess.map_or_else(|| fail(cx.net.groups.homeless(key)), Ok)
+    }
+}

@@ -1,0 +1,345 @@
+//! The commands for subscriptions and tracking, and what their clients are sent unasked.
+
+use bytes::{Bytes, BytesMut};
+use viewsync_engine::{Command, matches_pattern};
+use viewsync_resp::{Protocol, Value, encode_command};
+
+use super::connection::{Connection, Context, Halt, Outcome, Stage, Words, fail, number};
+use crate::ClientId;
+use crate::feed::{INVALIDATIONS, Kind, Origin, Push, Tracker};
+use crate::limits::{TOPIC_BYTES, UNREAD_PUSH_BYTES};
+
+const MOST_PREFIXES: usize = 64;
+const WHILE_SUBSCRIBED: [&str; 9] = [
+    "subscribe",
+    "psubscribe",
+    "ssubscribe",
+    "unsubscribe",
+    "punsubscribe",
+    "sunsubscribe",
+    "ping",
+    "quit",
+    "reset",
+];
+
+#[derive(Default)]
+pub struct Listening {
+    /// Its subscriptions, and of those the sharded ones apart.
+    counts: [usize; 2],
+    /// What the feeds must have reached before the present command is answered.
+    awaited_version: Option<u64>,
+    tracking: Option<Tracking>,
+    /// `CLIENT CACHING` has been sent for the next request.
+    is_excepted: bool,
+}
+
+#[derive(Clone, Default, PartialEq)]
+struct Tracking {
+    mode: Mode,
+    redirect: Option<ClientId>,
+    prefixes: Vec<Bytes>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Mode {
+    #[default]
+    EveryRead,
+    OptIn,
+    OptOut,
+    Broadcast,
+}
+
+impl Listening {
+    pub fn end_request(&mut self) {
+        self.is_excepted = false;
+    }
+
+    fn count(&mut self, kind: Kind) -> &mut usize {
+        &mut self.counts[usize::from(kind == Kind::Shard)]
+    }
+}
+
+fn bulk(word: &[u8]) -> Value {
+    Value::Bulk(Bytes::copy_from_slice(word))
+}
+
+/// Subscriptions.
+impl Connection {
+    fn only_listens(&self) -> bool {
+        self.listening.counts != [0, 0] && self.handshake.protocol == Protocol::Resp2
+    }
+
+    pub(super) fn check_allowed_while_subscribed(&self, name: &[u8]) -> Outcome {
+        if !self.only_listens()
+            || WHILE_SUBSCRIBED.iter().any(|it| name.eq_ignore_ascii_case(it.as_bytes()))
+        {
+            return Ok(());
+        }
+        fail(format!(
+            "ERR Can't execute '{}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context",
+            name[..name.len().min(64)].to_ascii_lowercase().escape_ascii()
+        ))
+    }
+
+    pub(super) fn ping(&mut self, cx: &mut Context, words: &Words) -> Outcome {
+        if !self.only_listens() || words.len() > 2 {
+            return self.greet(cx, words);
+        }
+        self.receive_push(Push::Message(&[b"pong", words.get(1).unwrap_or(&&b""[..])]));
+        Ok(())
+    }
+
+    /// It is answered once the owners know of it, so whatever is published afterwards reaches it.
+    pub(super) fn subscribe(
+        &mut self,
+        cx: &mut Context,
+        name: &'static str,
+        kind: Kind,
+        topics: &Words,
+    ) -> Outcome {
+        self.once_settled()?;
+        if self.listening.awaited_version.is_none() {
+            if topics.iter().any(|it| it.len() > TOPIC_BYTES) {
+                return fail("ERR a channel or a pattern is larger than 1 KiB");
+            } else if !cx.feeds.topics.has_room_for(topics) {
+                return fail("ERR this server has no room for more subscriptions");
+            }
+        }
+        let client = self.id();
+        self.await_feeds(cx, |cx| cx.feeds.subscribe(client, kind, topics))?;
+        let published = topics
+            .iter()
+            .filter(|it| kind != Kind::Pattern && Origin::of(kind, it) == Origin::Publishers);
+        let lost = published
+            .filter_map(|it| cx.net.groups.home_of_channel(it))
+            .find(|id| cx.feeds.is_lost(*id));
+        for topic in topics {
+            let is_new = cx.feeds.topics.confirm(client, kind, topic);
+            if lost.is_none() {
+                *self.listening.count(kind) += usize::from(is_new);
+                self.confirm(name, kind, bulk(topic));
+            } else if is_new {
+                cx.feeds.unsubscribe(client, kind, topic);
+            }
+        }
+        let Some(id) = lost else { return Ok(()) };
+        // Libraries subscribe again when they have reconnected, but few do after an error.
+        self.stage = Stage::Finishing;
+        fail(cx.net.groups[id].unavailable())
+    }
+
+    pub(super) fn unsubscribe(
+        &mut self,
+        cx: &mut Context,
+        name: &'static str,
+        kind: Kind,
+        topics: &Words,
+    ) -> Outcome {
+        let all = if topics.is_empty() { cx.feeds.topics.of(self.id(), kind) } else { Vec::new() };
+        if topics.is_empty() && all.is_empty() {
+            self.confirm(name, kind, Value::Null);
+        }
+        for topic in topics.iter().copied().chain(all.iter().map(|it| &it[..])) {
+            *self.listening.count(kind) -=
+                usize::from(cx.feeds.unsubscribe(self.id(), kind, topic));
+            self.confirm(name, kind, bulk(topic));
+        }
+        Ok(())
+    }
+
+    fn confirm(&mut self, name: &'static str, kind: Kind, topic: Value) {
+        let count = Value::Integer(*self.listening.count(kind) as i64);
+        self.push_values([Value::bulk(name), topic, count]);
+    }
+
+    /// `begin` is called only at the command's first try.
+    fn await_feeds(
+        &mut self,
+        cx: &mut Context,
+        begin: impl FnOnce(&mut Context) -> u64,
+    ) -> Outcome {
+        self.listening.awaited_version.get_or_insert_with(|| begin(cx));
+        let reached = self.listening.awaited_version.take_if(|it| cx.feeds.has_reached(*it));
+        reached.map(drop).ok_or(Halt::Later)
+    }
+}
+
+/// `PUBSUB`, which speaks only of this server's clients.
+pub fn describe_topics(cx: &Context, verb: &[u8], args: &Words) -> Outcome<Value> {
+    let verb = verb.to_ascii_lowercase();
+    let topics =
+        cx.feeds.topics.all(if verb.starts_with(b"shard") { Kind::Shard } else { Kind::Channel });
+    let count = |topic: &[u8]| Value::Integer(topics.get(topic).map_or(0, |it| it.len() as i64));
+    Ok(match (&verb[..], args) {
+        (b"channels" | b"shardchannels", [] | [_]) => {
+            let listed =
+                topics.keys().filter(|it| args.iter().all(|pattern| matches_pattern(pattern, it)));
+            Value::array(listed.cloned().map(Value::Bulk))
+        }
+        (b"numsub" | b"shardnumsub", _) => {
+            Value::array(args.iter().flat_map(|it| [bulk(it), count(it)]))
+        }
+        (b"numpat", []) => Value::Integer(cx.feeds.topics.all(Kind::Pattern).len() as i64),
+        _ => return fail("ERR syntax error"),
+    })
+}
+
+impl Tracking {
+    fn parse(mut options: &Words) -> Outcome<Tracking> {
+        let mut tracking = Tracking::default();
+        while let [option, rest @ ..] = options {
+            options = rest;
+            match (&option.to_ascii_lowercase()[..], rest, tracking.mode) {
+                (b"redirect", [id, rest @ ..], _) => {
+                    (tracking.redirect, options) = (Some(number(id)?), rest)
+                }
+                (b"prefix", [prefix, rest @ ..], _) if prefix.len() <= TOPIC_BYTES => {
+                    tracking.prefixes.push(Bytes::copy_from_slice(prefix));
+                    options = rest;
+                }
+                (b"bcast", _, Mode::EveryRead) => tracking.mode = Mode::Broadcast,
+                (b"optin", _, Mode::EveryRead) => tracking.mode = Mode::OptIn,
+                (b"optout", _, Mode::EveryRead) => tracking.mode = Mode::OptOut,
+                // An edit does not say whose it is. An invalidation too many does no harm.
+                (b"noloop", ..) => {}
+                _ => return fail("ERR syntax error"),
+            }
+        }
+        match (tracking.mode, tracking.prefixes.len()) {
+            (Mode::Broadcast, 0) => tracking.prefixes.push(Bytes::new()),
+            (Mode::Broadcast, _) | (_, 0) => {}
+            _ => return fail("ERR PREFIX option requires BCAST mode to be enabled"),
+        }
+        Ok(tracking)
+    }
+}
+
+/// Tracking.
+impl Connection {
+    /// The subcommands of `CLIENT` that concern it.
+    pub(super) fn control_tracking(
+        &mut self,
+        cx: &mut Context,
+        verb: &[u8],
+        args: &Words,
+    ) -> Option<Outcome<Value>> {
+        let (first, tracking) =
+            (args.first().map(|it| it.to_ascii_lowercase()), self.listening.tracking.as_ref());
+        Some(match (verb, first.as_deref(), tracking.map(|it| it.mode)) {
+            (b"tracking", Some(b"on"), _) => self.begin_tracking(cx, &args[1..]),
+            (b"tracking", Some(b"off"), _) => {
+                self.listening.tracking = None;
+                cx.feeds.track(self.id(), None);
+                Ok(Value::OK)
+            }
+            (b"tracking", ..) => fail("ERR syntax error"),
+            (b"caching", Some(b"yes"), Some(Mode::OptIn))
+            | (b"caching", Some(b"no"), Some(Mode::OptOut)) => {
+                self.listening.is_excepted = true;
+                Ok(Value::OK)
+            }
+            (b"caching", ..) => fail(
+                "ERR CLIENT CACHING takes YES when tracking is OPTIN, and NO when it is OPTOUT",
+            ),
+            (b"getredir", None, _) => {
+                Ok(Value::Integer(tracking.map_or(-1, |it| it.redirect.unwrap_or(0) as i64)))
+            }
+            _ => return None,
+        })
+    }
+
+    fn begin_tracking(&mut self, cx: &mut Context, options: &Words) -> Outcome<Value> {
+        let (mut new, old, client) =
+            (Tracking::parse(options)?, self.listening.tracking.clone(), self.id());
+        new.prefixes.extend(old.iter().flat_map(|it| it.prefixes.clone()));
+        new.prefixes.sort();
+        new.prefixes.dedup_by(|next, kept| next.starts_with(kept));
+        if new.redirect.is_some_and(|to| to != client && !cx.others.contains_key(&to)) {
+            return fail("ERR The client ID you want redirect to does not exist");
+        } else if old.as_ref().is_some_and(|old| old.mode != new.mode) {
+            return fail("ERR turn tracking off before you switch its mode");
+        } else if new.prefixes.len() > MOST_PREFIXES {
+            return fail("ERR a connection can track 64 prefixes");
+        }
+        if new.mode == Mode::Broadcast {
+            self.await_feeds(cx, |cx| {
+                cx.feeds.track(client, Some(Tracker::Broadcast(new.prefixes.clone())))
+            })?;
+        } else if old.is_none() {
+            cx.feeds.track(client, Some(Tracker::Reads(Default::default())));
+        }
+        self.listening.tracking = Some(new);
+        Ok(Value::OK)
+    }
+
+    /// A key is noted before it is read, and an invalidation waits behind the replies that are due. So a write
+    /// that the read has missed is always told of afterwards.
+    pub(super) fn track_reads(
+        &mut self,
+        cx: &mut Context,
+        command: &Command,
+        words: &Words,
+    ) -> Outcome {
+        let is_tracked = match self.listening.tracking.as_ref().map(|it| it.mode) {
+            None | Some(Mode::Broadcast) => return Ok(()),
+            Some(Mode::EveryRead) => true,
+            Some(mode) => self.listening.is_excepted == (mode == Mode::OptIn),
+        };
+        if is_tracked && (!command.writes || command.name.starts_with("eval")) {
+            for key in command.keys(words) {
+                let id = self.group_of(cx, key)?;
+                if !cx.feeds.covers(self.id(), id) {
+                    return Err(Halt::Later);
+                }
+            }
+            command
+                .keys(words)
+                .for_each(|key| self.transaction.note_read(cx, self.handshake.id(), key));
+        }
+        self.listening.is_excepted &= self.transaction.is_open();
+        Ok(())
+    }
+}
+
+/// What is sent unasked.
+impl Connection {
+    pub(super) fn receive_push(&mut self, push: Push) {
+        let is_far_behind = self.outbox.writable_bytes + self.outbox.held_bytes > UNREAD_PUSH_BYTES;
+        match (push, self.listening.tracking.as_ref().map(|it| it.redirect)) {
+            _ if self.stage >= Stage::Finishing => {}
+            (Push::Invalidate(_), None) => {}
+            _ if is_far_behind => self.stage = Stage::Aborted,
+            (Push::Close, _) => self.stage = Stage::Finishing,
+            (Push::Message(words), _) => self.push_array(|_, out| encode_command(words, out)),
+            (Push::Invalidate(key), Some(None)) => self.invalidate(key),
+            (Push::Invalidate(key), Some(Some(to))) => {
+                self.outbox.push_redirect(to, key.map(Bytes::copy_from_slice))
+            }
+        }
+    }
+
+    pub(super) fn invalidate(&mut self, key: Option<&[u8]>) {
+        let keys = key.map_or(Value::Null, |key| Value::array([bulk(key)]));
+        if self.outbox.writable_bytes > UNREAD_PUSH_BYTES {
+            self.stage = Stage::Aborted;
+        } else if self.handshake.protocol == Protocol::Resp3 {
+            self.push_values([Value::bulk("invalidate"), keys]);
+        } else if self.only_listens() {
+            self.push_values([Value::bulk("message"), Value::bulk(INVALIDATIONS), keys]);
+        }
+    }
+
+    fn push_values(&mut self, values: impl IntoIterator<Item = Value>) {
+        self.push_array(|protocol, out| Value::array(values).encode(protocol, out));
+    }
+
+    /// In RESP3 a push is an array with another first byte.
+    fn push_array(&mut self, encode: impl FnOnce(Protocol, &mut BytesMut)) {
+        let mut encoded = BytesMut::new();
+        encode(self.handshake.protocol, &mut encoded);
+        if self.handshake.protocol == Protocol::Resp3 {
+            encoded[0] = b'>';
+        }
+        self.outbox.push(&encoded);
+    }
+}

@@ -1,0 +1,335 @@
+//! Connections: their commands, their replies in order, and the memory that they share.
+
+mod backlog;
+mod connection;
+mod dispatch;
+mod listening;
+mod memory;
+mod orders;
+mod outbox;
+mod own;
+mod scatter;
+mod sentinel;
+mod transaction;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use connection::{Connection, Context, Stage};
+use memory::{Memory, PASS_LASTS, Usage};
+pub use own::specs;
+pub use sentinel::switch_master;
+use viewsync_proto::Time;
+use viewsync_replica::{Run, RunReplies};
+use viewsync_resp::{Flow, Handshake};
+
+use crate::feed::{Feeds, Push};
+use crate::net::{GroupId, Net};
+use crate::timing::TICK;
+use crate::{Action, ClientId, Stats};
+
+#[derive(Default)]
+pub struct Clients {
+    connections: BTreeMap<ClientId, Box<Connection>>,
+    memory: Memory,
+    pub stats: Stats,
+    /// Connections that have requests for a group, and that its lane does not know of.
+    pub ready: Vec<(GroupId, ClientId)>,
+    /// Those whose requests wait for replies to be read.
+    parked: Vec<(GroupId, ClientId)>,
+    /// Those that have input that could not start.
+    blocked: BTreeSet<ClientId>,
+    /// Those that are not being read from.
+    paused: BTreeSet<ClientId>,
+    /// Those that something has happened to since the last poll.
+    touched: Vec<ClientId>,
+    next_tick: Time,
+    pub needs_poll: bool,
+}
+
+/// For the driver.
+impl Clients {
+    pub fn len(&self) -> usize {
+        self.connections.len()
+    }
+
+    pub fn open(&mut self, handshake: Handshake, now: Time) -> ClientId {
+        let id = handshake.id();
+        self.connections.insert(id, Box::new(Connection::new(handshake, now)));
+        id
+    }
+
+    pub fn close(&mut self, id: ClientId) {
+        if let Some(mut connection) = self.connections.remove(&id) {
+            self.memory.recount(&mut connection.counted, Usage::default());
+        }
+        self.memory.pass.take_if(|it| *it == id);
+        self.blocked.remove(&id);
+        self.paused.remove(&id);
+        self.needs_poll = true;
+    }
+
+    pub fn handle_input(
+        &mut self,
+        net: &mut Net,
+        feeds: &mut Feeds,
+        id: ClientId,
+        input: &[u8],
+        is_behind: bool,
+    ) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.receive(input, is_behind, net.clock.running);
+        self.advance(net, feeds, id);
+        self.settle(net, id);
+        self.needs_poll = true;
+    }
+
+    pub fn end_input(&mut self, id: ClientId) {
+        if let Some(connection) = self.connections.get_mut(&id).filter(|it| it.stage == Stage::Open)
+        {
+            (connection.stage, self.needs_poll) = (Stage::InputEnded, true);
+            self.blocked.insert(id);
+            self.touched.push(id);
+        }
+    }
+
+    pub fn take_output(&mut self, id: ClientId) -> Option<Bytes> {
+        self.connections.get_mut(&id)?.outbox.take()
+    }
+
+    pub fn handle_written(&mut self, id: ClientId, bytes: usize, now: Time) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        self.needs_poll |= self.memory.patience_with_readers().is_some();
+        (connection.outbox.writable_bytes, connection.written_at) =
+            (connection.outbox.writable_bytes - bytes, now);
+        connection.has_unread = connection.outbox.writable_bytes > 0;
+        let usage = connection.usage();
+        self.memory.recount(&mut connection.counted, usage);
+        if self.blocked.contains(&id) {
+            self.touched.push(id);
+            self.needs_poll = true;
+        }
+    }
+
+    pub fn flow(&mut self, id: ClientId) -> Flow {
+        let Some(connection) = self.connections.get_mut(&id) else { return Flow::Abort };
+        connection.is_woken = false;
+        match connection.stage {
+            Stage::Open if !self.blocked.contains(&id) && self.memory.may_read(connection) => {
+                self.needs_poll |= self.memory.pass == Some(id);
+                Flow::Read
+            }
+            Stage::Finishing
+                if connection.outbox.is_settled() && !connection.outbox.has_output() =>
+            {
+                Flow::Finish
+            }
+            stage => {
+                self.paused.extend((stage == Stage::Open).then_some(id));
+                Flow::Wait
+            }
+        }
+    }
+}
+
+/// For a lane. [`backlog`] says what each does.
+impl Clients {
+    pub fn has_writes(&self, id: ClientId) -> bool {
+        self.connections.get(&id).is_some_and(|it| it.unanswered_writes > 0)
+    }
+
+    /// With `None`, the lane hears of the connection again when it has something to send.
+    pub fn take_run(
+        &mut self,
+        net: &Net,
+        id: ClientId,
+        group: GroupId,
+        most_bytes: usize,
+    ) -> Option<(Run, bool)> {
+        let connection = self.connections.get_mut(&id)?;
+        let before = connection.queued_bytes;
+        connection.shed(net, &mut self.stats, group);
+        self.touched.extend((connection.queued_bytes < before).then_some(id));
+        let slot =
+            connection.unsend(group).then(|| connection.backlogs[&group].requests[0].slot)?;
+        if !self.memory.may_send(connection, slot) {
+            self.parked.push((group, id));
+            return None;
+        }
+        connection.take_run(net, group, most_bytes)
+    }
+
+    pub fn answer(
+        &mut self,
+        net: &Net,
+        id: ClientId,
+        group: GroupId,
+        replies: RunReplies,
+    ) -> usize {
+        self.change(id, |connection, stats| connection.answer(net, stats, group, replies))
+    }
+
+    pub fn unsend(&mut self, id: ClientId, group: GroupId) -> bool {
+        self.connections.get_mut(&id).is_some_and(|connection| connection.unsend(group))
+    }
+
+    pub fn expire(&mut self, net: &Net, id: ClientId, group: GroupId) -> bool {
+        self.change(id, |connection, stats| connection.expire(net, stats, group))
+    }
+
+    pub fn abandon(&mut self, net: &Net, id: ClientId, group: GroupId) {
+        self.change(id, |connection, stats| connection.abandon(net, stats, group));
+    }
+
+    fn change<T: Default>(
+        &mut self,
+        id: ClientId,
+        act: impl FnOnce(&mut Connection, &mut Stats) -> T,
+    ) -> T {
+        let Some(connection) = self.connections.get_mut(&id) else { return T::default() };
+        let before = connection.queued_bytes;
+        let outcome = act(connection, &mut self.stats);
+        self.touched.extend((connection.queued_bytes < before).then_some(id));
+        outcome
+    }
+}
+
+impl Clients {
+    /// For the feeds.
+    pub fn sink(&mut self) -> impl FnMut(ClientId, Push) {
+        |id, push| {
+            let Some(connection) = self.connections.get_mut(&id) else { return };
+            match self.memory.may_push(connection) {
+                true => connection.receive_push(push),
+                false => connection.stage = Stage::Aborted,
+            }
+            if self.touched.last() != Some(&id) {
+                self.touched.push(id);
+            }
+            let usage = connection.usage();
+            self.memory.recount(&mut connection.counted, usage);
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.touched.is_empty() || !self.ready.is_empty()
+    }
+
+    pub fn poll(&mut self, net: &mut Net, feeds: &mut Feeds) {
+        let is_tick = net.clock.running >= self.next_tick;
+        if std::mem::take(&mut net.has_news) || is_tick {
+            self.touched.extend(&self.blocked);
+        }
+        let mut touched = std::mem::take(&mut self.touched);
+        touched.sort_unstable();
+        touched.dedup();
+        for id in touched {
+            if self.blocked.contains(&id) {
+                self.advance(net, feeds, id);
+            }
+            self.settle(net, id);
+        }
+        if is_tick {
+            self.next_tick = net.clock.running + TICK;
+            self.close_those_in_the_way(net);
+        }
+        self.release(net);
+        if !self.blocked.is_empty()
+            || self.memory.pass.is_some()
+            || self.memory.patience_with_readers().is_some()
+        {
+            net.clock.has_reached(self.next_tick);
+        }
+    }
+
+    fn advance(&mut self, net: &mut Net, feeds: &mut Feeds, id: ClientId) {
+        let Some(mut connection) = self.connections.remove(&id) else { return };
+        let Clients { stats, ready, connections: others, .. } = self;
+        let mut cx = Context { net, feeds, stats, ready, others };
+        match self.memory.may_start_commands(&connection) && connection.advance(&mut cx) {
+            true => self.blocked.remove(&id),
+            false => self.blocked.insert(id),
+        };
+        self.connections.insert(id, connection);
+    }
+
+    /// Does what follows from any change to a connection.
+    fn settle(&mut self, net: &mut Net, id: ClientId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.stage == Stage::Aborted {
+            return self.abort(net, id);
+        }
+        if !std::mem::replace(&mut connection.has_unread, connection.outbox.writable_bytes > 0) {
+            connection.written_at = net.clock.running;
+        }
+        let usage = connection.usage();
+        self.memory.recount(&mut connection.counted, usage);
+        self.memory.pass.take_if(|it| *it == id && usage.requests < crate::limits::SPARE_BYTES);
+        if connection.outbox.has_output() || connection.stage == Stage::Finishing {
+            wake(net, connection);
+        }
+        for (to, key) in std::mem::take(&mut connection.outbox.redirects) {
+            match self.connections.get_mut(&to) {
+                Some(target) => target.invalidate(key.as_deref()),
+                None => self.sink()(id, Push::Close),
+            }
+            self.touched.push(to);
+        }
+    }
+
+    /// Lets those go on that were waiting for memory.
+    fn release(&mut self, net: &mut Net) {
+        let Clients { connections, memory, blocked, paused, parked, ready, .. } = self;
+        paused.retain(|id| {
+            let Some(connection) = connections.get_mut(id) else { return false };
+            let may_read = !blocked.contains(id) && memory.may_read(connection);
+            if may_read {
+                connection.read_at = net.clock.running;
+                wake(net, connection);
+            }
+            !may_read
+        });
+        ready.extend(parked.extract_if(.., |(group, id)| {
+            connections
+                .get(id)
+                .is_none_or(|it| memory.may_send(it, it.backlogs[group].requests[0].slot))
+        }));
+    }
+
+    fn close_those_in_the_way(&mut self, net: &mut Net) {
+        let now = net.clock.running;
+        while let Some(patience) = self.memory.patience_with_readers()
+            && let deaf = self
+                .connections
+                .values()
+                .filter(|it| it.has_unread && now - it.written_at >= patience)
+            && let Some((bytes, id)) = deaf.map(|it| (it.counted.writable, it.id())).max()
+        {
+            tracing::warn!(
+                bytes,
+                "too many replies are unread: closing a client that has stopped reading"
+            );
+            self.abort(net, id);
+        }
+        let holder = self.memory.pass.and_then(|id| self.connections.get(&id));
+        if let Some(idler) =
+            holder.filter(|it| it.outbox.is_settled() && now - it.read_at >= PASS_LASTS)
+        {
+            tracing::warn!(
+                "memory for commands is short: closing a client that has left a large one unfinished"
+            );
+            self.abort(net, idler.id());
+        }
+    }
+
+    fn abort(&mut self, net: &mut Net, id: ClientId) {
+        self.close(id);
+        net.actions.push_back(Action::Wake(id));
+    }
+}
+
+fn wake(net: &mut Net, connection: &mut Connection) {
+    if !std::mem::replace(&mut connection.is_woken, true) {
+        net.actions.push_back(Action::Wake(connection.id()));
+    }
+}

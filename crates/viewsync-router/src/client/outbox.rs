@@ -1,0 +1,129 @@
+//! One connection's replies: each has a numbered slot, and they leave in that order.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::scatter::Gather;
+use crate::ClientId;
+
+/// Small replies are joined up to this size.
+const BLOCK_BYTES: usize = 32 << 10;
+
+enum Slot {
+    Waiting,
+    Gathering(Box<Gather>),
+    Ready(Vec<u8>),
+    /// An invalidation for another connection, which must not overtake the replies before it.
+    Redirect(ClientId, Option<Bytes>),
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    slots: VecDeque<Slot>,
+    /// The number of the first of those.
+    first: u64,
+    /// What may be written: these, and then that.
+    blocks: VecDeque<Bytes>,
+    tail: Vec<u8>,
+    /// Those, and what the driver has taken and has yet to write.
+    pub writable_bytes: usize,
+    /// The replies that wait for an earlier one.
+    pub held_bytes: usize,
+    pub redirects: Vec<(ClientId, Option<Bytes>)>,
+}
+
+impl Outbox {
+    /// Whether every command so far has its reply.
+    pub fn is_settled(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    pub fn is_next(&self, slot: u64) -> bool {
+        slot == self.first
+    }
+
+    pub fn slot_bytes(&self) -> usize {
+        self.slots.len() * size_of::<Slot>()
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.blocks.is_empty() || !self.tail.is_empty()
+    }
+
+    pub fn take(&mut self) -> Option<Bytes> {
+        self.seal();
+        self.blocks.pop_front()
+    }
+
+    pub fn reserve(&mut self, gather: Option<Gather>) -> u64 {
+        self.slots.push_back(gather.map_or(Slot::Waiting, |it| Slot::Gathering(Box::new(it))));
+        self.first + self.slots.len() as u64 - 1
+    }
+
+    /// Adds a reply that is already known.
+    pub fn push(&mut self, reply: &[u8]) {
+        match self.slots.back_mut() {
+            None => return self.release(reply),
+            Some(Slot::Ready(last)) if last.len() < BLOCK_BYTES => last.extend_from_slice(reply),
+            Some(_) => self.slots.push_back(Slot::Ready(reply.into())),
+        }
+        self.held_bytes += reply.len();
+    }
+
+    pub fn push_redirect(&mut self, to: ClientId, key: Option<Bytes>) {
+        self.held_bytes += key.as_ref().map_or(0, Bytes::len);
+        self.slots.push_back(Slot::Redirect(to, key));
+        self.release_ready();
+    }
+
+    /// `part` says which group's reply it is, if the command went to several.
+    pub fn fill(&mut self, number: u64, part: u16, reply: &[u8]) {
+        let slot = &mut self.slots[(number - self.first) as usize];
+        if let Slot::Gathering(gather) = slot {
+            self.held_bytes -= gather.bytes;
+            let whole = gather.add(part, reply);
+            self.held_bytes += whole.as_ref().map_or(gather.bytes, Vec::len);
+            whole.into_iter().for_each(|whole| *slot = Slot::Ready(whole));
+        } else if number == self.first {
+            self.slots.pop_front();
+            self.first += 1;
+            self.release(reply);
+        } else {
+            self.held_bytes += reply.len();
+            *slot = Slot::Ready(reply.into());
+        }
+        self.release_ready();
+    }
+
+    fn release_ready(&mut self) {
+        while let Some(Slot::Ready(_) | Slot::Redirect(..)) = self.slots.front() {
+            self.first += 1;
+            match self.slots.pop_front() {
+                Some(Slot::Ready(reply)) => {
+                    self.held_bytes -= reply.len();
+                    self.release(&reply);
+                }
+                Some(Slot::Redirect(to, key)) => {
+                    self.held_bytes -= key.as_ref().map_or(0, Bytes::len);
+                    self.redirects.push((to, key));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn release(&mut self, reply: &[u8]) {
+        if self.tail.len() + reply.len() > BLOCK_BYTES {
+            self.seal();
+        }
+        self.tail.extend_from_slice(reply);
+        self.writable_bytes += reply.len();
+    }
+
+    fn seal(&mut self) {
+        if !self.tail.is_empty() {
+            self.blocks.push_back(std::mem::take(&mut self.tail).into());
+        }
+    }
+}

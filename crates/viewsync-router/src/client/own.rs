@@ -1,0 +1,206 @@
+//! The commands that this server answers itself.
+
+use std::fmt::Write;
+use std::sync::LazyLock;
+
+use viewsync_engine::{COMMANDS, matches_pattern};
+use viewsync_replica::{Route, Stage};
+use viewsync_resp::{CommandSpec, Handshake, Protocol, REDIS_VERSION, Value};
+
+use super::connection::{Connection, Context, Outcome, Words, fail, number};
+use super::listening::describe_topics;
+use crate::feed::Kind;
+use crate::net::Net;
+
+/// Each has its name, its arity as Redis counts it, its syntax and its summary.
+const OWN: &[(&str, i64, &str, &str)] = &[
+    ("subscribe", -2, "channel [channel ...]", "Listens to channels"),
+    ("psubscribe", -2, "pattern [pattern ...]", "Listens to the channels that match"),
+    ("ssubscribe", -2, "channel [channel ...]", "Listens to sharded channels"),
+    ("unsubscribe", -1, "[channel ...]", "Stops listening to channels"),
+    ("punsubscribe", -1, "[pattern ...]", "Stops listening to patterns"),
+    ("sunsubscribe", -1, "[channel ...]", "Stops listening to sharded channels"),
+    (
+        "pubsub",
+        -2,
+        "CHANNELS|NUMSUB|NUMPAT|SHARDCHANNELS|SHARDNUMSUB ...",
+        "Describes this server's subscribers",
+    ),
+    ("sentinel", -2, "GET-MASTER-ADDR-BY-NAME group|MASTERS|...", "Says who owns a group"),
+    ("info", -1, "", "Describes this server and its groups"),
+    ("config", -2, "GET name [name ...]", "Gives the settings that libraries ask for"),
+    ("role", 1, "", "Says master, since every server takes every command"),
+    ("cluster", -2, "", "Says that this is not Redis Cluster"),
+    ("readonly", 1, "", "Does nothing"),
+    ("readwrite", 1, "", "Does nothing"),
+    ("reset", 1, "", "Ends any transaction, subscription and tracking"),
+    ("wait", 3, "replicas timeout", "Counts the other members that have the last write"),
+    ("refill", -1, "group epoch", "Says which halt the writes that follow are for"),
+    ("resume", -2, "group [operator-token] [EPOCH epoch]", "Lets a halted group serve again"),
+    ("halt", -2, "group [operator-token] [EPOCH epoch]", "Halts an empty group, for a refill"),
+];
+
+/// What `CONFIG GET` says. Libraries and `redis-benchmark` ask for these.
+const SETTINGS: [(&str, &str); 6] = [
+    ("save", ""),
+    ("appendonly", "no"),
+    ("databases", "1"),
+    ("maxmemory-policy", "noeviction"),
+    ("notify-keyspace-events", "gxKE"),
+    ("timeout", "0"),
+];
+
+pub fn specs() -> &'static [CommandSpec] {
+    static SPECS: LazyLock<Vec<CommandSpec>> = LazyLock::new(|| {
+        let of_engine =
+            COMMANDS.iter().filter(|it| !Handshake::takes(it.name.as_bytes())).map(|it| {
+                let [first, last, step] = it.fixed_keys;
+                CommandSpec::new(it.name, it.arity, it.syntax, it.summary)
+                    .flags(it.flags())
+                    .keys(first, last, step)
+            });
+        let own = OWN
+            .iter()
+            .map(|&(name, arity, syntax, summary)| CommandSpec::new(name, arity, syntax, summary));
+        of_engine.chain(own).collect()
+    });
+    &SPECS
+}
+
+impl Connection {
+    /// `None` if it is not one of these.
+    pub(super) fn start_own(&mut self, cx: &mut Context, words: &Words) -> Option<Outcome> {
+        let own = OWN.iter().find(|it| words[0].eq_ignore_ascii_case(it.0.as_bytes()));
+        (own.is_some() || Handshake::takes(words[0])).then_some(())?;
+        let (name, count) = (words[0].to_ascii_lowercase(), words.len() as i64);
+        Some(match own {
+            _ if self.transaction.is_open() && !matches!(&name[..], b"quit" | b"reset") => {
+                fail("ERR Command not allowed inside a transaction")
+            }
+            Some(&(name, arity, ..)) if count == arity || arity < 0 && count >= -arity => {
+                self.run_own(cx, name, words)
+            }
+            Some((name, ..)) => fail(format!("ERR wrong number of arguments for '{name}' command")),
+            None => self.run_greeting(cx, &name, words),
+        })
+    }
+
+    fn run_own(&mut self, cx: &mut Context, name: &'static str, words: &Words) -> Outcome {
+        let args = &words[1..];
+        let reply = match name {
+            "subscribe" => return self.subscribe(cx, name, Kind::Channel, args),
+            "psubscribe" => return self.subscribe(cx, name, Kind::Pattern, args),
+            "ssubscribe" => return self.subscribe(cx, name, Kind::Shard, args),
+            "unsubscribe" => return self.unsubscribe(cx, name, Kind::Channel, args),
+            "punsubscribe" => return self.unsubscribe(cx, name, Kind::Pattern, args),
+            "sunsubscribe" => return self.unsubscribe(cx, name, Kind::Shard, args),
+            "resume" => return self.order(cx, "RESUME", words),
+            "halt" => return self.order(cx, "HALT", words),
+            "refill" => self.refill(cx, args)?,
+            "pubsub" => describe_topics(cx, args[0], &args[1..])?,
+            "sentinel" => self.sentinel(cx, args[0], &args[1..])?,
+            "info" => Value::bulk(info(cx.net, cx.others.len() + 1)),
+            "config" => config(args[0], &args[1..])?,
+            "role" => Value::array([Value::bulk("master"), Value::Integer(0), Value::array([])]),
+            "cluster" => return fail("ERR This instance has cluster support disabled"),
+            "wait" => self
+                .once_settled()
+                .map(|()| Value::Integer(self.copies_elsewhere(cx.net).unwrap_or(0)))?,
+            "reset" => {
+                self.once_settled()?;
+                cx.feeds.forget(self.id());
+                (self.transaction, self.listening, self.deadline_ms) = Default::default();
+                self.handshake.protocol = Protocol::Resp2;
+                Value::simple("RESET")
+            }
+            _ => Value::OK,
+        };
+        self.say(cx, reply);
+        Ok(())
+    }
+
+    fn run_greeting(&mut self, cx: &mut Context, name: &[u8], words: &Words) -> Outcome {
+        let verb = words.get(1).filter(|_| name == b"client").map(|it| it.to_ascii_lowercase());
+        let reply = match (verb.as_deref(), words.get(2..).unwrap_or_default()) {
+            (Some(b"deadline"), [milliseconds]) => {
+                self.deadline_ms = Some(number(milliseconds)?);
+                Some(Value::OK)
+            }
+            (Some(b"no-evict" | b"no-touch"), [_]) => Some(Value::OK),
+            (Some(verb), args) => self.control_tracking(cx, verb, args).transpose()?,
+            // The owner is told who the client is, and what it speaks, only when a request is sent.
+            (None, _) if matches!(name, b"auth" | b"hello") => {
+                self.once_settled().map(|()| None)?
+            }
+            (None, _) => None,
+        };
+        let Some(reply) = reply else { return self.greet(cx, words) };
+        self.say(cx, reply);
+        Ok(())
+    }
+
+    /// A write is answered only once they have it, so there is nothing to wait for.
+    fn copies_elsewhere(&self, net: &Net) -> Option<i64> {
+        let group = &net.groups[self.last_group?];
+        let members = group.placement()?.view().members.len() as i64;
+        Some(if group.agreed.as_ref()?.1.answer_at == Stage::Stable {
+            members - 1
+        } else {
+            members / 2
+        })
+    }
+}
+
+fn config(verb: &[u8], args: &Words) -> Outcome<Value> {
+    match (&verb.to_ascii_lowercase()[..], args) {
+        (b"get", [_, ..]) => {
+            let is_asked = |name: &str| {
+                args.iter().any(|it| matches_pattern(&it.to_ascii_lowercase(), name.as_bytes()))
+            };
+            let asked = SETTINGS.into_iter().filter(|(name, _)| is_asked(name));
+            Ok(Value::map(asked.map(|(name, value)| (name, Value::bulk(value)))))
+        }
+        // The events that there are, are always on.
+        (b"set", [name, _]) if name.eq_ignore_ascii_case(b"notify-keyspace-events") => {
+            Ok(Value::OK)
+        }
+        _ => fail("ERR settings are changed in the fleet file"),
+    }
+}
+
+fn info(net: &Net, clients: usize) -> String {
+    let (mut groups, mut loading, mut used) = (String::new(), 0, 0);
+    for group in net.groups.all() {
+        let Some(membership) = &group.membership else { continue };
+        let summary = membership.summary;
+        let (state, view, members) = match &membership.route {
+            Route::Loading => ("loading", 0, 0),
+            Route::Minority => ("minority", 0, 0),
+            Route::Primary(placement) => {
+                let state = if summary.is_halted { "halted" } else { "serving" };
+                (state, placement.view().id.number, placement.view().members.len())
+            }
+        };
+        let (keys, bytes, owns) = (summary.keys, summary.memory_bytes, u8::from(summary.is_owner));
+        loading += usize::from(state == "loading");
+        used += bytes;
+        let _ = write!(
+            groups,
+            "group_{}:state={state},view={view},members={members},keys={keys},bytes={bytes},owns={owns}\r\n",
+            group.name,
+        );
+    }
+    // Some clients send nothing while this is set, so it must not be while any key can be served.
+    let loading = loading > 0 && loading == net.groups.all().count();
+    format!(
+        "# Server\r\nredis_version:{REDIS_VERSION}\r\nredis_mode:standalone\r\nviewsync_version:{}\r\n\
+         server_name:{}\r\nprocess_id:{}\r\n\r\n# Clients\r\nconnected_clients:{clients}\r\n\r\n\
+         # Persistence\r\nloading:{}\r\n\r\n# Memory\r\nused_memory:{used}\r\nmaxmemory_policy:noeviction\r\n\r\n\
+         # Replication\r\nrole:master\r\nconnected_slaves:0\r\n\r\n\
+         # Cluster\r\ncluster_enabled:0\r\n\r\n# Groups\r\n{groups}",
+        env!("CARGO_PKG_VERSION"),
+        net.config.server,
+        net.config.process_id,
+        u8::from(loading),
+    )
+}

@@ -1,0 +1,197 @@
+//! Commands that go to several groups, each of which answers for itself alone.
+
+use viewsync_engine::{CURSOR_BITS, Command, MAX_REPLY_BYTES};
+use viewsync_replica::request;
+
+use super::backlog::{Kind, Request};
+use super::connection::{Connection, Context, Outcome, Words, fail, number};
+use crate::net::GroupId;
+
+const TOO_LARGE: &[u8] = b"-ERR reply is larger than 16 MiB\r\n";
+const UNREADABLE: &[u8] = b"-ERR a group's reply cannot be read\r\n";
+
+/// The replies so far.
+pub struct Gather {
+    join: Join,
+    parts: Vec<Vec<u8>>,
+    missing: usize,
+    pub bytes: usize,
+}
+
+enum Join {
+    /// `MGET`, with the part that has each key.
+    Values(Vec<u16>),
+    Count,
+    Deleted,
+    Flushed,
+    List,
+    AnyKey,
+    /// `SCRIPT LOAD`. A group that missed it says `NOSCRIPT`, as clients expect now and then.
+    AnySuccess,
+    /// `SCRIPT EXISTS`.
+    AllTrue,
+    /// `SCAN`, of the group with this number, out of so many.
+    Page(u64, u64),
+}
+
+impl Connection {
+    pub(super) fn send_to_each_key(
+        &mut self,
+        cx: &mut Context,
+        command: &'static Command,
+        words: &Words,
+    ) -> Outcome {
+        let (mut parts, mut order) = (Vec::<(GroupId, Vec<&[u8]>)>::new(), Vec::new());
+        for &key in &words[1..] {
+            let id = self.group_of(cx, key)?;
+            let part = parts.iter().position(|it| it.0 == id).unwrap_or(parts.len());
+            parts.extend((part == parts.len()).then(|| (id, vec![words[0]])));
+            parts[part].1.push(key);
+            order.push(part as u16);
+        }
+        let join = match command.name {
+            "mget" => Join::Values(order),
+            _ if command.writes => Join::Deleted,
+            _ => Join::Count,
+        };
+        self.scatter(cx, command, words, join, &parts);
+        Ok(())
+    }
+
+    pub(super) fn send_to_every_group(
+        &mut self,
+        cx: &mut Context,
+        command: &'static Command,
+        words: &Words,
+    ) -> Outcome {
+        let is_script =
+            |verb: &[u8]| command.name == "script" && words[1].eq_ignore_ascii_case(verb);
+        let mut parts =
+            Vec::from_iter(cx.net.groups.holders().iter().map(|id| (*id, words.to_vec())));
+        let join = match command.name {
+            "scan" => return self.scan(cx, command, words),
+            "keys" => Join::List,
+            "dbsize" => Join::Count,
+            "randomkey" => {
+                cx.net.random.shuffle(&mut parts);
+                Join::AnyKey
+            }
+            _ if is_script(b"load") => Join::AnySuccess,
+            _ if is_script(b"exists") => Join::AllTrue,
+            _ => Join::Flushed,
+        };
+        if words.iter().map(|it| it.len()).sum::<usize>() > viewsync_engine::MAX_VALUE_BYTES / 2 {
+            return fail("ERR a command for every group is larger than 512 KiB");
+        }
+        self.scatter(cx, command, words, join, &parts);
+        Ok(())
+    }
+
+    /// The groups are listed one after another. A cursor has the group's number above the group's own cursor.
+    fn scan(&mut self, cx: &mut Context, command: &'static Command, words: &Words) -> Outcome {
+        let (cursor, groups) =
+            (number::<u64>(words[1]).unwrap_or(u64::MAX), cx.net.groups.holders());
+        let (index, own) = (cursor >> CURSOR_BITS, (cursor % (1 << CURSOR_BITS)).to_string());
+        let Some(&id) = groups.get(index as usize) else { return fail("ERR invalid cursor") };
+        let part = [&[words[0], own.as_bytes()], &words[2..]].concat();
+        self.scatter(cx, command, words, Join::Page(index, groups.len() as u64), &[(id, part)]);
+        Ok(())
+    }
+
+    fn scatter(
+        &mut self,
+        cx: &mut Context,
+        command: &'static Command,
+        words: &Words,
+        join: Join,
+        parts: &[(GroupId, Vec<&[u8]>)],
+    ) {
+        let gather =
+            Gather { join, parts: vec![Vec::new(); parts.len()], missing: parts.len(), bytes: 0 };
+        self.last_slot = self.outbox.reserve(Some(gather));
+        let mut whole = self.request(cx, Kind::Command(command), command.writes, words);
+        for (part, (id, words)) in (0..).zip(parts) {
+            self.enqueue(cx, *id, Request { part, ..whole }, |out| request::command(out, words));
+            whole.sent_bytes = 0;
+        }
+    }
+}
+
+impl Gather {
+    /// Returns the command's reply, with the last part.
+    pub fn add(&mut self, part: u16, reply: &[u8]) -> Option<Vec<u8>> {
+        let reply = if self.bytes + reply.len() > MAX_REPLY_BYTES { TOO_LARGE } else { reply };
+        self.parts[usize::from(part)] = reply.into();
+        (self.bytes, self.missing) = (self.bytes + reply.len(), self.missing - 1);
+        (self.missing == 0)
+            .then(|| self.failure().or_else(|| self.joined()).unwrap_or(UNREADABLE.into()))
+    }
+
+    fn failure(&self) -> Option<Vec<u8>> {
+        let error = self.parts.iter().find(|it| it.starts_with(b"-"))?;
+        let is_refused_by_all = self.parts.iter().all(|it| it.starts_with(b"-ERR"));
+        let in_doubt = |what: &str| [b"-INDOUBT ", what.as_bytes(), b": ", &error[1..]].concat();
+        Some(match self.join {
+            // Any other error would promise that nothing was done.
+            Join::Deleted => in_doubt("some keys may have been deleted"),
+            Join::Flushed if !is_refused_by_all => in_doubt("some groups may have been flushed"),
+            Join::AnySuccess => {
+                self.parts.iter().find(|it| !it.starts_with(b"-")).unwrap_or(error).clone()
+            }
+            _ => error.clone(),
+        })
+    }
+
+    fn joined(&self) -> Option<Vec<u8>> {
+        let mut parts = Vec::from_iter(self.parts.iter().map(|it| &it[..]));
+        let mut sum = || parts.iter_mut().map(take_number).sum::<Option<u64>>();
+        Some(match &self.join {
+            Join::Count | Join::Deleted => format!(":{}\r\n", sum()?).into(),
+            Join::List => [format!("*{}\r\n", sum()?).into(), parts.concat()].concat(),
+            Join::Values(order) => {
+                let mut whole = format!("*{}\r\n", sum()?).into_bytes();
+                whole.reserve(self.bytes);
+                for &part in order {
+                    whole.extend_from_slice(take_item(&mut parts[usize::from(part)])?);
+                }
+                whole
+            }
+            Join::Flushed | Join::AnySuccess => parts[0].into(),
+            Join::AnyKey => parts
+                .iter()
+                .find(|it| take_number(&mut &it[..]).is_some())
+                .unwrap_or(&parts[0])
+                .to_vec(),
+            // The replies differ only in their digits, which are 0 or 1.
+            Join::AllTrue => (0..parts[0].len())
+                .map(|at| parts.iter().map(|it| it.get(at).copied()).min()?)
+                .collect::<Option<_>>()?,
+            Join::Page(index, groups) => {
+                let page = &mut parts[0];
+                take_number(page).and(take_number(page))?;
+                let cursor = match number::<u64>(take_line(page)?.trim_ascii_end()).ok()? {
+                    0 => ((index + 1) % groups) << CURSOR_BITS,
+                    own => index << CURSOR_BITS | own,
+                };
+                [format!("*2\r\n${}\r\n{cursor}\r\n", cursor.to_string().len()).as_bytes(), page]
+                    .concat()
+            }
+        })
+    }
+}
+
+fn take_line<'a>(reply: &mut &'a [u8]) -> Option<&'a [u8]> {
+    reply.split_off(..=reply.iter().position(|&byte| byte == b'\n')?)
+}
+
+/// An integer, or the length that an array or a string begins with. `None` for a null.
+fn take_number(reply: &mut &[u8]) -> Option<u64> {
+    number::<u32>(take_line(reply)?[1..].trim_ascii_end()).ok().map(u64::from)
+}
+
+/// A string or a null, as it goes on the wire.
+fn take_item<'a>(reply: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let mut rest = *reply;
+    let body = take_number(&mut rest).map_or(0, |length| length as usize + 2);
+    reply.split_off(..reply.len() - rest.len() + body)
+}

@@ -1,0 +1,115 @@
+//! Sentinel's discovery, with which stock clients find a group's owner. Every server is a sentinel for every group.
+
+use viewsync_proto::Name;
+use viewsync_resp::Value;
+
+use super::connection::{Connection, Context, Halt, Outcome, Words, fail};
+use crate::net::{GroupId, Net};
+use crate::timing::LOOKUP_WAIT;
+
+/// Some libraries connect to every sentinel that they are told of.
+const MOST_SENTINELS: usize = 4;
+
+impl Connection {
+    pub(super) fn sentinel(
+        &mut self,
+        cx: &mut Context,
+        verb: &[u8],
+        args: &Words,
+    ) -> Outcome<Value> {
+        let named = args.first().and_then(|name| cx.net.groups.named(name));
+        Ok(match (&verb.to_ascii_lowercase()[..], args.len(), named) {
+            (b"masters", 0, _) => {
+                let groups = cx.net.groups.holders().to_vec();
+                self.confirm_owners(cx, &groups)?;
+                Value::array(groups.into_iter().filter_map(|id| master(cx.net, id)))
+            }
+            (b"master", 1, Some(id)) => {
+                self.confirm_owners(cx, &[id])?;
+                master(cx.net, id).map_or_else(|| fail(cx.net.groups[id].unavailable()), Ok)?
+            }
+            (b"get-master-addr-by-name", 1, Some(id)) => {
+                self.confirm_owners(cx, &[id])?;
+                let Some(address) = owner_address(cx.net, id) else {
+                    return fail(cx.net.groups[id].unavailable());
+                };
+                Value::array(address.map(Value::bulk))
+            }
+            (b"get-master-addr-by-name", 1, None) => Value::Null,
+            // Only the owner reads, so a client that spread its reads would only add a hop to them.
+            (b"replicas" | b"slaves", 1, Some(_)) => Value::array([]),
+            (b"sentinels", 1, Some(id)) => Value::array(other_sentinels(cx.net, id)),
+            (b"master" | b"replicas" | b"slaves" | b"sentinels", 1, None) => {
+                return fail("ERR No such master with that name");
+            }
+            _ => {
+                return fail(
+                    "ERR SENTINEL takes GET-MASTER-ADDR-BY-NAME, MASTERS, MASTER, REPLICAS or SENTINELS",
+                );
+            }
+        })
+    }
+
+    /// A server outside a group hears of a new owner only by asking. If that is slow, it says what it last knew.
+    fn confirm_owners(&self, cx: &mut Context, groups: &[GroupId]) -> Outcome {
+        let mut is_known = true;
+        for &id in groups {
+            if cx.net.groups[id].is_outside() && !cx.net.is_fresh(cx.net.groups[id].confirmed_at) {
+                cx.net.seek_owner(id);
+                is_known = false;
+            }
+        }
+        let waited = cx.net.clock.running - self.held_since.unwrap_or(cx.net.clock.running);
+        if is_known || waited >= LOOKUP_WAIT { Ok(()) } else { Err(Halt::Later) }
+    }
+}
+
+/// A host and a port. A server that takes clients on every interface is given by the host that its peers call.
+fn client_address(net: &Net, server: &Name) -> Option<[String; 2]> {
+    let filed = net.servers.get(server)?;
+    let (mut host, port) = filed.client.as_ref()?.rsplit_once(':')?;
+    if matches!(host, "0.0.0.0" | "[::]") {
+        host = filed.address.rsplit_once(':')?.0;
+    }
+    Some([host.trim_matches(['[', ']']).into(), port.into()])
+}
+
+/// An owner that the file lacks is reached through this server.
+fn owner_address(net: &Net, id: GroupId) -> Option<[String; 2]> {
+    client_address(net, net.groups[id].placement()?.owner())
+        .or_else(|| client_address(net, &net.config.server))
+}
+
+fn instance(
+    name: &Name,
+    [host, port]: [String; 2],
+    flags: &str,
+    more: &[(&'static str, usize)],
+) -> Value {
+    let fields =
+        [("name", name.to_string()), ("ip", host), ("port", port), ("flags", flags.into())];
+    let more = more.iter().map(|(field, number)| (*field, number.to_string()));
+    Value::map(fields.into_iter().chain(more).map(|(field, text)| (field, Value::bulk(text))))
+}
+
+fn master(net: &Net, id: GroupId) -> Option<Value> {
+    let counts = [
+        ("num-slaves", 0),
+        ("num-other-sentinels", other_sentinels(net, id).count()),
+        ("quorum", 1),
+    ];
+    Some(instance(&net.groups[id].name, owner_address(net, id)?, "master", &counts))
+}
+
+fn other_sentinels(net: &Net, id: GroupId) -> impl Iterator<Item = Value> {
+    let others = net.groups[id].likely_members().into_iter().filter(|it| *it != net.config.server);
+    others
+        .filter_map(|it| Some(instance(&it, client_address(net, &it)?, "sentinel", &[])))
+        .take(MOST_SENTINELS)
+}
+
+/// The message on `+switch-master`.
+pub fn switch_master(net: &Net, id: GroupId, old: &Name, new: &Name) -> Option<String> {
+    let [old, new] = [client_address(net, old)?, client_address(net, new)?].map(|it| it.join(" "));
+    Some(format!("{} {old} {new}", net.groups[id].name))
+}

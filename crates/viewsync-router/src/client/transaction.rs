@@ -1,0 +1,167 @@
+//! `WATCH`, `MULTI` and `EXEC`. The connection keeps the commands, and the owner is sent them all as one request.
+
+use std::collections::VecDeque;
+
+use bytes::{Bytes, BytesMut};
+use viewsync_engine::Command;
+use viewsync_replica::{Watch, request};
+use viewsync_resp::{Protocol, Value, encode_command, split_command};
+
+use super::backlog::Kind;
+use super::connection::{Connection, Context, Halt, Outcome, Words, fail};
+use super::dispatch::Span;
+use crate::ClientId;
+use crate::limits::REQUEST_BYTES;
+use crate::net::GroupId;
+
+const TOO_LARGE: &str = "ERR transaction is larger than 16 MiB";
+const WATCH_OVERHEAD_BYTES: usize = 64;
+
+#[derive(Default)]
+pub struct Transaction {
+    queued: Option<Queued>,
+    watched: Vec<(Bytes, Watch)>,
+    watched_span: Span,
+    watched_bytes: usize,
+    /// The keys of each `WATCH` that has yet to be answered.
+    watching: VecDeque<Vec<Bytes>>,
+    /// An `EXEC` may be pipelined behind a `WATCH` that fails, and must not run unguarded.
+    has_watch_failed: bool,
+}
+
+#[derive(Default)]
+struct Queued {
+    /// As a client sends them.
+    commands: BytesMut,
+    span: Span,
+    writes: bool,
+    /// The keys to track from `EXEC` on.
+    reads: Vec<Bytes>,
+    is_doomed: bool,
+}
+
+impl Transaction {
+    pub fn is_open(&self) -> bool {
+        self.queued.is_some()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.watched_bytes + self.queued.as_ref().map_or(0, |it| it.commands.len())
+    }
+
+    /// A command has been refused, so none of an open transaction's may run.
+    pub fn doom(&mut self) {
+        if let Some(queued) = &mut self.queued {
+            *queued = Queued { is_doomed: true, ..Queued::default() };
+        }
+    }
+
+    /// Tracks a key from when it is read, which in a transaction is at `EXEC`.
+    pub fn note_read(&mut self, cx: &mut Context, client: ClientId, key: &[u8]) {
+        match &mut self.queued {
+            Some(queued) => {
+                queued.reads.extend((!queued.is_doomed).then(|| Bytes::copy_from_slice(key)))
+            }
+            None => cx.feeds.note_read(client, key),
+        }
+    }
+
+    /// Returns the reply for the client.
+    pub fn handle_watch_reply<'a>(&mut self, reply: &'a [u8]) -> &'a [u8] {
+        let keys = self.watching.pop_front().unwrap_or_default();
+        let Some(watch) = Watch::from_reply(reply) else {
+            self.has_watch_failed = true;
+            return reply;
+        };
+        self.watched.extend(keys.into_iter().map(|key| (key, watch)));
+        b"+OK\r\n"
+    }
+}
+
+impl Connection {
+    pub(super) fn control_transaction(
+        &mut self,
+        cx: &mut Context,
+        command: &'static Command,
+        words: &Words,
+    ) -> Outcome {
+        let reply = match (command.name, self.transaction.is_open()) {
+            ("multi", true) => Value::error("ERR MULTI calls can not be nested"),
+            ("watch", true) => Value::error("ERR WATCH inside MULTI is not allowed"),
+            ("exec", false) => Value::error("ERR EXEC without MULTI"),
+            ("discard", false) => Value::error("ERR DISCARD without MULTI"),
+            ("multi", false) => {
+                self.transaction.queued = Some(Queued::default());
+                Value::OK
+            }
+            ("watch", false) => return self.watch(cx, words),
+            ("unwatch", true) => return self.queue(command, words, Span::Any),
+            _ if !self.transaction.watching.is_empty() => return Err(Halt::Later),
+            ("exec", true) => return self.exec(cx, command, words),
+            _ => {
+                self.transaction = Transaction::default();
+                Value::OK
+            }
+        };
+        self.say(cx, reply);
+        Ok(())
+    }
+
+    fn watch(&mut self, cx: &mut Context, words: &Words) -> Outcome {
+        let keys = &words[1..];
+        let bytes = keys.iter().map(|key| key.len() + WATCH_OVERHEAD_BYTES).sum();
+        let group = self.group_to_watch(cx, keys, bytes);
+        self.transaction.has_watch_failed |= matches!(group, Err(Halt::Error(_)));
+        let id = group?;
+        self.transaction
+            .watching
+            .push_back(keys.iter().map(|key| Bytes::copy_from_slice(key)).collect());
+        self.transaction.watched_span = Span::One(id);
+        self.transaction.watched_bytes += bytes;
+        self.send(cx, id, Kind::Watch, false, words, |out| request::watch(out, keys));
+        Ok(())
+    }
+
+    fn group_to_watch(&mut self, cx: &mut Context, keys: &Words, bytes: usize) -> Outcome<GroupId> {
+        if self.transaction.bytes() + bytes > REQUEST_BYTES {
+            return fail(TOO_LARGE);
+        }
+        self.span_of(cx, keys.iter().copied())?.and(self.transaction.watched_span).group(cx)
+    }
+
+    pub(super) fn queue(&mut self, command: &Command, words: &Words, span: Span) -> Outcome {
+        if let Some(queued) = self.transaction.queued.as_mut().filter(|it| !it.is_doomed) {
+            encode_command(words, &mut queued.commands);
+            (queued.span, queued.writes) = (queued.span.and(span), queued.writes || command.writes);
+        }
+        if self.transaction.bytes() > REQUEST_BYTES {
+            return fail(TOO_LARGE);
+        }
+        self.outbox.push(b"+QUEUED\r\n");
+        Ok(())
+    }
+
+    fn exec(&mut self, cx: &mut Context, exec: &'static Command, words: &Words) -> Outcome {
+        let transaction = std::mem::take(&mut self.transaction);
+        self.listening.end_request();
+        let Some(queued) = transaction.queued.filter(|it| !it.is_doomed) else {
+            return fail("EXECABORT Transaction discarded because of previous errors.");
+        };
+        let id = queued.span.and(transaction.watched_span).group(cx)?;
+        if transaction.has_watch_failed {
+            let is_resp3 = self.handshake.protocol == Protocol::Resp3;
+            self.outbox.push(if is_resp3 { b"_\r\n" } else { b"*-1\r\n" });
+            return Ok(());
+        }
+        let (mut rest, mut commands, mut next) = (&queued.commands[..], Vec::new(), Vec::new());
+        while split_command(&mut rest, &mut next).is_some() {
+            commands.push(next.clone());
+        }
+        queued.reads.iter().for_each(|key| cx.feeds.note_read(self.id(), key));
+        let sent = [words, &commands.concat()].concat();
+        let encode =
+            |out: &mut BytesMut| request::transaction(out, &transaction.watched, &commands);
+        self.send(cx, id, Kind::Command(exec), queued.writes, &sent, encode);
+        Ok(())
+    }
+}

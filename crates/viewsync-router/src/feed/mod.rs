@@ -1,0 +1,287 @@
+//! Subscriptions and tracking, and the changes that owners send for them.
+//!
+//! A published message is an edit like any other, so it has its place in its group's history. A server whose
+//! clients want to hear of a group *follows* it: it asks the owner for what comes after the last position that it
+//! has seen. So it misses nothing when the owner changes, and knows when it has missed something.
+
+mod source;
+mod topics;
+mod tracking;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+pub use source::{Audience, Source};
+pub use topics::{INVALIDATIONS, Kind, Origin, SWITCH_MASTER, Topics};
+pub use tracking::Tracker;
+use tracking::Tracking;
+use viewsync_proto::Time;
+use viewsync_replica::{Position, Term};
+
+use crate::ClientId;
+use crate::net::{GroupId, Net, Purpose};
+use crate::timing::{FEED_BEAT, FEED_LOST};
+use crate::wire::{Event, Follow, Interest, Question, Reply};
+
+/// Something to tell a client unasked.
+#[derive(Clone, Copy)]
+pub enum Push<'a> {
+    Message(&'a [&'a [u8]]),
+    /// One key, or all.
+    Invalidate(Option<&'a [u8]>),
+    /// It may have missed a message, and there is no other way to say so.
+    Close,
+}
+
+pub type Sink<'a> = &'a mut dyn FnMut(ClientId, Push);
+
+#[derive(Default)]
+pub struct Feeds {
+    pub topics: Topics,
+    tracking: Tracking,
+    feeds: BTreeMap<GroupId, Feed>,
+    /// Rises whenever what clients want does, and then the version that the feeds have been given.
+    version: u64,
+    applied_version: u64,
+    holders: Vec<GroupId>,
+}
+
+/// One group that this server follows.
+#[derive(Default)]
+struct Feed {
+    interest: Interest,
+    version: u64,
+    /// The latest version that an owner has answered for, and which owner if it still knows it.
+    answered: (u64, Option<Term>),
+    position: Option<Position>,
+    asked: Option<Asking>,
+    heard_at: Time,
+    is_lost: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Asking {
+    ticket: u64,
+    version: u64,
+    term: Term,
+}
+
+impl Feeds {
+    /// Returns a version to [wait for](Feeds::has_reached).
+    pub fn subscribe(&mut self, client: ClientId, kind: Kind, topics: &[&[u8]]) -> u64 {
+        topics.iter().for_each(|topic| self.topics.add(client, kind, topic));
+        self.version += 1;
+        self.version
+    }
+
+    /// Returns whether the client had been told that it was subscribed.
+    pub fn unsubscribe(&mut self, client: ClientId, kind: Kind, topic: &[u8]) -> bool {
+        self.version += 1;
+        self.topics.remove(client, kind, topic) == Some(true)
+    }
+
+    /// Returns a version to [wait for](Feeds::has_reached).
+    pub fn track(&mut self, client: ClientId, tracker: Option<Tracker>) -> u64 {
+        self.version += u64::from(self.tracking.set(client, tracker));
+        self.version
+    }
+
+    pub fn forget(&mut self, client: ClientId) {
+        self.track(client, None);
+        for kind in [Kind::Channel, Kind::Pattern, Kind::Shard] {
+            for topic in self.topics.of(client, kind) {
+                self.unsubscribe(client, kind, &topic);
+            }
+        }
+    }
+
+    /// Whether a read that this client sent now would be followed by an invalidation. If not, that is seen to.
+    pub fn covers(&mut self, client: ClientId, id: GroupId) -> bool {
+        let Some(Tracker::Reads(groups)) = self.tracking.trackers.get_mut(&client) else {
+            return true;
+        };
+        self.version += u64::from(groups.insert(id));
+        self.feeds.get(&id).is_some_and(|feed| {
+            let has_every_key = feed.interest.prefixes.first().is_some_and(Bytes::is_empty);
+            has_every_key && (feed.position.is_some() || feed.is_lost)
+        })
+    }
+
+    pub fn note_read(&mut self, client: ClientId, key: &[u8]) {
+        self.tracking.note_read(client, key);
+    }
+
+    /// Whether every owner that can be reached knows what clients wanted at this version.
+    pub fn has_reached(&self, version: u64) -> bool {
+        let knows = |feed: &Feed| feed.is_lost || feed.answered.0 >= feed.version.min(version);
+        self.applied_version >= version && self.feeds.values().all(knows)
+    }
+
+    pub fn is_lost(&self, id: GroupId) -> bool {
+        self.feeds.get(&id).is_some_and(|feed| feed.is_lost)
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        net: &mut Net,
+        id: GroupId,
+        ticket: u64,
+        reply: Reply,
+        sink: Sink,
+    ) {
+        let Some(feed) = self.feeds.get_mut(&id) else { return };
+        let Some(asked) = feed.asked.take_if(|it| it.ticket == ticket) else { return };
+        let Reply::News(news) = reply else {
+            feed.answered.1 = None;
+            return net.note_turned_back(id);
+        };
+        let has_gap = news.has_gap || feed.is_lost && feed.position.is_none();
+        net.has_news |= feed.answered.0 != asked.version;
+        (feed.answered, feed.position) = ((asked.version, Some(asked.term)), Some(news.to));
+        (feed.heard_at, feed.is_lost) = (net.clock.running, false);
+        if has_gap {
+            self.tell_of_loss(net, id, true, sink);
+        }
+        news.events.iter().for_each(|event| self.deliver(id, event, sink));
+    }
+
+    fn deliver(&mut self, id: GroupId, event: &Event, sink: Sink) {
+        match event {
+            Event::Changed(key) => self.tracking.invalidate(key, sink),
+            Event::Deleted(key) | Event::Expired(key) => {
+                self.tracking.invalidate(key, sink);
+                let name = if let Event::Deleted(_) = event { "del" } else { "expired" };
+                self.topics.publish_removal(name.as_bytes(), key, sink);
+            }
+            Event::Flushed => self.tracking.invalidate_group(id, sink),
+            Event::Published { channel, message, is_sharded: true } => {
+                self.topics.publish_sharded(channel, message, sink);
+            }
+            Event::Published { channel, message, .. } => {
+                self.topics.publish(Origin::Publishers, channel, message, sink);
+            }
+        }
+    }
+
+    pub fn poll(&mut self, net: &mut Net, sink: Sink) {
+        if !self.feeds.is_empty() && self.holders != net.groups.holders() {
+            self.version += 1;
+        }
+        if self.applied_version != self.version {
+            self.apply_interests(net);
+        }
+        self.tracking.make_room(sink);
+        let mut lost = Vec::new();
+        self.feeds.retain(|&id, feed| {
+            let is_late = net
+                .clock
+                .has_reached(feed.heard_at + FEED_BEAT + net.clock.paced(FEED_LOST - FEED_BEAT));
+            if !feed.is_lost && (is_late || net.groups[id].is_refusing()) {
+                (feed.is_lost, net.has_news) = (true, true);
+                lost.push(id);
+            }
+            let is_known = feed.is_lost || feed.answered.0 == feed.version;
+            let stays = !is_known || feed.interest != Interest::default();
+            if stays {
+                feed.ask(net, id);
+            }
+            stays
+        });
+        lost.into_iter().for_each(|id| self.tell_of_loss(net, id, false, sink));
+    }
+
+    fn apply_interests(&mut self, net: &mut Net) {
+        let mut interests = self.interests(net);
+        for id in self.feeds.keys() {
+            interests.entry(*id).or_default();
+        }
+        for (id, interest) in interests {
+            let new = || Feed { heard_at: net.clock.running, ..Feed::default() };
+            let feed = self.feeds.entry(id).or_insert_with(new);
+            if feed.interest != interest {
+                (feed.interest, feed.version) = (interest, self.version);
+            }
+        }
+        (self.applied_version, self.holders) = (self.version, net.groups.holders().into());
+        net.has_news = true;
+    }
+
+    fn interests(&self, net: &Net) -> BTreeMap<GroupId, Interest> {
+        let mut everywhere = Interest { prefixes: self.tracking.prefixes(), ..Interest::default() };
+        let mut at_home = Vec::new();
+        for kind in [Kind::Channel, Kind::Pattern, Kind::Shard] {
+            for (topic, clients) in self.topics.all(kind) {
+                let count = clients.len() as u32;
+                match (Origin::of(kind, topic), kind) {
+                    (Origin::ThisServer, _) => {}
+                    (Origin::Removals, _) => everywhere.removals = true,
+                    (Origin::Publishers, Kind::Pattern) => {
+                        everywhere.patterns.insert(topic.clone(), count);
+                    }
+                    (Origin::Publishers, _) => {
+                        everywhere.foreign_channels |= kind == Kind::Channel;
+                        at_home.extend(
+                            net.groups.home_of_channel(topic).map(|id| (id, kind, topic, count)),
+                        );
+                    }
+                }
+            }
+        }
+        let holders = net.groups.holders().iter().filter(|_| everywhere != Interest::default());
+        let mut interests = BTreeMap::from_iter(holders.map(|id| (*id, everywhere.clone())));
+        for (id, kind, topic, count) in at_home {
+            let interest = interests.entry(id).or_default();
+            let named = if kind == Kind::Shard {
+                &mut interest.shard_channels
+            } else {
+                &mut interest.channels
+            };
+            named.insert(topic.clone(), count);
+        }
+        for tracker in self.tracking.trackers.values() {
+            let Tracker::Reads(groups) = tracker else { continue };
+            groups
+                .iter()
+                .for_each(|id| interests.entry(*id).or_default().prefixes = vec![Bytes::new()]);
+        }
+        interests
+    }
+
+    /// While a group is only out of reach, the subscribers to other groups' channels stay. Whatever its scripts
+    /// publish to those is delivered late, or else shows as a gap.
+    fn tell_of_loss(&self, net: &Net, id: GroupId, has_gap: bool, sink: Sink) {
+        self.tracking.invalidate_group(id, sink);
+        for kind in [Kind::Channel, Kind::Pattern, Kind::Shard] {
+            for (topic, clients) in self.topics.all(kind) {
+                let is_affected = match (Origin::of(kind, topic), kind) {
+                    (Origin::ThisServer, _) => false,
+                    (Origin::Removals, _) | (_, Kind::Pattern) => true,
+                    (_, Kind::Channel) if has_gap => true,
+                    _ => net.groups.home_of_channel(topic) == Some(id),
+                };
+                let told = clients.iter().filter(|(_, is_confirmed)| is_affected && **is_confirmed);
+                told.for_each(|(&client, _)| sink(client, Push::Close));
+            }
+        }
+    }
+}
+
+impl Feed {
+    fn ask(&mut self, net: &mut Net, id: GroupId) {
+        // An answer to an earlier interest would leave out what is wanted now.
+        self.asked
+            .take_if(|it| it.version != self.version || Some(it.term) != net.groups[id].term());
+        net.note_waiting(id, self.heard_at + 2 * FEED_BEAT);
+        if self.asked.is_none()
+            && let Some(term) = net.open_term(id, false)
+        {
+            let interest =
+                (self.answered != (self.version, Some(term))).then(|| self.interest.clone());
+            let follow = Follow { from: self.position, version: self.version, interest };
+            let question =
+                Question::Follow(net.groups[id].name.clone(), net.config.server.clone(), follow);
+            let ticket = net.ask_owner(id, question, Purpose::Feed(id));
+            self.asked = Some(Asking { ticket, version: self.version, term });
+        }
+    }
+}

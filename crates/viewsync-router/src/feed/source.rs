@@ -1,0 +1,176 @@
+//! A member's side: it keeps the latest changes and, while it is the owner, gives them to the servers that follow it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use viewsync_engine::{Effect, effects, matches_pattern};
+use viewsync_proto::{Name, Time};
+use viewsync_replica::{Changes, Position, Share};
+
+use crate::limits::{BATCH_BYTES, FOLLOWED_CHANGES_BYTES, KEPT_CHANGES_BYTES};
+use crate::net::{Asker, GroupId, Net};
+use crate::timing::{FEED_BEAT, FEED_LOST};
+use crate::wire::{Event, Follow, Interest, News, Reply};
+
+/// The subscribers at the servers that follow one group, for its replica to answer `PUBLISH` with.
+#[derive(Clone, Default)]
+pub struct Audience(Arc<Mutex<BTreeMap<Name, Follower>>>);
+
+struct Follower {
+    version: u64,
+    interest: Interest,
+    asked_at: Time,
+    waiting: Option<(Asker, Position)>,
+}
+
+#[derive(Default)]
+pub struct Source {
+    pub audience: Audience,
+    kept: VecDeque<Changes>,
+    kept_bytes: usize,
+}
+
+impl Audience {
+    /// How many subscriptions a message to this channel reaches.
+    pub fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize {
+        self.followers().values().map(|it| it.interest.subscribers(channel, is_sharded)).sum()
+    }
+
+    fn followers(&self) -> MutexGuard<'_, BTreeMap<Name, Follower>> {
+        self.0.lock().expect("nothing panics while holding this lock")
+    }
+}
+
+impl Interest {
+    fn subscribers(&self, channel: &[u8], is_sharded: bool) -> usize {
+        let named = if is_sharded { &self.shard_channels } else { &self.channels };
+        let patterns =
+            self.patterns.iter().filter(|(it, _)| !is_sharded && matches_pattern(it, channel));
+        patterns.map(|it| it.1).chain(named.get(channel)).map(|&count| count as usize).sum()
+    }
+
+    fn event_for(&self, effect: Effect, changes: &Changes, share: Option<&Share>) -> Option<Event> {
+        let is_tracked = |key: &[u8]| self.prefixes.iter().any(|it| key.starts_with(it));
+        let is_foreign =
+            |channel| self.foreign_channels && share.is_none_or(|it| !it.contains(channel));
+        let keep = |part| changes.edits.slice_ref(part);
+        Some(match effect {
+            Effect::Changed(key) if is_tracked(key) => Event::Changed(keep(key)),
+            Effect::Deleted(key) if self.removals || is_tracked(key) => Event::Deleted(keep(key)),
+            Effect::Expired(key) if self.removals || is_tracked(key) => Event::Expired(keep(key)),
+            Effect::Flushed if !self.prefixes.is_empty() => Event::Flushed,
+            Effect::Published { channel, message, is_sharded }
+                if self.subscribers(channel, is_sharded) > 0
+                    || !is_sharded && is_foreign(channel) =>
+            {
+                Event::Published { channel: keep(channel), message: keep(message), is_sharded }
+            }
+            _ => return None,
+        })
+    }
+}
+
+fn size(changes: &Changes) -> usize {
+    size_of::<Changes>() + changes.edits.len()
+}
+
+impl Source {
+    pub fn handle_changes(&mut self, changes: Changes) {
+        if self.kept.back().is_some_and(|last| last.to != changes.from) {
+            self.forget();
+        }
+        self.kept_bytes += size(&changes);
+        self.kept.push_back(changes);
+        let is_followed = !self.audience.followers().is_empty();
+        let room = if is_followed { FOLLOWED_CHANGES_BYTES } else { KEPT_CHANGES_BYTES };
+        while self.kept_bytes > room
+            && let Some(oldest) = self.kept.pop_front()
+        {
+            self.kept_bytes -= size(&oldest);
+        }
+    }
+
+    pub fn forget(&mut self) {
+        (self.kept, self.kept_bytes) = Default::default();
+    }
+
+    pub fn handle_follow(
+        &mut self,
+        net: &mut Net,
+        id: GroupId,
+        server: Name,
+        asker: Asker,
+        follow: Follow,
+    ) {
+        let mut followers = self.audience.followers();
+        let (mut old, Follow { from, version, interest }) = (followers.remove(&server), follow);
+        if let Some((asker, _)) = old.as_mut().and_then(|it| it.waiting.take()) {
+            net.reply(asker, Reply::Declined);
+        }
+        let (is_new, from) = (interest.is_some(), from.unwrap_or(self.position(net, id)));
+        let interest = interest.or(old.filter(|it| it.version == version).map(|it| it.interest));
+        let Some(interest) = interest.filter(|_| is_owner(net, id)) else {
+            return net.reply(asker, Reply::Declined);
+        };
+        if is_new {
+            net.reply(asker, Reply::News(self.news(net, id, &interest, from)));
+        }
+        let waiting = (!is_new).then_some((asker, from));
+        followers
+            .insert(server, Follower { version, interest, asked_at: net.clock.running, waiting });
+    }
+
+    pub fn poll(&mut self, net: &mut Net, id: GroupId) {
+        self.audience.followers().retain(|_, follower| {
+            let Some((asker, from)) = follower.waiting.take() else {
+                return !net.clock.has_reached(follower.asked_at + FEED_LOST);
+            };
+            if !is_owner(net, id) {
+                net.reply(asker, Reply::Declined);
+                return false;
+            }
+            let news = self.news(net, id, &follower.interest, from);
+            if news.has_gap
+                || !news.events.is_empty()
+                || net.clock.has_reached(follower.asked_at + FEED_BEAT)
+            {
+                net.reply(asker, Reply::News(news));
+            } else {
+                follower.waiting = Some((asker, news.to));
+            }
+            true
+        });
+    }
+
+    fn position(&self, net: &Net, id: GroupId) -> Position {
+        let of_replica = net.groups[id].membership.as_ref().map(|it| it.summary.position);
+        of_replica.unwrap_or_default()
+    }
+
+    fn news(&self, net: &Net, id: GroupId, interest: &Interest, from: Position) -> News {
+        let (latest, share) = (self.position(net, id), net.groups[id].agreed_share());
+        let mut news = News { has_gap: false, events: Vec::new(), to: from };
+        // A new owner may have yet to apply what the last one has passed on.
+        if from.epoch == latest.epoch && from.edits >= latest.edits {
+            return news;
+        }
+        let first = self.kept.partition_point(|it| it.from.edits < from.edits);
+        if self.kept.get(first).is_none_or(|it| it.from != from) {
+            return News { has_gap: true, to: latest, ..news };
+        }
+        let mut bytes = 0;
+        for changes in self.kept.range(first..) {
+            let add = |effect| news.events.extend(interest.event_for(effect, changes, share));
+            news.has_gap |= effects(&changes.edits, add).is_err();
+            (news.to, bytes) = (changes.to, bytes + changes.edits.len());
+            if bytes >= 4 * BATCH_BYTES && !news.events.is_empty() {
+                break;
+            }
+        }
+        news
+    }
+}
+
+fn is_owner(net: &Net, id: GroupId) -> bool {
+    net.groups[id].membership.as_ref().is_some_and(|it| it.summary.is_owner)
+}

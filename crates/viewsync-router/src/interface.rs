@@ -1,0 +1,80 @@
+//! What a router is told, and what it asks its driver to do.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use viewsync_proto::{Configuration, Name};
+use viewsync_replica::{Batch, GroupSettings, Term};
+
+/// A connection to the client port, as `CLIENT ID` gives it.
+pub type ClientId = u64;
+
+/// What a router starts with.
+pub struct Config {
+    /// This server.
+    pub server: Name,
+    /// No other process may have the same, or each would be given the other's replies.
+    pub seed: u64,
+    /// For `INFO`.
+    pub process_id: u32,
+    /// Reads a group's agreed `app` table.
+    pub read_settings: fn(&Configuration) -> Result<GroupSettings, String>,
+}
+
+/// What the fleet file says. It may be old or wrong.
+#[derive(Debug, Clone, Default)]
+pub struct Layout {
+    /// Every server.
+    pub servers: BTreeMap<Name, FiledServer>,
+    /// Every group.
+    pub groups: BTreeMap<Name, FiledGroup>,
+}
+
+/// A server, as the file has it.
+#[derive(Debug, Clone, Default)]
+pub struct FiledServer {
+    /// Where other servers call it.
+    pub address: String,
+    /// Where clients do.
+    pub client: Option<String>,
+}
+
+/// A group, as the file has it.
+#[derive(Debug, Clone, Default)]
+pub struct FiledGroup {
+    /// Its servers, sorted.
+    pub roster: Vec<Name>,
+    /// Its `app` table.
+    pub settings: GroupSettings,
+}
+
+/// Why a question to another server has no reply.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AskFailure {
+    /// The other router has not seen it, and never will.
+    NotDelivered,
+    /// It may have, or may yet.
+    NoReply,
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+pub enum Action {
+    /// This connection has output, or its [flow](crate::Router::flow) may have changed.
+    Wake(ClientId),
+    /// Give this to that server's [`handle_question`](crate::Router::handle_question). Call
+    /// [`handle_reply`](crate::Router::handle_reply) once with the ticket, at the latest when that server falls silent.
+    Ask(u64, Name, Bytes),
+    /// The reply to the question that came with this ticket.
+    Reply(u64, Bytes),
+    /// Call `submit` on this group's replica, with this token.
+    Submit(Name, u64, Batch),
+    /// Call `suspect` on this group's replica.
+    Suspect(Name, Term),
+    /// This server, which the file lacks, is said to have this address.
+    Introduce(Name, String),
+    /// This group has agreed on another share than this server's file would have it ask for.
+    Correct(Name, Arc<Configuration>),
+}

@@ -1,0 +1,215 @@
+//! Gathers clients' requests for one group into batches, and sees each through to its owner.
+//!
+//! Whatever arrives while batches are under way makes up the next. So the further behind a server is, the less each
+//! request costs it. A connection has requests in one batch at a time, which keeps their order.
+//!
+//! A batch that surely did nothing is taken apart again. One that may have happened is sent, unchanged, to whoever
+//! owns the group, until one of them answers.
+
+use std::collections::VecDeque;
+
+use viewsync_proto::Time;
+use viewsync_replica::{Answer, Batch, Replies};
+
+use crate::client::Clients;
+use crate::limits::{BATCH_BYTES, SESSIONS, TURN_BYTES};
+use crate::net::{GroupId, Net, Purpose};
+use crate::timing::{NEWS_LASTS, TICK};
+use crate::wire::{Question, Reply};
+use crate::{AskFailure, ClientId};
+
+pub struct Lane {
+    id: GroupId,
+    /// The clients that have requests to send, with the next to be served first.
+    waiting: VecDeque<ClientId>,
+    sessions: [Session; SESSIONS],
+    /// An owner answers only so much of a batch, so little more than that is sent.
+    batch_bytes: usize,
+    /// Since when it has wanted an answer and had none, and when it last wanted one.
+    stall: Option<(Time, Time)>,
+}
+
+struct Session {
+    id: u64,
+    number: u64,
+    trip: Option<Trip>,
+    /// Its last batch was given up on, and could still overtake a later one. Any answer to its next ends that.
+    needs_fence: bool,
+}
+
+struct Trip {
+    batch: Batch,
+    /// Whose each run is.
+    clients: Vec<ClientId>,
+    has_writes: bool,
+    /// For the attempt that is under way.
+    ticket: Option<u64>,
+}
+
+impl Lane {
+    pub fn new(id: GroupId, net: &mut Net) -> Lane {
+        let session =
+            |_| Session { id: net.random.u64(..), number: 0, trip: None, needs_fence: false };
+        let sessions = std::array::from_fn(session);
+        Lane { id, waiting: VecDeque::new(), sessions, batch_bytes: BATCH_BYTES, stall: None }
+    }
+
+    pub fn enlist(&mut self, client: ClientId) {
+        self.waiting.push_back(client);
+    }
+
+    /// Returns whether it has anything left to do.
+    pub fn poll(&mut self, net: &mut Net, clients: &mut Clients) -> bool {
+        if self.waiting.is_empty() && self.sessions.iter().all(|it| it.trip.is_none()) {
+            return false;
+        }
+        // A pause between two failures is no sign of life, so errors do not fall further and further behind.
+        let now = net.clock.running;
+        let since = self.stall.filter(|(_, last)| now - *last < NEWS_LASTS).map_or(now, |it| it.0);
+        self.stall = Some((since, now));
+        net.note_waiting(self.id, since);
+        net.clock.wake_in(TICK);
+        if now - since >= net.groups[self.id].patience() {
+            self.give_up(net, clients);
+        }
+        for session in 0..SESSIONS {
+            match self.sessions[session].trip {
+                Some(_) => self.try_again(session, net),
+                None => self.begin(session, net, clients),
+            }
+        }
+        true
+    }
+
+    /// Fails the requests that have themselves waited as long as the group has been silent.
+    fn give_up(&mut self, net: &mut Net, clients: &mut Clients) {
+        for session in &mut self.sessions {
+            let Some(trip) = &session.trip else { continue };
+            let awaited =
+                trip.clients.iter().filter(|it| clients.expire(net, **it, self.id)).count();
+            if let Some(trip) = session.trip.take_if(|_| awaited == 0) {
+                session.needs_fence |= trip.has_writes;
+                self.waiting
+                    .extend(trip.clients.into_iter().filter(|it| clients.unsend(*it, self.id)));
+            }
+        }
+        self.waiting.retain(|client| clients.expire(net, *client, self.id));
+    }
+
+    fn try_again(&mut self, session: usize, net: &mut Net) {
+        let Some(trip) = &mut self.sessions[session].trip else { return };
+        // After a loss nobody could say what became of it, so then its old owner is heard out.
+        let has_moved = net.groups[self.id].term().is_some_and(|term| {
+            term != trip.batch.term
+                && (!trip.has_writes || term.view.epoch == trip.batch.term.view.epoch)
+        });
+        if trip.ticket.take_if(|_| has_moved).is_some() && trip.has_writes {
+            trip.batch.doubt();
+        }
+        if trip.ticket.is_none()
+            && let Some(term) = net.open_term(self.id, false)
+        {
+            trip.batch.retry_in(term);
+            trip.send(self.id, net);
+        }
+    }
+
+    fn begin(&mut self, session: usize, net: &mut Net, clients: &mut Clients) {
+        let is_fence = self.sessions[session].needs_fence;
+        if !is_fence && (self.waiting.is_empty() || self.sessions.iter().any(|it| it.needs_fence)) {
+            return;
+        }
+        let may_write = || self.waiting.iter().any(|client| clients.has_writes(*client));
+        let Some(term) = net.open_term(self.id, net.groups[self.id].is_outside() && may_write())
+        else {
+            return;
+        };
+        let session = &mut self.sessions[session];
+        let batch = Batch::new(session.id, session.number + 1, term, Vec::new());
+        let mut trip = Trip { batch, clients: Vec::new(), has_writes: false, ticket: None };
+        let turn = (self.batch_bytes / self.waiting.len().max(1)).max(TURN_BYTES);
+        let mut room = if is_fence { 0 } else { self.batch_bytes };
+        while room > 0
+            && let Some(client) = self.waiting.pop_front()
+        {
+            if let Some((run, has_writes)) = clients.take_run(net, client, self.id, turn) {
+                room = room.saturating_sub(run.requests.len());
+                trip.has_writes |= has_writes;
+                trip.batch.runs.push(run);
+                trip.clients.push(client);
+            }
+        }
+        if is_fence || !trip.clients.is_empty() {
+            session.number += 1;
+            session.trip.insert(trip).send(self.id, net);
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        net: &mut Net,
+        clients: &mut Clients,
+        ticket: u64,
+        asked_at: Time,
+        reply: Reply,
+    ) {
+        let is_for = |trip: &mut Trip| trip.ticket == Some(ticket);
+        let found = self.sessions.iter_mut().find_map(|it| Some((it.trip.take_if(is_for)?, it)));
+        let Some((mut trip, session)) = found else { return };
+        let may_have_happened = match reply {
+            Reply::Answer(Answer::Replies(replies, era)) => {
+                (session.needs_fence, self.stall) = (false, None);
+                net.groups[self.id].era.hear(era, asked_at, net.clock.now);
+                net.note_served(self.id, asked_at);
+                return self.answer(net, clients, trip, &replies);
+            }
+            Reply::Answer(Answer::Forgotten) => {
+                trip.clients.iter().for_each(|client| clients.abandon(net, *client, self.id));
+                return self.take_apart(clients, trip.clients);
+            }
+            Reply::Answer(Answer::NotOwner)
+            | Reply::Declined
+            | Reply::Failed(AskFailure::NotDelivered) => false,
+            _ => true,
+        };
+        net.note_turned_back(self.id);
+        if may_have_happened && trip.has_writes {
+            trip.batch.doubt();
+        }
+        match trip.batch.in_doubt_since {
+            Some(_) => session.trip = Some(Trip { ticket: None, ..trip }),
+            None => self.take_apart(clients, trip.clients),
+        }
+    }
+
+    /// Those that were served go to the back, so one client's large replies hold up no other's.
+    fn answer(&mut self, net: &mut Net, clients: &mut Clients, trip: Trip, replies: &Replies) {
+        let (mut passed_over, mut answered_bytes) = (Vec::new(), 0);
+        for (client, replies) in trip.clients.into_iter().zip(replies.runs()) {
+            if replies.lengths.is_empty() {
+                passed_over.push(client);
+            } else {
+                answered_bytes += clients.answer(net, client, self.id, replies);
+                self.waiting.extend(clients.unsend(client, self.id).then_some(client));
+            }
+        }
+        self.take_apart(clients, passed_over);
+        let sent_bytes = trip.batch.runs.iter().map(|run| run.requests.len()).sum();
+        let has_fitted =
+            if answered_bytes < sent_bytes { answered_bytes } else { self.batch_bytes };
+        self.batch_bytes = (2 * has_fitted).clamp(2 * TURN_BYTES, BATCH_BYTES);
+    }
+
+    fn take_apart(&mut self, clients: &mut Clients, unserved: Vec<ClientId>) {
+        for client in unserved.into_iter().rev().filter(|it| clients.unsend(*it, self.id)) {
+            self.waiting.push_front(client);
+        }
+    }
+}
+
+impl Trip {
+    fn send(&mut self, id: GroupId, net: &mut Net) {
+        let question = Question::Execute(net.groups[id].name.clone(), self.batch.clone());
+        self.ticket = Some(net.ask_owner(id, question, Purpose::Batch(id)));
+    }
+}

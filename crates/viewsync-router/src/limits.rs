@@ -1,0 +1,51 @@
+//! Every bound on size and number.
+
+/// The largest command or transaction. The engine takes 12 MiB of writes.
+pub(crate) const REQUEST_BYTES: usize = 16 << 20;
+/// The largest question or reply between routers: a largest request or reply, behind a batch of small ones.
+pub const MAX_PEER_MESSAGE_BYTES: usize = 24 << 20;
+
+/// A connection with less than this unanswered is always read from, and is never refused with `BUSY`.
+pub(crate) const MODEST_BYTES: usize = 16 << 10;
+/// A connection with nothing unanswered can send a command of this size, whatever the others hold.
+pub(crate) const SPARE_BYTES: usize = 320 << 10;
+/// A connection with this much unanswered is not read from.
+pub(crate) const WINDOW_BYTES: usize = 1 << 20;
+/// The unanswered commands of all connections together.
+pub(crate) const SHARED_BYTES: usize = 64 << 20;
+
+/// With this much unread by all clients together, only those that have read all of theirs are served.
+pub(crate) const UNREAD_BYTES: usize = 256 << 20;
+/// With this much, none is.
+pub(crate) const MOST_UNREAD_BYTES: usize = UNREAD_BYTES + (32 << 20);
+/// A subscriber or tracking client with this much unread is closed.
+pub(crate) const UNREAD_PUSH_BYTES: usize = 32 << 20;
+
+/// A batch stops growing at this size, so that it fits one message between servers.
+pub(crate) const BATCH_BYTES: usize = 192 << 10;
+/// The least that a connection may add to a batch at its turn.
+pub(crate) const TURN_BYTES: usize = 4 << 10;
+/// The batches that one server has under way for one group.
+pub(crate) const SESSIONS: usize = 2;
+/// Other servers' batches that wait for one replica.
+pub(crate) const IN_HAND_BYTES: usize = 64 << 20;
+
+/// In a fleet with more servers than this, each so many in the order of names share a relay.
+pub(crate) const ROW_SERVERS: usize = 32;
+/// A server that is sent this many batches in a second is worth a connection of its own.
+pub(crate) const BATCHES_WORTH_A_CONNECTION: u32 = 16;
+/// How many other servers are asked for a group that cannot be found, in case their files are newer.
+pub(crate) const NEIGHBOURS: usize = 8;
+/// The groups and servers that only other servers have spoken of. They may have been made up.
+pub(crate) const UNFILED_NAMES: usize = 512;
+
+/// The longest channel, pattern or prefix that a client can subscribe to.
+pub(crate) const TOPIC_BYTES: usize = 1 << 10;
+/// All of them at one server, with 64 bytes more for each subscription.
+pub(crate) const ALL_TOPICS_BYTES: usize = 8 << 20;
+/// The keys that one server tracks, counted likewise. Beyond it some are invalidated early.
+pub(crate) const TRACKED_BYTES: usize = 64 << 20;
+/// The latest changes that every member keeps, so that followers miss nothing when it becomes the owner.
+pub(crate) const KEPT_CHANGES_BYTES: usize = 512 << 10;
+/// What a member keeps while it is followed.
+pub(crate) const FOLLOWED_CHANGES_BYTES: usize = 32 << 20;

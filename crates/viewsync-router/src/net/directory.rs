@@ -1,0 +1,187 @@
+//! Which group holds a key. A mistake here is harmless, since an owner checks each key against its own share.
+
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+
+use viewsync_engine::slot;
+use viewsync_proto::Name;
+use viewsync_replica::Share;
+
+use super::group::Group;
+use crate::FiledGroup;
+use crate::limits::UNFILED_NAMES;
+
+/// Stands for one group for as long as the process runs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct GroupId(usize);
+
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub group: GroupId,
+    /// The group has been seen with this share, and the fleet file agrees.
+    pub is_certain: bool,
+    /// Where shares overlap, the lowest has the key.
+    rank: u8,
+}
+
+/// Every group that this process has heard of.
+#[derive(Default)]
+pub struct Directory {
+    groups: Vec<Group>,
+    by_name: BTreeMap<Name, GroupId>,
+    by_prefix: BTreeMap<Vec<u8>, Vec<(Share, Place)>>,
+    prefix_lengths: Vec<usize>,
+    holders: Vec<GroupId>,
+}
+
+impl Directory {
+    pub fn add(&mut self, name: &Name) -> GroupId {
+        self.named(name.as_bytes()).unwrap_or_else(|| {
+            let id = GroupId(self.groups.len());
+            self.groups.push(Group::new(name.clone()));
+            self.by_name.insert(name.clone(), id);
+            id
+        })
+    }
+
+    /// The same, for a group that another server has spoken of.
+    pub fn add_if_room(&mut self, name: &Name) -> Option<GroupId> {
+        self.named(name.as_bytes()).or_else(|| {
+            let unfiled = self.groups.iter().filter(|it| it.filed.is_none()).count();
+            (unfiled < UNFILED_NAMES).then(|| self.add(name))
+        })
+    }
+
+    pub fn named(&self, name: &[u8]) -> Option<GroupId> {
+        self.by_name.get(str::from_utf8(name).ok()?).copied()
+    }
+
+    /// In the order of their names.
+    pub fn all(&self) -> impl Iterator<Item = &Group> {
+        self.by_name.values().map(|id| &self[*id])
+    }
+
+    /// The groups that hold keys, in the order of their names.
+    pub fn holders(&self) -> &[GroupId] {
+        &self.holders
+    }
+
+    pub fn place(&self, key: &[u8]) -> Option<Place> {
+        let alike = self.with_prefix_of(key).flatten();
+        alike.filter(|(share, _)| share.contains(key)).map(|it| it.1).min_by_key(|it| it.rank)
+    }
+
+    /// A channel goes where a key of its name would, or else by its slot among all groups.
+    pub fn home_of_channel(&self, channel: &[u8]) -> Option<GroupId> {
+        let by_slot = || self.holders.get(usize::from(slot(channel)) % self.holders.len().max(1));
+        self.place(channel).map(|it| it.group).or_else(|| by_slot().copied())
+    }
+
+    /// The error for a key that has no place.
+    pub fn homeless(&self, key: &[u8]) -> &'static str {
+        match self.with_prefix_of(key).next() {
+            Some(_) => "CLUSTERDOWN this key's group is not in the fleet file, and cannot be found",
+            None => "ERR no group has a prefix that this key starts with",
+        }
+    }
+
+    fn with_prefix_of(&self, key: &[u8]) -> impl Iterator<Item = &Vec<(Share, Place)>> {
+        self.prefix_lengths.iter().filter_map(|&length| self.by_prefix.get(key.get(..length)?))
+    }
+
+    pub fn file(&mut self, filed: BTreeMap<Name, FiledGroup>) {
+        self.groups.iter_mut().for_each(|group| group.filed = None);
+        for (name, group) in filed {
+            let id = self.add(&name);
+            self[id].filed = Some(group);
+        }
+        self.sort_keys();
+    }
+
+    /// This group has just been found running. Shares do not overlap, so another that was once seen with
+    /// some of its keys has been removed since. One answer does not overrule the file, though.
+    pub fn supersede(&mut self, found: GroupId) {
+        let Some(share) = self[found].agreed_share().cloned() else { return };
+        for id in (0..self.groups.len()).map(GroupId).filter(|id| *id != found) {
+            let is_stale = |old: &Share| old.overlaps(&share) && !self.is_as_filed(id, old);
+            if self[id].is_outside() && self[id].agreed_share().is_some_and(is_stale) {
+                self[id].agreed = None;
+                self.sort_keys();
+            }
+        }
+    }
+
+    /// Call it when a group's share has been learnt. Nearly always the file was right, which is quick to note.
+    pub fn note_share(&mut self, id: GroupId) {
+        let Some((share, place)) = self.claim_of(id) else { return };
+        let mut alike = self.by_prefix.get_mut(share.prefix.as_bytes()).into_iter().flatten();
+        match alike.find(|(old, its)| its.group == id && *old == share) {
+            Some((_, old)) if self.holders.contains(&id) => *old = place,
+            _ => self.sort_keys(),
+        }
+    }
+
+    fn sort_keys(&mut self) {
+        let claims = Vec::from_iter(self.by_name.values().filter_map(|id| self.claim_of(*id)));
+        let is_overruled = |(share, place): &&(Share, Place)| {
+            claims.iter().any(|(other, its)| its.rank < place.rank && other.overlaps(share))
+        };
+        self.holders = claims.iter().filter(|it| !is_overruled(it)).map(|it| it.1.group).collect();
+        self.by_prefix.clear();
+        for claim in claims {
+            self.by_prefix.entry(claim.0.prefix.clone().into()).or_default().push(claim);
+        }
+        self.prefix_lengths = self.by_prefix.keys().map(Vec::len).collect();
+        self.prefix_lengths.sort_unstable();
+        self.prefix_lengths.dedup();
+    }
+
+    /// What a group was seen to hold counts for more than the file, which may be wrong. A group that
+    /// the file leaves out may have been removed, so it yields to one that is in the file and running.
+    fn claim_of(&self, group: GroupId) -> Option<(Share, Place)> {
+        let (share, rank) = match self[group].agreed_share() {
+            Some(share) => (share, u8::from(!self.is_as_filed(group, share))),
+            None => (&self[group].filed.as_ref()?.settings.share, 2),
+        };
+        Some((share.clone(), Place { group, is_certain: rank == 0, rank }))
+    }
+
+    /// Whether the file has this group with this prefix, and gives none of these keys to another.
+    fn is_as_filed(&self, id: GroupId, share: &Share) -> bool {
+        let others = self.groups.iter().filter(|it| it.name != self[id].name);
+        let mut others = others.filter_map(|it| it.filed.as_ref());
+        self[id].filed.as_ref().map(|it| &it.settings.share).is_some_and(|filed| {
+            filed == share
+                || filed.prefix == share.prefix
+                    && !others.any(|it| it.settings.share.overlaps(share))
+        })
+    }
+}
+
+impl Index<GroupId> for Directory {
+    type Output = Group;
+
+    fn index(&self, id: GroupId) -> &Group {
+        &self.groups[id.0]
+    }
+}
+
+impl IndexMut<GroupId> for Directory {
+    fn index_mut(&mut self, id: GroupId) -> &mut Group {
+        &mut self.groups[id.0]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn made_up_groups_take_bounded_memory() {
+        let mut directory = Directory::default();
+        for number in 0..UNFILED_NAMES + 10 {
+            directory.add_if_room(&format!("made-up-{number}").parse().unwrap());
+        }
+        assert_eq!(directory.all().count(), UNFILED_NAMES);
+    }
+}

@@ -1,0 +1,314 @@
+//! Which group holds a key, who owns it, and the way to that server.
+
+mod directory;
+mod group;
+mod paths;
+mod search;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use directory::{Directory, GroupId};
+pub use group::{Membership, Reach};
+use paths::{Paths, Way};
+pub use search::Quest;
+use search::Search;
+use viewsync_proto::{Configuration, Name, Time};
+use viewsync_replica::{Placement, Route, Term};
+
+use crate::timing::{ASK_AGAIN, Clock, DETOUR_LASTS, NEWS_LASTS};
+use crate::wire::{Question, Reply, encode};
+use crate::{Action, AskFailure, Config, FiledServer, Layout};
+
+/// What a question was asked for.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Batch(GroupId),
+    Feed(GroupId),
+    /// To see that the way to the owner is open.
+    Test(GroupId),
+    Search(Quest),
+}
+
+/// A question that is under way.
+pub struct Asked {
+    pub purpose: Purpose,
+    pub at: Time,
+    to: Name,
+    way: Way,
+    first_hop: Name,
+}
+
+/// Where a reply goes.
+#[derive(Clone, Copy)]
+pub enum Asker {
+    /// With this router's own ticket.
+    Local(u64),
+    /// With the driver's.
+    Remote(u64),
+}
+
+pub struct Net {
+    pub config: Config,
+    pub clock: Clock,
+    pub random: fastrand::Rng,
+    pub groups: Directory,
+    pub servers: BTreeMap<Name, FiledServer>,
+    /// The addresses of servers that the file lacks.
+    introduced: BTreeMap<Name, String>,
+    paths: Paths,
+    searches: BTreeMap<Quest, Search>,
+    /// When each lookup last ended, and whether for lack of time.
+    looked_up: BTreeMap<Quest, (Time, bool)>,
+    asked: BTreeMap<u64, Asked>,
+    tickets: u64,
+    pub actions: VecDeque<Action>,
+    /// What this router has asked itself, and replied.
+    pub own_questions: VecDeque<(u64, Question)>,
+    pub own_replies: VecDeque<(u64, Reply)>,
+    /// Something has been learnt that a client or a feed may be waiting for.
+    pub has_news: bool,
+}
+
+impl Net {
+    pub fn new(config: Config) -> Net {
+        let (clock, groups, servers, introduced, paths, searches, looked_up) = Default::default();
+        let (asked, tickets, actions, own_questions, own_replies, has_news) = Default::default();
+        let random = fastrand::Rng::with_seed(config.seed);
+        Net {
+            config,
+            clock,
+            random,
+            groups,
+            servers,
+            introduced,
+            paths,
+            searches,
+            looked_up,
+            asked,
+            tickets,
+            actions,
+            own_questions,
+            own_replies,
+            has_news,
+        }
+    }
+
+    pub fn file(&mut self, layout: Layout) {
+        self.paths.file(&self.config.server, &layout);
+        self.groups.file(layout.groups);
+        (self.servers, self.has_news) = (layout.servers, true);
+        self.looked_up.clear();
+        self.widen_searches();
+    }
+
+    /// Takes note of what a group has agreed on.
+    pub fn learn(&mut self, id: GroupId, configuration: &Arc<Configuration>) {
+        let (group, me) = (&mut self.groups[id], &self.config.server);
+        let Ok(settings) = (self.config.read_settings)(configuration) else { return };
+        // If every member asked for another share, as a wrong file would have it, the group would agree.
+        if let Some(filed) = &group.filed
+            && (filed.roster.contains(me) || configuration.lists(me))
+            && filed.settings.share != settings.share
+        {
+            self.actions.push_back(Action::Correct(group.name.clone(), configuration.clone()));
+        }
+        let is_new = group.agreed_share() != Some(&settings.share);
+        group.agreed = Some((configuration.clone(), settings));
+        if is_new {
+            self.groups.note_share(id);
+        }
+    }
+
+    pub fn set_reach(&mut self, id: GroupId, reach: Reach) {
+        if self.groups[id].reach != reach {
+            if let Reach::Owner(placement) = &reach {
+                self.learn(id, &placement.view().configuration);
+                self.searches.remove(&Quest::Owner(id));
+            }
+            let group = &mut self.groups[id];
+            (group.reach, group.approach, self.has_news) = (reach, Default::default(), true);
+        }
+    }
+
+    /// Takes the word of this server's own replica.
+    pub fn set_route(&mut self, id: GroupId, route: Route) {
+        self.groups[id].membership.get_or_insert_default().route = route.clone();
+        let reach = match route {
+            Route::Loading => Reach::Loading,
+            Route::Minority => Reach::Minority,
+            Route::Primary(placement) => Reach::Owner(placement),
+        };
+        self.set_reach(id, reach);
+    }
+
+    /// Takes another server's word, if this one is not a member. A server on the roster that has been
+    /// restarted forwards nothing, but waits until it has caught up.
+    fn hear(&mut self, id: GroupId, heard: Placement, asked_at: Time) {
+        let (group, configuration) = (&mut self.groups[id], &heard.view().configuration);
+        let is_restarted = group.membership.as_ref().is_some_and(|it| !it.summary.has_caught_up);
+        if !group.is_outside() {
+        } else if is_restarted && configuration.lists(&self.config.server) {
+            self.learn(id, configuration);
+            self.set_reach(id, Reach::Loading);
+        } else {
+            (group.confirmed_at, self.has_news) = (Some(asked_at), true);
+            if group.placement().is_none_or(|known| heard.is_news_after(known)) {
+                self.set_reach(id, Reach::Owner(heard));
+            }
+        }
+    }
+
+    /// The term in which the group's owner may be asked something now. If there is none, that is seen to.
+    ///
+    /// A write that goes into a dead connection is in doubt, and after a loss it stays so. A server outside the
+    /// group knows of no such loss, so it first tests a connection on which it has not lately been answered.
+    pub fn open_term(&mut self, id: GroupId, is_for_writes: bool) -> Option<Term> {
+        let group = &self.groups[id];
+        let Some((term, owner)) = group.placement().map(|it| (it.term(), it.owner())) else {
+            self.seek_owner(id);
+            return None;
+        };
+        if group.approach.is_being_tested || !self.clock.has_reached(group.approach.not_before) {
+            return None;
+        }
+        if is_for_writes && group.is_outside() {
+            let relay = self.paths.relay_to(owner, &self.way_to(id), self.clock.now);
+            if !self.is_fresh(self.paths.answered_at(relay.as_ref().unwrap_or(owner))) {
+                let test = Question::Locate {
+                    group: group.name.clone(),
+                    known: Some(term),
+                    is_overdue: false,
+                };
+                self.ask_owner(id, test, Purpose::Test(id));
+                self.groups[id].approach.is_being_tested = true;
+                return None;
+            }
+        }
+        Some(term)
+    }
+
+    pub fn is_fresh(&self, asked_at: Option<Time>) -> bool {
+        asked_at.is_some_and(|at| self.clock.now - at < self.clock.paced(NEWS_LASTS))
+    }
+
+    fn way_to(&self, id: GroupId) -> Way {
+        let detour = self.groups[id].approach.detour.as_ref();
+        detour.filter(|(_, until)| self.clock.now < *until).map_or(Way::Usual, |it| it.0.clone())
+    }
+
+    /// Call it only with an [open term](Net::open_term). Returns the ticket.
+    pub fn ask_owner(&mut self, id: GroupId, question: Question, purpose: Purpose) -> u64 {
+        let owner = self.groups[id].placement().expect("a term is open").owner().clone();
+        if let Purpose::Batch(_) | Purpose::Feed(_) = purpose {
+            self.paths.note_batch(&owner, self.clock.now);
+        }
+        self.ask(owner, self.way_to(id), question, purpose)
+    }
+
+    fn ask(&mut self, to: Name, way: Way, question: Question, purpose: Purpose) -> u64 {
+        let (ticket, mut first_hop) = (self.new_ticket(), to.clone());
+        if to == self.config.server {
+            self.own_questions.push_back((ticket, question));
+        } else {
+            let mut encoded = encode(&question);
+            if let Some(relay) = self.paths.relay_to(&to, &way, self.clock.now) {
+                (first_hop, encoded) = (relay, encode(&Question::Relay(to.clone(), encoded)));
+            }
+            self.actions.push_back(Action::Ask(ticket, first_hop.clone(), encoded));
+        }
+        self.asked.insert(ticket, Asked { purpose, at: self.clock.now, to, way, first_hop });
+        ticket
+    }
+
+    pub fn new_ticket(&mut self) -> u64 {
+        self.tickets += 1;
+        self.tickets
+    }
+
+    pub fn reply(&mut self, asker: Asker, reply: Reply) {
+        match asker {
+            Asker::Local(ticket) => self.own_replies.push_back((ticket, reply)),
+            Asker::Remote(ticket) => self.actions.push_back(Action::Reply(ticket, encode(&reply))),
+        }
+    }
+
+    /// Learns what it can from a reply, and returns it unless it was for this part alone.
+    pub fn handle_reply(
+        &mut self,
+        ticket: u64,
+        reply: Result<Reply, AskFailure>,
+    ) -> Option<(Asked, Reply)> {
+        let asked = self.asked.remove(&ticket)?;
+        let has_relay_failed =
+            reply.is_err() && asked.first_hop != asked.to && asked.way == Way::Usual;
+        match reply {
+            Ok(_) => self.paths.note_answer(asked.first_hop.clone(), asked.at),
+            Err(_) => self.paths.note_failure(&asked.first_hop, self.clock.now),
+        }
+        let reply = reply.unwrap_or_else(Reply::Failed);
+        let id = match asked.purpose {
+            Purpose::Batch(id) | Purpose::Feed(id) | Purpose::Test(id) => id,
+            Purpose::Search(quest) => {
+                self.handle_search_reply(quest, &asked, reply);
+                return None;
+            }
+        };
+        if self.groups[id].placement().is_some_and(|it| *it.owner() == asked.to) {
+            match reply {
+                Reply::Failed(_) if has_relay_failed => {}
+                Reply::Failed(_) => self.take_next_way(id, &asked),
+                _ => {}
+            }
+        }
+        let Purpose::Test(_) = asked.purpose else { return Some((asked, reply)) };
+        (self.groups[id].approach.is_being_tested, self.has_news) = (false, true);
+        if !matches!(reply, Reply::SameTerm) {
+            self.note_turned_back(id);
+        }
+        if let Reply::Lead(lead) = reply {
+            self.follow_lead(lead, asked.at);
+        }
+        None
+    }
+
+    /// The library goes around a dead path between two members, but not one from outside the group.
+    fn take_next_way(&mut self, id: GroupId, failed: &Asked) {
+        if !self.groups[id].is_outside() || failed.way != self.way_to(id) {
+            return;
+        }
+        let others = self.witnesses(id);
+        let next = match failed.way {
+            Way::Usual if failed.first_hop != failed.to => Some(Way::Direct),
+            Way::Usual | Way::Direct => self.random.choice(others).map(Way::Through),
+            Way::Through(_) => None,
+        };
+        self.groups[id].approach.detour = next.map(|way| (way, self.clock.now + DETOUR_LASTS));
+    }
+
+    /// The members other than the owner, beginning with the one after it.
+    fn witnesses(&self, id: GroupId) -> Vec<Name> {
+        let Some(placement) = self.groups[id].placement() else { return Vec::new() };
+        let members = placement.view().members.iter().map(|member| &member.server);
+        let after = members.clone().cycle().skip_while(|it| *it != placement.owner()).skip(1);
+        after.take(members.len() - 1).filter(|it| **it != self.config.server).cloned().collect()
+    }
+
+    /// The owner has not done what it was asked, so the next try waits, and another owner is looked for.
+    pub fn note_turned_back(&mut self, id: GroupId) {
+        let group = &mut self.groups[id];
+        let pause = (group.approach.pause * 2).clamp(Duration::from_millis(1), ASK_AGAIN);
+        (group.approach.pause, group.approach.not_before) = (pause, self.clock.running + pause);
+        group.confirmed_at = None;
+        self.seek_owner(id);
+    }
+
+    pub fn note_served(&mut self, id: GroupId, asked_at: Time) {
+        let group = &mut self.groups[id];
+        (group.approach.pause, group.confirmed_at) = (Duration::ZERO, Some(asked_at));
+        if group.placement().is_some() {
+            self.searches.remove(&Quest::Owner(id));
+        }
+    }
+}

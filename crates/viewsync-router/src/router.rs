@@ -1,0 +1,362 @@
+//! The interface, and what follows from each input.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use viewsync_proto::{Configuration, Name, Time};
+use viewsync_replica::{Batch, Output, Route, Summary};
+use viewsync_resp::{CommandSpec, Flow, Handshake};
+
+use crate::client::{self, Clients};
+use crate::feed::{Audience, Feeds, Origin, SWITCH_MASTER, Source};
+use crate::lane::Lane;
+use crate::limits::IN_HAND_BYTES;
+use crate::net::{Asker, GroupId, Membership, Net, Purpose, Reach};
+use crate::wire::{Question, Reply};
+use crate::{Action, AskFailure, ClientId, Config, Layout, Stats};
+
+/// Covers what the driver keeps for each question in hand.
+const QUESTION_OVERHEAD_BYTES: usize = 1 << 10;
+
+/// One server's router.
+///
+/// Give it any number of inputs, call [`Router::poll`], and then carry out every [action](Router::poll_action).
+/// Poll it again at its [deadline](Router::deadline).
+pub struct Router {
+    net: Net,
+    feeds: Feeds,
+    clients: Clients,
+    lanes: BTreeMap<GroupId, Lane>,
+    busy_lanes: BTreeSet<GroupId>,
+    sources: BTreeMap<GroupId, Source>,
+    /// The owner that each group's Sentinel clients were last told of.
+    announced: BTreeMap<GroupId, Name>,
+    /// Questions that wait for a replica of this group or, with none, for the server that they were relayed to.
+    in_hand: BTreeMap<u64, (Asker, Option<GroupId>, usize)>,
+    in_hand_bytes: BTreeMap<Option<GroupId>, usize>,
+}
+
+impl Router {
+    /// It knows of no group until it is given a [layout](Router::set_layout).
+    pub fn new(config: Config) -> Router {
+        let (feeds, clients, lanes, busy_lanes, sources, announced, in_hand, in_hand_bytes) =
+            Default::default();
+        Router {
+            net: Net::new(config),
+            feeds,
+            clients,
+            lanes,
+            busy_lanes,
+            sources,
+            announced,
+            in_hand,
+            in_hand_bytes,
+        }
+    }
+
+    /// Every command that is not the [`Handshake`]'s own.
+    pub fn commands() -> &'static [CommandSpec] {
+        client::specs()
+    }
+
+    /// What the fleet file says, at the start and after each reload.
+    pub fn set_layout(&mut self, layout: Layout) {
+        self.net.file(layout);
+    }
+
+    /// How late other servers are, for want of CPU or network. Every pause grows with it.
+    pub fn set_slowness(&mut self, lateness: Duration) {
+        self.net.clock.slowness = lateness;
+    }
+
+    /// What a group had agreed on, by this server's note of it.
+    pub fn handle_note(&mut self, group: &Name, configuration: &Arc<Configuration>) {
+        let id = self.net.groups.add(group);
+        self.net.learn(id, configuration);
+    }
+
+    /// Asks the group's servers, and these, for its members' addresses and its share.
+    pub fn look_up(&mut self, now: Time, group: &Name, also: Vec<Name>) {
+        self.net.clock.set(now);
+        let id = self.net.groups.add(group);
+        self.net.look_up_roster(id, also);
+    }
+
+    /// Counts for the metrics.
+    pub fn stats(&self) -> &Stats {
+        &self.clients.stats
+    }
+
+    /// How many connections are open.
+    pub fn connections(&self) -> usize {
+        self.clients.len()
+    }
+}
+
+/// Clients.
+impl Router {
+    /// A client has connected.
+    pub fn open(&mut self, now: Time, handshake: Handshake) -> ClientId {
+        self.net.clock.set(now);
+        self.clients.open(handshake, now)
+    }
+
+    /// One read of its socket. `is_behind` says that more was waiting there.
+    pub fn handle_input(&mut self, now: Time, client: ClientId, input: &[u8], is_behind: bool) {
+        self.net.clock.set(now);
+        self.clients.handle_input(&mut self.net, &mut self.feeds, client, input, is_behind);
+    }
+
+    /// It has closed its side.
+    pub fn handle_end_of_input(&mut self, client: ClientId) {
+        self.clients.end_input(client);
+    }
+
+    /// The next bytes to write to it. They count as unread until they are [written](Router::handle_written).
+    pub fn poll_output(&mut self, client: ClientId) -> Option<Bytes> {
+        self.clients.take_output(client)
+    }
+
+    /// Its socket has taken this many more bytes.
+    pub fn handle_written(&mut self, client: ClientId, bytes: usize) {
+        self.clients.handle_written(client, bytes, self.net.clock.running);
+    }
+
+    /// What to do with its socket, besides writing. An [`Action::Wake`] follows when that changes, or there is output.
+    pub fn flow(&mut self, client: ClientId) -> Flow {
+        self.clients.flow(client)
+    }
+
+    /// Its connection has ended.
+    pub fn close(&mut self, client: ClientId) {
+        self.feeds.forget(client);
+        self.clients.close(client);
+    }
+
+    /// Whether the calls for clients have left anything for [`Router::poll`] to do.
+    pub fn needs_poll(&self) -> bool {
+        self.clients.needs_poll
+    }
+}
+
+/// This server's replicas.
+impl Router {
+    /// What a replica of this group should answer `PUBLISH` with.
+    pub fn audience(&mut self, group: &Name) -> Audience {
+        self.sources.entry(self.net.groups.add(group)).or_default().audience.clone()
+    }
+
+    /// A replica's figures: when it has been started, and each time that its outputs have been taken.
+    pub fn handle_summary(&mut self, group: &Name, summary: Summary) {
+        let id = self.net.groups.add(group);
+        self.net.groups[id].membership.get_or_insert_with(Membership::default).summary = summary;
+    }
+
+    /// This server has left the group. Whatever its replica had yet to answer is in doubt.
+    pub fn handle_departure(&mut self, group: &Name) {
+        let id = self.net.groups.add(group);
+        self.net.groups[id].membership = None;
+        if self.net.groups[id].placement().is_none_or(|it| *it.owner() == self.net.config.server) {
+            self.net.set_reach(id, Reach::Loading);
+        }
+        self.sources.entry(id).and_modify(Source::forget);
+        let tokens = self.in_hand.iter().filter(|(_, it)| it.1 == Some(id)).map(|it| *it.0);
+        for token in Vec::from_iter(tokens) {
+            self.conclude(token, Reply::Answer(viewsync_replica::Answer::InDoubt));
+        }
+    }
+
+    /// Something that a replica has said.
+    pub fn handle_replica(&mut self, group: &Name, output: Output) {
+        let id = self.net.groups.add(group);
+        match output {
+            Output::Answer(token, answer) => self.conclude(token, Reply::Answer(answer)),
+            Output::Changed(changes) => self.sources.entry(id).or_default().handle_changes(changes),
+            Output::Gap => self.sources.entry(id).or_default().forget(),
+            Output::Route(route) => {
+                if let Route::Primary(placement) = &route {
+                    self.announce(id, placement.owner());
+                }
+                self.net.set_route(id, route);
+            }
+        }
+    }
+
+    fn announce(&mut self, id: GroupId, owner: &Name) {
+        let old = self.announced.insert(id, owner.clone()).filter(|old| old != owner);
+        if let Some(message) = old.and_then(|old| client::switch_master(&self.net, id, &old, owner))
+        {
+            let sink = &mut self.clients.sink();
+            self.feeds.topics.publish(Origin::ThisServer, SWITCH_MASTER, message.as_bytes(), sink);
+        }
+    }
+}
+
+/// Other servers.
+impl Router {
+    /// Another router's question. One [`Action::Reply`] with this ticket follows.
+    pub fn handle_question(&mut self, now: Time, ticket: u64, question: &[u8]) {
+        self.net.clock.set(now);
+        match postcard::from_bytes(question) {
+            Ok(question) => self.answer(Asker::Remote(ticket), question),
+            Err(_) => self.net.reply(Asker::Remote(ticket), Reply::Declined),
+        }
+    }
+
+    /// How an [`Action::Ask`] has ended.
+    pub fn handle_reply(&mut self, now: Time, ticket: u64, reply: Result<Bytes, AskFailure>) {
+        self.net.clock.set(now);
+        match (self.take_from_hand(ticket), reply) {
+            (Some(Asker::Remote(asker)), Ok(reply)) => {
+                self.net.actions.push_back(Action::Reply(asker, reply))
+            }
+            (Some(asker), reply) => {
+                self.net.reply(asker, Reply::Failed(reply.err().unwrap_or(AskFailure::NoReply)))
+            }
+            (None, reply) => {
+                let decode =
+                    |reply: Bytes| postcard::from_bytes(&reply).or(Err(AskFailure::NoReply));
+                self.take_reply(ticket, reply.and_then(decode));
+            }
+        }
+    }
+
+    fn answer(&mut self, asker: Asker, question: Question) {
+        let named = |group: &Name| self.net.groups.named(group.as_bytes());
+        let joined = |group| named(group).filter(|id| self.net.groups[*id].membership.is_some());
+        let reply = match question {
+            Question::Execute(group, batch) => match joined(&group) {
+                Some(id) => return self.submit(asker, id, batch),
+                None => Reply::Declined,
+            },
+            Question::Follow(group, server, follow) => match joined(&group) {
+                Some(id) => {
+                    let source = self.sources.entry(id).or_default();
+                    return source.handle_follow(&mut self.net, id, server, asker, follow);
+                }
+                None => Reply::Declined,
+            },
+            Question::Locate { group, known, is_overdue } => {
+                let reply = self.net.lead(named(&group), known);
+                if let (Reply::SameTerm, Some(term), true) = (&reply, known, is_overdue) {
+                    self.net.actions.push_back(Action::Suspect(group, term));
+                }
+                reply
+            }
+            Question::LocateKey(key) => {
+                self.net.lead(self.net.groups.place(&key).map(|it| it.group), None)
+            }
+            Question::Relay(server, question) => return self.relay(asker, server, question),
+        };
+        self.net.reply(asker, reply);
+    }
+
+    fn submit(&mut self, asker: Asker, id: GroupId, batch: Batch) {
+        let bytes = batch.runs.iter().map(|run| run.requests.len()).sum();
+        if let Some(token) = self.take_in_hand(asker, Some(id), bytes) {
+            self.net.actions.push_back(Action::Submit(
+                self.net.groups[id].name.clone(),
+                token,
+                batch,
+            ));
+        }
+    }
+
+    /// A question goes through one relay at most.
+    fn relay(&mut self, asker: Asker, server: Name, question: Bytes) {
+        if let Ok(Question::Relay(..)) | Err(_) = postcard::from_bytes(&question) {
+            self.net.reply(asker, Reply::Declined);
+        } else if let Some(ticket) = self.take_in_hand(asker, None, question.len()) {
+            self.net.actions.push_back(Action::Ask(ticket, server, question));
+        }
+    }
+
+    fn take_in_hand(&mut self, asker: Asker, group: Option<GroupId>, bytes: usize) -> Option<u64> {
+        let held = self.in_hand_bytes.entry(group).or_default();
+        if *held >= IN_HAND_BYTES {
+            self.net.reply(asker, Reply::Declined);
+            return None;
+        }
+        let (token, bytes) = (self.net.new_ticket(), bytes + QUESTION_OVERHEAD_BYTES);
+        *held += bytes;
+        self.in_hand.insert(token, (asker, group, bytes));
+        Some(token)
+    }
+
+    fn take_from_hand(&mut self, token: u64) -> Option<Asker> {
+        let (asker, group, bytes) = self.in_hand.remove(&token)?;
+        *self.in_hand_bytes.entry(group).or_default() -= bytes;
+        Some(asker)
+    }
+
+    fn conclude(&mut self, token: u64, reply: Reply) {
+        if let Some(asker) = self.take_from_hand(token) {
+            self.net.reply(asker, reply);
+        }
+    }
+
+    fn take_reply(&mut self, ticket: u64, reply: Result<Reply, AskFailure>) {
+        let Router { net, feeds, clients, lanes, .. } = self;
+        let Some((asked, reply)) = net.handle_reply(ticket, reply) else { return };
+        match asked.purpose {
+            Purpose::Batch(id) => {
+                let lane = lanes.get_mut(&id).expect("a lane is never removed");
+                lane.handle_reply(net, clients, ticket, asked.at, reply);
+            }
+            Purpose::Feed(id) => feeds.handle_reply(net, id, ticket, reply, &mut clients.sink()),
+            Purpose::Test(_) | Purpose::Search(_) => {}
+        }
+    }
+}
+
+/// Driving it.
+impl Router {
+    /// Works out what follows from the inputs so far.
+    pub fn poll(&mut self, now: Time) {
+        self.net.clock.set(now);
+        self.net.clock.wake_at = None;
+        loop {
+            self.poll_parts();
+            let Net { own_questions, own_replies, has_news, .. } = &self.net;
+            if own_questions.is_empty()
+                && own_replies.is_empty()
+                && !has_news
+                && !self.clients.has_work()
+            {
+                self.clients.needs_poll = false;
+                return;
+            }
+        }
+    }
+
+    fn poll_parts(&mut self) {
+        while let Some((ticket, question)) = self.net.own_questions.pop_front() {
+            self.answer(Asker::Local(ticket), question);
+        }
+        while let Some((ticket, reply)) = self.net.own_replies.pop_front() {
+            self.take_reply(ticket, Ok(reply));
+        }
+        let Router { net, feeds, clients, lanes, busy_lanes, sources, .. } = self;
+        sources.iter_mut().for_each(|(id, source)| source.poll(net, *id));
+        clients.poll(net, feeds);
+        for (id, client) in clients.ready.drain(..) {
+            lanes.entry(id).or_insert_with(|| Lane::new(id, net)).enlist(client);
+            busy_lanes.insert(id);
+        }
+        feeds.poll(net, &mut clients.sink());
+        busy_lanes.retain(|id| lanes.get_mut(id).is_some_and(|lane| lane.poll(net, clients)));
+        net.poll_searches();
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.net.actions.pop_front()
+    }
+
+    /// When to poll it again, if nothing happens before.
+    pub fn deadline(&self) -> Option<Time> {
+        self.net.clock.wake_at
+    }
+}

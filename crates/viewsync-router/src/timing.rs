@@ -1,0 +1,79 @@
+//! Every timeout and pause, and the clock that they are measured by.
+
+use std::time::Duration;
+
+use viewsync_proto::Time;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// How often whatever waits is looked at.
+pub const TICK: Duration = ms(100);
+
+/// How long a request is held while its group's owner answers nothing: twice what a view change may take.
+pub const PATIENCE: Duration = ms(10_000);
+/// The same for a group that has no view, and may be about to start or to form anew.
+pub const LOADING_WAIT: Duration = ms(3000);
+/// The same for one that is out of reach. A path may have been mended for this long before a dial shows it.
+pub const CUT_OFF_WAIT: Duration = ms(1500);
+
+/// An owner that has been silent for this long is asked after, if it has a successor.
+pub const OVERDUE_AT_COMMITTED: Duration = ms(10);
+/// Otherwise only an eviction replaces it, so there is less hurry.
+pub const OVERDUE_AT_STABLE: Duration = ms(100);
+/// The usual pause before asking again, or asking another server.
+pub const ASK_AGAIN: Duration = ms(25);
+/// A server with no majority may just have been quicker to answer than those that have one.
+pub const BELIEVE_NO_VIEW: Duration = ms(1000);
+/// Long enough for every connection to have been given up on, and made afresh.
+pub const BELIEVE_CUT_OFF: Duration = ms(2000);
+/// A group that refuses requests is asked after for so long after the last.
+pub const REFUSAL_LASTS: Duration = ms(3000);
+/// The longest that a lookup holds up a connection.
+pub const LOOKUP_WAIT: Duration = ms(500);
+/// How long a reply shows that its server is there, or a lookup that it need not be repeated.
+pub const NEWS_LASTS: Duration = ms(1000);
+/// How long a relay or a path that has failed is avoided.
+pub const DETOUR_LASTS: Duration = ms(5000);
+
+/// An owner with no news answers its followers this often.
+pub const FEED_BEAT: Duration = ms(1000);
+/// A follower that has had no answer for this long tells its clients that they may have missed something.
+pub const FEED_LOST: Duration = ms(3000);
+
+/// The time, and when the router next needs to be polled.
+#[derive(Default)]
+pub struct Clock {
+    pub now: Time,
+    /// The same, but it stands still while this server is paused, since replies may be waiting for it.
+    /// Nothing is given up on by any other clock.
+    pub running: Time,
+    /// The library's measure of how late other servers are.
+    pub slowness: Duration,
+    pub wake_at: Option<Time>,
+}
+
+impl Clock {
+    pub fn set(&mut self, now: Time) {
+        self.running = self.running + (now - self.now).min(3 * TICK);
+        self.now = self.now.max(now);
+    }
+
+    /// This pause, or a longer one while other servers are slow.
+    pub fn paced(&self, pause: Duration) -> Duration {
+        pause.max((4 * self.slowness).min(LOADING_WAIT))
+    }
+
+    pub fn wake_in(&mut self, wait: Duration) {
+        self.wake_at = Some(self.wake_at.unwrap_or(Time::NEVER).min(self.now + wait));
+    }
+
+    /// Whether the running time has come to this. If not, the router is polled when it has.
+    pub fn has_reached(&mut self, due: Time) -> bool {
+        if due > self.running {
+            self.wake_in((due - self.running).min(TICK));
+        }
+        due <= self.running
+    }
+}
