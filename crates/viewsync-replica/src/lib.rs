@@ -32,6 +32,8 @@ mod settings;
 mod share;
 mod skipped;
 mod state;
+#[cfg(test)]
+mod tests;
 
 pub use batch::{Answer, Batch, Caller, Operator, Replies, Run, RunReplies};
 pub use era::{EraAge, KnownEra};

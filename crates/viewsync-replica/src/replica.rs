@@ -30,7 +30,7 @@ const LEAST_ROOM_BYTES: usize = 128 << 10;
 pub struct Replica {
     config: Config,
     ownership: Ownership,
-    state: State,
+    pub(crate) state: State,
     /// As agreed in the latest view.
     settings: GroupSettings,
     clocks: Clocks,

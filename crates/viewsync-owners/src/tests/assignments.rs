@@ -2,7 +2,7 @@
 
 use viewsync_proto::{Epoch, MAX_MEMBERS};
 
-use super::following::{template, view_like};
+use super::views::{template, view_like};
 use super::*;
 
 const COMMITTED: Policy = Policy { settle_at: Stage::Committed, partitions: None };

@@ -6,10 +6,9 @@
 
 use std::collections::HashMap;
 
-use viewsync_proto::{
-    Config, Configuration, Epoch, Event, FirstStart, GroupConfig, MAX_MESSAGE_BYTES, Name, Node,
-};
+use viewsync_proto::{Epoch, MAX_MESSAGE_BYTES, Name};
 
+use super::views::{group, template, view_like};
 use super::*;
 use crate::logs::Logs;
 use crate::{Input, Ownership, Update, stored};
@@ -137,42 +136,6 @@ impl History {
             }
         }
         steps
-    }
-}
-
-pub(super) fn view_like(template: &View, id: ViewId, size: usize) -> Arc<View> {
-    let member = |rank| viewsync_proto::Member {
-        server: format!("s{rank}").parse().unwrap(),
-        ..template.members[0].clone()
-    };
-    let mut view = template.clone();
-    (view.id, view.members) = (id, (0..size).map(member).collect());
-    Arc::new(view)
-}
-
-pub(super) fn group() -> Name {
-    "g".parse().unwrap()
-}
-
-/// Only a node can make a view.
-pub(super) fn template() -> Arc<View> {
-    let (wall_clock, settings, note, mut now) = Default::default();
-    let config = Config { cluster: group(), server: group(), seed: 1, wall_clock, settings };
-    let mut node = Node::new(config, now);
-    let wanted = Some(Configuration::new([group()]));
-    let first_start = FirstStart::ByItself { neighbours: Vec::new() };
-    let id = node
-        .join(now, GroupConfig { name: group(), wanted, note, first_start, spill: None })
-        .unwrap();
-    loop {
-        now = now + Duration::from_millis(10);
-        node.start_question(now, id).into_iter().for_each(|it| node.permit_start(now, id, it));
-        node.poll(now);
-        match node.poll_event(id) {
-            Some(Event::View { view, .. }) => return view,
-            Some(_) => node.acknowledge(id, 1),
-            None => assert!(now.as_micros() < 60_000_000, "no view"),
-        }
     }
 }
 

@@ -6,6 +6,7 @@
 mod assignments;
 mod following;
 mod stories;
+mod views;
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};

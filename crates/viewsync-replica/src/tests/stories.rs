@@ -1,0 +1,182 @@
+//! What a group answers, and when.
+
+use super::*;
+
+#[test]
+fn batches_share_one_broadcast_and_reads_and_lost_claims_share_one_barrier() {
+    let mut group = Group::new();
+    for (commands, last, cost) in [
+        ("SET seat ann NX; INCR n", "$-1 :10", (1, 0)),
+        ("SET seat bob NX; GET n", "$-1 $2 10", (0, 1)),
+    ] {
+        let (broadcasts, barriers) = (group.wire.broadcasts.len(), group.wire.barriers);
+        (0..9).for_each(|_| _ = group.submit(&group.batch([run(commands)])));
+        assert_eq!(group.ask(run(commands)), last);
+        group.wait_ms(1000);
+        group.run(ALL);
+        assert_eq!(
+            (group.wire.broadcasts.len() - broadcasts, group.wire.barriers - barriers),
+            cost
+        );
+    }
+    assert!(group.replicas.iter().all(|it| it.summary().keys == 2));
+}
+
+#[test]
+fn at_stable_a_dead_owners_write_is_not_shown_until_every_survivor_has_applied_it() {
+    let mut group = Group::new();
+    let (dead, mut batch) =
+        (group.owner(), group.batch([run("GET n; INCR n; GET n"), run("GET n")]));
+    group.send(&batch);
+    group.view.members.remove(dead);
+    group.change_view();
+    batch.doubt();
+    batch.retry_in(group.term());
+    let tokens = [group.submit(&batch), group.submit(&group.batch([run("GET n")]))];
+    group.run(&[group.owner()]);
+    assert_eq!(tokens.map(|it| group.answer(it)), ["nothing"; 2]);
+    group.run(&group.members());
+    assert_eq!(tokens.map(|it| group.answer(it)), ["$-1 :1", "$1 1"]);
+}
+
+#[test]
+fn a_second_attempt_takes_the_place_of_one_that_is_under_way_and_a_late_one_is_refused() {
+    let mut group = Group::new();
+    let first = group.batch([run("INCR n")]);
+    let token = group.submit(&first);
+    group.run(&[group.owner()]);
+    assert_eq!(group.send_again(&mut first.clone()), ":1");
+    assert_eq!([group.answer(token), group.send(&first)], ["InDoubt", "NotOwner"]);
+
+    let [given_up, read] = [(2, "INCR n"), (3, "GET n")]
+        .map(|(number, it)| Batch::new(first.session, number, group.term(), vec![run(it)]));
+    assert_eq!([group.send(&read), group.send(&given_up)], ["$1 1", "NotOwner"]);
+    group.change_view();
+    assert_eq!(group.send(&given_up), "NotOwner");
+}
+
+#[test]
+fn a_transaction_of_8_mib_happens_once_though_every_member_is_replaced() {
+    let (mut group, value) = (Group::new(), "v".repeat(1 << 20));
+    let keys = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    let mut commands = Vec::from(keys.map(|key| vec!["APPEND", key, &value]));
+    commands.push(vec!["GET", "a"]);
+    let mut batch =
+        group.batch([encoded(|out| request::transaction(out, &[] as &[(&str, _)], &commands))]);
+    let replies = group.send(&batch);
+    assert!(replies.starts_with("*9 :1048576") && replies.ends_with(&value));
+    let snapshot = group.snapshot((group.owner() + 1) % 3);
+    assert!(snapshot.iter().all(|part| part.len() <= viewsync_proto::MAX_MESSAGE_BYTES));
+    group.restart_from(&snapshot);
+    assert!(group.send_again(&mut batch) == replies);
+    assert_eq!(group.ask(run("STRLEN h")), ":1048576");
+}
+
+#[test]
+fn an_owners_snapshot_has_nothing_that_has_yet_to_be_delivered_to_it() {
+    let mut group = Group::new();
+    group.ask(run("SET a 1"));
+    group.submit(&group.batch([run("SET b 1")]));
+    group.poll(group.owner());
+    assert_eq!(group.replicas[group.owner()].summary().keys, 2);
+    group.restart_from(&group.snapshot(group.owner()));
+    assert_eq!(group.ask(run("KEYS *")), "*1 $1 a");
+}
+
+#[test]
+fn a_loss_halts_the_group_ends_every_watch_and_leaves_a_resent_batch_in_doubt() {
+    let mut group = Group::new();
+    group.ask(encoded(|out| request::watch(out, &["seat"])));
+    let Answer::Replies(replies, _) = &group.answers[&group.tokens] else { panic!() };
+    let watched = [("seat", Watch::from_reply(replies.bytes()).unwrap())];
+    let exec = encoded(|out| request::transaction(out, &watched, &[["INCR", "n"]]));
+    assert_eq!(group.ask(exec.clone()), "*1 :1");
+    let mut lost = group.batch([run("INCR n")]);
+
+    group.lose_data();
+    assert_eq!(group.send_again(&mut lost), "Forgotten");
+    assert!(group.ask(run("GET n")).starts_with("-HALTED"));
+    assert_eq!([group.resume(), group.ask(exec)], ["+OK", "*-1"]);
+}
+
+#[test]
+fn a_loaded_state_halts_for_a_new_loss_and_not_again_for_an_old_one() {
+    let mut group = Group::new();
+    group.lose_data();
+    group.resume();
+    group.restart_from(&group.snapshot(0));
+    assert_eq!(group.halts(), [false; 3]);
+    group.lose_data();
+    assert_eq!(group.halts(), [true; 3]);
+}
+
+#[test]
+fn a_joiner_reports_a_halt_before_it_is_in_a_view() {
+    let mut group = Group::new();
+    group.lose_data();
+    group.load(1, &group.snapshot(0));
+    assert_eq!(group.replicas[1].trouble(), Some(Trouble::JoiningHalted));
+    group.handle(1, Input::Reset);
+    assert_eq!(group.replicas[1].trouble(), None);
+}
+
+/// A server counts as ready from when it is in a view, unless it has reported a halt by then.
+#[test]
+#[should_panic(expected = "it is ready for a moment")]
+fn known_issue_a_founder_reports_a_halt_before_it_is_in_a_view() {
+    let mut group = Group::new();
+    group.handle(0, Input::Excluded);
+    let before = group.replicas[0].trouble();
+    group.lose_data();
+    assert!(before.is_some() || !group.halts()[0], "it is ready for a moment");
+}
+
+#[test]
+fn a_write_that_names_no_halt_is_refused_before_and_behind_one_that_does() {
+    let mut group = Group::new();
+    let (epoch, opened) = (group.view.id.epoch, group.now.steady());
+    assert_eq!(group.ask(encoded(|out| request::halt(out, epoch))), "+OK");
+    let runs = [None, Some(epoch), None].map(|refill| {
+        let operator = Some(KnownEra::default().operator(opened, refill));
+        Run { caller: Caller { operator, speaks_resp3: false }, ..run("SET seat ann") }
+    });
+    let refused = refusal::unnamed(&super::group());
+    assert_eq!(group.send(&group.batch(runs.clone())), format!("-{refused}|+OK|-{refused}"));
+
+    group.resume();
+    assert_eq!(group.send(&group.batch(runs)), "||", "they were judged in an era that is over");
+    assert!(group.ask(encoded(|out| request::halt(out, epoch))).contains("holds keys"));
+}
+
+#[test]
+fn no_write_is_refused_for_the_room_that_expired_keys_take() {
+    let mut group = Group::new();
+    group.agree_on("1");
+    let holds = Vec::from_iter((0..6000).map(|key| format!("SET hold:{key} ann PX 500"))).join(";");
+    assert!(group.ask(run(&holds)).ends_with("'maxmemory'."));
+    group.wait_ms(501);
+    assert_eq!(group.ask(run(&format!("SET session {}", "v".repeat(1_000_000)))), "+OK");
+    assert!(group.replicas.iter().all(|it| it.summary().keys == 1));
+}
+
+#[test]
+fn a_published_message_reaches_no_router_until_it_is_settled() {
+    let mut group = Group::new();
+    group.submit(&group.batch([run("PUBLISH sold seat")]));
+    group.run(&[group.owner(), (group.owner() + 1) % 3]);
+    assert_eq!(group.changes, [0; 3]);
+    group.run(ALL);
+    assert_eq!(group.changes, [1; 3]);
+}
+
+#[test]
+fn with_a_full_disk_writes_are_refused_with_no_effect_and_reads_go_on() {
+    let mut group = Group::new();
+    group.wire.refusal = Some(Refusal::DiskFull);
+    assert_eq!(group.ask(run("INCR n")), "NotOwner");
+    let refused = refusal::disk_full(&super::group());
+    assert_eq!(group.ask(run("INCR n; GET n")), format!("-{refused} $-1"));
+    group.wire.refusal = None;
+    group.wait_ms(250);
+    assert_eq!(group.ask(run("INCR n")), ":1");
+}
