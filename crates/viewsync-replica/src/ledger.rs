@@ -149,6 +149,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "its client is left in doubt")]
+    fn known_issue_a_recent_reply_outlasts_any_number_of_large_ones() {
+        let mut ledger = Ledger::default();
+        (0..1200).for_each(|session| ledger.insert(view(1), record(session, 1, 1 << 20), START));
+        assert!(ledger.fate(&resent(0, 1, 1)) != Fate::Forgotten, "its client is left in doubt");
+    }
+
+    #[test]
     fn made_up_sessions_do_not_grow_the_ledger_and_it_does_not_speak_for_what_they_displace() {
         let mut ledger = Ledger::default();
         ledger.insert(view(1), record(0, 1, 0), START);

@@ -12,9 +12,8 @@ use crate::stops::stop;
 
 const HOUR: i64 = 3600;
 const THREE: &str = "settings.evict_after_ms = 2000\ngroups.g.roster = ['s0', 's1', 's2']";
-/// Enough for every owner to have some.
 const SEATS: usize = 60;
-/// Every owner has looked for expired keys by then.
+/// The owner has looked for expired keys by then.
 const TWO_SWEEPS: Duration = Duration::from_millis(600);
 
 /// Each server's clock is so many seconds ahead.
@@ -71,14 +70,17 @@ fn assert_a_short_hold_ends(fleet: &Fleet, server: usize) {
     assert_eq!(for_each_seat(fleet, server, "GET short:#"), ["nil"]);
 }
 
-/// `s2` owns a third of the keys, and `s3` only forwards.
+/// `s0` owns the group, and `s3` only forwards.
 #[test]
 fn a_clock_that_jumps_either_way_changes_no_hold() {
     at_each_stage(|stage| {
         let fleet = start(&[0; 4], &format!("{THREE}\n{stage}"));
         fleet.until(0..3, "members=3");
+        fleet.until([0], "owns=1");
         let mut rows = Vec::new();
-        for (server, seconds) in [(2, HOUR), (2, -HOUR), (2, 0), (3, -HOUR), (3, HOUR)] {
+        for (server, seconds) in
+            [(0, HOUR), (0, -HOUR), (0, 0), (2, HOUR), (2, -HOUR), (2, 0), (3, -HOUR), (3, HOUR)]
+        {
             let [set, extended] = ["set", "extended"].map(|it| format!("{it}{}", rows.len()));
             hold(&fleet, server, &set);
             for_each_seat(&fleet, server, &format!("SET {extended}:# ann"));

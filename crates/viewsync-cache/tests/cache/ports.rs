@@ -16,7 +16,7 @@ fn a_client_cannot_speak_as_a_server() {
         fleet.until(0..3, "members=3");
         assert_eq!(fleet.client(1).pipeline(claims()), ["OK"; 30]);
         // Servers say nothing to each other at the client port.
-        fleet.client(0).transcript("PEER question => ERR unknown command...");
+        fleet.client(0).transcript("PEER question => ERR unsupported command...");
     }
 }
 

@@ -21,12 +21,14 @@ fn a_stalled_owner_loses_its_keys_but_not_its_place() {
     let view = || {
         fleet.client(0).say("INFO").split(',').find(|it| it.starts_with("view=")).map(String::from)
     };
+    // It and s1 take turns, and s2 is their witness.
+    fleet.until([0], "owns=1");
     let first_view = view();
     let (stop, rounds) = (&AtomicBool::new(false), &[0; 3].map(AtomicU64::new));
     std::thread::scope(|scope| {
         let _stop = StopOnDrop(stop);
         // Through a member, through a server that is not in the group, and through one that stalls.
-        for (server, rounds) in [0, 3, 1].into_iter().zip(rounds) {
+        for (server, rounds) in [2, 3, 1].into_iter().zip(rounds) {
             let mut client = fleet.client(server);
             scope.spawn(move || {
                 while !stop.load(Relaxed) {
@@ -38,14 +40,14 @@ fn a_stalled_owner_loses_its_keys_but_not_its_place() {
                 }
             });
         }
-        for victim in [1, 2, 1, 2, 1, 2, 1] {
+        for victim in [0, 1, 0, 1, 0, 1, 0] {
             fleet.signal(victim, "STOP");
             for rounds in &rounds[..2] {
                 let before = rounds.load(Relaxed);
                 eventually("writes to go on", || rounds.load(Relaxed) > before + 2);
             }
             let owned = |server| owned_by(&fleet, server);
-            eventually("the others to own every key", || owned(0) + owned(3 - victim) == 3);
+            eventually("the other to own the group", || owned(1 - victim) == 1);
             fleet.signal(victim, "CONT");
         }
     });
@@ -91,9 +93,9 @@ fn large_writes_for_a_stuck_group_hold_up_none_for_another() {
     bystander.transcript("SET g:0 ann => OK");
     fleet.signal(1, "STOP");
     // Together they are 84 MiB, which is more than the memory that connections share.
-    for _ in 0..24 {
+    for _ in 0..80 {
         let mut writer = fleet.client(3);
-        let writes = redis::cmd("SETNX").arg("g:1").arg(&value).get_packed_command().repeat(30);
+        let writes = redis::cmd("SETNX").arg("g:1").arg(&value).get_packed_command().repeat(9);
         std::thread::spawn(move || {
             let _ = writer.0.send_packed_command(&writes);
             while writer.0.recv_response().is_ok() {}
