@@ -172,6 +172,7 @@ impl Lane {
             | Reply::Failed(AskFailure::NotDelivered) => false,
             _ => true,
         };
+        tracing::debug!(group = %net.groups[self.id].name, may_have_happened, "a batch was not answered");
         net.note_turned_back(self.id);
         if may_have_happened && trip.has_writes {
             trip.batch.doubt();

@@ -349,6 +349,18 @@ impl Fleet {
         replies
     }
 
+    /// Which of these servers owns the group.
+    pub fn owner(&self, servers: std::ops::Range<usize>, group: &str) -> usize {
+        let mut owner = None;
+        eventually("an owner", || {
+            let passes =
+                |it: &usize| self.get(*it, &format!("/owner/{group}")).starts_with("HTTP/1.1 200");
+            owner = servers.clone().find(passes);
+            owner.is_some()
+        });
+        owner.unwrap()
+    }
+
     /// Waits until `INFO` says this on each of the servers.
     pub fn until(&self, servers: impl IntoIterator<Item = usize>, text: &str) {
         for server in servers {

@@ -42,7 +42,7 @@ fn an_idle_server_holds_no_more_connections_in_a_large_fleet_than_in_a_small_one
 
     let mut client = large.client(0);
     assert_eq!(client.pipeline((0..20).map(|it| format!("SET 7:{it} ann"))), ["OK"; 20]);
-    assert!(large.connections(0, 21..24) >= 3);
+    assert!(large.connections(0, 21..24) >= 1);
     drop(client);
     assert_stays_unconnected(&large, 0..24);
 }

@@ -13,7 +13,6 @@ fn three_of_four(stage: &str) -> Fleet {
     fleet
 }
 
-/// Enough keys that every member owns some.
 fn each_key(command: &str) -> impl Iterator<Item = String> {
     (0..30).map(move |key| command.replace("KEY", &key.to_string()))
 }
@@ -92,23 +91,26 @@ fn a_silent_link_is_replaced_and_what_was_stuck_in_it_never_happens() {
 fn a_dead_path_to_an_owner_is_gone_around() {
     at_each_stage(|stage| {
         let mut fleet = three_of_four(stage);
-        // For a member and for an outsider, nothing listens at the address of s1.
-        let file = fleet.dir.path().join("fleet.toml");
-        let text = std::fs::read_to_string(&file).unwrap();
-        let line = text.lines().find(|line| line.starts_with("servers.s1.address")).unwrap();
-        std::fs::write(file, text.replace(line, "servers.s1.address = '127.0.0.1:1'")).unwrap();
-        for (count, server) in [(1, 0), (2, 3)] {
+        // For a member and for an outsider, nothing listens at the owner's address.
+        let (owner, file) = (fleet.owner(0..3, "g"), fleet.dir.path().join("fleet.toml"));
+        let (text, field) =
+            (std::fs::read_to_string(&file).unwrap(), format!("servers.s{owner}.address"));
+        let line = text.lines().find(|line| line.starts_with(&field)).unwrap();
+        std::fs::write(file, text.replace(line, &format!("{field} = '127.0.0.1:1'"))).unwrap();
+        for (count, server) in [(1, (owner + 1) % 3), (2, 3)] {
             fleet.restart(server);
             fleet.until(0..3, "members=3");
             let mut client = fleet.client(server);
             assert_eq!(client.pipeline(each_key("INCR KEY")), vec![format!(":{count}"); 30]);
             assert_eq!(client.pipeline(each_key("GET KEY")), vec![count.to_string(); 30]);
         }
-        // The members' connection works, since s1 has dialled it. The outsider's failing path is reported.
+        // The members' connection works, since the owner has dialled it. The outsider's failing path is reported.
         let mut outsider = fleet.client(3);
         eventually("the path to be named", || {
             assert_eq!(outsider.pipeline(each_key("GET KEY")), ["2"; 30]);
-            fleet.get(3, "/metrics").contains(r#"viewsync_peer_undeliverable{peer="s1"} 1"#)
+            fleet
+                .get(3, "/metrics")
+                .contains(&format!(r#"viewsync_peer_undeliverable{{peer="s{owner}"}} 1"#))
         });
     });
 }

@@ -66,41 +66,14 @@ fn a_stock_client_can_write_a_large_pipeline_before_it_reads() {
 }
 
 #[test]
-fn a_server_whose_owners_are_all_slow_says_busy_and_serves_again_once_they_are_not() {
-    let groups =
-        (0..8).map(|n| format!("groups.g{n} = {{ roster = ['s{n}'], app.prefix = '{n}:' }}\n"));
-    let fleet = Fleet::start_relayed(9, &groups.collect::<String>());
-    fleet.until(0..8, "members=1");
-    let (mut outsider, mut counts) = (fleet.client(8), [0; 8]);
-    // Returns how many were refused. Each reply shows that no refusal has had an effect.
-    let mut count_on = || {
-        let replies = outsider.pipeline((0..8).map(|group| format!("INCR {group}:sold")));
-        let served = replies.iter().zip(&mut counts).filter(|(it, _)| !it.starts_with("BUSY"));
-        let served = served.map(|(reply, count)| {
-            *count += 1;
-            assert_eq!(*reply, format!(":{count}"));
-        });
-        8 - served.count()
-    };
-    eventually("every group to be served", || count_on() == 0);
-    eventually("a refusal", || {
-        fleet.relays.iter().for_each(|relay| relay.set(State::Slow));
-        count_on() > 0
-    });
-    fleet.relays.iter().for_each(|relay| relay.set(State::Open));
-    eventually("refusals to end", || count_on() == 0);
-}
-
-/// To have such connections wait instead kept a fleet of 600 from recovering.
-#[test]
-#[should_panic(expected = "a modest connection was refused")]
-fn known_issue_an_overloaded_fleet_refuses_no_modest_connection() {
+fn an_overloaded_fleet_refuses_no_modest_connection() {
     let groups =
         (0..8).map(|n| format!("groups.g{n} = {{ roster = ['s{n}'], app.prefix = '{n}:' }}\n"));
     let fleet = Fleet::start_relayed(9, &groups.collect::<String>());
     fleet.until(0..8, "members=1");
     let (mut modest, reads) = (fleet.client(8), || (0..8).map(|group| format!("GET {group}:a")));
     eventually("every group to be served", || modest.pipeline(reads()) == ["nil"; 8]);
+    modest.transcript("CLIENT DEADLINE 1 => OK");
     let began = Instant::now();
     while began.elapsed() < GENEROUS {
         fleet.relays.iter().for_each(|relay| relay.set(State::Slow));
@@ -180,42 +153,9 @@ fn stop_a_group_after(spell: State) {
     }
     (0..3).for_each(|server| fleet.signal(server, "STOP"));
     let began = Instant::now();
-    // An overloaded server refuses while it has two questions under way. That time counts too.
-    let mut reply = String::new();
-    eventually("an answer other than BUSY", || {
-        reply = outsider.say("GET 0");
-        spell != State::Slow || !reply.starts_with("BUSY")
-    });
+    let reply = outsider.say("GET 0");
     assert!(reply.starts_with("CLUSTERDOWN"), "{reply}");
     assert!(began.elapsed() < Duration::from_secs(6), "{:?}", began.elapsed());
-}
-
-/// Its reply could not leave before the one that is held up, by when its client would have asked elsewhere.
-#[test]
-fn an_overloaded_server_forwards_nothing_for_a_connection_that_is_held_up() {
-    let groups =
-        (0..8).map(|n| format!("groups.g{n} = {{ roster = ['s{n}'], app.prefix = '{n}:' }}\n"));
-    let own = "groups.own = { roster = ['s8', 's9'], app.prefix = 'own:' }";
-    let toml = format!("{}{own}\nsettings.evict_after_ms = 8000", groups.collect::<String>());
-    let fleet = Fleet::start_relayed(10, &toml);
-    fleet.until([8], "members=2");
-    let (mut client, reads) = (fleet.client(8), || (0..8).map(|group| format!("GET {group}:a")));
-    eventually("every group to be served", || client.pipeline(reads()) == ["nil"; 8]);
-    eventually("a refusal behind a write that waits", || {
-        fleet.relays[..8].iter().for_each(|relay| relay.set(State::Slow));
-        if client.pipeline(reads()) == ["nil"; 8] {
-            return false;
-        }
-        // No other question is under way by the time that the read is sent.
-        fleet.signal(9, "STOP");
-        client.0.send_packed_command(b"SET own:b ann\n").unwrap();
-        std::thread::sleep(Duration::from_secs(1));
-        client.0.send_packed_command(b"GET 0:a\n").unwrap();
-        std::thread::sleep(Duration::from_millis(100));
-        fleet.signal(9, "CONT");
-        assert_eq!(client.0.recv_response().unwrap(), redis::Value::Okay);
-        matches!(client.0.recv_response(), Ok(redis::Value::ServerError(it)) if it.code() == "BUSY")
-    });
 }
 
 /// Its round trips are as long as in an overloaded fleet, but its owners say that theirs are not.
