@@ -86,3 +86,55 @@ impl Share {
         self.before + 1 + self.after
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PREFIXES: [&str; 5] = ["", "a", "ab", "abc", "b"];
+
+    /// Every way to give prefixes to up to three groups.
+    fn layouts() -> impl Iterator<Item = Vec<Share>> {
+        (0..6usize.pow(3)).map(|choice| {
+            let groups = ["g", "h", "i"].into_iter().zip([choice % 6, choice / 6 % 6, choice / 36]);
+            let prefixes: BTreeMap<Name, String> = groups
+                .filter_map(|(name, it)| Some((name.parse().ok()?, PREFIXES.get(it)?.to_string())))
+                .collect();
+            prefixes.keys().map(|group| Share::of(group, &prefixes)).collect()
+        })
+    }
+
+    fn keys() -> Vec<String> {
+        PREFIXES.iter().flat_map(|prefix| (0..40).map(move |it| format!("{prefix}{it}"))).collect()
+    }
+
+    #[test]
+    fn one_layout_gives_a_key_to_one_group_with_the_longest_prefix() {
+        for shares in layouts() {
+            for key in keys() {
+                let matching = shares.iter().filter(|it| key.starts_with(&it.prefix));
+                let longest = matching.map(|it| it.prefix.len()).max();
+                let holders = shares.iter().filter(|it| it.contains(key.as_bytes()));
+                assert!(holders.map(|it| it.prefix.len()).eq(longest), "{key} in {shares:?}");
+            }
+            for (place, share) in shares.iter().enumerate() {
+                assert!(!shares[..place].iter().any(|other| other.overlaps(share)), "{shares:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn shares_from_any_two_layouts_overlap_if_they_have_a_key_in_common() {
+        let (keys, mut shares) = (keys(), Vec::new());
+        for share in layouts().flatten() {
+            if !shares.contains(&share) {
+                shares.push(share);
+            }
+        }
+        for (one, other) in shares.iter().flat_map(|one| shares.iter().map(move |it| (one, it))) {
+            let is_in_both = |key: &[u8]| one.contains(key) && other.contains(key);
+            let have_a_key = keys.iter().any(|key| is_in_both(key.as_bytes()));
+            assert!(one.overlaps(other) || !have_a_key, "{one:?} and {other:?}");
+        }
+    }
+}

@@ -397,6 +397,11 @@ impl Client {
         (0..pipeline.len()).map(|_| show(self.0.recv_response())).collect()
     }
 
+    /// The next thing that it is sent.
+    pub fn hear(&mut self) -> String {
+        show(self.0.recv_response())
+    }
+
     /// Checks lines of the form `COMMAND => REPLY`. A reply that ends in `...` need only start so.
     #[track_caller]
     pub fn transcript(&mut self, lines: &str) {
@@ -432,6 +437,10 @@ fn show(reply: RedisResult<Value>) -> String {
         Value::SimpleString(text) => text,
         Value::BulkString(bytes) => String::from_utf8(bytes).unwrap(),
         Value::Array(items) => Vec::from_iter(items.into_iter().map(Ok).map(show)).join(","),
+        Value::Push { kind, data } => format!(">{kind} {}", show(Ok(Value::Array(data)))),
+        Value::Map(pairs) => {
+            show(Ok(Value::Array(pairs.into_iter().flat_map(<[_; 2]>::from).collect())))
+        }
         Value::ServerError(error) => format!("{} {}", error.code(), error.details().unwrap_or("")),
         other => panic!("unexpected reply {other:?}"),
     }

@@ -81,7 +81,7 @@ fn a_member_keeps_to_the_agreed_memory_limit_until_every_file_has_the_new_one() 
     fleet.configure(&limit(1));
     fleet.restart(2);
     fleet.until(0..3, "members=3");
-    assert_eq!(fleet.sell(2, "ann"), ["OOM group g has reached max_memory_mib"]);
+    assert_eq!(fleet.sell(2, "ann"), ["OOM command not allowed when used memory > 'maxmemory'."]);
     fleet.reload(0..2, &limit(1));
     eventually("the limit to rise", || fleet.client(2).say("SET other 1") == "OK");
     assert_eq!(fleet.sell(2, "ann"), ["nil"]);

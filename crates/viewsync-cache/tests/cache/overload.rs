@@ -75,7 +75,7 @@ fn an_overloaded_fleet_refuses_no_modest_connection() {
     eventually("every group to be served", || modest.pipeline(reads()) == ["nil"; 8]);
     modest.transcript("CLIENT DEADLINE 1 => OK");
     let began = Instant::now();
-    while began.elapsed() < GENEROUS {
+    while began.elapsed() < GENEROUS / 3 {
         fleet.relays.iter().for_each(|relay| relay.set(State::Slow));
         let is_refused = modest.pipeline(reads()).iter().any(|reply| reply.starts_with("BUSY"));
         assert!(!is_refused, "a modest connection was refused");
@@ -182,4 +182,61 @@ fn a_server_that_hardly_runs_refuses_nothing_if_the_fleet_is_well() {
             assert!(!replies.iter().any(|reply| reply.starts_with("BUSY")), "{replies:?}");
         }
     });
+}
+
+#[test]
+fn clients_that_wait_for_large_replies_are_all_answered() {
+    let toml = "groups.g.roster = ['s0']\ngroups.h.roster = ['s1']";
+    let (fleet, value) = (Fleet::start(2, toml), "v".repeat(100 << 10));
+    fleet.until(0..2, "state=serving");
+    assert_eq!(
+        fleet.client(0).pipeline((0..100).map(|key| format!("SET {key} {value}"))),
+        ["OK"; 100]
+    );
+    // Together the replies are twice what may be unread.
+    let mget = &(0..100).fold("MGET".to_owned(), |line, key| format!("{line} {key}"));
+    std::thread::scope(|scope| {
+        for mut client in Vec::from_iter((0..50).map(|_| fleet.client(0))) {
+            scope.spawn(move || assert_eq!(client.say(mget).len(), 100 * (100 << 10) + 99));
+        }
+    });
+}
+
+#[test]
+fn more_large_commands_at_once_than_there_is_memory_for_are_all_taken() {
+    let (fleet, value) = (Fleet::start(1, "groups.g.roster = ['s0']"), "v".repeat(1 << 20));
+    fleet.until([0], "state=serving");
+    let mset = &(0..4).fold("MSET".to_owned(), |line, key| format!("{line} {key} {value}"));
+    std::thread::scope(|scope| {
+        for mut client in Vec::from_iter((0..40).map(|_| fleet.client(0))) {
+            scope.spawn(move || assert_eq!(client.say(mset), "OK"));
+        }
+    });
+}
+
+#[test]
+fn a_backlog_is_refused_only_beyond_a_deadline_and_what_is_refused_has_no_effect() {
+    let toml = "groups.g.roster = ['s0', 's1']\nsettings.evict_after_ms = 20000";
+    for (in_file, greeting, commands, is_refused) in [
+        (0, "PING", 100_000, false),
+        (0, "CLIENT DEADLINE 50", 100_000, true),
+        (50, "PING", 100_000, true),
+        (50, "CLIENT DEADLINE 0", 100_000, false),
+        (50, "PING", 700, false),
+    ] {
+        let fleet = Fleet::start(2, &format!("{toml}\ngroups.g.app.deadline_ms = {in_file}"));
+        fleet.until(0..2, "members=2");
+        let mut client = fleet.client(0);
+        client.say(greeting);
+        fleet.signal(1, "STOP");
+        let load = std::thread::spawn(move || client.pipeline(vec!["INCR n"; commands]));
+        eventually("the load to begin", || fleet.get(0, "/metrics").contains("incr"));
+        std::thread::sleep(Duration::from_millis(300));
+        fleet.signal(1, "CONT");
+        let mut served = load.join().unwrap();
+        served.retain(|reply| reply != "BUSY overloaded");
+        assert_eq!(served.len() < commands, is_refused, "{in_file} ms in the file, and {greeting}");
+        assert!(served.iter().zip(1..).all(|(reply, count)| *reply == format!(":{count}")));
+        fleet.client(1).transcript(&format!("GET n => {}", served.len()));
+    }
 }

@@ -255,12 +255,11 @@ impl Net {
                 return None;
             }
         };
-        if self.groups[id].placement().is_some_and(|it| *it.owner() == asked.to) {
-            match reply {
-                Reply::Failed(_) if has_relay_failed => {}
-                Reply::Failed(_) => self.take_next_way(id, &asked),
-                _ => {}
-            }
+        if matches!(reply, Reply::Failed(AskFailure::NotDelivered))
+            && !has_relay_failed
+            && self.groups[id].placement().is_some_and(|it| *it.owner() == asked.to)
+        {
+            self.take_next_way(id, &asked);
         }
         let Purpose::Test(_) = asked.purpose else { return Some((asked, reply)) };
         (self.groups[id].approach.is_being_tested, self.has_news) = (false, true);

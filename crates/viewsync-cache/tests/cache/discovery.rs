@@ -1,0 +1,36 @@
+//! How stock clients and load balancers find a group's owner.
+
+use crate::fleet::{Fleet, eventually};
+
+#[test]
+fn every_server_names_the_owner_and_only_it_passes_the_health_check() {
+    let mut fleet =
+        Fleet::start(4, "groups.g.roster = ['s0', 's1', 's2']\nsettings.evict_after_ms = 5000");
+    fleet.until(0..3, "members=3");
+    let assert_owns = |fleet: &Fleet, owner: usize, servers: &[usize]| {
+        let port = fleet.port(owner);
+        for &server in servers {
+            let mut client = fleet.client(server);
+            let is_named =
+                || client.say("SENTINEL GET-MASTER-ADDR-BY-NAME g") == format!("127.0.0.1,{port}");
+            eventually("the owner to be named", is_named);
+            client.transcript(&format!(
+                "SENTINEL MASTERS => name,g,ip,127.0.0.1,port,{port},flags,master..."
+            ));
+            assert_eq!(fleet.get(server, "/owner/g").starts_with("HTTP/1.1 200"), server == owner);
+        }
+    };
+    let first = fleet.owner(0..3, "g");
+    assert_owns(&fleet, first, &[0, 1, 2, 3]);
+    fleet.client(3).transcript("SENTINEL GET-MASTER-ADDR-BY-NAME other => nil");
+
+    let others = [(first + 1) % 3, (first + 2) % 3, 3];
+    let mut listener = fleet.client(others[0]);
+    listener.transcript("SUBSCRIBE +switch-master => subscribe,+switch-master,:1");
+    fleet.kill(first);
+    let (told, from) = (listener.hear(), fleet.port(first));
+    let switch_to =
+        |it| format!("message,+switch-master,g 127.0.0.1 {from} 127.0.0.1 {}", fleet.port(it));
+    let second = others.into_iter().find(|it| told == switch_to(*it)).expect(&told);
+    assert_owns(&fleet, second, &others);
+}

@@ -1,0 +1,119 @@
+//! Subscribers and tracking clients hear of everything, at any server, or else are told that they have not.
+
+use crate::fleet::{Client, Fleet};
+use crate::several_groups::two_groups;
+
+#[track_caller]
+fn assert_closed(client: &mut Client) {
+    assert!(client.0.recv_response().is_err_and(|error| !error.is_timeout()));
+}
+
+#[test]
+fn a_message_reaches_the_subscribers_of_every_server() {
+    let fleet = two_groups();
+    let [mut named, mut patterned, mut sharded, mut publisher] =
+        [0, 1, 2, 2].map(|it| fleet.client(it));
+    named.transcript("SUBSCRIBE {a}news => subscribe,{a}news,:1 \n GET k => ERR Can't execute... \n PING => pong,");
+    patterned.transcript("PSUBSCRIBE *news => psubscribe,*news,:1");
+    sharded.transcript("SSUBSCRIBE {a}news => ssubscribe,{a}news,:1");
+    // The script runs in the other group.
+    for (command, message) in
+        [("PUBLISH {a}news 1 => :2", 1), ("EVAL redis.call('publish','{a}news',2) 1 {b} => nil", 2)]
+    {
+        publisher.transcript(command);
+        assert_eq!(named.hear(), format!("message,{{a}}news,{message}"));
+        assert_eq!(patterned.hear(), format!("pmessage,*news,{{a}}news,{message}"));
+    }
+    publisher.transcript("SPUBLISH {a}news 3 => :1");
+    assert_eq!(sharded.hear(), "smessage,{a}news,3");
+    named.transcript("UNSUBSCRIBE => unsubscribe,{a}news,:0 \n GET k => nil");
+}
+
+#[test]
+fn a_lapsed_hold_is_announced() {
+    let fleet = two_groups();
+    let mut listener = fleet.client(2);
+    listener.transcript("CONFIG SET notify-keyspace-events Ex => OK \n SUBSCRIBE __keyevent@0__:expired => subscribe...");
+    fleet.client(0).transcript("SET kept ann => OK \n DEL kept => :1 \n SET hold ann PX 20 => OK");
+    assert_eq!(listener.hear(), "message,__keyevent@0__:expired,hold");
+}
+
+#[test]
+fn a_subscriber_gets_each_message_once_and_in_order_while_owners_crash() {
+    let mut fleet =
+        Fleet::start(5, "groups.g.roster = ['s0', 's1', 's2']\nsettings.evict_after_ms = 2000");
+    fleet.until(0..3, "members=3");
+    let (mut listener, mut publisher) = (fleet.client(3), fleet.client(4));
+    listener.transcript("SUBSCRIBE news => subscribe,news,:1");
+    for _ in 0..3 {
+        let owner = fleet.owner(0..3, "g");
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                (0..200).for_each(|it| publisher.transcript(&format!("PUBLISH news {it} => :...")))
+            });
+            for number in 0..200 {
+                assert_eq!(listener.hear(), format!("message,news,{number}"));
+                if number == 20 {
+                    fleet.kill(owner);
+                }
+            }
+        });
+        fleet.restart(owner);
+        fleet.until([owner, 0, 1, 2], "members=3");
+    }
+}
+
+#[test]
+fn tracking_clients_are_told_of_what_they_may_hold() {
+    let fleet = two_groups();
+    let [mut reader, mut choosy, mut broad, mut old, mut redirected, mut writer] =
+        [2, 2, 1, 0, 0, 0].map(|it| fleet.client(it));
+    reader.transcript(
+        "HELLO 3 => server... \n CLIENT TRACKING ON => OK \n MGET {a}1 {b}1 => nil,nil",
+    );
+    choosy.transcript("HELLO 3 => server... \n CLIENT TRACKING ON OPTIN => OK \n GET {a}1 => nil");
+    choosy.pipeline(["CLIENT CACHING YES", "MULTI", "GET {b}1", "EXEC"]);
+    broad.transcript("HELLO 3 => server... \n CLIENT TRACKING ON BCAST PREFIX {b} => OK");
+    let id = redirected.say("CLIENT ID");
+    redirected.transcript("SUBSCRIBE __redis__:invalidate => subscribe...");
+    old.transcript(&format!("CLIENT TRACKING ON REDIRECT {} => OK \n GET {{b}}1 => nil", &id[1..]));
+
+    writer.transcript("SET {a}1 x => OK");
+    assert_eq!(reader.hear(), ">invalidate {a}1");
+    writer.transcript("SET {a}1 y => OK \n SET {b}1 x => OK");
+    for client in [&mut reader, &mut choosy, &mut broad] {
+        assert_eq!(client.hear(), ">invalidate {b}1");
+    }
+    assert_eq!(redirected.hear(), "message,__redis__:invalidate,{b}1");
+    writer.transcript("FLUSHDB => OK");
+    assert_eq!(reader.hear(), ">invalidate nil");
+}
+
+#[test]
+fn listeners_are_told_when_their_server_cannot_follow_a_group() {
+    let fleet = two_groups();
+    let [mut listener, mut other, mut reader] = [2; 3].map(|it| fleet.client(it));
+    listener.transcript("SUBSCRIBE {a} => subscribe...");
+    other.transcript("SUBSCRIBE {b} => subscribe...");
+    reader.transcript("HELLO 3 => server... \n CLIENT TRACKING ON => OK \n GET {a} => nil");
+    fleet.signal(1, "STOP");
+    assert_eq!(reader.hear(), ">invalidate nil");
+    assert_closed(&mut listener);
+    fleet.client(2).transcript("SUBSCRIBE {a} => CLUSTERDOWN...");
+    fleet.client(0).transcript("PUBLISH {b} on => :1");
+    assert_eq!(other.hear(), "message,{b},on");
+}
+
+#[test]
+fn a_subscriber_whose_server_has_slept_through_too_much_is_closed() {
+    let (fleet, value) = (two_groups(), "v".repeat(1 << 20));
+    let (mut listener, mut writer) = (fleet.client(2), fleet.client(1));
+    listener.transcript("SUBSCRIBE {a} => subscribe...");
+    fleet.signal(2, "STOP");
+    // The owner answers the question that it holds, and then has nobody to tell.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    writer.transcript("PUBLISH {a} missed => :...");
+    (0..40).for_each(|_| writer.transcript(&format!("SET {{a}} {value} => OK")));
+    fleet.signal(2, "CONT");
+    assert_closed(&mut listener);
+}
