@@ -221,3 +221,29 @@ fn rivalry(rivals: &[(&Name, Share)], group: &Name, share: &Share) -> Option<Str
          server the same file, and reload"
     ))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_whose_settings_cannot_be_read_does_not_keep_a_server_from_starting() {
+        let file =
+            Fleet::builder("test").server("a", "127.0.0.1:1").group("g", ["a"]).build().unwrap();
+        let by_file = Planner.prepare(&file, &Census::default()).unwrap();
+        for app in [
+            "nonsense",
+            "share = { prefix = '', except = [], before = 18446744073709551615, after = 0 }",
+        ] {
+            let agreed = Arc::new(Configuration {
+                app: app.into(),
+                ..Configuration::new(["a".parse().unwrap()])
+            });
+            let started = ["g", "other"].map(|group| (group.parse().unwrap(), agreed.clone()));
+            let fleet = Planner
+                .prepare(&file, &Census { started: started.into(), ..Census::default() })
+                .unwrap();
+            assert_eq!(fleet.group("g").unwrap().app, by_file.group("g").unwrap().app);
+        }
+    }
+}

@@ -20,7 +20,8 @@ mod net;
 mod router;
 mod stats;
 mod timing;
-mod wire;
+#[doc(hidden)]
+pub mod wire;
 
 pub use feed::Audience;
 pub use interface::{Action, AskFailure, ClientId, Config, FiledGroup, FiledServer, Layout};

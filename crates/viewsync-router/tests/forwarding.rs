@@ -1,0 +1,223 @@
+//! A router outside a group, with the test in the part of the group's only server.
+
+use std::collections::VecDeque;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use viewsync::owners::{Owners, Update};
+use viewsync::{Fleet, Server, View};
+use viewsync_replica::{Answer, Batch, EraAge, Placement, Route};
+use viewsync_resp::Handshake;
+use viewsync_router::wire::{Lead, Question, Reply, encode};
+use viewsync_router::{Action, AskFailure, Config, FiledGroup, Layout, Router, Time};
+
+static PLACEMENT: LazyLock<Placement> = LazyLock::new(|| {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let fleet = Fleet::builder("test").auto_init(true).group("g", ["a"]);
+        let fleet = fleet.server("a", "127.0.0.1:1").listen("a", "127.0.0.1:0").build().unwrap();
+        let mut owners = Owners::join(&Server::start(fleet, "a").await.unwrap(), "g").unwrap();
+        while !matches!(owners.next().await, Some(Update::View(_))) {}
+        postcard::from_bytes(&encode(owners.assignment().unwrap())).unwrap()
+    })
+});
+
+/// An assignment is encoded with its view first.
+fn placement_after(change: impl FnOnce(&mut View)) -> Placement {
+    let (whole, mut view) = (encode(&*PLACEMENT), View::clone(PLACEMENT.view()));
+    let rest = whole.slice(encode(&view).len()..);
+    change(&mut view);
+    postcard::from_bytes(&[encode(&view), rest].concat()).unwrap()
+}
+
+struct Outsider {
+    router: Router,
+    now: Time,
+    /// What it is told when it asks who the owner is. With none, it is not answered.
+    placement: Option<Placement>,
+    batches: VecDeque<(u64, Batch)>,
+}
+
+impl Outsider {
+    fn new() -> Outsider {
+        let (server, read_settings) = ("x".parse().unwrap(), |_: &_| Ok(Default::default()));
+        let mut router = Router::new(Config { server, seed: 1, process_id: 1, read_settings });
+        let group = FiledGroup { roster: vec!["a".parse().unwrap()], ..FiledGroup::default() };
+        router.set_layout(Layout {
+            groups: [("g".parse().unwrap(), group)].into(),
+            ..Layout::default()
+        });
+        router.open(Time::default(), Handshake::unguarded(1, Router::commands()));
+        Outsider {
+            router,
+            now: Time::default(),
+            placement: Some(PLACEMENT.clone()),
+            batches: [].into(),
+        }
+    }
+
+    fn poll(&mut self) {
+        self.router.poll(self.now);
+        while let Some(action) = self.router.poll_action() {
+            let Action::Ask(ticket, _, question) = action else { continue };
+            match (postcard::from_bytes(&question).unwrap(), self.placement.clone()) {
+                (Question::Execute(_, batch), _) => self.batches.push_back((ticket, batch)),
+                (Question::Locate { known, .. }, Some(it)) if known == Some(it.term()) => {
+                    self.reply(ticket, Reply::SameTerm)
+                }
+                (_, Some(it)) => {
+                    let lead = Lead {
+                        group: "g".parse().unwrap(),
+                        route: Route::Primary(it),
+                        servers: Vec::new(),
+                    };
+                    self.reply(ticket, Reply::Lead(lead));
+                }
+                (_, None) => {}
+            }
+        }
+    }
+
+    fn reply(&mut self, ticket: u64, reply: Reply) {
+        self.router.handle_reply(self.now, ticket, Ok(encode(&reply)));
+        self.poll();
+    }
+
+    fn say(&mut self, lines: &str) {
+        self.router.handle_input(self.now, 1, lines.as_bytes(), false);
+        self.poll();
+    }
+
+    fn wait(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds / 10 {
+            self.now = self.now + Duration::from_millis(10);
+            self.poll();
+        }
+    }
+
+    fn heard(&mut self) -> String {
+        String::from_utf8(
+            Vec::from_iter(std::iter::from_fn(|| self.router.poll_output(1))).concat(),
+        )
+        .unwrap()
+    }
+
+    /// Answers the next batch, and its first request with `OK`.
+    fn serve(&mut self) -> Batch {
+        let replies =
+            postcard::from_bytes(&encode(&(vec![1_u32], vec![5_u32], Bytes::from("+OK\r\n"))));
+        self.end(Reply::Answer(Answer::Replies(replies.unwrap(), EraAge::default())))
+    }
+
+    fn end(&mut self, reply: Reply) -> Batch {
+        let (ticket, batch) = self.batches.pop_front().expect("a batch has been sent");
+        self.reply(ticket, reply);
+        batch
+    }
+}
+
+#[test]
+fn a_write_that_may_have_happened_is_sent_again_unchanged_and_holds_up_its_connection() {
+    let mut it = Outsider::new();
+    it.say("INCR n\n");
+    let first = it.end(Reply::Failed(AskFailure::NoReply));
+    it.placement = Some(placement_after(|view| view.id.number += 1));
+    it.say("GET n\n");
+    it.wait(200);
+    let (_, last) = it.batches.back().unwrap();
+    assert_eq!(
+        (last.term.view.number, last.in_doubt_since),
+        (first.term.view.number + 1, Some(first.term.view))
+    );
+    for (_, again) in &it.batches {
+        assert_eq!((again.session, again.number), (first.session, first.number));
+        assert_eq!(encode(&again.runs), encode(&first.runs));
+    }
+}
+
+#[test]
+fn nothing_follows_a_write_that_was_given_up_on_until_its_session_has_been_answered() {
+    for next in ["SET seat bob\n", "GET seat\n"] {
+        let mut it = Outsider::new();
+        it.say("SET seat ann\n");
+        let (_, lost) = it.batches.pop_front().unwrap();
+        it.wait(9900);
+        assert_eq!(it.heard(), "");
+        it.wait(5000);
+        assert!(it.heard().starts_with("-INDOUBT"));
+        it.say(next);
+        it.wait(500);
+        assert_eq!(it.batches.len(), 1);
+        let fence = it.serve();
+        assert!(
+            fence.runs.is_empty() && fence.session == lost.session && fence.number > lost.number
+        );
+        it.serve();
+        assert_eq!(it.heard(), "+OK\r\n");
+    }
+}
+
+#[test]
+fn a_write_that_every_owner_has_turned_back_is_not_in_doubt() {
+    let mut it = Outsider::new();
+    it.say("SET seat ann\n");
+    for _ in 0..60 {
+        it.wait(190);
+        if !it.batches.is_empty() {
+            it.end(Reply::Answer(Answer::NotOwner));
+        }
+    }
+    assert!(it.heard().starts_with("-CLUSTERDOWN"));
+}
+
+/// Whether a write, so long after the owner's last answer, goes into a connection that has died since.
+fn writes_into_a_dead_connection_after(pause_ms: u64) -> bool {
+    let mut it = Outsider::new();
+    it.say("SET seat ann\n");
+    it.serve();
+    (it.placement, it.now) = (None, it.now + Duration::from_millis(pause_ms));
+    it.say("SET seat bob\n");
+    !it.batches.is_empty()
+}
+
+#[test]
+fn an_outsider_that_wakes_after_a_loss_sends_no_write_into_a_closed_connection() {
+    assert!(!writes_into_a_dead_connection_after(1000));
+}
+
+#[test]
+#[should_panic(expected = "nobody can say what became of it")]
+fn known_issue_a_write_within_a_second_of_a_silent_loss_is_not_in_doubt() {
+    assert!(!writes_into_a_dead_connection_after(900), "nobody can say what became of it");
+}
+
+#[test]
+fn a_group_that_answers_however_slowly_fails_no_request() {
+    let mut it = Outsider::new();
+    it.say(&"GET seat\n".repeat(20));
+    for _ in 0..20 {
+        it.wait(3000);
+        it.serve();
+    }
+    assert_eq!(it.heard(), "+OK\r\n".repeat(20));
+}
+
+#[test]
+fn a_pause_of_this_server_fails_no_request() {
+    let mut it = Outsider::new();
+    it.say("SET seat ann\n");
+    it.now = it.now + Duration::from_secs(60);
+    it.poll();
+    it.serve();
+    assert_eq!(it.heard(), "+OK\r\n");
+}
+
+#[test]
+fn a_command_that_has_waited_in_the_socket_for_a_silent_group_does_not_wait_in_full_again() {
+    let mut it = Outsider::new();
+    it.router.handle_input(it.now, 1, b"GET seat\n", true);
+    it.wait(10_100);
+    assert!(it.heard().starts_with("-CLUSTERDOWN"));
+    it.say("SET seat ann\n");
+    assert!(it.heard().starts_with("-CLUSTERDOWN"));
+}
