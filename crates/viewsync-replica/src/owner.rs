@@ -90,6 +90,8 @@ pub struct Owner {
     rounds: VecDeque<Round>,
     /// It runs nothing until it has applied all that it has sent, since the engine or the halt does not reflect that.
     must_catch_up: bool,
+    /// Since it began or last stood down. So every record that is in none of its rounds is settled too.
+    has_settled_a_round: bool,
     /// Until then it changes nothing, and refuses writes.
     disk_full_until: Time,
     next_round_at: Time,
@@ -113,6 +115,7 @@ impl Owner {
             open,
             rounds,
             must_catch_up,
+            has_settled_a_round: false,
             disk_full_until,
             next_round_at,
             next_sweep_at,
@@ -133,7 +136,7 @@ impl Owner {
     /// applied like anybody else's.
     pub fn stand_down(&mut self, state: &mut State, outputs: &mut VecDeque<Output>) {
         state.engine.discard();
-        self.must_catch_up = true;
+        (self.must_catch_up, self.has_settled_a_round) = (true, false);
         for round in self.rounds.drain(..) {
             let answer = match round.decision.map(|it| it.peek()) {
                 None | Some(Some(Err(Uncommitted::Refused(_)))) => Answer::NotOwner,
@@ -155,6 +158,7 @@ impl Owner {
         while self.rounds.front().and_then(outcome) == Some(Ok(()))
             && let Some(round) = self.rounds.pop_front()
         {
+            self.has_settled_a_round = true;
             let era = state.era.age(now);
             let answer =
                 |held: Held| Output::Answer(held.token, Answer::Replies(held.replies, era));
@@ -238,7 +242,14 @@ impl Owner {
         }
         let replies = match turn.state.ledger.fate(batch) {
             Fate::Forgotten => return answer(token, Answer::Forgotten),
-            // It waits for a round too, since an earlier owner's decision may not yet be at every member.
+            // A connection that keeps breaking may never outlast a round.
+            Fate::Happened(replies) if self.has_settled_a_round => {
+                return answer(
+                    token,
+                    Answer::Replies(replies.clone(), turn.state.era.age(turn.now.steady())),
+                );
+            }
+            // Otherwise it waits for a round too, since an earlier owner's decision may not yet be at every member.
             Fate::Happened(replies) => replies.clone(),
             Fate::DidNotHappen => {
                 let Executed { replies, lasting, order } = Execution::new(

@@ -35,6 +35,7 @@ const OWN: &[(&str, i64, &str, &str)] = &[
     ("readwrite", 1, "", "Does nothing"),
     ("reset", 1, "", "Ends any transaction, subscription and tracking"),
     ("wait", 3, "replicas timeout", "Counts the other members that have the last write"),
+    ("waitaof", 4, "local replicas timeout", "Says that there is no append-only file"),
     ("refill", -1, "group epoch", "Says which halt the writes that follow are for"),
     ("resume", -2, "group [operator-token] [EPOCH epoch]", "Lets a halted group serve again"),
     ("halt", -2, "group [operator-token] [EPOCH epoch]", "Halts an empty group, for a refill"),
@@ -106,6 +107,7 @@ impl Connection {
             "wait" => self
                 .once_settled()
                 .map(|()| Value::Integer(self.copies_elsewhere(cx.net).unwrap_or(0)))?,
+            "waitaof" => Value::array([0, 0].map(Value::Integer)),
             "reset" => {
                 self.once_settled()?;
                 cx.feeds.forget(self.id());
