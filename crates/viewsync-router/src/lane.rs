@@ -14,7 +14,7 @@ use viewsync_replica::{Answer, Batch, Replies};
 use crate::client::Clients;
 use crate::limits::{BATCH_BYTES, SESSIONS, TURN_BYTES};
 use crate::net::{GroupId, Net, Purpose};
-use crate::timing::{NEWS_LASTS, TICK};
+use crate::timing::{LAST_CHANCE, NEWS_LASTS, TICK};
 use crate::wire::{Question, Reply};
 use crate::{AskFailure, ClientId};
 
@@ -42,6 +42,7 @@ struct Trip {
     /// Whose each run is.
     clients: Vec<ClientId>,
     has_writes: bool,
+    began: Time,
     /// For the attempt that is under way.
     ticket: Option<u64>,
 }
@@ -84,7 +85,10 @@ impl Lane {
     /// Fails the requests that have themselves waited as long as the group has been silent.
     fn give_up(&mut self, net: &mut Net, clients: &mut Clients) {
         for session in &mut self.sessions {
-            let Some(trip) = &session.trip else { continue };
+            // One that has only just been sent may yet be turned back, and so not be in doubt. A fence has no requests.
+            let is_due =
+                |it: &&Trip| !it.clients.is_empty() && net.clock.running - it.began >= LAST_CHANCE;
+            let Some(trip) = session.trip.as_ref().filter(is_due) else { continue };
             let awaited =
                 trip.clients.iter().filter(|it| clients.expire(net, **it, self.id)).count();
             if let Some(trip) = session.trip.take_if(|_| awaited == 0) {
@@ -116,7 +120,7 @@ impl Lane {
 
     fn begin(&mut self, session: usize, net: &mut Net, clients: &mut Clients) {
         let is_fence = self.sessions[session].needs_fence;
-        if !is_fence && (self.waiting.is_empty() || self.sessions.iter().any(|it| it.needs_fence)) {
+        if self.waiting.is_empty() || !is_fence && self.sessions.iter().any(|it| it.needs_fence) {
             return;
         }
         let may_write = || self.waiting.iter().any(|client| clients.has_writes(*client));
@@ -126,7 +130,13 @@ impl Lane {
         };
         let session = &mut self.sessions[session];
         let batch = Batch::new(session.id, session.number + 1, term, Vec::new());
-        let mut trip = Trip { batch, clients: Vec::new(), has_writes: false, ticket: None };
+        let mut trip = Trip {
+            batch,
+            clients: Vec::new(),
+            has_writes: false,
+            began: net.clock.running,
+            ticket: None,
+        };
         let turn = (self.batch_bytes / self.waiting.len().max(1)).max(TURN_BYTES);
         let mut room = if is_fence { 0 } else { self.batch_bytes };
         while room > 0

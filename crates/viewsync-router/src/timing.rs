@@ -17,6 +17,8 @@ pub const PATIENCE: Duration = ms(10_000);
 pub const LOADING_WAIT: Duration = ms(3000);
 /// The same for one that is out of reach. A path may have been mended for this long before a dial shows it.
 pub const CUT_OFF_WAIT: Duration = ms(1500);
+/// The least that an owner is given to answer a batch.
+pub const LAST_CHANCE: Duration = ms(400);
 
 /// An owner that has been silent for this long is asked after, if it has a successor.
 pub const OVERDUE_AT_COMMITTED: Duration = ms(10);
