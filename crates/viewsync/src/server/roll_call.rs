@@ -37,7 +37,7 @@ const LOOK_FOR_LOSSES_EVERY: Duration = Duration::from_millis(500);
 /// the time for which a start is permitted, so that the permits of a roster overlap.
 const SHORTEST_REST: Duration = Duration::from_millis(100);
 const LONGEST_REST: Duration = Duration::from_secs(2);
-/// One wish brings everybody a roll, so in a large fleet each server wishes less often.
+/// One wish brings everybody a roll, so in a large fleet one that has been heard is repeated less often.
 const REST_PER_SERVER: Duration = Duration::from_millis(40);
 /// Every open question pings its server, and hundreds of them would leave no time for the answers.
 const MOST_AT_ONCE: usize = 16;
@@ -68,6 +68,7 @@ struct Answer {
     /// See [`Stamp`].
     stamp: u64,
     traces: Vec<Trace>,
+    /// A server takes a roll only from the first server of its own file.
     wants_the_roll: bool,
     /// A number that is drawn once for each process.
     process: u64,
@@ -185,8 +186,8 @@ impl Roll {
         self.waiting.len() < before
     }
 
-    async fn send_out(self, channel: &Channel) {
-        ask_each(channel, self.waiting.clone(), &Message::Roll(self), ROLL_LASTS).await;
+    async fn send_out(self, channel: Channel) {
+        ask_each(&channel, self.waiting.clone(), &Message::Roll(self), ROLL_LASTS).await;
     }
 
     /// Why the group may not start. What its own roster has of it is for the protocol to judge.
@@ -264,11 +265,17 @@ impl RollCall {
     async fn answer(&self, mut inbox: Inbox, latest: &watch::Sender<Latest>, is_wanted: &Notify) {
         while let Some(request) = inbox.next().await {
             let fleet = self.fleet();
+            let is_from_first = request.from == fleet.servers()[0].name;
             match postcard::from_bytes(&request.payload) {
                 _ if !fleet.auto_init() => {}
-                Ok(Message::CallTheRoll) => is_wanted.notify_one(),
-                Ok(Message::YourGroups) => request.reply(encode(&self.own_answer(&fleet))),
-                Ok(Message::Roll(roll)) if request.from == fleet.servers()[0].name => {
+                Ok(Message::CallTheRoll) => {
+                    is_wanted.notify_one();
+                    request.reply(Bytes::new());
+                }
+                Ok(Message::YourGroups) => {
+                    request.reply(encode(&self.own_answer(&fleet, is_from_first)))
+                }
+                Ok(Message::Roll(roll)) if is_from_first => {
                     latest.send_replace(Some((Instant::now(), roll)));
                     request.reply(Bytes::new());
                 }
@@ -277,12 +284,13 @@ impl RollCall {
         }
     }
 
-    fn own_answer(&self, fleet: &Arc<Fleet>) -> Answer {
+    fn own_answer(&self, fleet: &Arc<Fleet>, is_for_first: bool) -> Answer {
         let ready = self.groups_that_are_ready();
         Answer {
             stamp: self.stamp.of(fleet, &ready, &BTreeMap::new()),
             traces: self.traces(fleet),
-            wants_the_roll: self.wants_a_group_without_a_note(fleet) || !ready.is_empty(),
+            wants_the_roll: is_for_first
+                && (self.wants_a_group_without_a_note(fleet) || !ready.is_empty()),
             process: self.process,
         }
     }
@@ -300,7 +308,7 @@ impl RollCall {
     }
 
     async fn call_for_others(&self, channel: &Channel, is_wanted: &Notify) {
-        let mut last = Roll::default();
+        let (mut last, mut sending) = (Roll::default(), JoinSet::new());
         loop {
             is_wanted.notified().await;
             let mut roll = Roll::default().call(channel, &self.fleet()).await;
@@ -308,14 +316,16 @@ impl RollCall {
                 is_wanted.notify_one();
             }
             last = roll.clone();
-            roll.send_out(channel).await;
+            // A server that has just stopped must not hold up the next roll.
+            sending.shutdown().await;
+            sending.spawn(roll.send_out(channel.clone()));
             sleep(SHORTEST_REST).await;
         }
     }
 
     async fn ask_for_own_groups(&self, channel: &Channel, mut latest: watch::Receiver<Latest>) {
-        let (mut rest, mut wish_at, mut objections) =
-            (SHORTEST_REST, Instant::now(), BTreeMap::new());
+        let (mut rest, mut wish_at) = (SHORTEST_REST, Instant::now());
+        let (mut last_stamp, mut objections) = (None, BTreeMap::new());
         loop {
             let fleet = self.fleet();
             let ready = self.groups_that_are_ready();
@@ -325,19 +335,23 @@ impl RollCall {
                     Some((_, roll)) => roll.call(channel, &fleet).await,
                     None => Roll::default(),
                 };
-                if self.judge(&fleet, &roll, ready, &mut objections) {
+                let stamp = self.stamp.of(&fleet, &ready, &roll.processes);
+                if self.judge(&fleet, &roll, stamp, ready, &mut objections) {
                     sleep(LOOK_EVERY).await;
                     continue;
                 }
-                if Instant::now() >= wish_at {
+                // No roll that an earlier wish brings will do for a new stamp.
+                if last_stamp.replace(stamp) != Some(stamp) || Instant::now() >= wish_at {
                     let wish = channel.ask(&fleet.servers()[0].name, encode(&Message::CallTheRoll));
-                    let _ = timeout(LONGEST_REST, wish).await;
-                    wish_at =
-                        Instant::now() + rest.max(REST_PER_SERVER * fleet.servers().len() as u32);
+                    let least = match timeout(LONGEST_REST, wish).await {
+                        Ok(Ok(_)) => REST_PER_SERVER * fleet.servers().len() as u32,
+                        _ => Duration::ZERO,
+                    };
+                    wish_at = Instant::now() + rest.max(least);
                     rest = LONGEST_REST.min(2 * rest);
                 }
                 tokio::select! {
-                    () = sleep_until(wish_at) => {}
+                    () = sleep_until(wish_at.min(Instant::now() + LOOK_FOR_LOSSES_EVERY)) => {}
                     _ = latest.changed() => {}
                     () = self.news.notified() => wish_at = Instant::now(),
                 }
@@ -382,10 +396,11 @@ impl RollCall {
         &self,
         fleet: &Arc<Fleet>,
         roll: &Roll,
+        stamp: u64,
         ready: Vec<Candidate>,
         objections: &mut BTreeMap<Name, String>,
     ) -> bool {
-        let me = (&self.me, self.stamp.of(fleet, &ready, &roll.processes));
+        let me = (&self.me, stamp);
         let mut all_may_start = true;
         for candidate in ready {
             let Some(wanted) = fleet.configuration(&candidate.group) else { continue };

@@ -100,6 +100,28 @@ async fn a_server_that_the_first_ones_file_lacks_must_answer_too() {
     b.view_of(&["b"]).await;
 }
 
+/// `b` calls the roll for `c`, and also hears from `d`, which takes a roll only from `a`.
+#[tokio::test]
+async fn a_server_with_another_first_server_does_not_hold_up_the_roll() {
+    let mut cluster = Cluster::of(&["a", "b", "c", "d"]);
+    let file = |cluster: &Cluster, servers: &[&str]| {
+        let add = |fleet: FleetBuilder, name: &&str| fleet.server(name, cluster.address(name));
+        servers.iter().fold(Fleet::builder("test").auto_init(true), add)
+    };
+    let wide = file(&cluster, &["a", "b", "c", "d"]).group("waits", ["d"]).build().unwrap();
+    let _waits = Replica::join(&cluster.boot("d", wide).await.unwrap(), "waits");
+    let narrow = file(&cluster, &["b", "c", "d"]).group(GROUP, ["b"]).group("h", ["c"]);
+    let b = cluster.boot("b", narrow.clone().build().unwrap()).await.unwrap();
+    let c = cluster.boot("c", file(&cluster, &["b", "c", "d"]).build().unwrap()).await.unwrap();
+    let first = Replica::join(&b, GROUP);
+    first.view_of(&["b"]).await;
+
+    c.reload(narrow.build().unwrap()).unwrap();
+    let began = std::time::Instant::now();
+    Replica::join(&c, "h").view_of(&["c"]).await;
+    assert!(began.elapsed().as_secs() < 5);
+}
+
 /// The roll that let the group start is still recent, and says that nobody else has a part in it.
 #[tokio::test]
 async fn a_rebuilt_server_does_not_go_by_the_roll_that_first_started_its_group() {

@@ -14,7 +14,7 @@ use crate::name::Name;
 use crate::status::{Wait, Why};
 use crate::time::Time;
 use crate::view::View;
-use crate::wire::{Recovery as Message, Rivals, Standing};
+use crate::wire::{Recovery as Message, Rivals, Stage, Standing};
 
 /// How many servers of the fleet it asks at a time. Each takes a connection.
 const MOST_ASKED: usize = 32;
@@ -82,7 +82,14 @@ impl Clearance {
         let is_vouched_for =
             view.configuration.durable || survey.answers().any(|it| vouches_for(it, view));
         let unheard = cx.fleet().filter(|it| **it != own.server && !self.is_cleared_by(it));
-        let most = if is_barred || is_vouched_for { 0 } else { MOST_ASKED };
+        // The first to be cleared vouches for the rest, which go on slowly in case it never is.
+        let is_first =
+            !survey.answers().any(|it| it.is_at(Stage::Asking) && it.server < own.server);
+        let most = match is_first {
+            _ if is_barred || is_vouched_for => 0,
+            true => MOST_ASKED,
+            false => 1,
+        };
         let asked: Vec<Name> = unheard.take(most).cloned().collect();
         let is_due = cx.every(cx.timing().inquiry_interval(), &mut self.ask_at);
         for server in asked.iter().filter(|it| is_due || !self.asked.contains(it)) {
