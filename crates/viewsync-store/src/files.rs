@@ -1,5 +1,6 @@
 //! One group's files in a directory.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -12,6 +13,13 @@ pub(crate) struct Files {
 }
 
 impl Files {
+    /// The groups that have a file of such a kind.
+    pub fn groups(dir: &dyn Dir, counts: impl Fn(&str) -> bool) -> io::Result<BTreeSet<String>> {
+        let names = dir.list()?;
+        let parts = names.iter().filter_map(|name| name.rsplit_once('.'));
+        Ok(parts.filter(|(_, kind)| counts(kind)).map(|(group, _)| group.into()).collect())
+    }
+
     pub fn name(&self, kind: &str) -> String {
         format!("{}.{kind}", self.group)
     }

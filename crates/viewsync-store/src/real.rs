@@ -18,6 +18,11 @@ impl RealDir {
         RealDir(path.into())
     }
 
+    /// The room that is left on its disk.
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        Ok(rustix::fs::statvfs(&self.0).map(|it| it.f_bavail.saturating_mul(it.f_frsize))?)
+    }
+
     /// Makes a directory and any missing parents, with mode 0700, so that they survive a power cut.
     /// One that exists keeps its mode, since it may be shared.
     pub fn make(path: &Path) -> io::Result<()> {

@@ -12,6 +12,8 @@ const VERSION: &str = "1";
 const SALT: u32 = u32::from_le_bytes(*b"view");
 /// Larger records go between the caller and the file without a copy.
 const BUFFER_BYTES: usize = 64 << 10;
+/// A draft is synced as it grows. To write it all out at its end would hold up every commit on that disk.
+const SYNC_EVERY_BYTES: u64 = 2 << 20;
 
 /// A file on its way to the disk, under a name that nothing reads. Dropping it removes that name.
 #[derive(Debug)]
@@ -38,7 +40,12 @@ impl Draft {
 
     pub fn append(&mut self, record: &[u8]) -> io::Result<()> {
         let mut run = self.take_run()?;
+        let before = self.writer.get_ref().offset;
         run.write(&mut self.writer, record)?;
+        let Cursor { file, offset } = self.writer.get_mut();
+        if *offset / SYNC_EVERY_BYTES > before / SYNC_EVERY_BYTES {
+            file.sync()?;
+        }
         self.run = Some(run);
         Ok(())
     }
@@ -86,6 +93,11 @@ impl Records {
             )),
             _ => Err(damage("it is not this group's file")),
         }
+    }
+
+    /// The size of the whole file.
+    pub fn file_bytes(&self) -> io::Result<u64> {
+        self.reader.get_ref().file.size()
     }
 
     /// The next record, which must be there.

@@ -51,10 +51,7 @@ impl SavedFile {
 
     /// The groups that have such a file in a directory, or the draft of one.
     pub fn groups(dir: &dyn Dir) -> io::Result<BTreeSet<String>> {
-        let names = dir.list()?;
-        let parts = names.iter().filter_map(|name| name.rsplit_once('.'));
-        let ours = parts.filter(|(_, kind)| [DRAFT, SAVED, SPENT].contains(kind));
-        Ok(ours.map(|(group, _)| group.into()).collect())
+        Files::groups(dir, |kind| [DRAFT, SAVED, SPENT].contains(&kind))
     }
 
     /// Reads and checks the whole file. Call it at a start, before anything else.

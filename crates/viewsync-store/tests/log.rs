@@ -25,6 +25,10 @@ fn record(number: usize) -> Vec<u8> {
     vec![number as u8; [30, 5_000, 0, 900, 7_000, 100, 4_000][number % 7]]
 }
 
+fn small_record(number: usize) -> Vec<u8> {
+    vec![number as u8; [30, 1_500, 0, 900, 700, 100, 2_000, 5_000, 10, 1_800, 2_200][number % 11]]
+}
+
 /// An application whose state is how many records it has logged.
 struct App {
     writer: Writer,
@@ -39,6 +43,7 @@ struct Promised {
     may_be_present: bool,
     checkpointed: RangeInclusive<usize>,
     count: RangeInclusive<usize>,
+    record: fn(usize) -> Vec<u8>,
 }
 
 impl Promised {
@@ -50,6 +55,7 @@ impl Promised {
             may_be_present: found.is_some(),
             checkpointed: checkpointed..=checkpointed,
             count: count..=count,
+            record,
         }
     }
 
@@ -58,7 +64,7 @@ impl Promised {
         let (writer, upkeep) = match log.open().unwrap() {
             Opened::Whole(halves) if self.may_be_present => *halves,
             Opened::Nothing if self.may_be_absent => {
-                *self = Promised::exactly(None);
+                *self = Promised { record: self.record, ..Promised::exactly(None) };
                 return Ok(None);
             }
             other => return Err(format!("{other:?}, against {self:?}")),
@@ -67,13 +73,13 @@ impl Promised {
         let checkpointed = checkpoint.next().map_or(0, |it| it.unwrap()[0].into());
         let mut count = checkpointed;
         for found in replay.flat_map(|batch| batch.unwrap().records) {
-            assert!(found == record(count), "record {count} is wrong");
+            assert!(found == (self.record)(count), "record {count} is wrong");
             count += 1;
         }
         if !self.checkpointed.contains(&checkpointed) || !self.count.contains(&count) {
             return Err(format!("{checkpointed} and {count}, against {self:?}"));
         }
-        *self = Promised::exactly(Some((checkpointed, count)));
+        *self = Promised { record: self.record, ..Promised::exactly(Some((checkpointed, count))) };
         Ok(Some(App { writer, upkeep, count }))
     }
 
@@ -92,6 +98,27 @@ impl Promised {
         app.count += records;
         self.count = app.count..=app.count;
         Ok((position, app.count))
+    }
+
+    fn sync_each(&mut self, app: &mut App, records: usize) -> io::Result<()> {
+        for _ in 0..records {
+            app.upkeep.make_room(ROOM)?;
+            self.count = app.count..=app.count + 1;
+            app.count += app.writer.sync(&[(self.record)(app.count)])?;
+            self.count = app.count..=app.count;
+        }
+        Ok(())
+    }
+
+    /// A round in which batches grow.
+    fn small_round(&mut self, app: &mut App) -> io::Result<()> {
+        self.sync_each(app, 13)?;
+        let count = app.count;
+        app.upkeep.begin_checkpoint(app.writer.commit()?)?;
+        app.upkeep.add_to_checkpoint(&[count as u8])?;
+        self.sync_each(app, 4)?;
+        self.checkpointed = *self.checkpointed.start()..=count;
+        app.upkeep.finish_checkpoint().map(|()| self.checkpointed = count..=count)
     }
 
     /// Commits before and during a checkpoint.
@@ -183,6 +210,68 @@ fn leaving_out_any_one_sync_is_caught() {
     for sync in dir.syncs() {
         assert!(interrupt_every_step(Some(sync)).is_err(), "the sync at {sync} is not needed");
     }
+}
+
+/// Starts from the disk, and plays until a step fails.
+fn play_small(promised: &mut Promised, dir: &MemoryDir, rounds: usize) -> io::Result<App> {
+    let app = promised.start(&log(dir)).unwrap();
+    let mut app = app.map_or_else(|| promised.create(&log(dir)), Ok)?;
+    (0..rounds).try_for_each(|_| promised.small_round(&mut app)).map(|()| app)
+}
+
+fn nothing_small() -> Promised {
+    Promised { record: small_record, ..Promised::exactly(None) }
+}
+
+#[test]
+fn a_growing_batch_keeps_what_was_synced_through_any_interruption() {
+    for (seed, step) in (0..120).flat_map(|seed| (0..200).map(move |step| (seed, step))) {
+        let (dir, mut promised) = (MemoryDir::default(), nothing_small());
+        for (life, step) in [step, seed, step / 3].into_iter().enumerate() {
+            let mut app = play_small(&mut promised, &dir, 0).unwrap();
+            let fault = (seed + life as u64) % 3;
+            match fault {
+                0 => dir.fail_steps(step..step + 1),
+                _ => dir.kill_at(step),
+            }
+            let _ = (0..2).try_for_each(|_| promised.small_round(&mut app));
+            if fault == 1 {
+                dir.cut_power(seed + step);
+            }
+            dir.fail_steps(0..0);
+        }
+        dir.cut_power(seed);
+        promised.start(&log(&dir)).unwrap();
+    }
+}
+
+#[test]
+fn damage_to_a_batch_that_has_grown_is_reported_or_harmless() {
+    let (dir, mut promised) = (MemoryDir::default(), nothing_small());
+    let mut app = play_small(&mut promised, &dir, 1).unwrap();
+    promised.sync_each(&mut app, 40).unwrap();
+    app.writer.commit().unwrap();
+    promised.sync_each(&mut app, 1).unwrap();
+    promised.count = app.count - 1..=app.count;
+    let (image, mut reported) = (dir.image(), 0);
+    for name in image.keys().filter(|it| number(it).is_some()) {
+        for at in (0..SEGMENT).step_by(PAGE) {
+            let mut damaged = image.clone();
+            damaged.get_mut(name).unwrap()[at + 20] ^= 1;
+            reported += usize::from(is_reported(&promised, damaged));
+        }
+    }
+    assert!(reported > 15, "{reported}");
+}
+
+#[test]
+fn small_syncs_share_pages_and_can_be_read_at_once() {
+    let (_, mut app) = running(&log(&MemoryDir::default()), 0);
+    app.upkeep.make_room(ROOM).unwrap();
+    (0..100).for_each(|_| assert_eq!(app.writer.sync(&[[1; 100]]).unwrap(), 1));
+    assert_eq!(app.upkeep.read().unwrap().1.flat_map(|it| it.unwrap().records).count(), 100);
+    app.writer.commit().unwrap();
+    assert!(app.upkeep.replay_bytes() <= 6 * PAGE as u64);
 }
 
 #[test]

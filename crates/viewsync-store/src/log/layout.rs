@@ -4,6 +4,9 @@
 //! run of records that lies within one segment and has its pages to itself, so a torn write damages no
 //! other. Its position salts its checksums, so nothing that a reused segment held is a batch any more.
 //! Its first record is the position at which the batch before it ended.
+//!
+//! A batch of one page may **grow**. Each longer copy goes to its own page and to the next by turns, so that
+//! a torn write leaves the copy before. The longer copy counts, and the batch ends where that one does.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -43,6 +46,12 @@ pub(super) fn segment_number(kind: &str) -> Option<u64> {
 
 pub(super) fn segments(files: &Files) -> io::Result<BTreeSet<u64>> {
     Ok(files.kinds()?.iter().filter_map(|kind| segment_number(kind)).collect())
+}
+
+/// Segments are named many at a time, so a power cut can leave some beyond a gap. Those were never written.
+pub(super) fn first_gap(segments: &BTreeSet<u64>, start: Start) -> u64 {
+    let mut numbers = start.layout.segment_of(start.from)..;
+    numbers.find(|it| !segments.contains(it)).expect("a directory is finite")
 }
 
 /// What is fixed for the life of a log.

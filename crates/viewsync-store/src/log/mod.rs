@@ -16,6 +16,7 @@ mod replay;
 mod upkeep;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -80,12 +81,22 @@ impl Shared {
     fn committed(&self) -> Position {
         Position(self.committed.load(SeqCst))
     }
+
+    fn room_bytes(&self) -> u64 {
+        let usable = self.segments_end.load(SeqCst).saturating_sub(writer::SPARED_BY_SENDS);
+        self.layout.start_of(usable).0.saturating_sub(self.committed().0)
+    }
 }
 
 impl Log {
     /// It does not touch the disk.
     pub fn new(dir: Arc<dyn Dir>, group: &str) -> Log {
         Log(Files { dir, group: group.into() })
+    }
+
+    /// The groups that have any file of a log in a directory.
+    pub fn groups(dir: &dyn Dir) -> io::Result<BTreeSet<String>> {
+        Files::groups(dir, |kind| kind == VOID || is_ours(kind))
     }
 
     /// Makes a log with an empty checkpoint, in place of any other. It has no [room](Upkeep::make_room) yet.
@@ -109,6 +120,13 @@ impl Log {
         self.replace(|| Ok(()))
     }
 
+    /// Keeps the log, if there is one, under names that nothing reads or deletes. Returns those.
+    pub fn set_aside(&self) -> io::Result<Vec<String>> {
+        // The checkpoint sorts first, so a log that is half set aside is still damaged.
+        let kinds = self.0.kinds()?;
+        kinds.iter().filter(|it| holds_records(it)).map(|it| self.0.set_aside(it)).collect()
+    }
+
     /// Reads and checks the whole log. A torn last batch is dropped, since its commit never succeeded.
     ///
     /// After an error the server must not go on as if it had no log, which may be readable at the next start.
@@ -118,10 +136,7 @@ impl Log {
         if self.0.has(VOID)? {
             self.delete()?;
         }
-        let mut kinds = self.0.kinds()?;
-        // The checkpoint sorts first, so a log that is half set aside is still damaged.
-        kinds.retain(|kind| holds_records(kind));
-        if kinds.is_empty() {
+        if !self.0.kinds()?.iter().any(|it| holds_records(it)) {
             return Ok(Opened::Nothing);
         }
         match self.verify() {
@@ -135,9 +150,7 @@ impl Log {
                 Ok(Opened::Whole(Box::new(self.halves(start, end)?)))
             }
             Err(error) if is_damage(&error) => {
-                let kept_as =
-                    kinds.iter().map(|it| self.0.set_aside(it)).collect::<Result<_, _>>()?;
-                Ok(Opened::Damaged { why: error.to_string(), kept_as })
+                Ok(Opened::Damaged { why: error.to_string(), kept_as: self.set_aside()? })
             }
             Err(error) => Err(error),
         }
@@ -150,7 +163,7 @@ impl Log {
         }
         let (start, records) = Start::read(&self.0)?;
         records.verify()?;
-        let segments_end = layout::segments(&self.0)?.last().map_or(0, |last| last + 1);
+        let segments_end = layout::first_gap(&layout::segments(&self.0)?, start);
         let mut replay = Replay::new(&self.0, start, start.layout.start_of(segments_end));
         replay.try_for_each(|batch| batch.map(drop))?;
         let end = replay.end();
@@ -167,7 +180,7 @@ impl Log {
             files: self.0.clone(),
             layout: start.layout,
             committed: end.0.into(),
-            segments_end: segments.last().map_or(0, |last| last + 1).into(),
+            segments_end: layout::first_gap(&segments, start).into(),
             has_room_for_checkpoint: false.into(),
             has_failed: false.into(),
         });
@@ -179,14 +192,20 @@ impl Log {
         let Log(files @ Files { dir, .. }) = self;
         dir.create(&files.name(VOID))?;
         dir.sync()?;
-        let is_ours =
-            |kind: &&String| holds_records(kind) || [DRAFT, NEW_SEGMENT].contains(&&***kind);
-        files.kinds()?.iter().filter(is_ours).try_for_each(|it| dir.remove(&files.name(it)))?;
+        files
+            .kinds()?
+            .iter()
+            .filter(|it| is_ours(it))
+            .try_for_each(|it| dir.remove(&files.name(it)))?;
         make()?;
         dir.sync()?;
         dir.remove(&files.name(VOID))?;
         dir.sync()
     }
+}
+
+fn is_ours(kind: &str) -> bool {
+    holds_records(kind) || [DRAFT, NEW_SEGMENT].contains(&kind)
 }
 
 fn holds_records(kind: &str) -> bool {

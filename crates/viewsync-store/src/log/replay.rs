@@ -55,7 +55,7 @@ impl Replay {
     fn find_next(&mut self) -> io::Result<Option<Batch>> {
         while self.at < self.limit {
             let (layout, at) = (self.layout, self.at);
-            let Some((batch, bytes)) = parse(layout, at, self.rest_of_segment()?) else {
+            let Some((batch, bytes)) = latest_copy(layout, at, self.rest_of_segment()?) else {
                 self.at = at.after(PAGE_BYTES);
                 continue;
             };
@@ -92,6 +92,13 @@ impl Replay {
         let mut bytes = vec![0; self.layout.segment_bytes as usize];
         Cursor::new(file).read_exact(&mut bytes).map(|()| bytes)
     }
+}
+
+/// The batch whose place these bytes begin at, and how many of them it takes.
+fn latest_copy(layout: Layout, at: Position, bytes: &[u8]) -> Option<(Batch, usize)> {
+    let first = parse(layout, at, bytes);
+    let second = parse(layout, at, &bytes[PAGE_BYTES..]).map(|(it, _)| (it, 2 * PAGE_BYTES));
+    first.into_iter().chain(second).max_by_key(|(batch, _)| batch.records.len())
 }
 
 /// The batch that these bytes begin with, and its length.

@@ -40,15 +40,26 @@ impl Upkeep {
     /// Read them before finishing another checkpoint.
     pub fn read(&self) -> io::Result<(Records, Replay)> {
         let (files, committed) = (&self.shared.files, self.shared.committed());
-        Ok((
-            Start::read(files)?.1,
-            Replay::new(files, Start { committed, ..self.start }, committed),
-        ))
+        // A batch that is still growing begins there.
+        let limit = committed.after(1);
+        Ok((Start::read(files)?.1, Replay::new(files, Start { committed, ..self.start }, limit)))
     }
 
     /// How much of the log a start would have to replay, which says when a checkpoint is due.
     pub fn replay_bytes(&self) -> u64 {
         self.shared.committed().0 - self.start.from.0
+    }
+
+    /// As [`Writer::room_bytes`](super::Writer::room_bytes).
+    pub fn room_bytes(&self) -> u64 {
+        self.shared.room_bytes()
+    }
+
+    /// What all of the log's files take, with the room that is reserved.
+    pub fn disk_bytes(&self) -> u64 {
+        let Shared { files, layout, .. } = &*self.shared;
+        let size = |kind| files.dir.open(&files.name(kind)).and_then(|it| it.size()).unwrap_or(0);
+        size(CHECKPOINT) + size(DRAFT) + self.segments.len() as u64 * layout.segment_bytes
     }
 
     /// Takes room on the disk. Call it first, after each checkpoint, and as the log grows.
@@ -64,7 +75,14 @@ impl Upkeep {
 
         let bytes = self.shared.committed().0.saturating_add(room.log_bytes);
         let wanted = bytes.div_ceil(self.shared.layout.segment_bytes) + SPARED_BY_SENDS;
-        (self.shared.segments_end.load(SeqCst)..wanted).try_for_each(|it| self.add_segment(it))
+        let had = self.shared.segments_end.load(SeqCst);
+        let mut end = had;
+        let added = (had..wanted).try_for_each(|it| self.add_segment(it).map(|()| end += 1));
+        if end > had {
+            self.shared.or_fail(|| self.shared.files.dir.sync())?;
+            self.shared.segments_end.store(end, SeqCst);
+        }
+        added
     }
 
     /// Begins a checkpoint, in place of any that is unfinished. It will stand for all that came before `from`.
@@ -150,9 +168,9 @@ impl Upkeep {
             Some(it) if files.dir.open(&files.name(&it))?.size()? == layout.segment_bytes => it,
             _ => fill_segment(files, *layout).map(|()| NEW_SEGMENT.into())?,
         };
-        self.shared.or_fail(|| files.rename_and_sync(&kind, &segment_kind(number)))?;
+        self.shared
+            .or_fail(|| files.dir.rename(&files.name(&kind), &files.name(&segment_kind(number))))?;
         self.segments.insert(number);
-        self.shared.segments_end.store(number + 1, SeqCst);
         Ok(())
     }
 }

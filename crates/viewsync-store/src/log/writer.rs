@@ -20,6 +20,8 @@ pub struct Writer {
     shared: Arc<Shared>,
     /// More than one only if they reach into another segment.
     waiting: Vec<Unwritten>,
+    /// A batch that is synced and may yet grow, and where its latest copy is. Nothing waits beside it.
+    growing: Option<(Unwritten, Position)>,
     /// The segment that was last written, and its number.
     segment: Option<(u64, Box<dyn File>)>,
 }
@@ -32,9 +34,44 @@ struct Unwritten {
     bytes: Vec<u8>,
 }
 
+impl Unwritten {
+    fn fits_a_page_with(&self, records: &[impl AsRef<[u8]>]) -> bool {
+        let more: usize = records.iter().map(|it| FRAME_BYTES + it.as_ref().len()).sum();
+        self.bytes.len() + more + FRAME_BYTES <= PAGE_BYTES
+    }
+}
+
 impl Writer {
     pub(super) fn new(shared: Arc<Shared>) -> Writer {
-        Writer { shared, waiting: Vec::new(), segment: None }
+        Writer { shared, waiting: Vec::new(), growing: None, segment: None }
+    }
+
+    /// Syncs as many of these records as there is room for, as votes, and says how many. Unlike commits,
+    /// small calls share a page, so that a busy log grows by little more than its records.
+    pub fn sync(&mut self, records: &[impl AsRef<[u8]>]) -> io::Result<usize> {
+        if let Some((mut batch, last)) =
+            self.growing.take_if(|(it, _)| !records.is_empty() && it.fits_a_page_with(records))
+        {
+            records.iter().try_for_each(|it| batch.run.write(&mut batch.bytes, it.as_ref()))?;
+            let to = if last == batch.at { batch.at.after(PAGE_BYTES) } else { batch.at };
+            return self.write_growing(batch, to).map(|()| records.len());
+        }
+        let mut taken = 0;
+        for record in records {
+            match self.append_vote(record.as_ref()) {
+                Err(error) if error.kind() == ErrorKind::StorageFull => break,
+                appended => appended.map(|()| taken += 1)?,
+            }
+        }
+        let may_grow = |it: &mut Unwritten| {
+            it.fits_a_page_with(&records[..0]) && self.shared.layout.fits(it.at, 2 * PAGE_BYTES)
+        };
+        if self.waiting.len() == 1
+            && let Some(batch @ Unwritten { at, .. }) = self.waiting.pop_if(may_grow)
+        {
+            return self.write_growing(batch, at).map(|()| taken);
+        }
+        self.commit().map(|_| taken)
     }
 
     /// Adds a record to the next commit. It does not touch the disk.
@@ -56,8 +93,14 @@ impl Writer {
         self.append_sparing(SPARED_BY_VOTES, record)
     }
 
+    /// How much can be added before the room for votes is reached.
+    pub fn room_bytes(&self) -> u64 {
+        self.shared.room_bytes()
+    }
+
     fn append_sparing(&mut self, segments: u64, record: &[u8]) -> io::Result<()> {
         self.shared.check()?;
+        self.stop_growing();
         let (layout, framed) = (self.shared.layout, FRAME_BYTES + record.len());
         let limit = layout.segment_bytes as usize - BATCH_OVERHEAD_BYTES - FRAME_BYTES;
         if record.len() > limit.min(MAX_RECORD_BYTES) {
@@ -87,24 +130,46 @@ impl Writer {
     /// Writes and syncs all that has been appended, and returns the log's end. Once this has succeeded,
     /// no power cut undoes it. Once it has failed, so does every later call.
     pub fn commit(&mut self) -> io::Result<Position> {
-        let (shared, waiting) = (self.shared.clone(), std::mem::take(&mut self.waiting));
-        shared.or_fail(|| waiting.into_iter().try_for_each(|batch| self.write(batch)))?;
-        Ok(shared.committed())
+        self.shared.check()?;
+        self.stop_growing();
+        for mut batch in std::mem::take(&mut self.waiting) {
+            let at = batch.at;
+            let end = self.write(&mut batch, at)?;
+            self.shared.committed.store(end.0, SeqCst);
+        }
+        Ok(self.shared.committed())
     }
 
-    fn write(&mut self, Unwritten { at, run, mut bytes }: Unwritten) -> io::Result<()> {
-        let Shared { files, layout, committed, .. } = &*self.shared;
-        run.end(&mut bytes)?;
+    fn write_growing(&mut self, mut batch: Unwritten, to: Position) -> io::Result<()> {
+        self.write(&mut batch, to).map(|_| self.growing = Some((batch, to)))
+    }
+
+    fn stop_growing(&mut self) {
+        if let Some((_, latest)) = self.growing.take() {
+            self.shared.committed.store(latest.after(PAGE_BYTES).0, SeqCst);
+        }
+    }
+
+    /// Returns where the copy ends.
+    fn write(&mut self, batch: &mut Unwritten, to: Position) -> io::Result<Position> {
+        let (Unwritten { run, bytes, .. }, Writer { shared, segment, .. }) = (batch, self);
+        let (Shared { files, layout, .. }, unended) = (&**shared, bytes.len());
+        run.end(bytes)?;
         bytes.resize(bytes.len().next_multiple_of(PAGE_BYTES), 0);
-        let (number, offset) = (layout.segment_of(at), layout.offset_of(at));
-        let (_, file) = match &mut self.segment {
-            Some(open) if open.0 == number => open,
-            other => other.insert((number, files.dir.edit(&files.name(&segment_kind(number)))?)),
-        };
-        file.write_at(&bytes, offset)?;
-        // After a failed sync the kernel's cache may still have the batch. The next process must not find it.
-        file.sync().inspect_err(|_| drop(file.write_at(&[0; PAGE_BYTES], offset)))?;
-        committed.store(at.after(bytes.len()).0, SeqCst);
-        Ok(())
+        let (number, offset) = (layout.segment_of(to), layout.offset_of(to));
+        shared.or_fail(|| {
+            let (_, file) = match segment {
+                Some(open) if open.0 == number => open,
+                other => {
+                    other.insert((number, files.dir.edit(&files.name(&segment_kind(number)))?))
+                }
+            };
+            file.write_at(bytes, offset)?;
+            // After a failed sync the kernel's cache may still have the batch. The next process must not find it.
+            file.sync().inspect_err(|_| drop(file.write_at(&[0; PAGE_BYTES], offset)))
+        })?;
+        let end = to.after(bytes.len());
+        bytes.truncate(unended);
+        Ok(end)
     }
 }
