@@ -39,7 +39,7 @@ pub struct DevArgs {
 impl DevArgs {
     /// Runs servers `s1` to `sN` on the loopback address until SIGINT or SIGTERM.
     ///
-    /// Each is a child process, `CURRENT_EXE serve --fleet FILE --name NAME`, whose `serve` takes
+    /// Each is a child process, `CURRENT_EXE serve --fleet FILE --name NAME --data-dir DIR`, whose `serve` takes
     /// [`ServeArgs`](crate::ServeArgs). None outlives this process, and one that ends does not end
     /// the others. Every server is on the roster of each of `groups`. `more_toml` is appended to
     /// the fleet file, for tables such as `[app]`.
@@ -74,9 +74,10 @@ impl DevArgs {
                 () = termination.requested() => break,
                 ended = running.join_next() => match ended {
                     Some(Ok((name, Ok(status)))) => print_line(format!(
-                        "{name} ended ({status}). To bring it back: {} serve --fleet {} --name {name}",
+                        "{name} ended ({status}). To bring it back: {} serve --fleet {} --name {name} --data-dir {}",
                         program.display(),
                         file.display(),
+                        data_dir(&file, &name).display(),
                     )),
                     Some(_) => {}
                     None => return Err(Error::AllServersEnded),
@@ -146,10 +147,16 @@ fn write_over_our_own(file: &Path, text: &str) -> io::Result<()> {
     std::fs::write(file, text)
 }
 
+fn data_dir(fleet: &Path, server: &str) -> PathBuf {
+    fleet.with_file_name("data").join(server)
+}
+
 fn spawn(program: &Path, fleet: &Path, name: &str) -> io::Result<Child> {
     Command::new(program)
         .args(["serve", "--supervised", "--name", name, "--fleet"])
         .arg(fleet)
+        .arg("--data-dir")
+        .arg(data_dir(fleet, name))
         .stdin(Stdio::piped())
         // Out of the terminal's reach, or Ctrl-C would reach each server twice.
         .process_group(0)

@@ -65,7 +65,7 @@ fn sentence(why: Why) -> &'static str {
         Why::HoldsState => {
             "That state is at {}. `force` keeps it, by putting its holder back on the roster if there \
              is room. If that is being stopped, start it again. To discard the state instead, restart its \
-             holder, and delete the group's .saved file while it is stopped. A holder that is still \
+             holder, and delete the group's .saved or .checkpoint file while it is stopped. A holder that is still \
              `learning` has to finish loading it."
         }
         Why::KnowsRival => {
@@ -75,8 +75,13 @@ fn sentence(why: Why) -> &'static str {
         Why::Diverged => "Its states are at {}.",
         Why::Lagging => "The application at {} is behind.",
         Why::Donating => "The state is on its way from {}.",
+        Why::Stopping => {
+            "{} has been told to stop, and has yet to save its state. Mend any disk problem there, \
+             and start it again once it has ended."
+        }
+        Why::Loading => "{} is loading its state from its disk.",
         Why::BrokenDisk => {
-            "The saved file at {} cannot be changed. Mend that disk, or stop the server and name it with --gone."
+            "The group's files at {} cannot be written. Mend that disk, or stop the server and name it with --gone."
         }
     }
 }

@@ -65,6 +65,6 @@ pub use reload::{Preview, Reloaded};
 pub use runtime::run_to_exit;
 pub use service::{ServeArgs, Service};
 pub use signals::Termination;
-pub use start_vetoes::{start_vetoes, veto_for_silence};
+pub use start_vetoes::{start_vetoes, veto_for_silence, vetoes_of_plans};
 pub use survey::Survey;
-pub use words::{duration, few, word};
+pub use words::{duration, few, size, word};

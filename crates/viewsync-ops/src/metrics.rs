@@ -8,7 +8,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
-use viewsync::{AppState, GroupStatus, Name, Need, Origin, ServerStatus, Wait};
+use viewsync::{AppState, DiskStatus, GroupStatus, Name, Need, Origin, ServerStatus, Wait};
 
 use crate::part::Part;
 use crate::words::word;
@@ -109,6 +109,22 @@ const PER_GROUP: &[(&str, MetricType, &str, Reading)] = &[
     }),
 ];
 
+type DiskReading = fn(&DiskStatus) -> f64;
+
+/// Those that have one for each group with a log.
+const PER_LOG: &[(&str, MetricType, &str, DiskReading)] = &[
+    ("disk_used_bytes", Gauge, "What the log and checkpoint take, with their reserve", |it| {
+        it.used_bytes as f64
+    }),
+    ("disk_free_bytes", Gauge, "What is left on the log's disk", |it| it.free_bytes as f64),
+    ("disk_syncs", Counter, "Syncs of the log", |it| it.syncs as f64),
+    ("disk_sync_seconds", Counter, "Time spent syncing the log", |it| it.sync_micros as f64 / 1e6),
+    ("disk_recent_sync_seconds", Gauge, "The latest syncs' mean, or a longer one's age", |it| {
+        it.recent_sync_micros as f64 / 1e6
+    }),
+    ("disk_checkpoints", Counter, "Checkpoints written", |it| it.checkpoints as f64),
+];
+
 impl Collector for Scrape {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let out = &mut encoder;
@@ -128,8 +144,23 @@ impl Collector for Scrape {
 
         let is_unwritten = |group| self.status.disk_problems.contains_key(group);
         let rows = groups.iter().map(|g| ([("group", &*g.group)], is_unwritten(&g.group)));
-        let help = "1 if the group's note or saved state cannot be written to the data directory";
+        let help =
+            "1 if the group's note, log or saved state cannot be written to the data directory";
         family(out, "group_note_unwritten", Gauge, help, rows)?;
+
+        let disks = || self.status.disks.iter().map(|(group, it)| ([("group", &**group)], it));
+        for (name, kind, help, read) in PER_LOG {
+            let logs = disks().filter(|(_, it)| it.used_bytes > 0);
+            family(out, name, *kind, help, logs.map(|(labels, it)| (labels, read(it))))?;
+        }
+        let rows = disks().filter_map(|(labels, it)| Some((labels, it.load?.share())));
+        family(
+            out,
+            "group_load_ratio",
+            Gauge,
+            "How much of the state has been loaded so far",
+            rows,
+        )?;
 
         let needs: Vec<_> =
             groups.iter().filter_map(|g| Some((&*g.group, word(g.needs?)))).collect();

@@ -56,7 +56,7 @@ pub struct Preview {
 fn fingerprint(fleet: &Fleet) -> u32 {
     let servers = fleet.servers().iter().map(|spec| format!("{} {};", spec.name, spec.address));
     let groups = fleet.groups().iter().map(|spec| {
-        let configuration = serde_json::to_string(&fleet.configuration(&spec.name));
+        let configuration = serde_json::to_string(&(fleet.configuration(&spec.name), spec.durable));
         format!("{} {};", spec.name, configuration.expect("a configuration has no maps"))
     });
     // Paths differ between machines, so only whether they are set can be compared.

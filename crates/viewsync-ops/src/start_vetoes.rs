@@ -23,6 +23,18 @@ pub async fn start_vetoes(
     groups: &[Name],
 ) -> BTreeMap<Name, String> {
     let plan = |group: &Name| survey.judge(group, client.fleet(), Some(order)).ok();
+    vetoes_of_plans(client, survey, order, absent, groups, plan).await
+}
+
+/// As [`start_vetoes`], for groups whose plans each rest on a part of the order.
+pub async fn vetoes_of_plans(
+    client: &Client,
+    survey: &Survey,
+    order: &Order,
+    absent: &[Name],
+    groups: &[Name],
+    plan: impl Fn(&Name) -> Option<Plan>,
+) -> BTreeMap<Name, String> {
     let planned = |group: &Name| Some((group.clone(), plan(group)?.configuration));
     let census = Census {
         starting: groups.iter().cloned().collect(),
@@ -136,9 +148,13 @@ fn other_file_at(
     survey: &Survey,
 ) -> Option<String> {
     let wanted = survey.status(server, group)?.wanted.as_ref()?;
-    preview.configurations.get(group).is_none_or(|judged| judged.app != wanted.app).then(|| {
-        format!("the file at {server} has other settings: copy this one there, and reload")
-    })
+    preview
+        .configurations
+        .get(group)
+        .is_none_or(|it| (&it.app, it.durable) != (&wanted.app, wanted.durable))
+        .then(|| {
+            format!("the file at {server} has other settings: copy this one there, and reload")
+        })
 }
 
 fn veto_at(

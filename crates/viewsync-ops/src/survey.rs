@@ -50,6 +50,25 @@ impl Survey {
         self.answers.keys().filter_map(|server| Some((server, self.status(server, group)?)))
     }
 
+    /// Its peers see only that a server takes no part. Its own status may say why.
+    pub(crate) fn clarify(&self, group: &Name, waits: &mut [Wait]) {
+        for Wait { server, why } in waits {
+            let Some(own) = self.answers.get(server) else { continue };
+            let blames_its_disk = |it: &Wait| it.server == *server && it.why == Why::BrokenDisk;
+            let own_waits = self.status(server, group).map_or(&[][..], |it| &it.waiting_for);
+            *why = match *why {
+                Why::NotJoined if own.is_stopping => Why::Stopping,
+                Why::NotJoined if own.disks.get(group).is_some_and(|it| it.load.is_some()) => {
+                    Why::Loading
+                }
+                Why::Silent | Why::Crashed if own_waits.iter().any(blames_its_disk) => {
+                    Why::BrokenDisk
+                }
+                other => other,
+            };
+        }
+    }
+
     /// The servers that know that this group has run.
     pub fn remembering(&self, group: &Name) -> Vec<&Name> {
         let remembers = |server: &&Name| {

@@ -23,6 +23,15 @@ pub fn duration(ms: u64) -> String {
     }
 }
 
+/// A number of bytes, in the unit that suits it.
+pub fn size(bytes: u64) -> String {
+    match bytes {
+        0..0x10_0000 => format!("{}KiB", bytes.div_ceil(1 << 10)),
+        0x10_0000..0x4000_0000 => format!("{:.1}MiB", bytes as f64 / f64::from(1 << 20)),
+        _ => format!("{:.1}GiB", bytes as f64 / f64::from(1 << 30)),
+    }
+}
+
 /// How long ago a time of day was, by this machine's clock. Both are in milliseconds.
 pub(crate) fn age_ms(unix_ms: u64) -> u64 {
     let now = UNIX_EPOCH.elapsed().unwrap_or_default();

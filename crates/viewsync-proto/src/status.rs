@@ -139,8 +139,12 @@ pub enum Why {
     HoldsState,
     /// It is the donor, or a survivor that a founder is fetching from, and the state has not all arrived.
     Donating,
-    /// Its disk will not mark its saved file as spent, so it can neither vote nor confirm a founder.
+    /// Its disk will not take its log, or mark its saved file as spent. So it can neither vote nor confirm a founder.
     BrokenDisk,
+    /// It has been told to stop, and has yet to save its state. Only an operator's survey can tell.
+    Stopping,
+    /// It is loading its state from its disk. Likewise.
+    Loading,
     /// It knows of another group that may have taken this one's place while it was stopped.
     KnowsRival,
 }

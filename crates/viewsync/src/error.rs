@@ -55,6 +55,12 @@ pub enum Error {
     /// The group has been dropped, but a restart would bring it back.
     #[error("cannot delete the files of group {0} from the data directory: {1}")]
     NoteRemains(Name, io::Error),
+    /// The group is durable, and this server has nowhere to keep its log.
+    #[error(
+        "group {0} is durable, and this server has no data directory: give it one (`--data-dir`), \
+         or set `durable = false` for the group"
+    )]
+    NoDataDir(Name),
     /// The directory may hold notes, so a server must not start as if it had none.
     #[error("cannot list the data directory {0}: {1}")]
     UnlistedDataDir(std::path::PathBuf, io::Error),
@@ -67,7 +73,7 @@ pub enum Error {
     /// The file may be the group's only copy, and may be readable later, so a server must not start without it.
     #[error(
         "cannot read the saved state of group {group} in {dir} ({error}): mend that or, to start \
-         without the state, move {group}.saved or {group}.spent out of the directory"
+         without the state, move {group}.saved, {group}.spent or {group}.checkpoint out of the directory"
     )]
     UnreadState {
         /// Whose state it is.
@@ -106,7 +112,9 @@ fn waiting_for(waits: &[Wait]) -> String {
         Why::HoldsState => format!("{server} has a more advanced state, but is off the roster"),
         Why::KnowsRival => format!("{server} knows of a rival group"),
         Why::NotJoined => format!("no application has joined the group at {server}"),
-        Why::BrokenDisk => format!("{server} cannot change its saved file"),
+        Why::BrokenDisk => format!("{server} cannot write to its data directory"),
+        Why::Stopping => format!("{server} is stopping"),
+        Why::Loading => format!("{server} is loading its state"),
         Why::Crashed | Why::Silent => format!("{server} does not answer"),
     };
     let reasons: Vec<_> = waits.iter().map(reason).collect();

@@ -1,7 +1,6 @@
 //! One wrong clock ends no hold early, and operators are told of it.
 
 use std::os::unix::fs::FileExt;
-use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -19,11 +18,7 @@ const TWO_SWEEPS: Duration = Duration::from_millis(600);
 /// Each server's clock is so many seconds ahead.
 fn start(clocks: &[i64], toml: &str) -> Fleet {
     let mut fleet = Fleet::stopped(clocks.len() as u16, 0, toml);
-    let library = fleet.dir.path().join("wrong_clock.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cache/wrong_clock.c");
-    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
-    assert!(built.unwrap().success());
-    fleet.wrong_clock = Some(library);
+    fleet.preload("wrong_clock");
     for (server, seconds) in clocks.iter().enumerate() {
         set_clock(&fleet, server, *seconds);
         fleet.restart(server);

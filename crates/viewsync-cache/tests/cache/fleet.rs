@@ -32,8 +32,7 @@ pub struct Fleet {
     pub relays: Vec<Relay>,
     /// Arguments for `ulimit`, for the servers that are started from now on.
     pub ulimit: Option<&'static str>,
-    /// `wrong_clock.c` as a library, for the servers that are started from now on.
-    pub wrong_clock: Option<std::path::PathBuf>,
+    preloaded: Option<std::path::PathBuf>,
     /// How many of the servers are in the files that are written from now on.
     pub listed: usize,
     first_port: u16,
@@ -65,7 +64,7 @@ impl Fleet {
         let processes = (0..servers).map(|_| None).collect();
         let (dir, listed) = (TempDir::new().unwrap(), servers.into());
         let fleet =
-            Fleet { dir, relays, ulimit: None, wrong_clock: None, listed, first_port, processes };
+            Fleet { dir, relays, ulimit: None, preloaded: None, listed, first_port, processes };
         std::fs::write(fleet.dir.path().join("client.token"), CLIENT_TOKEN).unwrap();
         std::fs::write(fleet.dir.path().join("operator.token"), "operator-secret").unwrap();
         fleet.configure(toml);
@@ -95,6 +94,16 @@ impl Fleet {
         }
     }
 
+    /// Gives `NAME.c` as a library to the servers that are started from now on.
+    pub fn preload(&mut self, name: &str) {
+        let library = self.dir.path().join(format!("{name}.so"));
+        let source = format!("{}/tests/cache/{name}.c", env!("CARGO_MANIFEST_DIR"));
+        let built =
+            Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library).status();
+        assert!(built.unwrap().success());
+        self.preloaded = Some(library);
+    }
+
     pub fn port(&self, server: usize) -> u16 {
         self.first_port + 4 * server as u16
     }
@@ -112,8 +121,9 @@ impl Fleet {
         command.args(["-c", &format!("{limit} exec \"$@\""), "sh"]);
         command.arg(env!("CARGO_BIN_EXE_viewsync-cache"));
         command.args(["serve", "--name", &format!("s{server}")]).current_dir(&self.dir);
-        if let Some(library) = &self.wrong_clock {
+        if let Some(library) = &self.preloaded {
             command.env("LD_PRELOAD", library).env("CLOCK_FILE", format!("s{server}.clock"));
+            command.env("DISK_FILE", format!("s{server}.disk"));
         }
         command.stderr(log);
         self.processes[server] = Some(spawn_from_an_idle_thread(command));

@@ -5,6 +5,7 @@ mod blocked_io;
 mod clocks;
 mod commands;
 mod discovery;
+mod durable;
 mod failures;
 mod fleet;
 mod idle;

@@ -23,6 +23,7 @@ pub struct GroupPlan {
     /// Its servers, the busiest first.
     pub roster: Vec<usize>,
     pub delivery: Delivery,
+    pub durable: bool,
     /// Its part of the scenario's rate.
     share: f64,
 }
@@ -39,7 +40,12 @@ impl Layout {
         for (shape, &share) in shapes.zip(&shares).cycle().take(shares.len() * fleet.copies) {
             let roster = deck.hand(shape.size);
             roster.iter().for_each(|&server| groups_of[server].push(groups.len()));
-            groups.push(GroupPlan { roster, delivery: shape.delivery, share });
+            groups.push(GroupPlan {
+                roster,
+                delivery: shape.delivery,
+                durable: shape.durable,
+                share,
+            });
         }
         Layout { scenario, machines, groups, groups_of }
     }

@@ -64,6 +64,9 @@ pub struct GroupShape {
     pub size: usize,
     #[serde(default)]
     pub delivery: Delivery,
+    // As `GroupSpec::durable`, which says what it gains and why it is off.
+    #[serde(default)]
+    pub durable: bool,
 }
 
 #[derive(Debug, Clone, Deserialize)]

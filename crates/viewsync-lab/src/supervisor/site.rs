@@ -73,8 +73,9 @@ impl Site {
         for &group in &layout.groups_of[server] {
             let plan = &layout.groups[group];
             let roster: BTreeSet<String> = layout.server_names(&plan.roster).into_iter().collect();
+            let name = &group_name(group);
             fleet =
-                fleet.group(group_name(group), roster).delivery(group_name(group), plan.delivery);
+                fleet.group(name, roster).delivery(name, plan.delivery).durable(name, plan.durable);
             peers.extend(&plan.roster);
         }
         for peer in peers {

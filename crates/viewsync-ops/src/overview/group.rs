@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use viewsync::{
-    AppState, Cause, Configuration, Fleet, GroupStatus, Name, Need, Obstacle, Order, Origin, Phase,
-    View, ViewChange, Wait, Why,
+    AppState, Cause, Configuration, DiskStatus, Fleet, GroupStatus, Name, Need, Obstacle, Order,
+    Origin, Phase, View, ViewChange, Wait, Why,
 };
 
 use super::moves::Move;
@@ -118,7 +118,10 @@ pub struct ServerInGroup {
     pub saved_age_ms: Option<u64>,
     /// Whether its own file asks for another roster or other settings than the agreed ones.
     pub file_differs: bool,
-    /// Why it cannot write its note of the group to its data directory, if it cannot.
+    /// The group's use of its disk, if it has a log or is loading its state.
+    #[serde(default)]
+    pub disk: Option<DiskStatus>,
+    /// Why it cannot write the group's files to its data directory, if it cannot.
     pub disk_problem: Option<String>,
     /// Whom it says that it is waiting for.
     pub waiting_for: Vec<Wait>,
@@ -223,6 +226,8 @@ impl GroupOverview {
             servers,
             recent_views: history(&all),
         };
+        survey.clarify(group, &mut overview.waiting_for);
+        overview.servers.iter_mut().for_each(|it| survey.clarify(group, &mut it.waiting_for));
         if let Some(server) = overview.hung_founder.clone() {
             overview.waiting_for = vec![Wait { server, why: Why::Lagging }];
         }
@@ -360,6 +365,7 @@ impl ServerInGroup {
             state_as_of: status.and_then(|status| status.state_as_of).map(|id| id.to_string()),
             saved_age_ms: saved_at_ms.map(age_ms),
             file_differs: agreed.is_some() && status.is_some_and(|it| it.wanted.as_ref() != agreed),
+            disk: answer.and_then(|it| it.disks.get(group).copied()),
             disk_problem: answer.and_then(|it| it.disk_problems.get(group).cloned()),
             waiting_for: status.map_or_else(Vec::new, |status| status.waiting_for.clone()),
         }

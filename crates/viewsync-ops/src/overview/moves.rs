@@ -53,6 +53,9 @@ pub fn differences(from: &Configuration, to: &Configuration) -> Vec<String> {
         let (old, new) = (from.evict_after.as_millis(), to.evict_after.as_millis());
         changes.push(format!("change evict_after_ms from {old} to {new}"));
     }
+    if from.durable != to.durable {
+        changes.push(format!("change durable from {} to {}", from.durable, to.durable));
+    }
     if from.app != to.app {
         let table = |it: &Configuration| viewsync::app_table(&it.app).unwrap_or_default();
         let (old, new) = (table(from), table(to));

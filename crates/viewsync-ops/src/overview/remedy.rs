@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Cause, Fleet, Name, Need, Obstacle, View, Wait};
+use viewsync::{Cause, Fleet, Name, Need, Obstacle, View, Wait, Why};
 
 use super::sides::Side;
 use crate::explain::{explain_disks, explain_loss, explain_obstacle};
@@ -36,6 +36,7 @@ impl Remedy {
                 obstacle.waiting_for.push(wait);
             }
         }
+        survey.clarify(group, &mut obstacle.waiting_for);
         let order = survey.fullest_force(group, fleet);
         let (gone, forced) = (order.excused(), survey.judge(group, fleet, Some(&order)));
         let names = as_argument(gone);
@@ -77,6 +78,11 @@ impl Remedy {
 
     /// The operator can reach enough servers, so what holds them up is between them.
     pub(super) fn mend_links(waits: &[Wait]) -> Remedy {
+        let broken = Vec::from_iter(waits.iter().filter(|it| it.why == Why::BrokenDisk).cloned());
+        if !broken.is_empty() {
+            let advice = explain_obstacle(&Obstacle { cause: Cause::Absent, waiting_for: broken });
+            return Remedy { advice, command: None, risk: None };
+        }
         let unheard = match few(waits.iter().map(|wait| &wait.server), 8) {
             servers if servers.is_empty() => servers,
             servers => format!(", but some of them wait for {servers}"),
@@ -151,7 +157,7 @@ impl Remedy {
         let advice = format!(
             "It is running. The state at {holders} is from an earlier group of the same name, so \
              they cannot follow this one. To discard that state, restart them one at a time, and delete \
-             {group}.saved from each one's data directory while it is stopped. \
+             {group}.saved or {group}.checkpoint from each one's data directory while it is stopped. \
              Let each rejoin its other groups before the next."
         );
         let risk = format!("Whatever only {holders} had of the earlier group is lost.");

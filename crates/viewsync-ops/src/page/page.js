@@ -191,6 +191,7 @@ function serverRow(group, server) {
     server.app.state !== "serving" && `${server.app.state}: ${server.app.reason}`,
     waits.length && `waiting for ${few(waits, 3).join("")}`,
     server.saved_age_ms != null && `saved its state ${duration(server.saved_age_ms)} ago`,
+    server.disk?.load && `has loaded ${Math.min(100, Math.round((100 * server.disk.load.read_bytes) / server.disk.load.total_bytes))}%`,
     !server.on_roster && "not on the roster",
     server.file_differs && "its file differs from what is agreed",
     server.disk_problem,

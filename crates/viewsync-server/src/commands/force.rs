@@ -1,23 +1,28 @@
 //! `viewsync force`: it can lose data, and can make two primaries, so it shows its plan and asks.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::{anyhow, bail, ensure};
 use tokio::time::Instant;
 use viewsync::{Fleet, Name, Order, Origin, Plan, UNVERIFIED_CALLER, Why};
 use viewsync_ops::{
-    GroupOverview, Overview, Survey, explain_obstacle, start_vetoes, veto_for_silence,
+    Client, GroupOverview, Overview, Survey, explain_obstacle, veto_for_silence, vetoes_of_plans,
 };
 
 use super::order::{SECOND_LOOK_AFTER, check_names, say_plan};
-use super::status::{say_remedy, say_servers};
+use super::status::{asks_for_force, say_remedy, say_servers};
 use super::target::{RunningFleet, look};
-use super::text::{confirm, few, say};
+use super::text::{confirm, confirm_by, count, few, say};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The group that has no primary
-    group: Name,
+    #[arg(required_unless_present = "all")]
+    group: Option<Name>,
+    /// Every group for which `status` offers a `force`
+    #[arg(long, conflicts_with = "group")]
+    all: bool,
     /// The servers that are gone for good: switched off, and not just out of reach
     #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "SERVER")]
     gone: Vec<Name>,
@@ -35,51 +40,56 @@ pub struct Args {
     target: RunningFleet,
 }
 
-pub async fn run(
-    Args { group: name, gone, absent, yes, target }: Args,
-) -> anyhow::Result<ExitCode> {
-    let client = target.client()?;
-    let (fleet, order) = (client.fleet(), Order::Force { gone: gone.iter().cloned().collect() });
-    let (group, survey) = look(&client, &name).await?;
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let client = args.target.client()?;
+    let (groups, survey) = args.look(&client).await?;
     let second_look = Instant::now() + SECOND_LOOK_AFTER;
-    say_servers(&Overview::of_groups(fleet, &survey, []), &group);
-    check_names(&order, std::slice::from_ref(&name), fleet, &survey)?;
-    let plan = plan(&group, fleet, &survey, &order)?;
-    if let Some(why) = veto_for_silence(&survey, &name, &plan, &absent) {
-        bail!("{name} cannot be forced: {why}");
+    ensure!(!groups.is_empty(), "no group asks for `force`: see `viewsync status`");
+    let (fleet, order) = (client.fleet(), args.order());
+    let names = Vec::from_iter(groups.iter().map(|it| it.group.clone()));
+    if let [group] = &groups[..] {
+        say_servers(&Overview::of_groups(fleet, &survey, []), group);
     }
-    say_plan(&name, &plan, &survey);
-    let place = if gone.is_empty() { String::new() } else { format!("{}, or on ", few(&gone, 8)) };
-    say(format_args!(
-        "If {name} can still run on {place}servers that it has moved to since, there will be two \
-         primaries, each taking sends. Make sure that they are switched off."
-    ));
-    say_the_silent(&name, &plan, &survey);
-    if !yes {
-        confirm(&name)?;
+    check_names(&order, &names, fleet, &survey)?;
+    let plans = args.plans(&groups, fleet, &survey)?;
+    plans.iter().for_each(|(name, plan)| say_risks(name, plan, &survey));
+    match &args.group {
+        _ if args.yes => {}
+        Some(name) => confirm(name)?,
+        None => confirm_by(&format!("`all`, for these {},", count(names.len(), "group")), "all")?,
     }
 
     tokio::time::sleep_until(second_look).await;
-    let (group, survey) = look(&client, &name).await?;
+    let (groups, survey) = args.look(&client).await?;
     ensure!(
-        self::plan(&group, fleet, &survey, &order)? == plan,
+        args.plans(&groups, fleet, &survey)? == plans,
         "a server has changed since the plan was made, so nothing was done: run this again"
     );
-    let vetoes = start_vetoes(&client, &survey, &order, &absent, std::slice::from_ref(&name)).await;
-    ensure!(vetoes.is_empty(), "{name} may not start: {}", vetoes[&name]);
-
-    let (founder, origin) = (plan.founder.clone(), plan.origin);
-    let reply = client.found([(name.clone(), plan)]).await.remove(&name);
-    let (group, _) = look(&client, &name).await?;
-    if let Some(Err(error)) = reply {
-        say_remedy(&group, &target.file);
-        bail!("{name} was not forced: {founder}: {error}");
+    let plan_of = |group: &Name| plans.get(group).cloned();
+    let vetoes = vetoes_of_plans(&client, &survey, &order, &args.silent(), &names, plan_of).await;
+    if let Some((name, why)) = vetoes.first_key_value() {
+        bail!("{name} may not start: {why}");
     }
-    say(match origin {
-        Origin::NothingLost => format!("{name} has a primary; nothing was lost."),
-        _ => format!("{name} has a primary; applications are told that data may have been lost."),
-    });
-    let gone: Vec<_> = gone.iter().filter(|it| &***it != UNVERIFIED_CALLER).collect();
+
+    let mut failures = Vec::new();
+    for (name, reply) in client.found(plans.clone()).await {
+        match (reply, plans[&name].origin) {
+            (Ok(()), Origin::NothingLost) => {
+                say(format!("{name} has a primary; nothing was lost."))
+            }
+            (Ok(()), _) => say(format!(
+                "{name} has a primary; applications are told that data may have been lost."
+            )),
+            (Err(error), _) => {
+                failures.push(format!("{name} was not forced: {}: {error}", plans[&name].founder))
+            }
+        }
+    }
+    if !failures.is_empty() {
+        args.look(&client).await?.0.iter().for_each(|it| say_remedy(it, &args.target.file));
+        bail!("{}", failures.join("\n"));
+    }
+    let gone: Vec<_> = args.gone.iter().filter(|it| &***it != UNVERIFIED_CALLER).collect();
     if !gone.is_empty() {
         say(format_args!(
             "Now take {} off the roster in every file, and reload. Until then, any later recovery \
@@ -88,6 +98,61 @@ pub async fn run(
         ));
     }
     Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    async fn look(&self, client: &Client) -> anyhow::Result<(Vec<GroupOverview>, Survey)> {
+        if let Some(name) = &self.group {
+            return look(client, name).await.map(|(group, survey)| (vec![group], survey));
+        }
+        let survey = client.survey().await;
+        let groups = Overview::of(client.fleet(), &survey).groups;
+        Ok((groups.into_iter().filter(asks_for_force).collect(), survey))
+    }
+
+    fn order(&self) -> Order {
+        Order::Force { gone: self.gone.iter().cloned().collect() }
+    }
+
+    fn silent(&self) -> Vec<Name> {
+        [&self.gone[..], &self.absent].concat()
+    }
+
+    /// An error for any one group stops them all.
+    fn plans(
+        &self,
+        groups: &[GroupOverview],
+        fleet: &Fleet,
+        survey: &Survey,
+    ) -> anyhow::Result<BTreeMap<Name, Plan>> {
+        let plan_for = |group: &GroupOverview| {
+            let (name, mut order) = (&group.group, self.order());
+            if self.all {
+                // A view records who was called gone, so each group is told only of its own servers.
+                let own = survey.missing(name, fleet).into_iter().map(|it| it.server);
+                order = Order::Force { gone: own.filter(|it| self.gone.contains(it)).collect() };
+            }
+            let plan = plan(group, fleet, survey, &order)?;
+            match veto_for_silence(survey, name, &plan, &self.silent()) {
+                Some(why) => bail!("{name} cannot be forced: {why}"),
+                None => Ok((name.clone(), plan)),
+            }
+        };
+        groups.iter().map(plan_for).collect()
+    }
+}
+
+fn say_risks(name: &Name, plan: &Plan, survey: &Survey) {
+    say_plan(name, plan, survey);
+    let place = match few(plan.order.iter().flat_map(Order::excused), 8) {
+        gone if gone.is_empty() => gone,
+        gone => format!("{gone}, or on "),
+    };
+    say(format_args!(
+        "If {name} can still run on {place}servers that it has moved to since, there will be two \
+         primaries, each taking sends. Make sure that they are switched off."
+    ));
+    say_the_silent(name, plan, survey);
 }
 
 /// No answer can show what a silent server runs, so the operator should see whom the order vouches for.

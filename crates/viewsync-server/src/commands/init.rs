@@ -186,9 +186,11 @@ fn examine(group: &Name, fleet: &Fleet, survey: &Survey, order: &Order) -> Findi
             return if is_forming { Finding::NotYet(why) } else { Finding::Refused(why) };
         }
     };
-    // The servers' applications may add to the `app` table, so that is left for them to compare.
+    // The servers' applications may add to the `app` table and have a default for `durable`.
     let ours = fleet.configuration(group).expect("only the file's groups are examined");
-    let ours = Configuration { app: plan.configuration.app.clone(), ..ours };
+    let durable =
+        fleet.group(group).and_then(|it| it.durable).unwrap_or(plan.configuration.durable);
+    let ours = Configuration { app: plan.configuration.app.clone(), durable, ..ours };
     match differences(&plan.configuration, &ours).join("; ") {
         same if same.is_empty() => veto_for_silence(survey, group, &plan, &[])
             .map_or(Finding::Ready(plan), Finding::NotYet),

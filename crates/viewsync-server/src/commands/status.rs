@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use viewsync::{AppState, Name, Origin, Phase};
-use viewsync_ops::{GroupOverview, Health, Move, Overview, Role, ServerInGroup, word};
+use viewsync_ops::{GroupOverview, Health, Move, Overview, Role, ServerInGroup, size, word};
 
 use super::target::{self, FleetFile, RunningFleet, TROUBLE};
 use super::text::{Table, count, duration, few, say, say_problems, waits};
@@ -78,7 +78,9 @@ pub fn say_servers(overview: &Overview, group: &GroupOverview) {
             Origin::MayHaveLost => ", which began with possible loss of data",
             Origin::FirstStart | Origin::NothingLost => "",
         };
-        format!("view {} of epoch {}{origin}", view.number, view.epoch)
+        let kind =
+            if group.agreed.as_ref().is_some_and(|it| it.durable) { "durable, " } else { "" };
+        format!("{kind}view {} of epoch {}{origin}", view.number, view.epoch)
     });
     let row = |server: &ServerInGroup| {
         let joined = matches!(server.role, Role::Joined(_));
@@ -112,6 +114,18 @@ fn notes(overview: &Overview, group: &GroupOverview, server: &ServerInGroup) -> 
         notes.push(format!("has state as of {view}"));
     }
     notes.extend(server.saved_age_ms.map(|age| format!("saved its state {} ago", duration(age))));
+    if let Some(load) = server.disk.and_then(|it| it.load) {
+        notes.push(format!(
+            "has loaded {:.0}% of {}",
+            100.0 * load.share(),
+            size(load.total_bytes)
+        ));
+    }
+    if let Some(disk) = server.disk.filter(|it| it.used_bytes > 0) {
+        let (used, free) = (size(disk.used_bytes), size(disk.free_bytes));
+        let ms = disk.recent_sync_micros as f64 / 1e3;
+        notes.push(format!("disk: {used} used, {free} free, {ms:.2}ms a sync"));
+    }
     if !server.on_roster {
         notes.push("not on the roster".into());
     }
@@ -138,6 +152,14 @@ fn say_remedies(overview: &Overview, file: &FleetFile) {
         let groups = few(rest.iter().map(|group| &group.group), 6);
         say(format_args!("\nAlso waiting: {groups}. `viewsync status GROUP` says what to do."));
     }
+    if waiting.iter().filter(|it| asks_for_force(it)).count() > 1 {
+        let command = file.complete("viewsync force --all");
+        say(format_args!("\n`{command}` takes them together, given every --gone and --absent."));
+    }
+}
+
+pub fn asks_for_force(group: &GroupOverview) -> bool {
+    group.remedy.iter().flat_map(|it| &it.command).any(|it| it.starts_with("viewsync force"))
 }
 
 pub fn say_remedy(group: &GroupOverview, file: &FleetFile) {

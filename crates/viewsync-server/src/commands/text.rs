@@ -57,10 +57,14 @@ pub fn waits(waits: &[Wait], limit: usize) -> String {
 
 /// Stops a command that can lose data, unless the operator types the group's name.
 pub fn confirm(group: &str) -> anyhow::Result<()> {
-    write!(io::stdout(), "Type the group's name to go on: ")?;
+    confirm_by("the group's name", group)
+}
+
+pub fn confirm_by(what: &str, expected: &str) -> anyhow::Result<()> {
+    write!(io::stdout(), "Type {what} to go on: ")?;
     io::stdout().flush()?;
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
-    anyhow::ensure!(answer.trim() == group, "not confirmed; nothing was changed");
+    anyhow::ensure!(answer.trim() == expected, "not confirmed; nothing was changed");
     Ok(())
 }

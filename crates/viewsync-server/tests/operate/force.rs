@@ -41,6 +41,25 @@ fn force_forms_a_group_anew_only_when_told_the_truth_and_confirmed() {
 }
 
 #[test]
+fn force_takes_every_group_that_asks_for_it_at_once() {
+    let groups = [channel("g", "acd"), channel("h", "bde"), channel("sound", "ab")].concat();
+    let mut cluster = Cluster::formed("abcde", &[TOLD_TO_START, NO_EVICTION, &groups]);
+    cluster.run("force --all --yes").expect(1, &["no group asks"]);
+    cluster.kill_together("cde");
+    cluster.advised("g", "force g --gone c,d --absent e");
+    cluster.advised("h", "force h --gone d,e --absent c");
+    cluster.run("status").expect(3, &["viewsync force --all"]);
+
+    cluster.run("force --all --gone c,d --absent e --yes").expect(1, &["h cannot be forced"]);
+    cluster.run_typing("force --all --gone c,d,e", "g\n").expect(1, &["2 groups", "not confirmed"]);
+    cluster.run("status").expect(3, &["2 no_primary"]);
+    let forced = cluster.run_typing("force --all --gone c,d,e", "all\n");
+    let forced = forced.expect(0, &["g has a primary", "h has a primary"]);
+    assert!(!forced.text.contains("sound"), "{}", forced.text);
+    assert_eq!([cluster.send('a', "g"), cluster.send('b', "h")], ["STABLE"; 2]);
+}
+
+#[test]
 fn force_must_account_for_the_agreed_roster_and_for_the_operators_file() {
     let mut cluster = Cluster::formed("abc", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
     cluster.kill_together("bc");

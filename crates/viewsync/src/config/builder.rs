@@ -79,6 +79,12 @@ impl FleetBuilder {
         self
     }
 
+    /// Sets whether a group survives a power cut. See [`GroupSpec::durable`](super::GroupSpec::durable).
+    pub fn durable(mut self, group: impl AsRef<str>, durable: bool) -> Self {
+        self.group_entry(group).1.durable = Some(durable);
+        self
+    }
+
     /// Sets whether groups start without being told to. See [`Fleet::auto_init`].
     pub fn auto_init(self, auto_init: bool) -> Self {
         FleetBuilder { auto_init, ..self }

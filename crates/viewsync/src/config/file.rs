@@ -66,6 +66,7 @@ pub(super) struct GroupEntry {
     #[serde(default, skip_serializing_if = "is_default")]
     pub delivery: Delivery,
     pub evict_after_ms: Option<u64>,
+    pub durable: Option<bool>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub app: toml::Table,
 }
@@ -90,14 +91,14 @@ impl From<&ServerSpec> for ServerEntry {
 
 impl GroupEntry {
     pub fn named(self, name: Name) -> GroupSpec {
-        let GroupEntry { roster, delivery, evict_after_ms, app } = self;
-        GroupSpec { name, roster, delivery, evict_after_ms, app }
+        let GroupEntry { roster, delivery, evict_after_ms, durable, app } = self;
+        GroupSpec { name, roster, delivery, evict_after_ms, durable, app }
     }
 }
 
 impl From<&GroupSpec> for GroupEntry {
     fn from(spec: &GroupSpec) -> GroupEntry {
-        let GroupSpec { name: _, roster, delivery, evict_after_ms, app } = spec.clone();
-        GroupEntry { roster, delivery, evict_after_ms, app }
+        let GroupSpec { name: _, roster, delivery, evict_after_ms, durable, app } = spec.clone();
+        GroupEntry { roster, delivery, evict_after_ms, durable, app }
     }
 }

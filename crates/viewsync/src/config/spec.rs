@@ -113,6 +113,12 @@ pub struct GroupSpec {
     pub delivery: Delivery,
     /// Overrides [`Settings::evict_after_ms`] for this group.
     pub evict_after_ms: Option<u64>,
+    // Gains: no crash or power cut loses a committed send or needs an operator. Off in the library and
+    // the sidecar because it needs a data directory, and adds a sync to each send's time. Turn it on
+    // for any state that cannot be rebuilt. See journal/2027-01-08-driving-the-log.md.
+    /// Whether each member syncs every message to its [data directory](crate::ServerBuilder::data_dir)
+    /// first. `None` means no, unless the application [says otherwise](crate::Fleet::durable_by_default).
+    pub durable: Option<bool>,
     /// The group's `app` table, which is the application's to interpret. The members agree on it as
     /// they do on the rest: it reaches them as TOML text, in [`Configuration::app`](crate::Configuration::app).
     pub app: toml::Table,

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 
 use tracing::{info, warn};
 use viewsync_proto::{Name, Note, SavedNote};
 use viewsync_store::RealDir;
+
+use super::lock;
 
 const EXTENSION: &str = "note";
 /// What earlier builds kept in place of a note. It shows only that the group has run.
@@ -151,10 +153,6 @@ impl Notes {
     fn path(&self, group: &Name) -> PathBuf {
         self.dir.join(format!("{group}.{EXTENSION}"))
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// A line of JSON and a line with its checksum, so that damage cannot pass for another roster.

@@ -24,7 +24,7 @@ use crate::answer::Answer;
 use crate::app_state::AppState;
 use crate::channel::{Channel, Inbox};
 use crate::config::{Fleet, Plaintext};
-use crate::data_dir::DataDir;
+use crate::data_dir::{DataDir, DiskStatus};
 use crate::error::Error;
 use crate::events::Events;
 use crate::group::Group;
@@ -69,6 +69,11 @@ fn notes_in(at_start: &NotesAtStart, state: &State) -> BTreeMap<Name, SavedNote>
     notes
 }
 
+fn check_data_dir(fleet: &Fleet, server: &Name, dir: Option<&DataDir>) -> Result<(), Error> {
+    let durable = fleet.groups_of(server).find(|it| it.durable == Some(true) && dir.is_none());
+    durable.map_or(Ok(()), |it| Err(Error::NoDataDir(it.name.clone())))
+}
+
 /// Everything that one server knows of how its groups are doing.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct ServerStatus {
@@ -76,6 +81,9 @@ pub struct ServerStatus {
     pub cluster: Name,
     /// The server's name.
     pub server: Name,
+    /// Whether it has been told to shut down.
+    #[serde(default)]
+    pub is_stopping: bool,
     /// The groups that it has joined.
     pub groups: Vec<GroupStatus>,
     /// The servers that it shares them with.
@@ -85,9 +93,12 @@ pub struct ServerStatus {
     /// What the application has [reported](Group::report), for each group where it is not just serving.
     #[serde(default)]
     pub app_states: BTreeMap<Name, AppState>,
-    /// For each group whose note, move or saved state cannot be written to the data directory, why not. It is being retried.
+    /// For each group whose note, move, log or saved state cannot be written to the data directory, why not. It is being retried.
     #[serde(default)]
     pub disk_problems: BTreeMap<Name, String>,
+    /// For each group that has a log here, or is loading its state.
+    #[serde(default)]
+    pub disks: BTreeMap<Name, DiskStatus>,
     /// The groups whose latest note has yet to reach the disk.
     #[serde(default)]
     pub unwritten_notes: BTreeSet<Name>,
@@ -279,6 +290,12 @@ impl Server {
         let mut disk_problems = self.0.hold.lock().map(|it| it.save_problems()).unwrap_or_default();
         disk_problems.extend(self.0.moves.problems());
         disk_problems.extend(self.0.data_dir.iter().flat_map(|dir| dir.notes.problems()));
+        disk_problems.extend(self.0.data_dir.iter().flat_map(|dir| dir.stores.problems()));
+        let mut disks = self.0.data_dir.as_ref().map(|it| it.stores.statuses()).unwrap_or_default();
+        // A load is given up without a word to the disk if a primary turns up.
+        for status in groups.iter().filter(|it| it.phase != Phase::Seeking) {
+            disks.entry(status.group.clone()).and_modify(|it| it.load = None);
+        }
         unwritten_notes.extend(self.0.data_dir.iter().flat_map(|dir| dir.notes.unwritten()));
         let server = self.0.name.clone();
         let Summary { apps_digest, past_digest, .. } = *self.0.past_files.summary();
@@ -287,11 +304,13 @@ impl Server {
         ServerStatus {
             cluster,
             server,
+            is_stopping: self.is_shutting_down(),
             groups,
             peers,
             tls,
             app_states,
             disk_problems,
+            disks,
             unwritten_notes,
             notes,
             turned_away: self.turned_away(),

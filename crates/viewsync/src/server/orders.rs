@@ -112,7 +112,7 @@ impl Server {
             self.brief_node(&mut state, &self.fleet());
         }
         let Some(dir) = &self.0.data_dir else { return Ok(()) };
-        dir.delete(group).await.map_err(|error| {
+        dir.delete(self.0.hold.shared(), group).await.map_err(|error| {
             // Whatever is left on the disk must stay in sight, so that the removal is repeated.
             self.notes_at_start().insert(group.clone(), SavedNote::Illegible);
             Error::NoteRemains(group.clone(), error)

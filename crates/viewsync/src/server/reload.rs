@@ -69,6 +69,7 @@ impl Server {
         if let Some(key) = fixed_key_that_differs(&self.fleet(), new, self.name()) {
             return Err(Error::NeedsRestart(key));
         }
+        super::check_data_dir(new, self.name(), self.0.data_dir.as_ref())?;
         if !net::is_allowed(new, self.local_addr()) {
             return Err(Error::Unprotected(self.local_addr()));
         }

@@ -1,6 +1,5 @@
 //! Starting a server.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::net::TcpListener;
 use std::path::PathBuf;
@@ -8,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
 use tokio::sync::watch;
-use viewsync_proto::{AreRivals, Config, Configuration, Name};
+use viewsync_proto::{AreRivals, Config, Configuration};
 
 use super::moves::{MoveWriter, Moves};
 use super::past_files::PastFiles;
@@ -93,6 +92,7 @@ impl ServerBuilder {
         let ServerBuilder { fleet, name, data_dir, listener, are_rivals } = self;
         let spec = fleet.server(&name).ok_or(Error::UnknownServer(name))?;
         let (cluster, name) = (fleet.cluster().clone(), spec.name.clone());
+        super::check_data_dir(&fleet, &name, data_dir.as_ref())?;
         // The caller's runtime may be serving others, and a disk can hang.
         let read = (fleet.clone(), name.clone(), data_dir.clone(), are_rivals.clone());
         let read = tokio::task::spawn_blocking(move || {
@@ -129,7 +129,8 @@ impl ServerBuilder {
         shared.lock().ok_or(Error::Stopped)?.node.set_rivals(are_rivals.clone());
         // Only now that the port is ours, since the last server of this name may have been saving until then.
         if let Some(dir) = &data_dir {
-            find_saved_states(dir, shared.clone(), notes.keys().cloned().collect()).await?;
+            let noted = notes.keys().cloned().collect();
+            dir.stores.clone().find_all(shared.clone(), name.clone(), noted).await?;
         }
         let (published, fleet) = (watch::Sender::new(fleet.clone()), watch::Sender::new(fleet));
         let network = Arc::new(Network::new(shared.clone(), fleet.subscribe(), credentials));
@@ -190,22 +191,6 @@ impl ServerBuilder {
         tokio::spawn(roll_call.run());
         Ok(server)
     }
-}
-
-async fn find_saved_states(
-    dir: &DataDir,
-    shared: Arc<Shared>,
-    noted: BTreeSet<Name>,
-) -> Result<(), Error> {
-    shared.lock().ok_or(Error::Stopped)?.node.keep_files();
-    let take = move |group: &Name, head: &[u8], is_spent| {
-        if !noted.contains(group) {
-            return Err("the group's note has been deleted".into());
-        }
-        let mut state = shared.lock().expect("nothing stops a server before it has started");
-        state.node.know_saved(group.clone(), head, is_spent).map_err(|why| why.to_string())
-    };
-    dir.saves.clone().find_all(take).await
 }
 
 fn protocol_settings(settings: &Settings) -> viewsync_proto::Settings {

@@ -1,0 +1,36 @@
+// Makes a process's disk as bad as the file named by DISK_FILE says: "full", "slow" or "broken".
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static char fault(void) {
+    char letter = 0;
+    int file = open(getenv("DISK_FILE"), O_RDONLY | O_CLOEXEC);
+    if (file >= 0) {
+        if (read(file, &letter, 1) != 1) letter = 0;
+        close(file);
+    }
+    return letter;
+}
+
+ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
+    struct stat status;
+    if (fault() == 'f' && fstat(file, &status) == 0 && offset + (off64_t)length > status.st_size) {
+        errno = ENOSPC;
+        return -1;
+    }
+    return syscall(SYS_pwrite64, file, bytes, length, offset);
+}
+
+int fdatasync(int file) {
+    while (fault() == 's') usleep(10000);
+    if (fault() == 'b') {
+        errno = EIO;
+        return -1;
+    }
+    return syscall(SYS_fdatasync, file);
+}

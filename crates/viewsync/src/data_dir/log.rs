@@ -1,0 +1,272 @@
+//! A durable group's log, as the node's requests find it. Calls that can fail block on the disk.
+//!
+//! An append may run beside any other call, and waits for one only if the log is not open or has no room.
+
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use tracing::{error, info};
+use viewsync_proto::{BadRecord, LogSummary, Name};
+use viewsync_store::log::{Log, Opened, Position, Replay, Room, Upkeep, Writer};
+use viewsync_store::{Dir, RealDir};
+
+use super::lock;
+use super::meter::Meter;
+use super::reading::Reading;
+use super::sizes::{SEGMENT_BYTES, Sizes};
+use super::worker::Store;
+
+/// Its locks are taken in the order of their fields. Only the first two are held while the disk works.
+#[derive(Debug)]
+pub(super) struct GroupLog {
+    group: Name,
+    dir: Arc<RealDir>,
+    log: Log,
+    writer: Mutex<Option<Writer>>,
+    upkeep: Mutex<Option<Upkeep>>,
+    books: Mutex<Books>,
+    pub meter: Mutex<Meter>,
+}
+
+#[derive(Debug, Default)]
+struct Books {
+    sizes: Sizes,
+    /// The latest, with the bytes that had been appended by then.
+    mark: Option<(Position, u64)>,
+    checkpoint: Option<Checkpoint>,
+    /// It has the room that it needs, but could not get all that it would like.
+    is_tight: bool,
+}
+
+/// One that is being written.
+#[derive(Debug)]
+struct Checkpoint {
+    covered_bytes: u64,
+    written_bytes: u64,
+}
+
+/// What an append has come to.
+pub(super) struct Appended {
+    /// How many records are synced. `None` if that is all of them, and any mark is set.
+    pub only: Option<usize>,
+    pub needs_tending: bool,
+}
+
+impl GroupLog {
+    pub fn new(dir: Arc<RealDir>, group: &Name) -> GroupLog {
+        let (writer, upkeep, books, meter) = Default::default();
+        let log = Log::new(dir.clone(), group);
+        GroupLog { group: group.clone(), dir, log, writer, upkeep, books, meter }
+    }
+
+    /// Checks the log whole. `None` if it holds nothing.
+    pub fn summary(&self, server: &Name) -> io::Result<Option<Result<LogSummary, BadRecord>>> {
+        if !self.open(&mut lock(&self.writer), false)? {
+            return Ok(None);
+        }
+        let (mut checkpoint, replay) = self.with_upkeep(|it| it.read())?;
+        let Some(first) = checkpoint.next().transpose()? else { return Ok(None) };
+        let (mut read, mut bytes) = (Ok(()), 0);
+        let records = records_of(replay).map_while(|it| it.map_err(|it| read = Err(it)).ok());
+        let summary =
+            LogSummary::of(server, &first, records.inspect(|it| bytes += it.len() as u64));
+        lock(&self.books).sizes.appended_bytes = bytes;
+        read.map(|()| Some(summary))
+    }
+
+    /// Returns whether there is a log.
+    fn open(&self, writer: &mut Option<Writer>, creates: bool) -> io::Result<bool> {
+        if writer.is_some() {
+            return Ok(true);
+        }
+        let opened = self.log.open()?;
+        if let Opened::Damaged { why, kept_as } = &opened {
+            let (group, kept_as) = (&self.group, kept_as.first());
+            error!(%group, kept_as, "the log is damaged, and has been set aside: {why}");
+        }
+        let (new, upkeep) = match opened {
+            Opened::Whole(halves) => *halves,
+            _ if !creates => return Ok(false),
+            _ => {
+                let salt = getrandom::u64().expect("the operating system has randomness");
+                self.log.create(salt, SEGMENT_BYTES)?
+            }
+        };
+        let mut sizes = Sizes::default();
+        sizes.checkpoint_bytes = upkeep.read()?.0.file_bytes()?;
+        (*writer, *lock(&self.upkeep)) = (Some(new), Some(upkeep));
+        *lock(&self.books) = Books { sizes, ..Books::default() };
+        Ok(true)
+    }
+
+    fn close(&self, writer: &mut Option<Writer>) {
+        (*writer, *lock(&self.upkeep)) = (None, None);
+        *lock(&self.books) = Books::default();
+        self.set_shortage(None);
+    }
+
+    fn with_upkeep<T>(&self, act: impl FnOnce(&mut Upkeep) -> io::Result<T>) -> io::Result<T> {
+        act(lock(&self.upkeep).as_mut().ok_or_else(|| io::Error::other("the log is not open"))?)
+    }
+
+    /// After a failure, the next call opens the log afresh, which drops whatever was not synced.
+    pub fn append(&self, records: &[Bytes], is_marked: bool) -> io::Result<Appended> {
+        lock(&self.meter).begin_sync();
+        let mut writer = lock(&self.writer);
+        let appended = match self.open(&mut writer, true) {
+            Err(error) if is_full(&error) => {
+                self.set_shortage(Some(&error));
+                Ok(Appended { only: Some(0), needs_tending: false })
+            }
+            Err(error) => Err(error),
+            Ok(_) => self.sync(writer.as_mut().expect("it is open"), records, is_marked),
+        };
+        if appended.is_err() {
+            self.close(&mut writer);
+        }
+        let mut meter = lock(&self.meter);
+        meter.end_sync();
+        meter.append_failure = appended.as_ref().err().map(|it| it.to_string());
+        appended
+    }
+
+    fn sync(&self, writer: &mut Writer, all: &[Bytes], is_marked: bool) -> io::Result<Appended> {
+        let mut synced = writer.sync(all)?;
+        if synced < all.len() {
+            // Large records leave up to half of each segment unused.
+            let room = Room { checkpoint_bytes: 0, log_bytes: 2 * bytes_in(&all[synced..]) };
+            match self.with_upkeep(|it| it.make_room(room)) {
+                Err(error) if !is_full(&error) => return Err(error),
+                _ => synced += writer.sync(&all[synced..])?,
+            }
+        }
+        let only = Some(synced).filter(|&it| it < all.len());
+        let mark = (is_marked && only.is_none()).then(|| writer.commit()).transpose()?;
+        let mut books = lock(&self.books);
+        books.sizes.appended_bytes += bytes_in(&all[..synced]);
+        books.mark = mark.map(|it| (it, books.sizes.appended_bytes)).or(books.mark);
+        Ok(Appended { only, needs_tending: writer.room_bytes() < books.sizes.ahead_bytes() })
+    }
+
+    /// Takes the room that the log will soon need.
+    pub fn tend(&self) {
+        let Some(upkeep) = &mut *lock(&self.upkeep) else { return };
+        let mut books = lock(&self.books);
+        books.sizes.set_replay_bytes(upkeep.replay_bytes());
+        let mut least = books.sizes.least_room();
+        if books.checkpoint.is_some() {
+            least.checkpoint_bytes = 0;
+        }
+        // Twice as much, so that this is seldom needed, and so that a full disk shows early.
+        let is_low = books.is_tight || upkeep.room_bytes() < least.log_bytes;
+        let log_bytes = if is_low { 2 * least.log_bytes } else { least.log_bytes };
+        drop(books);
+
+        let is_tight = upkeep.make_room(Room { log_bytes, ..least }).is_err();
+        let shortage = is_tight.then(|| upkeep.make_room(least).err()).flatten();
+        let (used_bytes, free_bytes) = (upkeep.disk_bytes(), self.dir.free_bytes().unwrap_or(0));
+        lock(&self.books).is_tight = is_tight;
+        self.set_shortage(shortage.as_ref());
+        let totals = &mut lock(&self.meter).totals;
+        (totals.used_bytes, totals.free_bytes) = (used_bytes, free_bytes);
+    }
+
+    fn set_shortage(&self, error: Option<&io::Error>) {
+        let (group, shortage) = (&self.group, &mut lock(&self.meter).shortage);
+        match (std::mem::replace(shortage, error.map(|it| it.to_string())), error) {
+            (None, Some(error)) => error!(%group, %error, "the disk has no room for the log"),
+            (Some(_), None) => info!(%group, "the disk has room for the log again"),
+            _ => {}
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        lock(&self.meter).shortage.is_none()
+    }
+
+    pub fn wants_a_checkpoint(&self) -> bool {
+        let Books { sizes, checkpoint, is_tight, .. } = &*lock(&self.books);
+        checkpoint.is_none() && (sizes.is_checkpoint_due() || *is_tight && sizes.has_slack())
+    }
+
+    pub fn write(&self, is_first: bool, records: &[Bytes], is_last: bool) -> io::Result<()> {
+        let written = self.with_upkeep(|upkeep| {
+            if is_first {
+                let mark = lock(&self.books).mark.take();
+                let (from, covered_bytes) = mark.ok_or(io::Error::other("the log has no mark"))?;
+                lock(&self.books).checkpoint = Some(Checkpoint { covered_bytes, written_bytes: 0 });
+                upkeep.begin_checkpoint(from)?;
+            }
+            if let Some(checkpoint) = &mut lock(&self.books).checkpoint {
+                checkpoint.written_bytes += bytes_in(records);
+            }
+            records.iter().try_for_each(|it| upkeep.add_to_checkpoint(it))?;
+            if is_last { self.finish_checkpoint(upkeep) } else { Ok(()) }
+        });
+        if let Err(error) = &written {
+            let mut books = lock(&self.books);
+            let overflowed = books.checkpoint.take().filter(|_| is_full(error));
+            overflowed.inspect(|it| books.sizes.overflow_bytes = it.written_bytes);
+            lock(&self.meter).checkpoint_failure.get_or_insert_with(|| error.to_string());
+        }
+        if is_last || written.is_err() {
+            self.tend();
+        }
+        written
+    }
+
+    fn finish_checkpoint(&self, upkeep: &mut Upkeep) -> io::Result<()> {
+        upkeep.finish_checkpoint()?;
+        let Books { sizes, mark, checkpoint, .. } = &mut *lock(&self.books);
+        let Checkpoint { covered_bytes, written_bytes } = checkpoint.take().expect("it was begun");
+        (sizes.checkpoint_bytes, sizes.overflow_bytes) = (written_bytes, 0);
+        sizes.appended_bytes -= covered_bytes;
+        mark.iter_mut().for_each(|(_, appended)| *appended -= covered_bytes);
+        sizes.set_replay_bytes(upkeep.replay_bytes());
+        let mut meter = lock(&self.meter);
+        meter.totals.checkpoints += 1;
+        meter.checkpoint_failure = None;
+        Ok(())
+    }
+
+    pub fn cancel(&self) {
+        lock(&self.upkeep).iter_mut().for_each(Upkeep::cancel_checkpoint);
+        lock(&self.books).checkpoint = None;
+        self.tend();
+    }
+
+    pub fn read(&self) -> io::Result<Reading> {
+        self.open(&mut lock(&self.writer), false)?;
+        let (checkpoint, replay) = self.with_upkeep(|it| it.read())?;
+        let bytes = checkpoint.file_bytes()? + lock(&self.books).sizes.appended_bytes;
+        Ok(Reading::new(Store::Log, checkpoint.chain(records_of(replay)), bytes))
+    }
+
+    /// With `keeps`, returns the first of the names that its files now have.
+    pub fn discard(&self, keeps: bool) -> io::Result<Option<String>> {
+        let mut writer = lock(&self.writer);
+        self.close(&mut writer);
+        *lock(&self.meter) = Meter::default();
+        if !Log::groups(&*self.dir)?.contains(&*self.group) {
+            return self.dir.sync().map(|()| None);
+        }
+        let kept_as = if keeps { self.log.set_aside()? } else { Vec::new() };
+        self.log.delete().map(|()| kept_as.into_iter().next())
+    }
+}
+
+fn records_of(replay: Replay) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+    replay.flat_map(|batch| match batch {
+        Ok(batch) => batch.records.into_iter().map(Ok).collect(),
+        Err(error) => vec![Err(error)],
+    })
+}
+
+fn bytes_in(records: &[Bytes]) -> u64 {
+    records.iter().map(|it| it.len() as u64).sum()
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}

@@ -1,0 +1,163 @@
+//! A group's two lines of work for the disk: appends, which answers wait for, and all that is slow.
+//!
+//! Both borrow the runtime's blocking threads, so an idle group has none. Those threads never take the node's
+//! lock, so a sync costs two wake-ups, and the runtime never waits for a thread that has lost its processor.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::sleep;
+use viewsync_proto::{FileRequest, Name};
+use viewsync_store::SavedFile;
+
+use super::log::GroupLog;
+use super::worker::{Outcome, Store, Worker};
+use crate::state::{Shared, State};
+
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
+/// So that an idle group's figures are fresh.
+const TEND_EVERY: Duration = Duration::from_secs(5);
+
+/// What the node asks of the disk.
+pub(crate) enum DiskJob {
+    Request(Store, FileRequest),
+    Append { records: Vec<Bytes>, is_marked: bool },
+}
+
+/// With whoever waits for it, if that is not the node.
+type Request = (Store, FileRequest, Option<oneshot::Sender<Outcome>>);
+
+#[derive(Debug)]
+pub(super) struct Queues {
+    requests: mpsc::UnboundedSender<Request>,
+    appends: mpsc::UnboundedSender<(Vec<Bytes>, bool)>,
+    tasks: [JoinHandle<Option<()>>; 2],
+}
+
+struct Lines {
+    shared: Arc<Shared>,
+    group: Name,
+    log: Arc<GroupLog>,
+    needs_tending: Notify,
+}
+
+impl Queues {
+    pub fn start(shared: Arc<Shared>, group: Name, file: SavedFile, log: Arc<GroupLog>) -> Queues {
+        let worker = Worker::new(group.clone(), file, log.clone());
+        let lines = Arc::new(Lines { shared, group, log, needs_tending: Notify::new() });
+        lines.needs_tending.notify_one();
+        let (requests, requested) = mpsc::unbounded_channel();
+        let (appends, to_append) = mpsc::unbounded_channel();
+        let slow = tokio::spawn(lines.clone().carry_out(worker, requested));
+        Queues { requests, appends, tasks: [slow, tokio::spawn(lines.append(to_append))] }
+    }
+
+    /// A send fails only if the runtime is shutting down.
+    pub fn push(&self, job: DiskJob) {
+        match job {
+            DiskJob::Request(store, request) => drop(self.requests.send((store, request, None))),
+            DiskJob::Append { records, is_marked } => drop(self.appends.send((records, is_marked))),
+        }
+    }
+
+    pub fn delete_all(&self) -> [oneshot::Receiver<Outcome>; 2] {
+        [Store::Saved, Store::Log].map(|store| {
+            let (answer, deleted) = oneshot::channel();
+            drop(self.requests.send((store, FileRequest::Delete, Some(answer))));
+            deleted
+        })
+    }
+
+    pub async fn finish(self) {
+        drop((self.requests, self.appends));
+        for task in self.tasks {
+            let _ = task.await;
+        }
+    }
+}
+
+impl Lines {
+    async fn carry_out(
+        self: Arc<Self>,
+        mut worker: Worker,
+        mut requests: mpsc::UnboundedReceiver<Request>,
+    ) -> Option<()> {
+        loop {
+            let rest = if self.log.has_room() { TEND_EVERY } else { LOOK_FOR_ROOM_EVERY };
+            let next = tokio::select! {
+                biased;
+                () = self.needs_tending.notified(), if self.log.has_room() => None,
+                next = requests.recv() => Some(next?),
+                () = sleep(rest) => None,
+            };
+            let Some((store, request, waiter)) = next else {
+                let log = self.log.clone();
+                spawn_blocking(move || log.tend()).await.ok()?;
+                self.tell_node(|_| {});
+                continue;
+            };
+            let is_retried = store == Store::Saved
+                && matches!(request, FileRequest::Write { .. } | FileRequest::Spend);
+            let outcome;
+            (outcome, worker) =
+                spawn_blocking(move || (worker.carry_out(store, request), worker)).await.ok()?;
+            if let Some(waiter) = waiter {
+                drop(waiter.send(outcome));
+                continue;
+            }
+            let outcome = outcome.map_err(|error| error.to_string());
+            self.tell_node(|state| {
+                if is_retried {
+                    state.set_save_problem(&self.group, outcome.as_ref().err());
+                }
+                state.node.handle_file(self.shared.now(), &self.group, outcome);
+            });
+        }
+    }
+
+    async fn append(
+        self: Arc<Self>,
+        mut appends: mpsc::UnboundedReceiver<(Vec<Bytes>, bool)>,
+    ) -> Option<()> {
+        loop {
+            let (records, is_marked) = appends.recv().await?;
+            let outcome = self.append_whole(records, is_marked).await?.map_err(|it| it.to_string());
+            self.tell_node(|it| it.node.handle_append(self.shared.now(), &self.group, outcome));
+        }
+    }
+
+    /// Waits for room if it must. `None` if the server stops meanwhile.
+    async fn append_whole(&self, mut rest: Vec<Bytes>, is_marked: bool) -> Option<io::Result<()>> {
+        loop {
+            let log = self.log.clone();
+            let outcome;
+            (outcome, rest) =
+                spawn_blocking(move || (log.append(&rest, is_marked), rest)).await.ok()?;
+            if outcome.as_ref().is_ok_and(|it| it.needs_tending) {
+                self.needs_tending.notify_one();
+            }
+            let Ok(Some(synced)) = outcome.as_ref().map(|it| it.only) else {
+                return Some(outcome.map(drop));
+            };
+            rest.drain(..synced);
+            self.tell_node(|_| {})?;
+            sleep(LOOK_FOR_ROOM_EVERY).await;
+        }
+    }
+
+    /// `None` if the server has stopped.
+    fn tell_node(&self, news: impl FnOnce(&mut State)) -> Option<()> {
+        let (has_room, wants_a_checkpoint) = (self.log.has_room(), self.log.wants_a_checkpoint());
+        let mut state = self.shared.lock()?;
+        news(&mut state);
+        state.node.set_log_room(&self.group, has_room);
+        if wants_a_checkpoint {
+            state.node.want_checkpoint(&self.group);
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,55 @@
+//! How much room a log takes before it needs it, and when it is due for a checkpoint.
+
+use viewsync_store::log::Room;
+
+/// Room for the largest record. An idle log has three.
+pub(super) const SEGMENT_BYTES: u32 = 512 << 10;
+const LEAST_AHEAD_BYTES: u64 = SEGMENT_BYTES as u64 / 2;
+const MOST_AHEAD_BYTES: u64 = 16 << 20;
+/// A small state's log may be eight times its size, within these bounds, so that checkpoints cost little.
+const SMALL_LOG_BYTES: [u64; 2] = [4 << 20, 32 << 20];
+
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Sizes {
+    pub checkpoint_bytes: u64,
+    /// Of the records after the checkpoint. The state has seldom grown by more.
+    pub appended_bytes: u64,
+    /// What those take on the disk, as last seen, and the most that they have.
+    replay_bytes: u64,
+    longest_replay_bytes: u64,
+    /// How far the latest checkpoint came, if the disk had no room for it.
+    pub overflow_bytes: u64,
+}
+
+impl Sizes {
+    pub fn set_replay_bytes(&mut self, bytes: u64) {
+        self.replay_bytes = bytes;
+        self.longest_replay_bytes = self.longest_replay_bytes.max(bytes);
+    }
+
+    /// The room that the log keeps ahead of its end. A busy one has more on its way when the disk fills.
+    pub fn ahead_bytes(self) -> u64 {
+        (self.longest_replay_bytes / 4).clamp(LEAST_AHEAD_BYTES, MOST_AHEAD_BYTES)
+    }
+
+    /// Without this much, the member takes no sends.
+    pub fn least_room(self) -> Room {
+        let checkpoint_bytes = self.checkpoint_bytes + self.appended_bytes + self.ahead_bytes();
+        let checkpoint_bytes = checkpoint_bytes.max(self.overflow_bytes + self.overflow_bytes / 4);
+        Room { checkpoint_bytes, log_bytes: self.ahead_bytes() }
+    }
+
+    /// The disk holds two checkpoints, the log, and room for the second to have grown by the log's records.
+    /// This keeps that at 2.6 times a large state, and leaves the rest of 3 for what comes during a checkpoint.
+    pub fn is_checkpoint_due(self) -> bool {
+        let [least, most] = SMALL_LOG_BYTES;
+        let limit = (8 * self.checkpoint_bytes).clamp(least, most);
+        self.replay_bytes.max(self.appended_bytes) + self.appended_bytes
+            >= limit.max(self.checkpoint_bytes / 5 * 3)
+    }
+
+    /// Whether a checkpoint would free a segment.
+    pub fn has_slack(self) -> bool {
+        self.replay_bytes >= 2 * u64::from(SEGMENT_BYTES)
+    }
+}

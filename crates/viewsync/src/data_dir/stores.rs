@@ -1,0 +1,148 @@
+//! Each group's saved state and log: found at the start, and then written, read and deleted as the node asks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use tokio::task::spawn_blocking;
+use tracing::{error, warn};
+use viewsync_proto::Name;
+use viewsync_store::log::Log;
+use viewsync_store::{Dir, Found, RealDir, SavedFile};
+
+use super::lock;
+use super::log::GroupLog;
+use super::meter::DiskStatus;
+use super::queues::{DiskJob, Queues};
+use crate::error::Error;
+use crate::state::Shared;
+
+const NO_NOTE: &str = "the group's note has been deleted";
+const NOT_STARTED: &str = "nothing stops a server before it has started";
+
+#[derive(Debug)]
+pub(crate) struct Stores {
+    path: Arc<Path>,
+    dir: Arc<RealDir>,
+    logs: Mutex<BTreeMap<Name, Arc<GroupLog>>>,
+    /// For each group, so that a large state holds up no other.
+    queues: Mutex<BTreeMap<Name, Queues>>,
+}
+
+impl Stores {
+    pub(super) fn new(path: Arc<Path>) -> Stores {
+        let (logs, queues) = Default::default();
+        Stores { dir: Arc::new(RealDir::new(&*path)), path, logs, queues }
+    }
+
+    /// Checks every file whole, and tells the node of it. Those of groups that are not `noted` are set aside.
+    pub async fn find_all(
+        self: Arc<Self>,
+        shared: Arc<Shared>,
+        server: Name,
+        noted: BTreeSet<Name>,
+    ) -> Result<(), Error> {
+        shared.lock().ok_or(Error::Stopped)?.node.keep_files();
+        let find_all = move || {
+            let dir = self.path.to_path_buf();
+            let groups = self.groups().map_err(|it| Error::UnlistedDataDir(dir.clone(), it))?;
+            groups.iter().filter_map(|group| group.parse().ok()).try_for_each(|group| {
+                let is_noted = noted.contains(&group);
+                self.find_saved(&shared, &group, is_noted)
+                    .and_then(|()| self.find_log(&shared, &server, &group, is_noted))
+                    .map_err(|error| Error::UnreadState { group, dir: dir.clone(), error })
+            })
+        };
+        spawn_blocking(find_all).await.unwrap_or(Err(Error::Stopped))
+    }
+
+    fn groups(&self) -> io::Result<BTreeSet<String>> {
+        // The last process may have been killed between a deletion and its sync.
+        self.dir.sync()?;
+        Ok(&SavedFile::groups(&*self.dir)? | &Log::groups(&*self.dir)?)
+    }
+
+    fn find_saved(&self, shared: &Shared, group: &Name, is_noted: bool) -> io::Result<()> {
+        let file = SavedFile::new(self.dir.clone(), group);
+        let why = match file.find()? {
+            Found::Nothing => None,
+            Found::Damaged { why, kept_as } => {
+                error!(%group, kept_as, "the saved state is damaged, and has been set aside: {why}");
+                None
+            }
+            Found::Whole { .. } if !is_noted => Some(NO_NOTE.to_owned()),
+            Found::Whole { head, is_spent } => {
+                let node = &mut shared.lock().expect(NOT_STARTED).node;
+                node.know_saved(group.clone(), &head, is_spent).err().map(|it| it.to_string())
+            }
+        };
+        if let Some(why) = why {
+            let kept_as = file.set_aside()?;
+            warn!(%group, kept_as, "the saved state has been set aside: {why}");
+        }
+        Ok(())
+    }
+
+    fn find_log(&self, shared: &Shared, me: &Name, group: &Name, is_noted: bool) -> io::Result<()> {
+        let log = self.log(group);
+        let why = match log.summary(me)? {
+            None => return log.discard(false).map(drop),
+            Some(_) if !is_noted => NO_NOTE.to_owned(),
+            Some(Err(why)) => why.to_string(),
+            Some(Ok(summary)) => {
+                shared.lock().expect(NOT_STARTED).node.know_log(group.clone(), summary);
+                return Ok(());
+            }
+        };
+        let kept_as = log.discard(true)?;
+        warn!(%group, kept_as, "the log has been set aside: {why}");
+        Ok(())
+    }
+
+    fn log(&self, group: &Name) -> Arc<GroupLog> {
+        let new = || Arc::new(GroupLog::new(self.dir.clone(), group));
+        lock(&self.logs).entry(group.clone()).or_insert_with(new).clone()
+    }
+
+    fn with_queues<T>(&self, to: &Arc<Shared>, group: &Name, act: impl FnOnce(&Queues) -> T) -> T {
+        act(lock(&self.queues).entry(group.clone()).or_insert_with(|| {
+            let file = SavedFile::new(self.dir.clone(), group);
+            Queues::start(to.clone(), group.clone(), file, self.log(group))
+        }))
+    }
+
+    /// It is carried out away from the runtime's threads, and the node is then told how it went.
+    pub fn start(&self, shared: &Arc<Shared>, group: &Name, job: DiskJob) {
+        self.with_queues(shared, group, |it| it.push(job));
+    }
+
+    pub async fn delete(&self, shared: &Arc<Shared>, group: &Name) -> io::Result<()> {
+        for deleted in self.with_queues(shared, group, Queues::delete_all) {
+            deleted.await.map_err(io::Error::other)??;
+        }
+        Ok(())
+    }
+
+    /// Waits for every request so far.
+    pub async fn finish(&self) {
+        let queues = std::mem::take(&mut *lock(&self.queues));
+        for queues in queues.into_values() {
+            queues.finish().await;
+        }
+    }
+
+    /// Of the groups that have a log, or are loading.
+    pub fn statuses(&self) -> BTreeMap<Name, DiskStatus> {
+        let logs = lock(&self.logs);
+        let all = logs.iter().map(|(group, log)| (group.clone(), lock(&log.meter).status()));
+        all.filter(|(_, it)| *it != DiskStatus::default()).collect()
+    }
+
+    pub fn problems(&self) -> BTreeMap<Name, String> {
+        let logs = lock(&self.logs);
+        logs.iter()
+            .filter_map(|(it, log)| Some((it.clone(), lock(&log.meter).problem()?)))
+            .collect()
+    }
+}
