@@ -1,5 +1,5 @@
-//! A timer with the kernel's precision, for naps. Tokio's own rounds up to a whole millisecond, which
-//! is longer than most naps. Where there is no better one, they are simply longer.
+//! The driver's timer, which on Linux is the kernel's. Tokio's own rounds up to a whole millisecond, wakes
+//! the thread twice for a time that is over 64 ms away, and has the kernel start a timer for every sleep.
 
 #[cfg(target_os = "linux")]
 pub(crate) use self::linux::Alarm;
@@ -31,8 +31,10 @@ mod linux {
         }
 
         /// Wakes the task after this long, in place of any earlier request.
-        pub fn set(&mut self, wait: Duration) {
-            let it_value = Timespec::try_from(wait).expect("a nap is short");
+        pub fn set(&mut self, _: &mut Context<'_>, wait: Duration) {
+            // Zero would turn it off.
+            let it_value =
+                Timespec::try_from(wait.max(Duration::from_nanos(1))).expect("a wait fits");
             let once = Itimerspec { it_interval: Timespec::default(), it_value };
             time::timerfd_settime(self.0.get_ref(), TimerfdTimerFlags::empty(), &once)
                 .expect("a timer can be set");
@@ -65,8 +67,11 @@ mod portable {
             Ok(Alarm(Box::pin(sleep(Duration::ZERO))))
         }
 
-        pub fn set(&mut self, wait: Duration) {
+        pub fn set(&mut self, cx: &mut Context<'_>, wait: Duration) {
             self.0.set(sleep(wait));
+            if self.0.as_mut().poll(cx).is_ready() {
+                cx.waker().wake_by_ref();
+            }
         }
 
         pub fn watch(&mut self, cx: &mut Context<'_>) {

@@ -13,6 +13,7 @@ use super::moves::{MoveWriter, Moves};
 use super::past_files::PastFiles;
 use super::roll_call::{self, RollCall};
 use super::{Inner, Server};
+use crate::alarm::Alarm;
 use crate::answer::Answer;
 use crate::config::{Fleet, Settings};
 use crate::data_dir::DataDir;
@@ -116,6 +117,7 @@ impl ServerBuilder {
             None => net::bind(address).await,
         };
         let listener = listener.map_err(cannot_listen)?;
+        let alarm = Alarm::new().map_err(cannot_listen)?;
         let local_addr = listener.local_addr().map_err(cannot_listen)?;
         if !net::is_allowed(&fleet, local_addr) {
             return Err(Error::Unprotected(local_addr));
@@ -187,7 +189,7 @@ impl ServerBuilder {
             .into_iter()
             .for_each(|mut state| server.brief_node(&mut state, &server.fleet()));
         // Only now, or a peer could be told that this server has no note.
-        tokio::spawn(driver.run(listener));
+        tokio::spawn(driver.run(listener, alarm));
         tokio::spawn(roll_call.run());
         Ok(server)
     }
