@@ -192,8 +192,8 @@ pub(crate) struct Proposal {
     /// For each sender, its last chunk in the old view.
     #[n(1)]
     pub cut: Vec<u64>,
-    /// For each sender, a chunk that every member of `next` has. A joiner keeps all that follow it,
-    /// so that anyone who has installed `next` can help anyone who has not.
+    /// For each sender, a chunk that every member of `next` has, a lone joiner aside. A joiner keeps all
+    /// that follow it, so that anyone who has installed `next` can help anyone who has not.
     #[n(2)]
     pub base: Vec<u64>,
     /// For each sender, whom to ask first for missing chunks. Only a hint: it may differ by ballot.
