@@ -138,6 +138,31 @@ fn a_ballot_needs_a_reason_and_a_wedged_member_is_one() {
 }
 
 #[test]
+fn after_a_crash_a_send_that_has_just_become_stable_shows_that_everyone_is_there() {
+    for (millis_ago, begins) in [(10, true), (11, false)] {
+        let mut scene = Scene::after_a_crash(A);
+        scene.opinions[D] = None;
+        scene.coordinator.observe_stable(scene.rig.now, 7);
+        scene.rig.wait(millis_ago);
+        scene.coordinator.observe_stable(scene.rig.now, 7);
+        assert_eq!(scene.poll().is_some(), begins);
+    }
+}
+
+#[test]
+fn a_member_is_asked_about_a_crash_only_if_it_does_not_tell_of_it() {
+    let mut scene = Scene::after_a_crash(A);
+    scene.opinions[D] = None;
+    for (wait, is_asked) in [(0, false), (9, false), (1, true)] {
+        scene.rig.wait(wait);
+        scene.poll();
+        let asked =
+            scene.rig.take_recipients(|it| matches!(it, InView::Opinion(_, Tone::Asking(_))));
+        assert_eq!(asked.contains(&D), is_asked);
+    }
+}
+
+#[test]
 fn a_starved_member_adds_up_word_of_a_crash_across_its_stalls() {
     let mut scene = Scene::calm(A);
     scene.detector.handle_gone(E);

@@ -105,8 +105,17 @@ fn a_learner_is_admitted_only_if_every_reporter_still_keeps_what_it_lacks() {
         let other = Promise { discarded: vec![4, 1], ..promise(&[6, 1]) };
         let proposal = propose(&rig::view(2), vec![donor, other], Verdict::default());
         assert_eq!(members(&proposal), expected);
-        assert_eq!(proposal.base[A], if expected == "abc" { 4 } else { 6 });
+        assert_eq!(proposal.base[A], 6);
     }
+}
+
+#[test]
+fn a_joiner_keeps_what_another_joiner_lacks() {
+    let learners = vec![learner(D, &[4, 1, 1]), learner(E, &[5, 1, 1])];
+    let donor = Promise { learners, ..promise(&[6, 1, 1]) };
+    let made = vec![donor, promise(&[6, 1, 1]), promise(&[6, 1, 1])];
+    let proposal = propose(&rig::view(3), made, Verdict::default());
+    assert_eq!((members(&proposal), proposal.base[A]), ("abcde".into(), 4));
 }
 
 #[test]
