@@ -135,6 +135,28 @@ fn a_stalled_client_that_founds_an_epoch_is_replayed_both_views_that_it_has_miss
 }
 
 #[test]
+fn a_stalled_client_that_allows_a_quick_return_is_replayed_what_it_missed_and_not_reset() {
+    let cluster = Cluster::start(3, EVICTION);
+    assert_error(cluster.connect(0).call("JOIN g QUICKLY"), "ERR syntax");
+    let replicas = [0, 1, 2].map(|index| {
+        let mut client = cluster.connect(index);
+        assert_eq!(client.call("JOIN g QUICKRETURN"), Value::OK);
+        Replica::resume(client)
+    });
+    replicas.iter().for_each(|replica| drop(replica.view_of(3)));
+    let [a, _b, c] = replicas;
+    assert_eq!(cluster.connect(0).call("SEND g kept"), STABLE);
+    let stalled = c.stop();
+    assert_eq!(cluster.connect(0).call("SEND g missed"), STABLE);
+    a.view_of(2);
+
+    let c = Replica::resume(stalled);
+    c.view_of(3);
+    assert_eq!((c.events("excluded").len(), c.events("reset").len()), (1, 0));
+    assert_eq!(c.state(), ["missed"], "beside what it had");
+}
+
+#[test]
 fn a_stalled_client_is_evicted_and_comes_back_with_the_state() {
     let cluster = Cluster::start(3, EVICTION);
     let [a, _b, c] = three(&cluster);

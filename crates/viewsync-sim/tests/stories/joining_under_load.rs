@@ -75,6 +75,16 @@ fn senders_keep_their_rate_beside_a_joiner_whose_path_carries_next_to_nothing() 
 }
 
 #[test]
+fn senders_keep_their_rate_beside_a_joiner_whose_application_could_never_keep_up() {
+    for pace in [20 * MS, 40 * MS, 200 * MS] {
+        let mut stage = begin::<3>(layout(3, 1, true), 0);
+        stage.set_pace(JOINER, 0, pace);
+        let share = load(&mut stage, 4_000, 8 * SECOND);
+        assert!(share > 0.95, "{share} at {pace} µs");
+    }
+}
+
+#[test]
 fn a_hiccup_of_a_distant_joiner_costs_the_senders_nothing_once_it_is_over() {
     let mut stage = begin::<3>(layout(3, 8, true), 20 * MS);
     load(&mut stage, 3_000, 300 * MS);
