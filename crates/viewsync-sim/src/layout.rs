@@ -64,6 +64,8 @@ pub struct Layout {
     pub disk_delay: Micros,
     /// How rarely a seed spoils the disk of a stopped server. `None` if its faults include no stops.
     pub stops_for_each_bad_disk: Option<u64>,
+    /// If the first group holds a cache, when that answers.
+    pub cache: Option<viewsync_owners::Stage>,
     /// Whether groups begin as durable. Edits may then turn that off and on.
     pub durable: bool,
     /// How long a log may grow.
@@ -91,6 +93,7 @@ impl Layout {
             saves: true,
             disk_delay: MS,
             stops_for_each_bad_disk: None,
+            cache: None,
             durable: false,
             records_between_checkpoints: 200,
         }
@@ -190,6 +193,7 @@ impl Layout {
             saves: true,
             disk_delay: MS,
             stops_for_each_bad_disk: None,
+            cache: None,
             durable: false,
             records_between_checkpoints: 200,
         }

@@ -7,6 +7,7 @@
 
 mod agenda;
 mod app;
+mod cache;
 mod calm;
 mod campaign;
 mod dice;

@@ -27,6 +27,9 @@ struct Arguments {
     /// Make the groups durable.
     #[arg(long, conflicts_with = "without_stops")]
     durable: bool,
+    /// Run the seat cache in the first group, and check what its buyers are told.
+    #[arg(long)]
+    cache: bool,
     /// Print what happens. Given twice, print every message and frame as well.
     #[arg(long, action = ArgAction::Count)]
     trace: u8,
@@ -50,6 +53,7 @@ fn main() -> ExitCode {
     let options = Options {
         members: arguments.members.map(usize::from),
         verbosity,
+        cache: arguments.cache,
         without_stops: arguments.without_stops,
         durable: arguments.durable,
     };
@@ -59,8 +63,9 @@ fn main() -> ExitCode {
     let members = arguments.members.map(|n| format!(" --members {n}")).unwrap_or_default();
     let stops = if arguments.without_stops { " --without-stops" } else { "" };
     let durable = if arguments.durable { " --durable" } else { "" };
+    let cache = if arguments.cache { " --cache" } else { "" };
     eprintln!(
-        "To replay the first failure: viewsync-sim --from {seed}{members}{stops}{durable} --trace"
+        "To replay the first failure: viewsync-sim --from {seed}{members}{stops}{durable}{cache} --trace"
     );
     ExitCode::FAILURE
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use viewsync_owners::Stage;
 use viewsync_proto::{Origin, View};
 
 use crate::agenda::{MS, Micros, SECOND};
@@ -56,6 +57,8 @@ pub struct Options {
     pub without_stops: bool,
     /// Makes the groups durable.
     pub durable: bool,
+    /// Has the first group hold the seat cache, with buyers at every server.
+    pub cache: bool,
     /// How much to print. It changes nothing else.
     pub verbosity: Verbosity,
 }
@@ -72,7 +75,8 @@ pub fn run(seed: u64, options: Options) -> Report {
         layout = layout.with_logs(&mut dice);
     }
     // It takes nothing from the dice, so the other seeds play as they would without it.
-    layout.quick_return = seed % 3 == 1;
+    layout.quick_return = seed % 3 == 1 || options.cache;
+    layout.cache = options.cache.then(|| dice.pick(&[Stage::Stable, Stage::Committed]));
     let mut world = World::new(layout, dice.any(), options.verbosity);
     tell!("== seed {seed}: {:?}", world.layout());
     let result = catch_unwind(AssertUnwindSafe(|| play(&mut world, &mut dice)));
@@ -136,6 +140,7 @@ fn play(world: &mut World, dice: &mut Dice) -> Checked<Micros> {
         restore(world, operators, dice)?;
         come_to_rest(world, operators)?;
     }
+    world.await_buyers()?;
     let named = world.reached().keys().any(|mark| mark.starts_with("two processes are running"));
     require!(!named, "no-crash", "a restart was taken for two processes under one name");
     Ok(longest)

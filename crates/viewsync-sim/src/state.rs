@@ -76,15 +76,26 @@ fn filler(bytes: usize) -> impl Iterator<Item = u8> {
 
 impl MessageId {
     pub(crate) const MIN_BYTES: usize = 4;
+    /// Follows the id in a message that carries a replica's. Filler never begins with it.
+    const CARGO: u8 = 0xff;
 
     pub(crate) fn to_payload(self, bytes: usize) -> Vec<u8> {
         let id = (self.0 as u32).to_le_bytes();
         id.into_iter().chain(filler(bytes - Self::MIN_BYTES)).collect()
     }
 
+    pub(crate) fn with_cargo(self, cargo: &[u8]) -> Vec<u8> {
+        [&self.to_payload(Self::MIN_BYTES)[..], &[Self::CARGO], cargo].concat()
+    }
+
+    pub(crate) fn cargo_of(payload: &[u8]) -> Option<&[u8]> {
+        payload.get(Self::MIN_BYTES..)?.strip_prefix(&[Self::CARGO])
+    }
+
     pub(crate) fn from_payload(payload: &[u8]) -> Option<MessageId> {
         let (id, rest) = payload.split_first_chunk()?;
-        let intact = rest.iter().zip(filler(rest.len())).fold(true, |ok, (a, b)| ok & (*a == b));
+        let intact = Self::cargo_of(payload).is_some()
+            || rest.iter().zip(filler(rest.len())).fold(true, |ok, (a, b)| ok & (*a == b));
         intact.then_some(MessageId(u32::from_le_bytes(*id) as usize))
     }
 }

@@ -135,6 +135,11 @@ impl Oracle {
         }
     }
 
+    /// How each epoch began, in the order in which applications first heard of them.
+    pub fn origins(&self) -> impl Iterator<Item = Origin> {
+        self.epochs.iter().map(|epoch| epoch.origin)
+    }
+
     pub fn next_message(&self) -> MessageId {
         MessageId(self.sends.len())
     }

@@ -98,6 +98,7 @@ impl World {
             Ok(())
         });
         debug_assert!(unchecked.is_ok());
+        self.reload_cache(server);
         self.tell_of_groups(server);
         self.open_app(server, group);
     }

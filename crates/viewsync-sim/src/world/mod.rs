@@ -1,6 +1,7 @@
 //! The simulated fleet.
 
 mod backups;
+mod cache;
 mod controls;
 mod driver;
 mod files;

@@ -1,0 +1,133 @@
+//! One client's connection: what it sends, in RESP, and reading the replies.
+
+use std::collections::VecDeque;
+use std::fmt::Write;
+
+use viewsync_proto::Epoch;
+use viewsync_router::ClientId;
+
+use super::history::{History, Reply, Request, RequestId};
+use crate::dice::Dice;
+use crate::marks::tell;
+use crate::violation::{Checked, broken};
+
+/// Its second argument makes the decision larger.
+const ORDER: &str = "local place = redis.call('RPUSH', 'orders', ARGV[1]) \
+    redis.call('SET', 'ballast', string.rep('x', ARGV[2])) redis.call('DEL', 'ballast') \
+    return {place, redis.call('INCR', 'count')}";
+/// The seats on sale move on by one in so many requests, so that each is both contested and read.
+const REQUESTS_PER_SEAT: u64 = 12;
+const MOST_AWAITED: usize = 30;
+
+pub struct Buyer {
+    pub client: ClientId,
+    connection: u64,
+    pub unsent: String,
+    unread: Vec<u8>,
+    /// One for each reply to come. Those to `MULTI` and its commands belong to no request.
+    awaited: VecDeque<Option<RequestId>>,
+    /// The latest request that got no error.
+    pub served: Option<RequestId>,
+    pub has_met_a_halt: bool,
+}
+
+impl Buyer {
+    pub fn new(client: ClientId, connection: u64) -> Buyer {
+        let (unsent, unread, awaited, served, has_met_a_halt) = Default::default();
+        Buyer { client, connection, unsent, unread, awaited, served, has_met_a_halt }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
+    pub fn shop(&mut self, history: &mut History, era: usize, dice: &mut Dice, most_bytes: u64) {
+        if self.awaited.len() >= MOST_AWAITED {
+            return;
+        }
+        let id = history.next_request();
+        let seat = id as u64 / REQUESTS_PER_SEAT + dice.between(0, 2);
+        let (id, key) = (&*id.to_string(), &*format!("seat:{seat}"));
+        let ballast = if dice.one_in(40) { most_bytes } else { dice.spread(1, 100) }.to_string();
+        let (request, words): (_, &[&str]) = match dice.below(16) {
+            0..4 => (Request::Claim { seat }, &["SET", key, id, "NX", "GET"]),
+            4..6 => (Request::ReadSeat { seat }, &["GET", key]),
+            6..8 => (Request::Order, &["EVAL", ORDER, "1", "orders", id, &ballast]),
+            roll @ 8..11 => {
+                let between = if roll == 8 { "PUBLISH" } else { "SET" };
+                self.write(None, &["MULTI"]);
+                self.write(None, &["RPUSH", "orders", id]);
+                self.write(None, &[between, "latest", id]);
+                self.write(None, &["INCR", "count"]);
+                (Request::Order, &["EXEC"])
+            }
+            11 => (Request::Other, &["SET", id, "held", "PX", "150"]),
+            _ => return self.read_orders(history, era),
+        };
+        self.make(history, era, request, words);
+    }
+
+    pub fn read_orders(&mut self, history: &mut History, era: usize) {
+        self.write(None, &["MULTI"]);
+        self.write(None, &["LLEN", "orders"]);
+        self.write(None, &["LRANGE", "orders", "-16", "-1"]);
+        self.make(history, era, Request::ReadOrders, &["EXEC"]);
+    }
+
+    /// As an operator who has nothing to put back.
+    pub fn resume(&mut self, history: &mut History, era: usize, group: &str, epoch: Epoch) {
+        self.has_met_a_halt = false;
+        history.resumed(era);
+        self.make(history, era, Request::Other, &["RESUME", group, "EPOCH", &epoch.to_string()]);
+    }
+
+    fn make(&mut self, history: &mut History, era: usize, request: Request, words: &[&str]) {
+        let id = history.next_request();
+        tell!("buyer {} sends r{id}, {request:?} by {}", self.connection, words[0]);
+        history.made(request, self.connection, era);
+        self.write(Some(id), words);
+    }
+
+    fn write(&mut self, id: Option<RequestId>, words: &[&str]) {
+        let _ = write!(self.unsent, "*{}\r\n", words.len());
+        words.iter().for_each(|word| _ = write!(self.unsent, "${}\r\n{word}\r\n", word.len()));
+        self.awaited.push_back(id);
+    }
+
+    pub fn receive(&mut self, history: &mut History, era: usize, bytes: &[u8]) -> Checked {
+        self.unread.extend_from_slice(bytes);
+        let mut rest = str::from_utf8(&self.unread).expect("buyers write only text");
+        while let Some((reply, after)) = parse(rest) {
+            rest = after;
+            let Some(awaited) = self.awaited.pop_front() else {
+                broken!("cache-errors", "nobody asked for {reply:?}");
+            };
+            let Some(id) = awaited else { continue };
+            tell!("buyer {} is told of r{id}: {reply:?}", self.connection);
+            match &reply {
+                Reply::Error(error) => self.has_met_a_halt |= error.starts_with("HALTED"),
+                _ => self.served = Some(id),
+            }
+            history.replied(id, &reply, era)?;
+        }
+        self.unread = rest.into();
+        Ok(())
+    }
+}
+
+/// `None` until the reply is whole. No value here has a line break in it.
+fn parse(text: &str) -> Option<(Reply, &str)> {
+    let (line, mut rest) = text.split_once("\r\n")?;
+    let number = |text: &str| text.parse().map_or(Reply::Text, Reply::Number);
+    let reply = match line.split_at(1) {
+        ("$" | "*", "-1") => Reply::Nil,
+        ("-", error) => Reply::Error(error.into()),
+        ("$", _) => return rest.split_once("\r\n").map(|(value, rest)| (number(value), rest)),
+        ("*", count) => {
+            let item = |_| parse(rest).inspect(|(_, after)| rest = after).map(|(item, _)| item);
+            Reply::List((0..count.parse().ok()?).map(item).collect::<Option<_>>()?)
+        }
+        (_, simple) => number(simple),
+    };
+    Some((reply, rest))
+}

@@ -1,0 +1,107 @@
+//! Questions and notes between servers, over the nodes' own connections, as the library's channels carry them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use viewsync_proto::{ConnectionId, Direct, Envelope, Name, Node, Reach, Time};
+use viewsync_router::{AskFailure, Router};
+
+const CHANNEL: u64 = 1;
+/// How often a connection is tested: while it is being made, and while a reply is awaited on it.
+const TEST_EVERY: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
+
+struct Question {
+    to: Name,
+    payload: Bytes,
+    /// Once it has been sent.
+    on: Option<ConnectionId>,
+    test_at: Time,
+}
+
+#[derive(Default)]
+pub struct Questions {
+    /// By ticket: this server's, and where the replies to other servers' belong.
+    asked: BTreeMap<u64, Question>,
+    in_hand: BTreeMap<u64, (ConnectionId, u64)>,
+    taken: u64,
+}
+
+pub fn tell(node: &mut Node, now: Time, to: &Name, note: &Bytes) {
+    if let Reach::Open(on) = node.reach(now, to) {
+        node.send_direct(now, on, Envelope::OneWay(CHANNEL), note);
+    }
+}
+
+impl Questions {
+    pub fn ask(&mut self, ticket: u64, to: Name, payload: Bytes) {
+        self.asked.insert(ticket, Question { to, payload, on: None, test_at: Time::default() });
+    }
+
+    pub fn reply(&mut self, node: &mut Node, now: Time, ticket: u64, reply: &Bytes) {
+        let (on, number) = self.in_hand.remove(&ticket).expect("a question gets one reply");
+        node.send_direct(now, on, Envelope::Reply(number), reply);
+    }
+
+    /// Gives the router what has arrived for it, and returns the notes for the replica.
+    pub fn receive(
+        &mut self,
+        node: &mut Node,
+        now: Time,
+        router: &mut Router,
+    ) -> Vec<(Name, Bytes)> {
+        let mut notes = Vec::new();
+        while let Some(Direct { from, connection, envelope, payload }) = node.poll_direct() {
+            match envelope {
+                Envelope::OneWay(_) => notes.push((from, payload)),
+                Envelope::Request(_, number) => {
+                    self.taken += 1;
+                    self.in_hand.insert(self.taken, (connection, number));
+                    router.handle_question(now, self.taken, &payload);
+                }
+                Envelope::Reply(ticket)
+                    if self.asked.get(&ticket).is_some_and(|it| it.on == Some(connection)) =>
+                {
+                    self.asked.remove(&ticket);
+                    router.handle_reply(now, ticket, Ok(payload));
+                }
+                _ => {}
+            }
+        }
+        notes
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.asked.values().map(|it| it.test_at).min()
+    }
+
+    /// Sends the questions that have a connection, and fails those that have lost theirs. Returns whether any failed.
+    pub fn poll(&mut self, node: &mut Node, now: Time, router: &mut Router) -> bool {
+        let before = self.asked.len();
+        self.asked.retain(|&ticket, question| {
+            if now < question.test_at && question.on.is_none_or(|on| node.is_open(on)) {
+                return true;
+            }
+            question.test_at = now + TEST_EVERY[usize::from(question.on.is_some())];
+            let failure = match (node.reach(now, &question.to), question.on) {
+                (Reach::Open(on), None) => {
+                    node.send_direct(
+                        now,
+                        on,
+                        Envelope::Request(CHANNEL, ticket),
+                        &question.payload,
+                    );
+                    question.on = Some(on);
+                    return true;
+                }
+                (Reach::Dialling(_), None) => return true,
+                (Reach::Open(open), Some(on)) if open == on => return true,
+                (Reach::Unreachable, None) => AskFailure::NotDelivered,
+                (_, Some(_)) => AskFailure::NoReply,
+            };
+            router.handle_reply(now, ticket, Err(failure));
+            false
+        });
+        self.asked.len() < before
+    }
+}

@@ -1,0 +1,239 @@
+//! Judges what buyers are told.
+//!
+//! Every write says where it came in the order of writes: a claim names the seat's holder, and an order is pushed onto
+//! one list and told its place. So the replies are linearizable if they all fit one list and one holder for each seat,
+//! and none is behind a reply that had been given before its request was made. That needs no search.
+//!
+//! A loss begins a new era, in which the replies need fit only each other.
+
+use std::collections::BTreeMap;
+
+use viewsync_proto::ViewId;
+
+use crate::violation::{Checked, broken, require};
+
+/// Numbers the requests of a run, from 0. It is also the value that a request writes.
+pub type RequestId = usize;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Request {
+    Claim {
+        seat: u64,
+    },
+    ReadSeat {
+        seat: u64,
+    },
+    /// Pushes its id onto the list, and counts that in another key, atomically.
+    Order,
+    /// The list's length, and its last few orders.
+    ReadOrders,
+    /// Its reply is not judged.
+    Other,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Reply {
+    Nil,
+    Number(usize),
+    Text,
+    Error(String),
+    List(Vec<Reply>),
+}
+
+struct Made {
+    request: Request,
+    connection: u64,
+    /// How many losses there had been, and how many replies.
+    era: usize,
+    after_replies: usize,
+    had_no_effect: bool,
+    has_been_seen: bool,
+}
+
+#[derive(Default)]
+struct Era {
+    may_be_open: bool,
+    /// Each seat's holder, with the number of the reply that first showed it.
+    holders: BTreeMap<u64, (RequestId, usize)>,
+    /// Places count from 1.
+    order_at: BTreeMap<usize, RequestId>,
+    /// By connection and request.
+    place_of: BTreeMap<(u64, RequestId), usize>,
+    /// How long the list was known to be after each reply, and to each connection.
+    length_after: BTreeMap<usize, usize>,
+    length_for: BTreeMap<u64, usize>,
+}
+
+#[derive(Default)]
+pub struct History {
+    requests: Vec<Made>,
+    replies: usize,
+    connections: u64,
+    eras: BTreeMap<usize, Era>,
+    /// A digest of the data with which each view began.
+    views: BTreeMap<ViewId, u64>,
+}
+
+impl History {
+    pub fn next_request(&self) -> RequestId {
+        self.requests.len()
+    }
+
+    pub fn connect(&mut self) -> u64 {
+        self.connections += 1;
+        self.connections
+    }
+
+    pub fn made(&mut self, request: Request, connection: u64, era: usize) {
+        let (after_replies, had_no_effect, has_been_seen) = (self.replies, false, false);
+        self.requests.push(Made {
+            request,
+            connection,
+            era,
+            after_replies,
+            had_no_effect,
+            has_been_seen,
+        });
+    }
+
+    pub fn resumed(&mut self, era: usize) {
+        self.eras.entry(era).or_default().may_be_open = true;
+    }
+
+    pub fn entered(&mut self, view: ViewId, digest: u64) -> Checked {
+        let first = *self.views.entry(view).or_insert(digest);
+        require!(first == digest, "cache-same-data", "replicas enter {view} with different data");
+        Ok(())
+    }
+
+    pub fn replied(&mut self, id: RequestId, reply: &Reply, era: usize) -> Checked {
+        self.replies += 1;
+        let made = &mut self.requests[id];
+        if let Reply::Error(error) = reply {
+            let code = error.split(' ').next().unwrap_or_default();
+            let is_expected = ["CLUSTERDOWN", "LOADING", "INDOUBT", "HALTED", "MISCONF"].contains(&code)
+// These come from a server whose file has lost the group.
+|| code == "EXECABORT" || error.starts_with("ERR no group");
+            require!(
+                is_expected || made.request == Request::Other,
+                "cache-errors",
+                "r{id} gets {error}"
+            );
+            made.had_no_effect = code != "INDOUBT";
+            return self.check_effect(id);
+        }
+        // It may have been carried out in either era.
+        if made.era != era || made.request == Request::Other {
+            return Ok(());
+        }
+        let is_open = self.eras.entry(era).or_default().may_be_open || era == 0;
+        require!(is_open, "cache-halts", "r{id} is served after a loss, with no RESUME");
+        match (made.request, reply) {
+            (Request::Claim { seat }, Reply::Nil) => self.see_holder(id, seat, Some(id)),
+            (Request::Claim { .. }, Reply::Number(holder)) if *holder == id => {
+                broken!("cache-exactly-once", "r{id} loses a seat to itself")
+            }
+            (Request::ReadSeat { seat }, Reply::Nil) => self.see_holder(id, seat, None),
+            (Request::Claim { seat } | Request::ReadSeat { seat }, &Reply::Number(holder)) => {
+                self.see_holder(id, seat, Some(holder))
+            }
+            (Request::Order, Reply::List(results)) => {
+                let [Reply::Number(place), .., Reply::Number(count)] = results[..] else {
+                    broken!("cache-errors", "r{id} gets {results:?}");
+                };
+                require!(place == count, "cache-atomic", "r{id} is order {place} of {count}");
+                self.see_length(id, place - 1, place)?;
+                self.see_order(era, id, place)
+            }
+            (Request::ReadOrders, Reply::List(results)) => {
+                let [Reply::Number(length), Reply::List(orders)] = &results[..] else {
+                    broken!("cache-errors", "r{id} gets {results:?}");
+                };
+                self.see_length(id, *length, *length)?;
+                (length + 1 - orders.len()..).zip(orders).try_for_each(|(place, order)| match order
+                {
+                    Reply::Number(order) => self.see_order(era, *order, place),
+                    other => broken!("cache-errors", "r{id} reads {other:?}"),
+                })
+            }
+            (request, _) => broken!("cache-errors", "r{id}, {request:?}, gets {reply:?}"),
+        }
+    }
+
+    fn see_holder(&mut self, id: RequestId, seat: u64, holder: Option<RequestId>) -> Checked {
+        let Made { era, after_replies, .. } = self.requests[id];
+        let holders = &mut self.eras.entry(era).or_default().holders;
+        let Some(holder) = holder else {
+            let was_sold = holders.get(&seat).is_some_and(|&(_, reply)| reply <= after_replies);
+            require!(
+                !was_sold,
+                "cache-reads-the-latest",
+                "r{id} finds seat {seat} free after its sale"
+            );
+            return Ok(());
+        };
+        let (first, _) = *holders.entry(seat).or_insert((holder, self.replies));
+        require!(
+            first == holder,
+            "cache-sells-once",
+            "seat {seat} is sold to r{first} and r{holder}"
+        );
+        self.see(holder)
+    }
+
+    /// The request found the list with one length, and left it with another.
+    fn see_length(&mut self, id: RequestId, found: usize, left: usize) -> Checked {
+        let Made { era, after_replies, connection, .. } = self.requests[id];
+        let era = self.eras.entry(era).or_default();
+        let known = |replies| era.length_after.range(..=replies).next_back().map_or(0, |it| *it.1);
+        let (before, now) = (known(after_replies), known(self.replies));
+        require!(
+            found >= before,
+            "cache-reads-the-latest",
+            "r{id} finds {found} orders of {before}"
+        );
+        let own = era.length_for.insert(connection, left).unwrap_or(0);
+        require!(
+            found >= own,
+            "cache-in-order",
+            "r{id} overtakes an earlier request of its connection"
+        );
+        era.length_after.insert(self.replies, now.max(left));
+        Ok(())
+    }
+
+    fn see_order(&mut self, era: usize, order: RequestId, place: usize) -> Checked {
+        let (era, key) =
+            (self.eras.entry(era).or_default(), (self.requests[order].connection, order));
+        match era.order_at.insert(place, order) {
+            Some(known) if known == order => return Ok(()),
+            Some(other) => {
+                broken!("cache-one-order", "r{order} and r{other} are both order {place}")
+            }
+            None => {}
+        }
+        if let Some(other) = era.place_of.insert(key, place) {
+            broken!("cache-exactly-once", "r{order} is both order {other} and order {place}");
+        }
+        let earlier = era.place_of.range((key.0, 0)..key).next_back();
+        let later = era.place_of.range(key..(key.0 + 1, 0)).nth(1);
+        let fits = earlier.is_none_or(|it| *it.1 < place) && later.is_none_or(|it| *it.1 > place);
+        require!(fits, "cache-in-order", "r{order} is out of its connection's order");
+        self.see(order)
+    }
+
+    fn see(&mut self, write: RequestId) -> Checked {
+        self.requests[write].has_been_seen = true;
+        self.check_effect(write)
+    }
+
+    fn check_effect(&self, id: RequestId) -> Checked {
+        let Made { had_no_effect, has_been_seen, .. } = self.requests[id];
+        require!(
+            !(had_no_effect && has_been_seen),
+            "cache-errors",
+            "r{id} was refused, and happened"
+        );
+        Ok(())
+    }
+}

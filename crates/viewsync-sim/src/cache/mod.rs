@@ -1,0 +1,13 @@
+//! The seat cache under the simulator. Every server runs the real router, and each member of the first group the
+//! real replica. Buyers speak RESP to them, and all that they are told is checked.
+
+mod buyer;
+mod direct;
+mod history;
+mod server;
+
+pub(crate) use history::History;
+pub(crate) use server::CacheServer;
+
+/// The group that holds the cache.
+pub(crate) const GROUP: usize = 0;

@@ -1,0 +1,297 @@
+//! One process's router, replica and buyers, joined as the cache's program joins them.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use viewsync_owners::{Input, Network, Receipt, Stage};
+use viewsync_proto::{Configuration, GroupId, Name, Origin, SendError, Time, ViewId};
+use viewsync_replica::{GroupSettings, Moment, Replica};
+use viewsync_resp::{Flow, Handshake};
+use viewsync_router::{Action, FiledGroup, Router};
+
+use super::buyer::Buyer;
+use super::direct::{self, Questions};
+use super::history::{History, RequestId};
+use crate::app::{App, Surroundings, Tapped};
+use crate::oracle::Oracle;
+use crate::violation::{Checked, require};
+
+const BUYERS: usize = 3;
+/// Enough for a decision to span three messages.
+const LARGE_BYTES: u64 = 600_000;
+
+pub struct CacheServer {
+    server: Name,
+    group: Name,
+    read_settings: fn(&Configuration) -> Result<GroupSettings, String>,
+    budget_bytes: usize,
+    /// How far its wall clock is ahead of the world's time.
+    wall_offset_us: i64,
+    router: Router,
+    /// With the application that it rides on.
+    replica: Option<(GroupId, Replica)>,
+    questions: Questions,
+    buyers: Vec<Buyer>,
+}
+
+struct Timeless;
+
+impl viewsync_replica::Surroundings for Timeless {
+    fn stopwatch(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn subscribers(&self, _: &[u8], _: bool) -> usize {
+        0
+    }
+}
+
+fn answering_at(answer_at: Stage) -> Result<GroupSettings, String> {
+    Ok(GroupSettings { answer_at, ..GroupSettings::default() })
+}
+
+/// How many epochs may have lost data.
+fn era(oracle: &Oracle) -> usize {
+    oracle
+        .origins()
+        .enumerate()
+        .filter(|&(at, it)| it != Origin::NothingLost && (at, it) != (0, Origin::FirstStart))
+        .count()
+}
+
+impl CacheServer {
+    pub fn new(
+        (server, group): (Name, Name),
+        answer_at: Stage,
+        budget_bytes: usize,
+        wall_offset_us: i64,
+        seed: u64,
+    ) -> CacheServer {
+        let read_settings = match answer_at {
+            Stage::Stable => |_: &Configuration| answering_at(Stage::Stable),
+            Stage::Committed => |_: &Configuration| answering_at(Stage::Committed),
+        };
+        let config =
+            viewsync_router::Config { server: server.clone(), seed, process_id: 0, read_settings };
+        let (router, (replica, questions, buyers)) = (Router::new(config), Default::default());
+        CacheServer {
+            server,
+            group,
+            read_settings,
+            budget_bytes,
+            wall_offset_us,
+            router,
+            replica,
+            questions,
+            buyers,
+        }
+    }
+
+    pub fn read_file(&mut self, servers: Vec<Name>, file: Option<&Configuration>) {
+        let filed =
+            file.map(|it| FiledGroup { roster: it.roster.clone(), ..FiledGroup::default() });
+        self.router.set_layout(viewsync_router::Layout {
+            servers: servers.into_iter().map(|name| (name, Default::default())).collect(),
+            groups: filed.map(|it| (self.group.clone(), it)).into_iter().collect(),
+        });
+    }
+
+    /// Has one buyer send a pipeline of this many requests.
+    pub fn shop(&mut self, at: &mut Surroundings<'_>, history: &mut History, requests: u64) {
+        let most_bytes = LARGE_BYTES.min(self.budget_bytes as u64 / 2);
+        let buyer = self.some_buyer(at, history);
+        (0..requests).for_each(|_| buyer.shop(history, era(at.oracle), at.dice, most_bytes));
+    }
+
+    /// Whether all is answered, and this request or a later one has been served. Until then it keeps asking.
+    pub fn has_served(
+        &mut self,
+        at: &mut Surroundings<'_>,
+        history: &mut History,
+        from: RequestId,
+    ) -> bool {
+        if self.buyers.iter().any(Buyer::is_waiting) {
+            return false;
+        }
+        let has_served = self.buyers.iter().any(|it| it.served >= Some(from) && !it.has_met_a_halt);
+        if !has_served {
+            self.some_buyer(at, history).read_orders(history, era(at.oracle));
+        }
+        has_served
+    }
+
+    fn some_buyer(&mut self, at: &mut Surroundings<'_>, history: &mut History) -> &mut Buyer {
+        while self.buyers.len() < BUYERS {
+            let connection = history.connect();
+            let client =
+                self.router.open(at.clock, Handshake::unguarded(connection, Router::commands()));
+            self.buyers.push(Buyer::new(client, connection));
+        }
+        let buyer = &mut self.buyers[at.dice.below(BUYERS)];
+        if let Some(view) = at.oracle.latest().filter(|_| buyer.has_met_a_halt) {
+            buyer.resume(history, era(at.oracle), &self.group, view.id.epoch);
+        }
+        buyer
+    }
+
+    /// Does all that there is to do. Returns when to call it again.
+    pub fn tend(
+        &mut self,
+        at: &mut Surroundings<'_>,
+        mut app: Option<&mut App>,
+        history: &mut History,
+        is_behind: bool,
+    ) -> Checked<Time> {
+        let now = Moment {
+            wall_us: self.wall_offset_us + at.now as i64,
+            steady_us: at.clock.as_micros() as i64,
+        };
+        self.follow_app(at, now, app.as_ref().map(|app| app.group));
+        let mut notes = self.questions.receive(at.node, at.clock, &mut self.router);
+        loop {
+            let mut again_at = Time::NEVER;
+            if let Some(((_, replica), app)) = self.replica.as_mut().zip(app.as_deref_mut()) {
+                let mut network = Outlet { at, app, checked: Ok(()) };
+                network.feed(replica, history, now)?;
+                for (from, note) in notes.drain(..) {
+                    replica.handle_note(&mut network, now, &from, &note, is_behind);
+                }
+                again_at = replica.poll(&mut network, now);
+                network.checked?;
+                while let Some(output) = replica.poll_output() {
+                    self.router.handle_replica(&self.group, output);
+                }
+                self.router.handle_summary(&self.group, replica.summary());
+                drop(replica.take_garbage());
+            }
+            if !self.route(at, history)? {
+                let deadlines = [self.router.deadline(), self.questions.deadline()];
+                return Ok(deadlines.into_iter().flatten().fold(again_at, Time::min));
+            }
+        }
+    }
+
+    fn follow_app(&mut self, at: &mut Surroundings<'_>, now: Moment, joined: Option<GroupId>) {
+        if self.replica.take_if(|(id, _)| Some(*id) != joined).is_some() {
+            self.router.handle_departure(&self.group);
+        }
+        if let (None, Some(id)) = (&self.replica, joined) {
+            let config = viewsync_replica::Config {
+                server: self.server.clone(),
+                group: self.group.clone(),
+                seed: at.dice.any(),
+                read_settings: self.read_settings,
+                surroundings: Arc::new(Timeless),
+            };
+            let replica = Replica::new(config, self.budget_bytes, now);
+            self.router.handle_summary(&self.group, replica.summary());
+            self.replica = Some((id, replica));
+        }
+    }
+
+    /// Returns whether the router did anything that may have made more work.
+    fn route(&mut self, at: &mut Surroundings<'_>, history: &mut History) -> Checked<bool> {
+        for buyer in &mut self.buyers {
+            let flow = self.router.flow(buyer.client);
+            require!(
+                [Flow::Read, Flow::Wait].contains(&flow),
+                "cache-errors",
+                "a buyer is disconnected"
+            );
+            if flow == Flow::Read && !buyer.unsent.is_empty() {
+                let input = std::mem::take(&mut buyer.unsent);
+                self.router.handle_input(at.clock, buyer.client, input.as_bytes(), false);
+            }
+        }
+        self.router.poll(at.clock);
+        let mut has_acted = false;
+        while let Some(action) = self.router.poll_action() {
+            has_acted = true;
+            let replica = self.replica.as_mut().map(|(_, replica)| replica);
+            match action {
+                Action::Ask(ticket, to, question) => self.questions.ask(ticket, to, question),
+                Action::Reply(ticket, reply) => {
+                    self.questions.reply(at.node, at.clock, ticket, &reply)
+                }
+                Action::Submit(_, token, batch) => {
+                    replica.expect("it has joined").submit(token, batch)
+                }
+                Action::Suspect(_, term) => replica.into_iter().for_each(|it| it.suspect(term)),
+                Action::Wake(_) | Action::Introduce(..) | Action::Correct(..) => {}
+            }
+        }
+        for buyer in &mut self.buyers {
+            while let Some(output) = self.router.poll_output(buyer.client) {
+                self.router.handle_written(buyer.client, output.len());
+                buyer.receive(history, era(at.oracle), &output)?;
+            }
+        }
+        Ok(self.questions.poll(at.node, at.clock, &mut self.router) || has_acted)
+    }
+}
+
+struct Outlet<'a, 'b> {
+    at: &'a mut Surroundings<'b>,
+    app: &'a mut App,
+    /// The first promise that a send has shown to be broken.
+    checked: Checked,
+}
+
+impl Outlet<'_, '_> {
+    /// Gives the replica all that its application has been told.
+    fn feed(&mut self, replica: &mut Replica, history: &mut History, now: Moment) -> Checked {
+        let tap = self.app.tap.get_or_insert_default();
+        tap.update_receipts(self.at.oracle);
+        for event in std::mem::take(&mut tap.events) {
+            let input = match &event {
+                Tapped::View(view, me) => Input::View { view, me: &view.members[*me] },
+                Tapped::Message(from, payload) => Input::Message { from, payload },
+                Tapped::SnapshotPart(part) => Input::SnapshotPart(part),
+                Tapped::Plain(input) => *input,
+                Tapped::SnapshotWanted(id) => {
+                    self.app.preface_snapshot(*id, replica.snapshot(now));
+                    continue;
+                }
+            };
+            replica.handle_event(self, now, input);
+            if let Input::View { view, .. } = input {
+                let mut digest = DefaultHasher::new();
+                (Vec::from_iter(replica.data()), replica.summary().is_halted).hash(&mut digest);
+                history.entered(view.id, digest.finish())?;
+            }
+        }
+        let has_cause = era(self.at.oracle) > 0 || !replica.summary().is_halted;
+        require!(has_cause, "cache-halts", "a replica halts with no loss: {:?}", replica.trouble());
+        Ok(())
+    }
+}
+
+impl Network for Outlet<'_, '_> {
+    fn broadcast(&mut self, view: ViewId, message: &[u8]) -> Result<Box<dyn Receipt>, SendError> {
+        match self.app.send_cargo(self.at, view, message) {
+            Ok(sent) => Ok(Box::new(sent?)),
+            Err(violation) => {
+                self.checked = Err(violation);
+                Err(SendError::Full)
+            }
+        }
+    }
+
+    fn barrier(&mut self, view: ViewId) -> Box<dyn Receipt> {
+        Box::new(self.app.begin_tapped_barrier(self.at, view))
+    }
+
+    fn tell(&mut self, server: &Name, note: Bytes) {
+        direct::tell(self.at.node, self.at.clock, server, &note);
+    }
+
+    fn distance(&self, server: &Name) -> Duration {
+        self.at.node.distance(server)
+    }
+
+    fn resign(&mut self) {
+        panic!("a replica gives up its place, though nobody here lies");
+    }
+}
