@@ -2,7 +2,7 @@
  *
  * Member 0 owns the even terms and member 1 the odd ones. Member 2 is the witness, and any others are not deputies.
  * The broadcast is reduced to its promises: each owner has a stream, which every member takes in order and at any pace.
- * A read is a decision like any other. One that answered from the past would take an index that was already settled.
+ * A read's barrier always passes, since the view has not ended. It is stale if anybody had applied more than it saw.
  *
  * A confirmation is given as early as it may be, and the owner may heed it at any later time or never. So is the
  * witness's reply. A decision counts as committed from the moment when its owner relies on that, and no sooner.
@@ -22,6 +22,9 @@
 #ifndef SKIPS       /* 0: no owner tries to skip a term, which the largest search has no room for */
 #define SKIPS 1
 #endif
+#ifndef READS       /* 1: an owner may make one read */
+#define READS 0
+#endif
 #ifndef PROBE       /* 1: show that the last term can settle a decision. 2: that it can although member 1 only ever sent a fence */
 #define PROBE 0
 #endif
@@ -33,9 +36,9 @@ mtype = {
     successor_needs_reply, successor_catches_up, reply_follows_decisions, opening_needs_majority,
     opening_waits_for_log, opening_drops_the_rest, early_entries_wait, index_must_be_next,
     opening_needs_deputy, skipper_has_opened, skipper_stops_settling, skip_needs_witness,
-    skip_follows_settled
+    skip_follows_settled, read_needs_deputy, deputy_is_in_that_term
 };
-bit one_order, settled_survives, same_log, builds_on_last, refused_is_final, last_term_is_idle = !PROBE;
+bit one_order, settled_survives, same_log, builds_on_last, refused_is_final, read_is_current, last_term_is_idle = !PROBE;
 
 #define WITNESS     2
 #define OWNER(t)    ((t) % 2)
@@ -73,6 +76,9 @@ bool was_not_reached[TERMS];    /* the witness has fenced this term off without 
 byte opened[2];             /* the highest term whose opening each has sent */
 byte decisions, refusals;
 byte chosen[LONGEST + 1];   /* what anybody has applied at each index */
+
+bool has_read, read_is_stale, read_is_checked;
+byte read_term, read_after;
 
 hidden byte id, k, m, n, t, count, built_from[2], built[LONGEST + 1], built_length;
 
@@ -281,6 +287,17 @@ end:
             settle_to(k)
         :: else
         fi }
+
+    :: d_step { /* read */
+        READS && !has_read && IS_OWNER && MY.settled >= MY.opened_at && !FENCED_HERE && !has_hole[me] ->
+        has_read = true; read_term = MY.term; read_after = last[me];
+        read_is_stale = read_after < LONGEST && chosen[read_after + 1] }
+    :: d_step { /* as a deputy, answer its question */
+        has_read && !read_is_checked && me <= WITNESS && !IS_OWNER && (MY.term == read_term && !FENCED_HERE || !RULE(deputy_is_in_that_term)) ->
+        read_is_checked = true }
+    :: d_step { /* answer the read */
+        has_read && IS_OWNER && MY.term == read_term && MY.settled >= read_after && (read_is_checked || !CAN_MOVE || !RULE(read_needs_deputy)) ->
+        CHECK(read_is_current, !read_is_stale) }
 
     :: d_step { /* begin to take over, for any reason or none */
         CAN_MOVE && me == OWNER(MY.term + 1) && !FENCED_HERE && MY.term < TAKEOVERS ->
