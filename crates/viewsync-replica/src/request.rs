@@ -113,12 +113,12 @@ impl<'a> Request<'a> {
     }
 
     fn take(bytes: &mut &'a [u8]) -> Option<Request<'a>> {
-        Some(match bytes.try_get_u8().ok()? {
-            COMMAND => Request::Command(take_list(bytes, take_word)?),
-            WATCH => Request::Watch(take_list(bytes, take_word)?),
+        Some(match *bytes.split_off_first()? {
+            COMMAND => Request::Command(take_words(bytes)?),
+            WATCH => Request::Watch(take_words(bytes)?),
             TRANSACTION => Request::Transaction {
                 watched: take_list(bytes, |it| take_word(it).zip(Watch::take(it)))?,
-                commands: take_list(bytes, |it| take_list(it, take_word))?,
+                commands: take_list(bytes, take_words)?,
             },
             RESUME => Request::Order(Order::Resume, take_epoch(bytes)?),
             HALT => Request::Order(Order::Halt, take_epoch(bytes)?),
@@ -151,7 +151,7 @@ fn take_epoch(bytes: &mut &[u8]) -> Option<Epoch> {
 }
 
 fn take_length(bytes: &mut &[u8]) -> Option<usize> {
-    match bytes.try_get_u8().ok()? {
+    match *bytes.split_off_first()? {
         LONG => bytes.try_get_u32().ok()?.try_into().ok(),
         short => Some(short.into()),
     }
@@ -162,9 +162,17 @@ fn take_word<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     bytes.split_off(..length)
 }
 
-fn take_list<'a, T, L: FromIterator<T>>(
+fn take_words<'a>(bytes: &mut &'a [u8]) -> Option<Words<'a>> {
+    let mut words = Words::new();
+    for _ in 0..take_length(bytes)? {
+        words.push(take_word(bytes)?);
+    }
+    Some(words)
+}
+
+fn take_list<'a, T>(
     bytes: &mut &'a [u8],
     take: impl Fn(&mut &'a [u8]) -> Option<T>,
-) -> Option<L> {
+) -> Option<Vec<T>> {
     (0..take_length(bytes)?).map(|_| take(bytes)).collect()
 }

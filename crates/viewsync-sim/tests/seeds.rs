@@ -55,6 +55,18 @@ fn durable_groups_keep_every_promise() {
 }
 
 #[test]
+fn the_cache_keeps_its_promises_to_buyers() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get());
+    for durable in [false, true] {
+        let options = Options { cache: true, durable, ..Options::default() };
+        let campaign = Campaign::run(0..200, threads, 3, options);
+        assert!(campaign.failures.is_empty(), "with {options:?}:\n{campaign}");
+        assert!(campaign.reached.contains_key("some keys have a new owner"), "{campaign}");
+        (0..5).for_each(|seed| assert_eq!(run(seed, options), run(seed, options)));
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..50 {
         let elsewhere = std::thread::spawn(move || run(seed, Options::default()));
