@@ -24,7 +24,13 @@ Its ballot need not be synced, since a restart changes the ballot's incarnation.
 - **A ready learner does not resume as ready**, although the design says so. If a view then lacks it, the proof by two disks restarts the group.
 - **Giving up a place is written only when it matters**, before confirming or learning. So a stop writes nothing at all.
 - **Turning the setting off deletes the log.** The model spends it, and counts a spent log as no state, which is the same.
-- **Being turned away counts as silence.** The model finds that this adds no safety while gone servers are erased. It is slack that a durable group does not have, and docs/promises.md says so.
+- **Being turned away counts as silence.** The model finds that this adds no safety while gone servers are erased.
+
+## Asking the fleet
+
+At first a durable member asked nobody outside its roster, as the design says. Making the cache durable then failed two of its tests: a group that was stopped while its keys were given to another came back and sold a seat again.
+The assumption that its disks are erased covers that, but the default would have been less safe than before. Asking the whole fleet would take 90,000 handshakes after a power cut, and one dead server would stop every group.
+So it asks eight outsiders, and whoever their files name, and waits 750 ms for silence. An objection stands until it is withdrawn.
 
 ## What the simulator found
 

@@ -26,6 +26,8 @@ pub const ORDER_LASTS: Duration = Duration::from_secs(10);
 pub(crate) const TRAIL_LASTS: Duration = Duration::from_secs(60);
 /// How long a server rests before it asks again for a write to a saved file that has failed.
 pub(crate) const FILE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a durable member that has restarted waits for outsiders to object. It counts against promise 5.
+pub(crate) const SAMPLE_WAIT: Duration = Duration::from_millis(750);
 
 /// How long a dial may take to connect. It bounds how long a healed cut goes unnoticed. So a
 /// driver should also end a dial whose handshake has had bytes unacknowledged for this long.

@@ -271,3 +271,33 @@ fn a_group_that_stops_being_durable_says_nothing_until_its_logs_have_gone() {
     stage.until(|stage| stage.is_stable(sale));
     assert!(!stage.has_log(b, 0));
 }
+
+fn with_two_outsiders() -> (Stage, [usize; 2], MessageId) {
+    let mut layout = layout(4);
+    layout.groups[0].0 = vec![0, 1];
+    let (mut stage, both) = Stage::from(layout);
+    let sale = stage.send_until_stable(0);
+    cut_power(&mut stage, &both);
+    (stage, both, sale)
+}
+
+#[test]
+fn a_dead_outsider_does_not_hold_up_a_restart() {
+    let (mut stage, both, sale) = with_two_outsiders();
+    stage.vanish(3);
+    stage.start_all(&both);
+    assert_returns_whole(&mut stage, &both, sale);
+}
+
+#[test]
+fn servers_that_were_called_gone_do_not_resume_within_reach_of_the_forced_side() {
+    let (mut stage, both, _) = with_two_outsiders();
+    [2, 3].into_iter().for_each(|server| stage.set_roster(server, 0, &[2, 3]));
+    stage.wait(SECOND);
+    assert!(stage.force(0, &both));
+    stage.until_view_of(&[2, 3]);
+    stage.start_all(&both);
+    stage.wait(10 * SECOND);
+    assert!(stage.count("loaded its saved state") > 0);
+    assert_eq!((stage.count("resumed its place"), stage.epochs()), (0, 2));
+}

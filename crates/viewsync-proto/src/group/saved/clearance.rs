@@ -2,8 +2,8 @@
 //!
 //! While all of a group's servers were down, an operator may have forced it onto others, or started a rival
 //! in its place. Their files cannot tell. So it takes the word of a server that was never down, or else that
-//! of the whole fleet. A durable group must restart by itself, and relies instead on the disks of servers that
-//! were called gone being erased.
+//! of the whole fleet. A durable group must restart by itself, and quickly, so it asks only a few and those that
+//! they name, and does not wait long for any. Beyond that it relies on the disks of the gone being erased.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,11 +13,14 @@ use crate::group::recovery::Survey;
 use crate::name::Name;
 use crate::status::{Wait, Why};
 use crate::time::Time;
+use crate::timing::SAMPLE_WAIT;
 use crate::view::View;
 use crate::wire::{Recovery as Message, Rivals, Stage, Standing};
 
 /// How many servers of the fleet it asks at a time. Each takes a connection.
 const MOST_ASKED: usize = 32;
+/// How many outsiders a member of a durable group begins with. Any one with a newer file leads to the rest.
+const SAMPLE: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Clearance {
@@ -27,6 +30,8 @@ pub(crate) struct Clearance {
     objectors: BTreeSet<Name>,
     /// For each server that has said, whether it gives reason to fear that a rival has run.
     fears_rival: BTreeMap<Name, bool>,
+    /// In a durable group, the only servers that it asks, and until when it waits for them.
+    sample: Option<(BTreeSet<Name>, Time)>,
     asked: Vec<Name>,
     ask_at: Time,
 }
@@ -56,7 +61,24 @@ impl Clearance {
         if self.asked.contains(from) {
             let are_all_asked = rivals.servers.iter().all(|it| cx.is_in_fleet(it));
             self.fears_rival.insert(from.clone(), rivals.is_noted || !are_all_asked);
+            self.add_to_sample(&rivals.servers);
         }
+    }
+
+    fn add_to_sample<'a>(&mut self, servers: impl IntoIterator<Item = &'a Name>) {
+        if let Some((sample, _)) = &mut self.sample {
+            sample.extend(servers.into_iter().cloned());
+        }
+    }
+
+    fn is_waiting_for(&self, now: Time, server: &Name) -> bool {
+        let has_objected =
+            self.objectors.contains(server) || self.fears_rival.get(server) == Some(&true);
+        let is_due = self
+            .sample
+            .as_ref()
+            .is_none_or(|(sample, until)| now < *until && sample.contains(server));
+        (is_due || has_objected) && !self.is_cleared_by(server)
     }
 
     fn is_cleared_by(&self, server: &Name) -> bool {
@@ -66,10 +88,17 @@ impl Clearance {
     pub fn record(&mut self, own: &Standing, view: &View, answer: &Standing) {
         // A wrong clock can give a later epoch a lower number.
         let is_earlier = |epoch| epoch == view.id.epoch || own.earlier_epochs().contains(&epoch);
-        let clears = !knows_of_the_end(answer, view)
-            && answer.note != SavedNote::Illegible
+        let is_sure = answer.note != SavedNote::Illegible
             && answer.notes().all(|note| is_earlier(note.as_of.epoch));
+        let clears = !knows_of_the_end(answer, view) && (is_sure || view.configuration.durable);
         if self.asked.contains(&answer.server) {
+            self.add_to_sample(
+                answer
+                    .wanted
+                    .iter()
+                    .flat_map(|it| &it.roster)
+                    .filter(|it| !view.configuration.lists(it)),
+            );
             let those = if clears { &mut self.cleared_by } else { &mut self.objectors };
             those.insert(answer.server.clone());
         }
@@ -79,15 +108,20 @@ impl Clearance {
     pub fn poll(&mut self, cx: &mut Context, own: &Standing, view: &View, survey: &Survey) -> bool {
         let is_barred = own.note.legible().is_none() && !view.configuration.durable
             || survey.answers().chain([own]).any(|it| knows_of_the_end(it, view));
-        let is_vouched_for =
-            view.configuration.durable || survey.answers().any(|it| vouches_for(it, view));
-        let unheard = cx.fleet().filter(|it| **it != own.server && !self.is_cleared_by(it));
+        let is_vouched_for = survey.answers().any(|it| vouches_for(it, view));
+        if view.configuration.durable {
+            let (_, until) =
+                self.sample.get_or_insert_with(|| (sample(cx, view), cx.now + SAMPLE_WAIT));
+            cx.wake_at(*until);
+        }
+        let unheard = cx.fleet().filter(|it| **it != own.server && self.is_waiting_for(cx.now, it));
         // The first to be cleared vouches for the rest, which go on slowly in case it never is.
         let is_first =
             !survey.answers().any(|it| it.is_at(Stage::Asking) && it.server < own.server);
         let most = match is_first {
             _ if is_barred || is_vouched_for => 0,
             true => MOST_ASKED,
+            false if self.sample.is_some() => MOST_ASKED,
             false => 1,
         };
         let asked: Vec<Name> = unheard.take(most).cloned().collect();
@@ -102,6 +136,13 @@ impl Clearance {
         }
         !is_barred && self.asked.is_empty()
     }
+}
+
+fn sample(cx: &mut Context, view: &View) -> BTreeSet<Name> {
+    let mut rng = fastrand::Rng::with_seed(cx.random());
+    let mut outsiders = Vec::from_iter(cx.fleet().filter(|it| !view.configuration.lists(it)));
+    rng.shuffle(&mut outsiders);
+    outsiders.into_iter().take(SAMPLE).cloned().collect()
 }
 
 fn ask(cx: &mut Context, view: &View, server: &Name) {
