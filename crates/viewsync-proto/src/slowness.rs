@@ -6,41 +6,43 @@
 use std::time::Duration;
 
 use crate::name::Name;
-use crate::time::Time;
-use crate::timing::{LATENESS_HALVES_IN, PAUSE_REMEMBERED_FOR, TIMER_PERIOD, USUAL_LATENESS};
+use crate::time::Uptime;
+use crate::timing::{
+    BORNE_LATENESS, LATENESS_HALVES_IN, PAUSE_REMEMBERED_FOR, TIMER_PERIOD, USUAL_LATENESS,
+};
 
 /// No timeout grows beyond what this much earns, and more would only take longer to forget.
-const MOST_LATENESS: Duration = Duration::from_millis(250);
+const MOST_LATENESS: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Slowness {
     /// The worst lateness that has repeated, as of that time.
-    peak: (Duration, Time),
+    peak: (Duration, Uptime),
     /// The worst lateness of this server's timers in the last period and in this one, and when this began.
-    timers: ([Duration; 2], Time),
-    /// The latest answer's lateness, and whose it was.
-    answer: (Duration, Option<Name>),
+    timers: ([Duration; 2], Uptime),
+    /// An earlier answer's lateness, whose it was, and when it came.
+    answer: (Duration, Option<Name>, Uptime),
     /// The longest pause that a member has lately come back from, and when.
-    pause: (Duration, Time),
+    pause: (Duration, Uptime),
 }
 
 impl Slowness {
     /// How late this server's timers or its peers' answers have lately been, more than once in a row.
     /// It is zero on a machine and a network that have room to spare.
-    pub fn lateness(&self, now: Time) -> Duration {
+    pub fn lateness(&self, now: Uptime) -> Duration {
         match self.peak {
             (Duration::ZERO, _) => Duration::ZERO,
             (peak, at) => peak.mul_f64((-(now - at).div_duration_f64(LATENESS_HALVES_IN)).exp2()),
         }
     }
 
-    pub fn longest_pause(&self, now: Time) -> Duration {
+    pub fn longest_pause(&self, now: Uptime) -> Duration {
         let (pause, at) = self.pause;
         if now - at < PAUSE_REMEMBERED_FOR { pause } else { Duration::ZERO }
     }
 
     /// One stall makes many timers late, so it takes two periods in a row to show load.
-    pub fn record_timer(&mut self, now: Time, late: Duration) {
+    pub fn record_timer(&mut self, now: Uptime, late: Duration) {
         let ([earlier, worst], began) = &mut self.timers;
         if now - *began >= TIMER_PERIOD {
             (*earlier, *began) = (std::mem::take(worst), now);
@@ -50,22 +52,35 @@ impl Slowness {
         self.raise(now, repeated);
     }
 
-    /// An answer took this much longer than its path needs. One peer may be paused, or behind a slow
-    /// path, so it takes two in a row to show load.
-    pub fn record_answer(&mut self, now: Time, from: &Name, late: Duration) {
-        let (earlier, other) = std::mem::replace(&mut self.answer, (late, Some(from.clone())));
+    /// An answer `took` so long, on a path that `needs` so long. One peer may be paused or behind a slow
+    /// path, and one cut delays many answers. So load shows only in another peer's answer to a later question.
+    /// Returns whether it is worth asking one.
+    pub fn record_answer(
+        &mut self,
+        now: Uptime,
+        from: &Name,
+        took: Duration,
+        needs: Duration,
+    ) -> bool {
+        if now - took < self.answer.2 {
+            return false;
+        }
+        let late = took.saturating_sub(needs);
+        let (earlier, other, _) =
+            std::mem::replace(&mut self.answer, (late, Some(from.clone()), now));
         if other.as_ref() != Some(from) {
             self.raise(now, late.min(earlier));
         }
+        late.min(MOST_LATENESS) > self.lateness(now) * 3 / 2 + 2 * BORNE_LATENESS
     }
 
-    pub fn record_pause(&mut self, now: Time, pause: Duration) {
+    pub fn record_pause(&mut self, now: Uptime, pause: Duration) {
         if pause >= self.longest_pause(now) {
             self.pause = (pause, now);
         }
     }
 
-    fn raise(&mut self, now: Time, late: Duration) {
+    fn raise(&mut self, now: Uptime, late: Duration) {
         let late = late.saturating_sub(USUAL_LATENESS).min(MOST_LATENESS);
         if !late.is_zero() && late > self.lateness(now) {
             self.peak = (late, now);
@@ -81,7 +96,7 @@ mod tests {
 
     /// The lateness in milliseconds after timers that were so late, each a period after the last.
     fn after_timers(lates: &[u32], rest: Duration) -> u128 {
-        let (mut slowness, mut now) = <(Slowness, Time)>::default();
+        let (mut slowness, mut now) = <(Slowness, Uptime)>::default();
         for &late in lates {
             now = now + TIMER_PERIOD + late * MS;
             slowness.record_timer(now, late * MS);
@@ -102,13 +117,20 @@ mod tests {
         );
     }
 
+    /// The same after these answers: whose each is, when it comes, and how long it took.
+    fn after_answers(answers: &[(&str, u32, u32)]) -> u128 {
+        let (mut slowness, mut now) = <(Slowness, Uptime)>::default();
+        for &(from, at, took) in answers {
+            now = Uptime::default() + at * MS;
+            slowness.record_answer(now, &from.parse().unwrap(), took * MS, 10 * MS);
+        }
+        slowness.lateness(now).as_millis()
+    }
+
     #[test]
-    fn one_slow_peer_is_no_load_and_two_are() {
-        let [a, b] = ["a", "b"].map(|it| it.parse::<Name>().unwrap());
-        let (mut slowness, now) = <(Slowness, Time)>::default();
-        (0..3).for_each(|_| slowness.record_answer(now, &a, 50 * MS));
-        assert_eq!(slowness.lateness(now), Duration::ZERO);
-        slowness.record_answer(now, &b, 12 * MS);
-        assert_eq!(slowness.lateness(now), 10 * MS);
+    fn neither_one_slow_peer_nor_one_cut_nor_distance_is_load() {
+        assert_eq!(after_answers(&[("a", 100, 90), ("a", 200, 90), ("a", 300, 90)]), 0);
+        assert_eq!(after_answers(&[("a", 100, 90), ("b", 101, 90), ("c", 200, 10)]), 0);
+        assert_eq!(after_answers(&[("a", 100, 90), ("b", 101, 90), ("c", 200, 52)]), 40);
     }
 }

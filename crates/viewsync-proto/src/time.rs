@@ -29,27 +29,41 @@ impl Time {
     }
 }
 
-impl Add<Duration> for Time {
-    type Output = Time;
+/// A moment on the [clock](crate::clock) that leaves out most of this server's own stalls.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Uptime(pub u64);
 
-    fn add(self, span: Duration) -> Time {
-        Time(self.0.saturating_add(span.as_micros().try_into().unwrap_or(u64::MAX)))
-    }
+impl Uptime {
+    pub const NEVER: Uptime = Uptime(u64::MAX);
 }
 
-impl Sub<Duration> for Time {
-    type Output = Time;
+macro_rules! count_microseconds {
+    ($($moment:ident),*) => {$(
+        impl Add<Duration> for $moment {
+            type Output = $moment;
 
-    fn sub(self, span: Duration) -> Time {
-        Time(self.0.saturating_sub(span.as_micros().try_into().unwrap_or(u64::MAX)))
-    }
+            fn add(self, span: Duration) -> $moment {
+                $moment(self.0.saturating_add(span.as_micros().try_into().unwrap_or(u64::MAX)))
+            }
+        }
+
+        impl Sub<Duration> for $moment {
+            type Output = $moment;
+
+            fn sub(self, span: Duration) -> $moment {
+                $moment(self.0.saturating_sub(span.as_micros().try_into().unwrap_or(u64::MAX)))
+            }
+        }
+
+        impl Sub for $moment {
+            type Output = Duration;
+
+            /// Zero if `earlier` is in fact later.
+            fn sub(self, earlier: $moment) -> Duration {
+                Duration::from_micros(self.0.saturating_sub(earlier.0))
+            }
+        }
+    )*};
 }
 
-impl Sub for Time {
-    type Output = Duration;
-
-    /// Zero if `earlier` is in fact later.
-    fn sub(self, earlier: Time) -> Duration {
-        Duration::from_micros(self.0.saturating_sub(earlier.0))
-    }
-}
+count_microseconds!(Time, Uptime);

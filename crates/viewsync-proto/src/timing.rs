@@ -1,18 +1,15 @@
 //! Every timeout and retry interval of the protocol, and how they add up to promise 5.
 //!
-//! A group's timeouts follow from two durations, which answer different questions:
+//! - **`evict_after`** says how long to wait for a member before going on without it. A group's
+//!   [**timeout**](Timing::timeout) is that, or more while things are [slow](crate::slowness). The failure
+//!   detector's waits are fractions of the timeout.
+//! - The **beat** says how soon to repeat any other request. It is 100 ms unless `evict_after` is long,
+//!   so a short one costs nothing while nobody is silent.
 //!
-//! - The **beat** says how soon to ask again, and so how long an answer stays fresh. A shorter one
-//!   costs packets.
-//! - **`evict_after`** says how long to wait for a member before going on without it. A shorter one
-//!   costs healthy members their places.
-//!
-//! Only [`Timing::new`] ties one to the other. The figures in brackets are those of the defaults.
+//! The figures in brackets are those of the defaults.
 //! Safety rests on none of these: a wrong value can only delay a group, or cost it a member.
 
 use std::time::Duration;
-
-use crate::view::MAX_MEMBERS;
 
 /// The default for [`Configuration::evict_after`](crate::Configuration::evict_after).
 pub(crate) const EVICT_AFTER: Duration = Duration::from_millis(200);
@@ -56,15 +53,14 @@ pub(crate) const QUICKEST_RETURN: Duration = Duration::from_millis(100);
 /// A connection is dialled afresh once a ping has gone unanswered for this long. After a cut, TCP
 /// waits ever longer to retransmit, and a new connection notices the healing sooner.
 pub(crate) const REDIAL_UNANSWERED: Duration = Duration::from_secs(1);
+/// Under load that grows up to this. Promise 5 has no room for more.
+pub(crate) const LONGEST_UNANSWERED: Duration = Duration::from_millis(2500);
 /// Once two connections in a row have failed, the next is kept until no frame has moved on it for this long.
 /// It doubles with each further failure, from the first of these to the second.
 pub(crate) const FIRST_RESPITE: Duration = Duration::from_millis(250);
 pub(crate) const LONGEST_RESPITE: Duration = REDIAL_UNANSWERED;
 /// On a connection that is younger than this, that wait also runs from a ping, in case a frame is ahead of it.
 pub(crate) const YOUNG_CONNECTION: Duration = Duration::from_secs(2);
-/// How long a slow path is preferred to a relay that has failed. It doubles from the first of these to the second.
-pub(crate) const FIRST_SHUNNING: Duration = Duration::from_secs(2);
-pub(crate) const LONGEST_SHUNNING: Duration = Duration::from_secs(64);
 /// A peer that there is data for is pinged once nothing has come from it for this long. It does not
 /// grow with patience, since it leads to a relay and not to an eviction.
 pub(crate) const UNHEARD_IN_USE: Duration = Duration::from_millis(500);
@@ -82,20 +78,10 @@ pub(crate) const CALL_LASTS: Duration = Duration::from_secs(5);
 pub(crate) const CALL_AGAIN_AFTER: Duration = Duration::from_millis(25);
 /// They are not sent to a server that has been silent for this long, or for `evict_after_ms` if that is more.
 pub(crate) const CALL_UNANSWERED: Duration = Duration::from_millis(500);
-/// While most guests are slow to answer, that grows up to this.
+/// Under load that grows up to this. A guest's connection is closed after twice as long.
 pub(crate) const LONGEST_CALL_UNANSWERED: Duration = Duration::from_secs(4);
-/// For how long a guest's answer counts towards that, and the usual round trip from which it is checked.
-pub(crate) const GUEST_ANSWER_COUNTS_FOR: Duration = Duration::from_secs(10);
-pub(crate) const GUESTS_SEEM_SLOW: Duration = Duration::from_millis(2);
 /// How often a peer is told that a long frame of its own is still arriving.
 pub(crate) const REASSURE_EVERY: Duration = Duration::from_millis(100);
-/// A server counts as starved for so long after a stall, if the usual round trip to its guests is this long.
-pub(crate) const STARVED_FOR: Duration = Duration::from_secs(2);
-pub(crate) const STARVED_ROUND_TRIP: Duration = Duration::from_millis(20);
-/// A server whose pongs come this late on average is on a network, or among machines, that are overloaded.
-pub(crate) const CONGESTED_LATENESS: Duration = Duration::from_millis(8);
-/// The longest silence for which a starved server leaves a member's connection alone. Promise 5 has no room for more.
-pub(crate) const STARVED_REDIAL: Duration = Duration::from_millis(2500);
 
 /// How long a relay honours a pass: longer than a seeker takes to settle on an offer and connect.
 pub(crate) const PASS_LASTS: Duration = Duration::from_secs(5);
@@ -103,10 +89,16 @@ pub(crate) const PASS_LASTS: Duration = Duration::from_secs(5);
 /// connection about once a second, for as long as both run.
 pub(crate) const NAMESAKES_REPORTED_FOR: Duration = Duration::from_secs(10);
 
-/// For how long after it is first heard of a process counts as starting.
-pub(crate) const STARTING_FOR: Duration = Duration::from_secs(4);
-/// For how long a stall that a member came back from makes a server more patient.
-pub(crate) const STALL_REMEMBERED_FOR: Duration = Duration::from_secs(600);
+/// For how long a process counts as starting, and a path that has left a relay as unsettled.
+pub(crate) const SETTLES_IN: Duration = Duration::from_secs(4);
+/// How long a process that is starting may take to answer.
+pub(crate) const STARTING_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for one that is behind a relay, or lately was: time to lose it and connect by a slow path.
+pub(crate) const RELAYED_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How late a server must be for its own timer to conclude that it was stalled.
+pub(crate) const STALLED_AFTER: Duration = Duration::from_millis(50);
+/// One stall counts for a quarter of the timeout, and for this at most.
+pub(crate) const LONGEST_COUNTED_STALL: Duration = Duration::from_millis(250);
 /// For how long a pause that a member came back from makes a server more patient.
 pub(crate) const PAUSE_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 /// A timer or an answer may be this late on a machine that has room to spare.
@@ -117,7 +109,7 @@ pub(crate) const TIMER_PERIOD: Duration = Duration::from_millis(50);
 pub(crate) const LATENESS_HALVES_IN: Duration = Duration::from_secs(1);
 /// Timeouts grow in proportion to any lateness beyond this. Saturated hosts whose pongs were 3 to 20 ms
 /// late on average went silent for up to a second.
-const BORNE_LATENESS: Duration = Duration::from_millis(5);
+pub(crate) const BORNE_LATENESS: Duration = Duration::from_millis(5);
 
 /// On the rows, a pass is followed by at least this long for each frame: a few times what it cost.
 pub(crate) const TICK_FOR_EACH_FRAME: Duration = Duration::from_micros(70);
@@ -155,11 +147,10 @@ impl Default for Timing {
 }
 
 impl Timing {
-    /// A question is asked twice before its time is up. Beyond that, the beat does not quicken with
-    /// less patience. It has a ceiling, so that much patience does not also put off every join.
+    /// The beat has a ceiling, so that much patience does not also put off every join.
     pub fn new(evict_after: Duration) -> Timing {
         let beat = (evict_after / 5).clamp(Duration::from_millis(100), Duration::from_secs(1));
-        Timing { evict_after, beat: beat.min(evict_after / 2).max(Duration::from_millis(1)) }
+        Timing { evict_after, beat }
     }
 
     /// How long to wait for what takes some work, and not only an answer (500 ms).
@@ -167,76 +158,35 @@ impl Timing {
         self.evict_after.max(5 * self.beat)
     }
 
-    /// The same for an answer from a majority whose round trip is `distance` (200 ms more than that,
-    /// and between 500 ms and 1.5 s).
-    pub fn long_wait_at(self, distance: Duration) -> Duration {
-        (distance + 2 * self.beat).clamp(self.long_wait(), self.most_patience())
-    }
-}
-
-/// Patience.
-impl Timing {
-    /// How long a member may take to answer, given the [slowness](crate::slowness) (200 ms to 1.5 s).
-    pub fn timeout(self, lateness: Duration, longest_pause: Duration) -> Duration {
+    /// How long a member may take to answer (200 ms to 1.5 s). That is twice the `longest` that a healthy
+    /// one is known to need, for a pause or for its distance, and grows in proportion to the `lateness`.
+    pub fn timeout(self, lateness: Duration, longest: Duration) -> Duration {
         let factor = lateness.div_duration_f64(BORNE_LATENESS);
         let for_load = self.evict_after.min(EVICT_AFTER).mul_f64(factor);
-        for_load.max(2 * longest_pause).clamp(self.evict_after, self.most_patience())
+        for_load.max(2 * longest).clamp(self.evict_after, self.longest_timeout())
     }
 
-    /// How long a process that has just started may take to answer (1 s).
-    pub fn starting_patience(self) -> Duration {
-        self.evict_after.max(10 * self.beat)
-    }
-
-    /// How long one that is reached through a relay may take (1 s). That is time to find that the relay
-    /// has failed, and to connect by a slow path.
-    pub fn relayed_patience(self) -> Duration {
-        self.starting_patience()
-    }
-
-    /// The most that congestion or stalls can earn (1.5 s).
-    pub fn most_patience(self) -> Duration {
+    /// The most that it grows to (1.5 s).
+    pub fn longest_timeout(self) -> Duration {
         3 * self.long_wait()
-    }
-
-    /// The most that one late pong adds to the measure of congestion (25 ms).
-    pub fn longest_counted_lateness(self) -> Duration {
-        self.beat / 4
-    }
-
-    /// When an answer that may take `patience` is overdue (50 ms). The asker then raises the alarm,
-    /// and looks for a relay. Both add to the load, so patience that was earned puts them off.
-    pub fn overdue_after(self, patience: Duration) -> Duration {
-        self.beat.mul_f64(patience.div_duration_f64(self.evict_after) / 2.0)
-    }
-
-    /// How late a server must be for its own timer to conclude that it was stalled (50 ms).
-    pub fn stalled_after(self) -> Duration {
-        self.beat / 2
-    }
-
-    /// How much of one wait a server may put down to its own stalls (1 s).
-    pub fn most_excused(self) -> Duration {
-        10 * self.beat
-    }
-
-    /// The most of that which one stall uses up, however long it is (250 ms).
-    pub fn longest_counted_stall(self) -> Duration {
-        self.most_excused() / 4
     }
 }
 
 /// Links.
 impl Timing {
-    /// How often every link is looked over (500 ms). It is a whole number of beats, so that this
-    /// shares its wake-up with the groups' own.
+    /// How often every link is looked over (500 ms). That may wait for a group's next wake-up.
     pub fn link_review_interval(self) -> Duration {
         5 * self.beat
     }
 
+    /// How long a ping may wait before a relay is sought (50 ms more than three times the `lateness`).
+    pub fn pong_overdue_after(self, lateness: Duration) -> Duration {
+        self.beat / 2 + (3 * lateness).min(SLOWEST_REDIAL)
+    }
+
     /// How long most peers may be silent before a server dials them afresh (100 ms).
-    pub fn rescue_dial_after(patience: Duration, round_trip: Duration) -> Duration {
-        (patience / 2).min(REDIAL_UNANSWERED / 2) + 2 * round_trip
+    pub fn rescue_dial_after(timeout: Duration, round_trip: Duration) -> Duration {
+        (timeout / 2).min(REDIAL_UNANSWERED / 2) + 2 * round_trip
     }
 
     /// How long a dial may take to connect if it is to replace a connection with this round trip
@@ -255,11 +205,6 @@ impl Timing {
     /// offer may also have waited for a pause, so there is a limit to what that adds.
     pub fn relayed_dial(self, patience: Duration, way_round: Duration) -> Duration {
         self.long_wait().max(patience).min(CONNECT_TIMEOUT) + (4 * way_round).min(CONNECT_TIMEOUT)
-    }
-
-    /// When the answer to such a dial's hello is overdue (100 ms more than four times `way_round`).
-    pub fn relayed_hello_overdue_after(self, way_round: Duration) -> Duration {
-        self.beat + 4 * way_round
     }
 
     /// For how long a hub's pongs must stand out before the rows are called for (300 ms).
@@ -298,22 +243,41 @@ impl Timing {
         self.beat
     }
 
-    /// How long a member that may take `patience` can hold up a chunk before it is asked whether it is
-    /// there, and how often it is then asked (25 ms). On congested machines every chunk takes longer than
-    /// that, and if every sender asked everyone, they would stay congested.
-    pub fn awaited_after(self, patience: Duration) -> Duration {
-        self.overdue_after(patience) / 2
+    /// When an answer that may take `timeout` is overdue, and its asker raises the alarm (a quarter of that).
+    pub fn overdue_after(self, timeout: Duration) -> Duration {
+        self.question_interval(Duration::ZERO)
+            .mul_f64(timeout.div_duration_f64(self.evict_after) / 2.0)
     }
 
-    /// How long an opinion counts (300 ms).
-    pub fn opinion_lasts(self) -> Duration {
-        3 * self.beat
+    /// How long a member can hold up a chunk before it is asked whether it is there, and how often it is
+    /// then asked (an eighth of the `timeout`). Healthy chunks may take 10 ms, and must cause no questions.
+    pub fn awaited_after(self, timeout: Duration) -> Duration {
+        (self.overdue_after(timeout) / 2).max(Duration::from_millis(15).min(timeout / 2))
+    }
+
+    /// How often a question is repeated (100 ms, or four times the `lateness` up to 500 ms).
+    pub fn question_interval(self, lateness: Duration) -> Duration {
+        let usual = self.beat.min(self.evict_after / 2).max(SHORTEST_EVICT_AFTER);
+        usual.max((4 * lateness).min(SLOWEST_REDIAL))
+    }
+
+    /// How old an answer may be and still end a minority (500 ms), if it has come a long `distance`
+    /// (200 ms more than that).
+    pub fn answer_lasts(self, distance: Duration) -> Duration {
+        let interval = self.question_interval(Duration::ZERO);
+        let usual = self.evict_after.max(5 * interval);
+        (distance + 2 * interval).clamp(usual, 3 * usual)
+    }
+
+    /// How long an opinion counts (300 ms, or three intervals between questions).
+    pub fn opinion_lasts(self, lateness: Duration) -> Duration {
+        3 * self.beat.max(self.question_interval(lateness))
     }
 
     /// A member that is asked each beat, and is not heard for this long, is not merely far away (250 ms).
     /// One such gap before its last frame and one after it add up to a long wait.
     pub fn break_in_hearing(self) -> Duration {
-        self.long_wait() / 2
+        self.answer_lasts(Duration::ZERO) / 2
     }
 
     /// How long a member may lack direct paths before that counts against it (500 ms). Relays are
@@ -349,32 +313,15 @@ impl Timing {
         self.long_wait() - self.behind_lag()
     }
 
-    /// How much longer it may stay behind if the others are busy too, but do catch up (2 s). A member
-    /// that is blamed for chunks that do not get through has as long. One that has been behind does not
-    /// count as keeping up for as long.
+    /// How much longer it may stay behind if the others are busy too, but do catch up (2 s). One that has
+    /// been behind does not count as keeping up for as long.
     pub fn streak_borne(self) -> Duration {
         20 * self.beat
     }
 
-    /// How long it may be blamed while a majority lags (ten times the `slowest_answer`, and 2 to 10 s).
-    /// Each hop of a chunk, and of its acknowledgement, may take as long as an answer does.
-    pub fn blockage_borne_in_overload(self, slowest_answer: Duration) -> Duration {
-        slowest_answer.saturating_mul(10).clamp(self.streak_borne(), 5 * self.streak_borne())
-    }
-
-    /// How long a member may acknowledge none of a sender's chunks before it is blamed (1 s).
-    pub fn blocked_after(self) -> Duration {
-        2 * self.long_wait()
-    }
-
-    /// The same if frames are trickling to it or from it (10 s).
-    pub fn trickle_borne(self) -> Duration {
-        10 * self.blocked_after()
-    }
-
-    /// How often a member says that frames trickle in (500 ms). Each time puts off blame for twice as long.
-    pub fn trickle_told_every(self) -> Duration {
-        self.blocked_after() / 2
+    /// How long a member may acknowledge none of a sender's chunks, while a majority does (10 s).
+    pub fn unreached_after(self) -> Duration {
+        20 * self.long_wait()
     }
 }
 
@@ -396,50 +343,15 @@ impl Timing {
         ahead.min(8) as u32 * self.beat
     }
 
-    /// How long each phase of a ballot may take (500 ms, or more at a `distance` of over 300 ms).
-    /// Members that are slow to promise get this long once in each flush.
-    pub fn phase_timeout(self, distance: Duration) -> Duration {
-        self.long_wait_at(distance)
-    }
-
     /// How long even a ballot that follows another waits for every promise (100 ms, or 50 ms more than twice
-    /// the `distance` of a majority). A promise follows its author's chunks, which may cost it a round trip.
+    /// the `distance`). A promise follows its author's chunks, which may cost it a round trip.
     pub fn promise_due_after(self, distance: Duration) -> Duration {
-        (2 * distance + self.beat / 2).clamp(self.beat, self.phase_timeout(distance))
-    }
-
-    /// The longest round trip that is waited out for a member whom no majority needs (750 ms).
-    /// Its first stable send takes some four more.
-    pub fn farthest_straggler(self) -> Duration {
-        3 * self.long_wait() / 2
+        (2 * distance + self.beat / 2).clamp(self.beat, self.longest_timeout())
     }
 
     /// How long the accept phase may take if a holder of the cut has crashed (25 ms).
     pub fn phase_timeout_without_holder(self) -> Duration {
         self.beat / 4
-    }
-
-    /// How long a member that has promised waits for its coordinator, which may itself be waiting
-    /// for a straggler (600 ms).
-    pub fn coordinator_timeout(self, distance: Duration) -> Duration {
-        self.phase_timeout(distance) + self.beat
-    }
-
-    /// For how long after a flush falls due it waits for the promise of a member that is reached through
-    /// a relay (1.3 s). That is as long as any straggler has if the last in line leads.
-    pub fn relayed_grace(self) -> Duration {
-        self.turn_to_coordinate(MAX_MEMBERS) + self.long_wait()
-    }
-
-    /// For how long after a return to the direct path a member still has that grace (4 s). A path that has
-    /// clogged again may go untested for a second, and the grace must not lapse during the flush.
-    pub fn return_on_trial_for(self) -> Duration {
-        4 * self.relayed_patience()
-    }
-
-    /// How long a member waits that lets all the others coordinate first (1.4 s).
-    pub fn turn_after_all_others(self, distance: Duration) -> Duration {
-        self.turn_to_coordinate(MAX_MEMBERS) + self.coordinator_timeout(distance)
     }
 
     /// How long a coordinator rests after it has been outbid or unanswered `setbacks` times before
@@ -615,13 +527,14 @@ impl Timing {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::view::MAX_MEMBERS;
 
     /// Promise 5: once crashes stop and a majority can talk, a view is installed within this long.
     const PROMISED: Duration = Duration::from_secs(5);
 
     /// From a member's going silent, on the most congested link, until every member has a verdict.
     fn detection(timing: Timing) -> Duration {
-        let patience = timing.most_patience();
+        let patience = timing.longest_timeout();
         timing.ring_interval() + timing.overdue_after(patience) + patience + timing.beat
     }
 
@@ -629,8 +542,7 @@ mod tests {
     fn flush(timing: Timing) -> Duration {
         // The wait for everyone to answer overlaps with the wait for its turn.
         let turn = timing.turn_to_coordinate(MAX_MEMBERS).max(timing.long_wait());
-        let phase = timing.phase_timeout(Duration::ZERO);
-        (turn + phase).max(timing.relayed_grace()) + phase
+        (turn + timing.long_wait()).max(timing.longest_timeout()) + timing.beat
     }
 
     /// These sums count the waiting, and take round trips to be short. The simulator holds whole
@@ -642,27 +554,8 @@ mod tests {
         // A coordinator's rest ends by the clock, so it overlaps with detection. A member that is
         // cut off from most, but not all, gets a long wait more.
         let total = (detection(timing) + timing.long_wait()).max(longest_rest) + flush(timing);
-        assert_eq!([detection(timing), flush(timing)].map(|it| it.as_millis()), [2275, 1800]);
+        assert_eq!([detection(timing), flush(timing)].map(|it| it.as_millis()), [2275, 1600]);
         assert!(total <= PROMISED, "{total:?}");
-    }
-
-    /// The first to ask may be stalled again and again, and so may those whom its alarm reaches.
-    #[test]
-    fn a_throttled_majority_finds_a_member_silent_within_the_five_seconds() {
-        let timing = Timing::default();
-        let total = detection(timing) + 2 * timing.most_excused();
-        assert!(total + timing.long_wait() <= PROMISED, "{total:?}");
-    }
-
-    #[test]
-    fn a_member_that_passes_no_data_is_dropped_within_the_five_seconds() {
-        let timing = Timing::default();
-        let found = timing.blocked_after() + timing.streak_borne() + 2 * timing.beat;
-        assert!(
-            found > detection(timing),
-            "a member that is only paused is judged by its patience"
-        );
-        assert!(found + flush(timing) <= PROMISED, "{found:?}");
     }
 
     #[test]
@@ -688,12 +581,12 @@ mod tests {
     fn timeouts_outlast_what_they_wait_for_even_with_less_patience() {
         for timing in [50, 200, 500, 5000, 60_000].map(|ms| Timing::new(Duration::from_millis(ms)))
         {
-            assert!(timing.opinion_lasts() > 2 * timing.beat, "one may be lost");
+            assert!(timing.opinion_lasts(Duration::ZERO) > 2 * timing.beat, "one may be lost");
+            assert!(timing.long_wait() > 2 * timing.beat, "a vote is asked for again");
             assert!(
-                timing.phase_timeout(Duration::ZERO) > 2 * timing.beat,
-                "a vote is asked for again"
+                timing.evict_after >= 2 * timing.question_interval(Duration::ZERO),
+                "the accused is asked twice"
             );
-            assert!(timing.evict_after >= 2 * timing.beat, "the accused is asked twice");
             assert!(timing.behind_borne() > timing.beat, "the others hear of it first");
             assert!(timing.standing_lasts() > 2 * timing.inquiry_interval(), "one may be lost");
             assert!(timing.caller_remembered_for() > timing.claim_interval());

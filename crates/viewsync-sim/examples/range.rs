@@ -47,7 +47,13 @@ impl Condition {
     }
 
     /// The time to a view without the victim, and whether any other member was ever dropped.
-    fn play(self, size: usize, rank: usize, crashes: bool, load: Option<Load>) -> Checked<(Micros, bool)> {
+    fn play(
+        self,
+        size: usize,
+        rank: usize,
+        crashes: bool,
+        load: Option<Load>,
+    ) -> Checked<(Micros, bool)> {
         let mut layout = Layout::plain(size, Delivery::OnReceipt);
         if let Condition::EveryPathKbPerSecond(kb) = self {
             layout.wiring.latency = THIN_PATH_DELAY;
@@ -57,7 +63,9 @@ impl Condition {
         let all = Vec::from_iter(world.servers());
         match self {
             Condition::AllRoundTripsMs(ms) => world.set_paths(&all, &all, Path::Slow(ms * MS / 2)),
-            Condition::OneMembersRoundTripMs(ms) => world.set_paths(&[1], &all, Path::Slow(ms * MS / 2)),
+            Condition::OneMembersRoundTripMs(ms) => {
+                world.set_paths(&[1], &all, Path::Slow(ms * MS / 2))
+            }
             _ => {}
         }
         all.iter().for_each(|&server| world.start(server, Disk::Empty));
@@ -68,14 +76,19 @@ impl Condition {
         while world.now() < 21 * SECOND {
             self.step(&mut world)?;
         }
-        if crashes { world.crash(victim) } else { world.vanish(victim) }
+        if crashes {
+            world.crash(victim)
+        } else {
+            world.vanish(victim)
+        }
         let failed_at = world.now();
         while world.latest_view(0).is_some_and(|it| world.servers_of(it).contains(&victim))
             && world.now() - failed_at < GIVEN_UP_AFTER
         {
             self.step(&mut world)?;
         }
-        let has_all = |members: Vec<usize>| all.iter().all(|it| *it == victim || members.contains(it));
+        let has_all =
+            |members: Vec<usize>| all.iter().all(|it| *it == victim || members.contains(it));
         Ok((world.now() - failed_at, !world.history(0).all(|it| has_all(world.servers_of(it)))))
     }
 }
@@ -90,13 +103,18 @@ fn main() -> io::Result<()> {
     for condition in conditions {
         let (mut longest, mut needless) = (0, 0);
         for (size, rank) in [3, 5, 12].into_iter().flat_map(|size| [(size, 0), (size, size - 1)]) {
-            for (crashes, load) in [true, false].map(|it| [(it, None), (it, Some(LIGHT))]).concat() {
-                let (took, dropped) = condition.play(size, rank, crashes, load).expect("it is safe");
+            for (crashes, load) in [true, false].map(|it| [(it, None), (it, Some(LIGHT))]).concat()
+            {
+                let (took, dropped) =
+                    condition.play(size, rank, crashes, load).expect("it is safe");
                 (longest, needless) = (longest.max(took), needless + u32::from(dropped));
             }
         }
         let seconds = longest as f64 / SECOND as f64;
-        writeln!(io::stdout(), "{condition:?}: {seconds:.1} s, {needless} dropped a healthy member")?;
+        writeln!(
+            io::stdout(),
+            "{condition:?}: {seconds:.1} s, {needless} dropped a healthy member"
+        )?;
     }
     Ok(())
 }

@@ -97,9 +97,7 @@ fn every_server_is_in_or_gone_in_time_beside_a_leaver() {
     [10_800_049_046, 10_800_051_506].into_iter().for_each(assert_recovers_in_time);
 }
 
-/// The member that is to be dropped outbids the ballot that would drop it.
 #[test]
-#[should_panic(expected = "no new send is stable")]
-fn known_issue_a_starved_majority_drops_a_member_that_passes_no_data_and_outbids_it_in_time() {
+fn a_starved_majority_drops_a_member_that_passes_no_data_and_outbids_it_in_time() {
     assert_recovers_in_time(10_400_240_514);
 }

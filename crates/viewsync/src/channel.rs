@@ -126,31 +126,31 @@ impl Channel {
     }
 
     /// How late this server's timers or its peers' answers have lately been. It is zero unless processors
-    /// or the network are short, at most 250 ms, and halves each second. Distance, a single pause and a
+    /// or the network are short, at most 500 ms, and halves each second. Distance, a single pause and a
     /// single slow peer add nothing.
     pub fn lateness(&self) -> Duration {
         self.server.lock().map_or(Duration::ZERO, |state| state.node.lateness(self.server.now()))
     }
 
-    /// What most of the latest round trips to servers that share no group with this one have taken at
-    /// least, or zero if there have been few in ten seconds. A server that does not answer has no part in it,
-    /// and a round trip that only repeats the fastest on its connection is distance, and counts as zero.
-    /// So a request that takes long by this measure is worth sending elsewhere, and one that does not is not.
+    /// The earlier name of [`Channel::lateness`].
     pub fn usual_round_trip(&self) -> Duration {
-        let state = self.server.lock();
-        state.map_or(Duration::ZERO, |state| state.node.usual_round_trip(self.server.now()))
+        self.lateness()
     }
 
     /// Whether that is 20 ms or more, and this server has been kept from running in the last two seconds.
-    /// It is then load, and not distance, that makes it long.
     pub fn is_starved(&self) -> bool {
-        self.server.lock().is_some_and(|state| state.node.is_starved(self.server.now()))
+        let now = self.server.now();
+        self.lateness() >= Duration::from_millis(20)
+            && self
+                .server
+                .lock()
+                .is_some_and(|it| it.node.has_stalled_since(now, now - Duration::from_secs(2)))
     }
 
-    /// Whether half of the latest servers to answer have said that others are slow to answer them too.
-    /// If this one is starved and they have not, the trouble is its own.
+    /// Whether half of this server's peers say that they are late too. If it is starved and they do not,
+    /// the trouble is its own.
     pub fn are_others_congested(&self) -> bool {
-        self.server.lock().is_some_and(|state| state.node.are_guests_congested())
+        self.server.lock().is_some_and(|state| state.node.are_peers_late())
     }
 
     /// The quickest round trip on the present connection to this server, or zero if there is none.

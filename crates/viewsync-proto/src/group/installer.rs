@@ -9,9 +9,7 @@ use super::flush::{ClosedView, Repair};
 use super::join::Donor;
 use crate::name::Name;
 use crate::ranks::Rank;
-use crate::stall::{Excused, Stall};
-use crate::time::Time;
-use crate::timing::Timing;
+use crate::time::{Time, Uptime};
 use crate::view::ViewId;
 use crate::wire::{InView, Malformed, Opinion, Pace, Pieces, Tone};
 
@@ -34,17 +32,17 @@ pub(super) struct Installer {
 /// chunks give such chances without limit.
 #[derive(Default)]
 struct Hope {
-    since: Time,
+    /// `None` until the next poll.
+    since: Option<Uptime>,
     /// When the last chunk came.
     progressed_at: Time,
-    excused: Excused,
     /// The servers whose connections have given it a chance since then.
     connected: BTreeSet<Name>,
 }
 
 impl Hope {
     fn new(now: Time) -> Hope {
-        Hope { since: now, progressed_at: now, ..Hope::default() }
+        Hope { progressed_at: now, ..Hope::default() }
     }
 }
 
@@ -82,17 +80,12 @@ impl Installer {
         self.flush_began
     }
 
-    pub fn handle_reconnect(&mut self, now: Time, closed: &ClosedView, server: &Name) {
+    pub fn handle_reconnect(&mut self, now: Uptime, closed: &ClosedView, server: &Name) {
         let views = [closed.view(), &closed.decision().next];
         let may_hold_cut = views.iter().any(|view| view.rank_of_server(server).is_some());
         if may_hold_cut && self.hope.connected.insert(server.clone()) {
-            (self.hope.since, self.hope.excused) = (now, Excused::default());
+            self.hope.since = Some(now);
         }
-    }
-
-    pub fn restart_clocks(&mut self, stall: Stall, timing: Timing) {
-        self.hope.since = self.hope.excused.restart(self.hope.since, stall, timing);
-        self.paces.handle_stall(stall);
     }
 
     /// Answers a question about the view that it is fetching the cut for. A large cut may take
@@ -106,7 +99,7 @@ impl Installer {
     }
 
     pub fn is_hopeful(&self, cx: &Context) -> bool {
-        cx.now - self.hope.since < cx.timing().fetch_hopeless_after()
+        self.hope.since.is_none_or(|it| cx.uptime() - it < cx.timing().fetch_hopeless_after())
     }
 
     pub fn handle_repair(
@@ -137,6 +130,7 @@ impl Installer {
             if progressed_at > self.hope.progressed_at {
                 self.hope = Hope::new(progressed_at);
             }
+            self.hope.since.get_or_insert(cx.uptime());
             let deadline = progressed_at + cx.timing().fetch_timeout();
             cx.wake_at(deadline);
             if cx.now >= deadline {
@@ -249,7 +243,7 @@ mod tests {
         for (server, is_hopeful) in
             [("stranger".parse().unwrap(), false), (name(A), true), (name(A), false)]
         {
-            scene.installer.handle_reconnect(scene.rig.now, &scene.closed, &server);
+            scene.installer.handle_reconnect(scene.rig.cx().uptime(), &scene.closed, &server);
             assert_eq!(scene.is_hopeful(), is_hopeful);
             scene.poll_after(2000);
         }
@@ -259,9 +253,7 @@ mod tests {
     fn one_stall_does_not_end_hope_however_long_it_is() {
         let mut scene = Scene::new();
         scene.poll_after(0);
-        scene.rig.wait(60_000);
-        let stall = Stall { woke_at: scene.rig.now, length: std::time::Duration::from_secs(60) };
-        scene.installer.restart_clocks(stall, Timing::default());
+        scene.rig.stall(60_000);
         for (wait, is_hopeful) in [(0, true), (1999, true), (1, false)] {
             scene.poll_after(wait);
             assert_eq!(scene.is_hopeful(), is_hopeful);

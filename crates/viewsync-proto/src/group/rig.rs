@@ -62,12 +62,13 @@ impl Rig {
         };
         let rng = fastrand::Rng::with_seed(1);
         let mut links = Links::new(&config, 1, rng.clone());
-        links.set_peers(now, vec![view.configuration.roster.iter().cloned().collect()]);
+        let uptime = links.clock.read(now);
+        links.set_peers(uptime, vec![view.configuration.roster.iter().cloned().collect()]);
         let connect = |rank| {
-            let (id, mut hello) = (links.handle_accepted(now, None), Vec::new());
+            let (id, mut hello) = (links.handle_accepted(uptime, None), Vec::new());
             Hello { cluster: name(A), server: name(rank), process: 1, generation: 1, via: None }
                 .encode(&mut hello);
-            links.handle_bytes(now, id, &hello, |_, _, _, _, _| Ok(()));
+            links.handle_bytes(uptime, id, &hello, |_, _, _, _, _| Ok(()));
             links.poll_transmit(id, &mut VecDeque::new());
             (rank, id)
         };
@@ -97,6 +98,13 @@ impl Rig {
 
     pub fn wait(&mut self, millis: u64) {
         self.now = self.now + Duration::from_millis(millis);
+    }
+
+    /// As [`Rig::wait`], but this server does not run meanwhile.
+    pub fn stall(&mut self, millis: u64) {
+        self.links.clock.sleep_until(self.now, Duration::ZERO);
+        self.wait(millis);
+        self.links.clock.wake(self.now);
     }
 
     /// How many milliseconds from now the last poll asked to be woken.

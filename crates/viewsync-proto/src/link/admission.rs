@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use super::Links;
 use super::peer::Peer;
 use crate::name::Name;
-use crate::time::Time;
+use crate::time::Uptime;
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -52,7 +52,7 @@ impl Links {
     }
 
     /// Follow it with [`Links::set_peers`].
-    pub fn set_fleet(&mut self, now: Time, fleet: BTreeSet<Name>) {
+    pub fn set_fleet(&mut self, now: Uptime, fleet: BTreeSet<Name>) {
         let admission = &mut self.admission;
         admission.dropped.append(&mut admission.fleet);
         admission.dropped.retain(|server| !fleet.contains(server));
@@ -69,7 +69,7 @@ impl Links {
     }
 
     /// Keeps connections to these servers. Others of the fleet have to call, and are only guests.
-    pub fn set_peers(&mut self, now: Time, groups: Vec<BTreeSet<Name>>) {
+    pub fn set_peers(&mut self, now: Uptime, groups: Vec<BTreeSet<Name>>) {
         let mut wanted: BTreeSet<Name> = groups.iter().flatten().cloned().collect();
         self.relaying.groups = groups;
         wanted.retain(|server| *server != self.me.server && !self.is_barred(server));
@@ -88,7 +88,7 @@ impl Links {
     /// Forgets the other peers, and closes their connections.
     fn keep_peers(
         &mut self,
-        now: Time,
+        now: Uptime,
         mut keep: impl FnMut(&Admission, &Name, &mut Peer) -> bool,
     ) {
         let mut unwanted = Vec::new();

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use crate::name::Name;
-use crate::time::Time;
-use crate::wire::{Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Hello};
+use crate::time::Uptime;
+use crate::wire::{Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Hello, probe_bytes};
 
 /// A peer that leaves this much of our control traffic unread loses its connection.
 const MAX_URGENT_BYTES: usize = 1 << 20;
@@ -47,9 +47,9 @@ pub(super) struct Connection {
     pub via: Option<Name>,
     pub generation: u64,
     /// When our hello was sent, until the peer has shown that it has read it.
-    pub greeted_at: Option<Time>,
+    pub greeted_at: Option<Uptime>,
     /// When it is closed, unless it is open by then.
-    pub deadline: Time,
+    pub deadline: Uptime,
     pub deframer: Deframer,
     pub output: Output,
 }
@@ -68,11 +68,14 @@ pub(super) struct Output {
     pub announced: bool,
     /// Whether some lane is waiting for room.
     pub awaited: bool,
+    /// The most that one of its packets carries, if the driver has said.
+    pub segment_bytes: usize,
+    pub padded_at: Uptime,
 }
 
 impl Output {
     pub fn push_hello(&mut self, hello: &Hello) {
-        hello.encode(&mut self.urgent);
+        hello.encode_padded(probe_bytes(self.segment_bytes), &mut self.urgent);
     }
 
     /// False if the peer has stopped reading.

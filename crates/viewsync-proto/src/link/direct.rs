@@ -14,10 +14,9 @@ use super::connection::Output;
 use super::peer::Peer;
 use crate::action::ConnectionId;
 use crate::name::Name;
-use crate::time::Time;
+use crate::time::Uptime;
 use crate::timing::{
-    CALL_AGAIN_AFTER, CALL_LASTS, CALL_UNANSWERED, CONNECT_TIMEOUT, GUESTS_SEEM_SLOW,
-    REASSURE_EVERY, REDIAL_UNANSWERED,
+    CALL_AGAIN_AFTER, CALL_LASTS, CALL_UNANSWERED, CONNECT_TIMEOUT, REDIAL_UNANSWERED,
 };
 use crate::wire::{Envelope, Frame, Head, Malformed, Pieces};
 
@@ -46,7 +45,7 @@ pub struct Direct {
 }
 
 impl Peer {
-    pub(super) fn is_undeliverable(&self, now: Time) -> bool {
+    pub(super) fn is_undeliverable(&self, now: Uptime) -> bool {
         self.called_at.is_some_and(|at| now - at < CALL_UNANSWERED)
             && self.silent_for(now) >= REDIAL_UNANSWERED
     }
@@ -54,18 +53,13 @@ impl Peer {
 
 impl Links {
     /// Dials the server if need be. Call it again while waiting for a reply, so that silence is noticed.
-    pub fn reach(&mut self, now: Time, server: &Name) -> Reach {
+    pub fn reach(&mut self, now: Uptime, server: &Name) -> Reach {
         if self.is_barred(server) || *server == self.me.server {
             return Reach::Unreachable;
         }
         let patience = self.call_patience(now);
-        // While guests seem slow even a busy one is pinged, or nothing would show that they no longer are.
-        let is_in_doubt = self.usual_round_trip(now) >= GUESTS_SEEM_SLOW;
-        let is_quiet = |peer: &Peer| {
-            now - peer.heard_at >= self.timing.beat
-                || peer.is_due_a_test(now)
-                || peer.is_guest && is_in_doubt
-        };
+        let is_quiet =
+            |peer: &Peer| now - peer.heard_at >= self.timing.beat || peer.is_due_a_test(now);
         let silent_for = match self.peers.get(server).is_some_and(is_quiet) {
             true => self.watch(now, server),
             false => Duration::ZERO,
@@ -89,7 +83,7 @@ impl Links {
 
     pub fn send_direct(
         &mut self,
-        now: Time,
+        now: Uptime,
         id: ConnectionId,
         envelope: Envelope,
         payload: &Bytes,
@@ -120,26 +114,6 @@ impl Links {
         self.connections.get(&id).is_none_or(|it| it.output.has_room_for_message(bytes))
     }
 
-    /// Part of a frame has come. A guest hears nothing else from this server, and on a slow path its
-    /// ping waits behind its own request. It would take that for silence. Others are told only of a frame
-    /// that trickles, so that they can let it finish.
-    pub(super) fn reassure(&mut self, now: Time, server: &Name) {
-        let is_due = |peer: &&mut Peer| {
-            (peer.is_guest || peer.trickled_at == Some(now))
-                && now - peer.reassured_at >= REASSURE_EVERY
-        };
-        if let Some(peer) = self.peers.get_mut(server).filter(is_due) {
-            peer.reassured_at = now;
-            self.send(server, Frame::new(&Head::Receiving));
-        }
-    }
-
-    pub(super) fn handle_receiving(&mut self, now: Time, server: &Name) {
-        if let Some(peer) = self.peers.get_mut(server) {
-            peer.setbacks.note_slow_frame(now);
-        }
-    }
-
     pub(super) fn handle_direct(
         &mut self,
         from: &Name,
@@ -154,7 +128,7 @@ impl Links {
     }
 
     /// Hangs up on the guests for which there has lately been no message.
-    pub(super) fn end_idle_calls(&mut self, now: Time) {
+    pub(super) fn end_idle_calls(&mut self, now: Uptime) {
         let mut idle = Vec::new();
         self.peers.retain(|_, peer| {
             let is_over = peer.called_at.take_if(|at| now - *at >= CALL_LASTS).is_some();
@@ -181,7 +155,7 @@ mod tests {
     fn with_guest(me: &str, guest: &str) -> (Links, ConnectionId) {
         let [me, guest] = [me, guest].map(|name| name.parse::<Name>().unwrap());
         let (mut links, start) =
-            (Links::new(&Config::of(me), 1, fastrand::Rng::with_seed(1)), Time::default());
+            (Links::new(&Config::of(me), 1, fastrand::Rng::with_seed(1)), Uptime::default());
         links.set_fleet(start, [guest.clone()].into());
         let (id, mut hello) = (links.handle_accepted(start, None), Vec::new());
         Hello { server: guest.clone(), ..links.me.clone() }.encode(&mut hello);
@@ -200,7 +174,7 @@ mod tests {
     #[test]
     fn a_request_that_takes_seconds_to_cross_is_not_taken_for_silence() {
         let ((mut asker, out), (mut owner, back)) = (with_guest("x", "a"), with_guest("a", "x"));
-        let mut now = Time::default();
+        let mut now = Uptime::default();
         asker.send_direct(now, out, Envelope::Request(1, 1), &vec![0; 200_000].into());
         for bytes in output(&mut asker, out).chunks(5000) {
             now = now + Duration::from_millis(100);
@@ -217,7 +191,7 @@ mod tests {
 
     #[test]
     fn one_way_messages_that_do_not_fit_are_dropped_and_replies_are_kept() {
-        let (large, now) = (Bytes::from(vec![0; 256 << 10]), Time::default());
+        let (large, now) = (Bytes::from(vec![0; 256 << 10]), Uptime::default());
         for (envelope, sent) in [(Envelope::OneWay(1), 59), (Envelope::Reply(1), 100)] {
             let (mut links, id) = with_guest("a", "x");
             (0..100).for_each(|_| links.send_direct(now, id, envelope, &large));
@@ -229,7 +203,7 @@ mod tests {
     /// Each of its requests is put off with a few bytes, which take about a hundred while they wait.
     #[test]
     fn a_peer_that_asks_and_never_reads_is_hung_up_on() {
-        let ((mut links, id), now) = (with_guest("a", "x"), Time::default());
+        let ((mut links, id), now) = (with_guest("a", "x"), Uptime::default());
         for number in 0..1 << 18 {
             links.send_direct(now, id, Envelope::Deferred(number), &Bytes::new());
             assert!(links.is_open(id) || number > 1 << 16);
@@ -240,7 +214,7 @@ mod tests {
     /// A cache server that has just left a group still has a route that names it as an owner.
     #[test]
     fn a_server_does_not_dial_itself() {
-        let ((mut links, _), now) = (with_guest("a", "x"), Time::default());
+        let ((mut links, _), now) = (with_guest("a", "x"), Uptime::default());
         let me = links.me.server.clone();
         links.set_fleet(now, links.peers.keys().chain([&me]).cloned().collect());
         assert_eq!(links.reach(now, &me), Reach::Unreachable);
@@ -250,7 +224,7 @@ mod tests {
     #[test]
     fn a_guest_whose_queue_is_overflowed_by_the_ping_of_a_call_is_dialled_afresh() {
         let [me, guest] = ["a", "x"].map(|name| name.parse::<Name>().unwrap());
-        let (start, later) = (Time::default(), Time::default() + Duration::from_secs(1));
+        let (start, later) = (Uptime::default(), Uptime::default() + Duration::from_secs(1));
         let mut links = Links::new(&Config::of(me), 1, fastrand::Rng::with_seed(1));
         links.set_fleet(start, [guest.clone()].into());
         let (id, mut hello) = (links.handle_accepted(start, None), Vec::new());

@@ -13,7 +13,7 @@ use super::peer::Peer;
 use super::{Links, Notice, Source};
 use crate::action::{Action, Closed, ConnectionId, Relay};
 use crate::name::Name;
-use crate::time::Time;
+use crate::time::Uptime;
 use crate::timing::{
     CONNECT_TIMEOUT, HELLO_TIMEOUTS, LINGER, LONGEST_HANDSHAKE, OVERTAKEN_DIAL_LASTS,
     TURNED_AWAY_FOR,
@@ -21,7 +21,13 @@ use crate::timing::{
 use crate::wire::{Hello, MOST_TURNED_AWAY, UNVERIFIED_CALLER};
 
 impl Links {
-    pub(super) fn dial(&mut self, now: Time, server: &Name, timeout: Duration, via: Option<Relay>) {
+    pub(super) fn dial(
+        &mut self,
+        now: Uptime,
+        server: &Name,
+        timeout: Duration,
+        via: Option<Relay>,
+    ) {
         let id = self.add_connection(now + timeout, Stage::Dialling, Some(server.clone()));
         let (Some(peer), Some(connection)) =
             (self.peers.get_mut(server), self.connections.get_mut(&id))
@@ -42,13 +48,13 @@ impl Links {
     /// A proxy that has swallowed a handshake looks just like a starved peer. So the dial keeps its time,
     /// and brief ones beside it find out when the path has healed. They lose to it, or a peer that gets
     /// round to one that has been given up would close the one that has not. Returns when the next is due.
-    pub(super) fn dial_beside(&mut self, now: Time, server: &Name) -> Time {
+    pub(super) fn dial_beside(&mut self, now: Uptime, server: &Name) -> Uptime {
         let Some(peer) = self.peers.get(server).filter(|it| it.side_dial.is_none()) else {
-            return Time::NEVER;
+            return Uptime::NEVER;
         };
         let late = peer.dial.and_then(|id| self.connections.get(&id));
         let Some(late) = late.filter(|it| it.stage == Stage::AwaitingHello) else {
-            return Time::NEVER;
+            return Uptime::NEVER;
         };
         if now < peer.side_dial_at {
             return peer.side_dial_at;
@@ -60,12 +66,12 @@ impl Links {
             .entry(server.clone())
             .and_modify(|it| (it.side_dial, it.side_dial_at) = (Some(id), until));
         self.actions.push_back(Action::Dial { connection: id, server: server.clone(), via: None });
-        Time::NEVER
+        Uptime::NEVER
     }
 
     /// A lost peer is back, so a cut may have healed. Dials that it swallowed begin again now, and
     /// not when TCP or a back-off gets round to it, so that the rest come back together.
-    pub(super) fn hurry_dials(&mut self, now: Time) {
+    pub(super) fn hurry_dials(&mut self, now: Uptime) {
         let long_ago = now + CONNECT_TIMEOUT - self.timing.beat;
         for connection in self.connections.values_mut() {
             let is_direct_dial = connection.stage == Stage::Dialling && connection.via.is_none();
@@ -79,11 +85,16 @@ impl Links {
         self.deadline = now;
     }
 
-    pub fn handle_accepted(&mut self, now: Time, identity: Option<Name>) -> ConnectionId {
+    pub fn handle_accepted(&mut self, now: Uptime, identity: Option<Name>) -> ConnectionId {
         self.add_connection(now + LONGEST_HANDSHAKE, Stage::AwaitingHello, identity)
     }
 
-    fn add_connection(&mut self, deadline: Time, stage: Stage, peer: Option<Name>) -> ConnectionId {
+    fn add_connection(
+        &mut self,
+        deadline: Uptime,
+        stage: Stage,
+        peer: Option<Name>,
+    ) -> ConnectionId {
         self.last_id += 1;
         self.deadline = self.deadline.min(deadline);
         let connection = Connection {
@@ -102,7 +113,7 @@ impl Links {
         ConnectionId(self.last_id)
     }
 
-    pub fn handle_connected(&mut self, now: Time, id: ConnectionId) {
+    pub fn handle_connected(&mut self, now: Uptime, id: ConnectionId) {
         let server = self.connections.get(&id).and_then(|it| it.peer.as_ref());
         let doubts_relay = server.is_some_and(|server| self.doubts_relay(server));
         if let Some(connection) = self.connections.get_mut(&id)
@@ -126,14 +137,18 @@ impl Links {
         }
     }
 
-    fn say_hello(&mut self, now: Time, id: ConnectionId, generation: u64) {
+    pub fn set_segment_bytes(&mut self, id: ConnectionId, bytes: usize) {
+        self.connections.entry(id).and_modify(|it| it.output.segment_bytes = bytes);
+    }
+
+    fn say_hello(&mut self, now: Uptime, id: ConnectionId, generation: u64) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.greeted_at = Some(now);
         let hello = Hello { generation, via: connection.via.clone(), ..self.me.clone() };
         self.write(id, |output| output.push_hello(&hello));
     }
 
-    pub(super) fn handle_hello(&mut self, now: Time, id: ConnectionId, body: &[u8]) {
+    pub(super) fn handle_hello(&mut self, now: Uptime, id: ConnectionId, body: &[u8]) {
         let Some(connection) = self.connections.get(&id) else { return };
         let (dialled, expected) = (connection.dialled, connection.peer.clone());
         let hello = Hello::decode(body);
@@ -154,7 +169,7 @@ impl Links {
 
     fn check(
         &mut self,
-        now: Time,
+        now: Uptime,
         hello: Hello,
         expected: Option<&Name>,
         dialled: bool,
@@ -180,7 +195,7 @@ impl Links {
     }
 
     /// A server has called and was not let in. `None` if it could not prove who it is.
-    pub fn note_turned_away(&mut self, now: Time, caller: Option<Name>) {
+    pub fn note_turned_away(&mut self, now: Uptime, caller: Option<Name>) {
         let caller = caller.unwrap_or_else(|| UNVERIFIED_CALLER.parse().expect("it is a name"));
         self.turned_away.retain(|(earlier, _)| *earlier != caller);
         self.turned_away.push_front((caller, now));
@@ -188,12 +203,12 @@ impl Links {
     }
 
     /// The servers that have lately called, and were not let in.
-    pub fn turned_away(&self, now: Time) -> Vec<Name> {
+    pub fn turned_away(&self, now: Uptime) -> Vec<Name> {
         let recent = self.turned_away.iter().filter(|(_, at)| now - *at < TURNED_AWAY_FOR);
         recent.map(|(caller, _)| caller.clone()).collect()
     }
 
-    fn turn_away(&mut self, now: Time, id: ConnectionId, server: Option<Name>, problem: String) {
+    fn turn_away(&mut self, now: Uptime, id: ConnectionId, server: Option<Name>, problem: String) {
         debug!(?server, problem, "turned a connection away");
         if let Some(connection) = self.connections.get_mut(&id) {
             connection.stage = Stage::Lingering;
@@ -210,7 +225,7 @@ impl Links {
         }
     }
 
-    fn open(&mut self, now: Time, id: ConnectionId, hello: Hello) {
+    fn open(&mut self, now: Uptime, id: ConnectionId, hello: Hello) {
         self.peers.entry(hello.server.clone()).or_insert_with(|| Peer::new(now, true));
         let (Some(peer), Some(connection)) =
             (self.peers.get_mut(&hello.server), self.connections.get_mut(&id))
@@ -224,9 +239,7 @@ impl Links {
         connection.process = Some(hello.process);
         connection.stage = Stage::Open;
         peer.generation = peer.generation.max(hello.generation);
-        if peer.dial.take_if(|dial| *dial == id).is_some() && peer.is_guest {
-            self.guest_answers.record_dial(now, now - peer.dialled_at, peer.connected_in);
-        }
+        peer.dial.take_if(|dial| *dial == id);
         peer.detour.take_if(|dial| *dial == id);
         let is_side_dial = peer.side_dial.take_if(|dial| *dial == id).is_some();
         peer.namesakes.note_hello(now, hello.process);
@@ -241,9 +254,6 @@ impl Links {
             return self.close(now, id);
         }
         self.note_end_of_connection(now, &hello.server);
-        if via.is_none() {
-            self.note_end_of_detour(now, &hello.server);
-        }
         let Some(peer) = self.peers.get_mut(&hello.server) else { return };
         match (&via, &peer.via) {
             (Some(via), _) => {
@@ -272,8 +282,7 @@ impl Links {
         }
         let replaced = peer.current.replace(id);
         peer.meet(now, hello.process);
-        (peer.round_trip, peer.fastest, peer.congestion, peer.told) = Default::default();
-        peer.left_relay_at = peer.was_relayed.then_some(now).or(peer.left_relay_at);
+        (peer.round_trip, peer.fastest, peer.lateness, peer.told) = Default::default();
         peer.was_relayed = via.is_some();
         (peer.via, peer.search, peer.opened_at) = (via, Default::default(), now);
         (peer.problem, peer.late_hellos, peer.replacement) = Default::default();
@@ -283,10 +292,20 @@ impl Links {
         self.notices.push_back(Notice::Connected(hello.server));
     }
 
-    fn begin_on_new_path(&mut self, now: Time, server: &Name) {
+    /// The open connection to this server, if there is one, is about to be lost or replaced.
+    fn note_end_of_connection(&mut self, now: Uptime, server: &Name) {
+        let is_overdue = self.is_overdue(server);
+        if let Some(peer) = self.peers.get_mut(server).filter(|it| it.current.is_some()) {
+            peer.respite.handle_end_of_connection(now, is_overdue);
+            if peer.via.is_some() {
+                peer.left_relay_at = Some(now);
+            }
+        }
+    }
+
+    fn begin_on_new_path(&mut self, now: Uptime, server: &Name) {
         let Some(peer) = self.peers.get_mut(server) else { return };
-        peer.settle();
-        peer.is_half_back = false;
+        (peer.owed_since, peer.is_half_back) = (None, false);
         if peer.via.is_some() {
             peer.give_time(now, &mut self.rng);
         } else {
@@ -300,7 +319,7 @@ impl Links {
     }
 
     /// The first bytes after a peer's hello have come.
-    pub(super) fn note_answer(&mut self, now: Time, id: ConnectionId, source: &Source) {
+    pub(super) fn note_answer(&mut self, now: Uptime, id: ConnectionId, source: &Source) {
         if let Some(greeted_at) = self.connections.get_mut(&id).and_then(|c| c.greeted_at.take())
             && let Some(Peer { namesakes, .. }) = self.peers.get_mut(&source.server)
         {
@@ -312,20 +331,15 @@ impl Links {
         }
     }
 
-    pub fn close(&mut self, now: Time, id: ConnectionId) {
+    pub fn close(&mut self, now: Uptime, id: ConnectionId) {
         if self.connections.contains_key(&id) {
             self.actions.push_back(Action::Close(id));
             self.handle_closed(now, id, Closed::Broken);
         }
     }
 
-    pub fn handle_closed(&mut self, now: Time, id: ConnectionId, how: Closed) {
+    pub fn handle_closed(&mut self, now: Uptime, id: ConnectionId, how: Closed) {
         self.relaying.splices.remove(&id);
-        let server = self.connections.get(&id).and_then(|it| it.peer.clone());
-        let is_detour = |it: &Name| self.peers.get(it).is_some_and(|it| it.detour == Some(id));
-        if let Some(server) = server.filter(is_detour) {
-            self.note_end_of_detour(now, &server);
-        }
         let Some(Connection { peer: Some(server), process, stage, deadline, .. }) =
             self.connections.remove(&id)
         else {
@@ -390,11 +404,11 @@ mod tests {
         let mut links =
             Links::new(&Config::of(me.parse().unwrap()), 1, fastrand::Rng::with_seed(1));
         links.me.cluster = "cluster".parse().unwrap();
-        links.set_peers(Time::default(), vec![[peer.parse().unwrap()].into()]);
+        links.set_peers(Uptime::default(), vec![[peer.parse().unwrap()].into()]);
         links
     }
 
-    fn carry(now: Time, from: (&mut Links, ConnectionId), to: (&mut Links, ConnectionId)) {
+    fn carry(now: Uptime, from: (&mut Links, ConnectionId), to: (&mut Links, ConnectionId)) {
         let mut out = VecDeque::new();
         while from.0.poll_transmit(from.1, &mut out) {}
         let bytes = Vec::from_iter(out.into_iter().flatten());
@@ -402,8 +416,8 @@ mod tests {
     }
 
     /// The dialler, the peer, the time, and both ends of a late dial and of one beside it.
-    fn two_dials() -> (Links, Links, Time, Vec<(ConnectionId, ConnectionId)>) {
-        let (mut a, mut b, mut now) = (links("a", "b"), links("b", "a"), Time::default());
+    fn two_dials() -> (Links, Links, Uptime, Vec<(ConnectionId, ConnectionId)>) {
+        let (mut a, mut b, mut now) = (links("a", "b"), links("b", "a"), Uptime::default());
         let mut dials = Vec::new();
         for began in [now, now + CONNECT_TIMEOUT] {
             now = began;

@@ -5,15 +5,15 @@
 //! hello until it has read ours. So each connection gives two facts: the process had started when its
 //! hello came, and it had not ended when ours was sent. Two such spans that overlap are proof.
 
-use crate::time::Time;
+use crate::time::Uptime;
 use crate::timing::NAMESAKES_REPORTED_FOR;
 
 const PROCESSES_KEPT: usize = 4;
 
 struct Life {
     process: u64,
-    started_by: Time,
-    ended_after: Option<Time>,
+    started_by: Uptime,
+    ended_after: Option<Uptime>,
 }
 
 /// The latest processes that have claimed one name, newest first.
@@ -21,7 +21,7 @@ struct Life {
 pub(super) struct Namesakes(Vec<Life>);
 
 impl Namesakes {
-    pub fn note_hello(&mut self, now: Time, process: u64) {
+    pub fn note_hello(&mut self, now: Uptime, process: u64) {
         if self.0.iter().all(|life| life.process != process) {
             self.0.insert(0, Life { process, started_by: now, ended_after: None });
             self.0.truncate(PROCESSES_KEPT);
@@ -29,14 +29,14 @@ impl Namesakes {
     }
 
     /// This process has answered a hello that was sent at `greeted_at`.
-    pub fn note_answer(&mut self, process: u64, greeted_at: Time) {
+    pub fn note_answer(&mut self, process: u64, greeted_at: Uptime) {
         if let Some(life) = self.0.iter_mut().find(|life| life.process == process) {
             life.ended_after = life.ended_after.max(Some(greeted_at));
         }
     }
 
     /// Whether two of them have lately been running at the same moment.
-    pub fn overlap(&self, now: Time) -> bool {
+    pub fn overlap(&self, now: Uptime) -> bool {
         let together = |one: &Life, other: &Life| {
             one.ended_after.min(other.ended_after).is_some_and(|until| {
                 until > one.started_by.max(other.started_by) && now - until < NAMESAKES_REPORTED_FOR
@@ -53,8 +53,8 @@ mod tests {
 
     use super::*;
 
-    fn at(second: u64) -> Time {
-        Time::default() + Duration::from_secs(second)
+    fn at(second: u64) -> Uptime {
+        Uptime::default() + Duration::from_secs(second)
     }
 
     /// One connection each second: its process, and whether that went on to answer.

@@ -58,10 +58,6 @@ pub(crate) enum InView {
     Wish(Option<Arc<Configuration>>),
     /// "My disk is full."
     DiskFull,
-    /// "My chunks are not getting through, and these members are to blame." With none, it is withdrawn.
-    Blocked(Ranks),
-    /// "Long frames from these members are reaching me, though slowly."
-    Trickling(Ranks),
 }
 
 impl InView {
@@ -77,7 +73,7 @@ impl InView {
         matches!(
             self,
             InView::Data(Data { is_greeting: true, .. })
-                | InView::Opinion(_, Tone::Asking(_) | Tone::Alarmed(_))
+                | InView::Opinion(_, Tone::Asking(_) | Tone::Alarmed(..))
                 | InView::Prepare(_)
                 | InView::Accept(..)
                 | InView::Behind
@@ -95,6 +91,8 @@ pub(crate) struct Opinion {
     pub relayed: Ranks,
     /// Those of them whose relay is not on the roster. It was chosen for the sake of another group.
     pub bridged: Ranks,
+    /// Those who for ten seconds have acknowledged none of the author's chunks, while a majority has.
+    pub unreached: Ranks,
     pub pace: Pace,
     pub wedged: bool,
     /// It wants to leave, or has a learner to bring in.
@@ -124,8 +122,8 @@ pub(crate) enum Tone {
     Telling,
     /// To answer with its own.
     Asking(u64),
-    /// To answer, and to ask everyone else.
-    Alarmed(u64),
+    /// To answer, and to ask these members, whose answers are overdue.
+    Alarmed(u64, Ranks),
     /// Nothing: it answers a question.
     Answering(u64),
 }

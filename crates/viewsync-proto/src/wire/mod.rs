@@ -11,11 +11,10 @@ pub(crate) use data::{Ack, Agreed, Call, Data, News, Progress, Reason, ShareRequ
 pub(crate) use durable::{Backed, Backings, Reach};
 pub use frame::Envelope;
 pub(crate) use frame::{
-    Congestion, Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Piece, Pieces,
-    digest, parse,
+    Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Head, Malformed, Piece, Pieces, digest, parse,
 };
 pub use hello::MAGIC;
-pub(crate) use hello::{Hello, MAX_HELLO_BYTES};
+pub(crate) use hello::{Hello, MAX_HELLO_BYTES, probe_bytes};
 pub(crate) use message::*;
 pub(crate) use recovery::*;
 pub use recovery::{Standing, UNVERIFIED_CALLER};

@@ -1,5 +1,4 @@
-//! Several members lose their large packets at once, each on most of its paths. Relays then get some of
-//! their chunks through, so they are neither well nor plainly blocked.
+//! Several members lose their large packets at once, each on most of its paths.
 
 use viewsync_sim::{MS, Micros, Path, SECOND};
 
@@ -28,16 +27,14 @@ fn play(layout: usize) -> (Micros, bool) {
 }
 
 #[test]
-#[should_panic(expected = "the majority was held up")]
-fn known_issue_a_majority_goes_on_in_time_beside_several_partial_black_holes() {
+fn a_majority_goes_on_in_time_beside_several_partial_black_holes() {
     for layout in 0..120 {
         assert!(play(layout).0 <= 5 * SECOND, "the majority was held up, in layout {layout}");
     }
 }
 
 #[test]
-#[should_panic(expected = "a healthy member was dropped")]
-fn known_issue_healthy_members_keep_their_places_beside_several_partial_black_holes() {
+fn healthy_members_keep_their_places_beside_several_partial_black_holes() {
     for layout in 0..120 {
         assert!(play(layout).1, "a healthy member was dropped, in layout {layout}");
     }

@@ -31,10 +31,8 @@ fn a_member_within_half_a_second_keeps_its_place_when_another_crashes() {
     assert!(view_after_a_crash_beside_a_member_at(450 * MS).contains(&4));
 }
 
-/// Once anyone is out, a ballot waits only for as long as the majority's distance demands.
 #[test]
-#[should_panic(expected = "the distant member is dropped")]
-fn known_issue_a_member_beyond_half_a_second_keeps_its_place_when_another_crashes() {
+fn a_member_beyond_half_a_second_keeps_its_place_when_another_crashes() {
     let members = view_after_a_crash_beside_a_member_at(530 * MS);
     assert!(members.contains(&4), "the distant member is dropped");
 }
@@ -59,8 +57,7 @@ fn an_idle_group_with_punctual_distant_members_drops_a_paused_one_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "there is no view in time")]
-fn known_issue_an_idle_group_with_distant_members_drops_a_paused_one_in_time() {
+fn an_idle_group_with_distant_members_drops_a_paused_one_in_time() {
     let took = time_for_an_idle_group_to_drop_a_paused_member(250 * MS);
     assert!(took <= 5 * SECOND, "there is no view in time");
 }

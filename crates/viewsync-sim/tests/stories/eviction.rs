@@ -75,7 +75,7 @@ fn pauses_of_150_ms_cost_no_view_and_no_handshake() {
 }
 
 #[test]
-fn stalls_that_members_came_back_from_earn_patience_for_ten_minutes() {
+fn stalls_that_members_came_back_from_earn_patience_for_ten_seconds() {
     let (mut stage, [a, b, c]) = Stage::of();
     stage.set_load(Some(Load { gap: 5 * MS, ..BUSY }));
     for pause in [190, 330, 550] {
@@ -85,7 +85,7 @@ fn stalls_that_members_came_back_from_earn_patience_for_ten_minutes() {
     assert_eq!(stage.views().len(), 1);
 
     stage.set_load(None);
-    stage.wait(600 * SECOND);
+    stage.wait(10 * SECOND);
     stage.pause(c, false);
     assert!(stall(&mut stage, a) <= 300 * MS);
     assert_eq!(stage.views()[1], [a, b]);
@@ -179,11 +179,11 @@ fn a_member_that_is_far_from_everyone_goes() {
     stage.until_view_of(&ranks[1..]);
 }
 
-/// The slow links earn patience, but it has a ceiling, and lasts for only ten minutes.
+/// The slow links earn patience, but it has a ceiling, and lasts for only ten seconds.
 #[test]
 fn nobody_goes_if_every_link_is_slow_but_one_that_is_far_afterwards_does() {
     let load = Some(Load { gap: 20 * MS, burst: 1, bytes: 16 });
-    for (rest, distance) in [(0, SECOND), (600 * SECOND, 200 * MS)] {
+    for (rest, distance) in [(0, SECOND), (10 * SECOND, 200 * MS)] {
         let (mut stage, ranks @ [root, ..]) = Stage::of::<11>();
         stage.set_load(load);
         stage.set_paths(&ranks, &ranks, Path::Slow(100 * MS));

@@ -432,10 +432,8 @@ fn a_member_that_passes_no_data_is_evicted_in_time_though_the_others_hardly_run(
     assert!(is_in_time, "there is no view in time");
 }
 
-/// A chunk that does get through can then take most of the five seconds.
 #[test]
-#[should_panic(expected = "there is no view in time")]
-fn known_issue_a_member_that_passes_no_data_is_evicted_in_time_beside_stalls_of_half_a_second() {
+fn a_member_that_passes_no_data_is_evicted_in_time_beside_stalls_of_half_a_second() {
     let is_in_time = is_a_member_that_passes_no_data_evicted(500 * MS, 5 * SECOND);
     assert!(is_in_time, "there is no view in time");
 }
@@ -586,7 +584,6 @@ fn known_issue_a_majority_that_is_a_second_apart_has_a_view_in_time() {
     assert!(took <= 5 * SECOND, "there is no view in time");
 }
 
-/// The near three are a majority, so they are no more patient with the others for their distance.
 fn assert_no_storm_of_views_between_two_sites(one_way: Micros) {
     let (mut stage, [a, b, c, d, e]) = Stage::of();
     stage.set_load(Some(STEADY));
@@ -601,9 +598,9 @@ fn two_sites_that_become_far_apart_set_off_no_storm_of_views() {
     assert_no_storm_of_views_between_two_sites(300 * MS);
 }
 
-/// Servers that have just started are patient with it. If the flush kept it, all would go at its pace.
+/// If the flush dropped it, it would cause the next by coming back.
 #[test]
-fn a_flush_waits_no_longer_for_a_distant_member_after_a_crash_or_if_it_is_very_far() {
+fn a_flush_keeps_a_distant_member_and_is_in_time_all_the_same() {
     for (one_way, crashes) in [(300 * MS, true), (450 * MS, false)] {
         let mut stage = Stage::boot(Layout::plain(5, Delivery::OnReceipt));
         stage.until_view_of(&[0, 1, 2, 3, 4]);
@@ -619,14 +616,12 @@ fn a_flush_waits_no_longer_for_a_distant_member_after_a_crash_or_if_it_is_very_f
             stage.leave_without_waiting(ranks[3], 0)
         }
         stage.until(|stage| stage.views().len() > before);
-        assert_eq!(stage.views()[before], ranks[..3], "{one_way} µs away");
+        assert_eq!(stage.views()[before], [0, 1, 2, 4].map(|it| ranks[it]), "{one_way} µs away");
     }
 }
 
-/// The distant two are admitted although they cannot answer in time.
 #[test]
-#[should_panic(expected = "there is a storm of views")]
-fn known_issue_two_sites_that_become_over_a_second_apart_set_off_no_storm_of_views() {
+fn two_sites_that_become_over_a_second_apart_set_off_no_storm_of_views() {
     assert_no_storm_of_views_between_two_sites(600 * MS);
 }
 
@@ -673,8 +668,7 @@ fn a_failure_beside_distant_members_is_got_over_within_five_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "there is a storm of views")]
-fn known_issue_a_member_that_is_very_distant_from_the_start_keeps_its_place() {
+fn a_member_that_is_very_distant_from_the_start_keeps_its_place() {
     assert_distant_members_keep_their_places(1, 400 * MS);
 }
 
@@ -757,15 +751,16 @@ fn assert_a_narrow_path_costs_nobody_a_place(one_way: Micros, changes: u64) {
     assert!(views.len() as u64 >= changes, "there were only {} views", views.len());
 }
 
-/// The two keep returning to their path, often with a ping on its way through the relay.
 #[test]
-fn a_healthy_relay_is_not_shunned_for_its_distance() {
-    let (stage, _) = change_views_beside_a_narrow_path(30 * MS, 30);
-    assert!(stage.count("returned to the direct path") > 30);
-    assert_eq!(stage.count("a relayed connection ended with a ping overdue"), 0);
+fn a_path_that_loses_large_packets_is_not_returned_to_until_it_is_mended() {
+    let (mut stage, [a, b]) = change_views_beside_a_narrow_path(30 * MS, 30);
+    assert_eq!(stage.count("returned to the direct path"), 0);
+    stage.until(|stage| stage.relay_between(a, b).is_some());
+    stage.heal();
+    stage.wait(2 * SECOND);
+    assert_eq!(stage.relay_between(a, b), None);
 }
 
-/// Many of the flushes begin on a connection that has just clogged.
 #[test]
 fn a_path_that_loses_large_packets_costs_nobody_a_place_at_a_flush() {
     for one_way in [30, 40, 50] {
@@ -774,8 +769,7 @@ fn a_path_that_loses_large_packets_costs_nobody_a_place_at_a_flush() {
 }
 
 #[test]
-#[should_panic(expected = "a healthy member was dropped")]
-fn known_issue_a_path_that_loses_large_packets_between_regions_costs_nobody_a_place_at_a_flush() {
+fn a_path_that_loses_large_packets_between_regions_costs_nobody_a_place_at_a_flush() {
     for one_way in [100, 80, 60] {
         assert_a_narrow_path_costs_nobody_a_place(one_way * MS, 300);
     }
@@ -841,10 +835,9 @@ fn a_relay_that_swallows_the_answer_to_a_hello_is_avoided_too() {
     }
 }
 
-/// Fewer than one moment in a hundred is such.
+/// Fewer than one moment in a hundred is awkward.
 #[test]
-#[should_panic(expected = "a healthy sender was held up or evicted")]
-fn known_issue_a_larger_view_bears_a_relay_that_loses_large_packets_between_regions() {
+fn a_larger_view_bears_a_relay_that_loses_large_packets_between_regions() {
     for later in (136..1000).map(|it| it * 7 * MS) {
         let go_on = do_large_sends_go_on::<5>(150 * MS, later);
         assert!(go_on, "a healthy sender was held up or evicted");
@@ -852,8 +845,7 @@ fn known_issue_a_larger_view_bears_a_relay_that_loses_large_packets_between_regi
 }
 
 #[test]
-#[should_panic(expected = "a healthy sender was held up or evicted")]
-fn known_issue_a_view_of_three_bears_a_relay_that_loses_large_packets_between_continents() {
+fn a_view_of_three_bears_a_relay_that_loses_large_packets_between_continents() {
     for later in (0..30).map(|it| it * 7 * MS) {
         let go_on = do_large_sends_go_on::<3>(200 * MS, later);
         assert!(go_on, "a healthy sender was held up or evicted");
@@ -861,8 +853,7 @@ fn known_issue_a_view_of_three_bears_a_relay_that_loses_large_packets_between_co
 }
 
 #[test]
-#[should_panic(expected = "a healthy sender was held up or evicted")]
-fn known_issue_large_sends_go_on_beside_two_relays_that_lose_them() {
+fn large_sends_go_on_beside_two_relays_that_lose_them() {
     for later in (0..30).map(|it| it * 7 * MS) {
         let go_on = do_large_sends_go_on_beside::<5>(2, 150 * MS, later);
         assert!(go_on, "a healthy sender was held up or evicted");
@@ -925,12 +916,9 @@ fn a_relay_that_has_failed_once_is_soon_taken_again() {
     stage.until_anyone("returned to the direct path");
     stage.resume(c);
     stage.wait(3 * SECOND / 2);
-    assert_eq!(stage.relay_between(a, b), None);
-    stage.wait(2 * SECOND);
     assert_eq!(stage.relay_between(a, b), Some(c));
 }
 
-/// A relay is avoided in favour of a path that is slow, and not of one that is dead.
 #[test]
 fn a_path_that_fails_at_a_flush_is_gone_around_through_a_relay_that_has_failed() {
     let (mut stage, [a, b, relay, d, victim]) = Stage::of();
@@ -943,7 +931,6 @@ fn a_path_that_fails_at_a_flush_is_gone_around_through_a_relay_that_has_failed()
     stage.heal();
     stage.until(|stage| stage.relay_between(a, b).is_none());
     stage.resume(relay);
-    assert!(stage.count("a relayed connection ended with a ping overdue") > 0);
     stage.wait(1050 * MS);
     stage.crash(victim);
     stage.until_it(a, "began a ballot");

@@ -8,11 +8,11 @@
 
 use std::time::Duration;
 
+use crate::group::context::Context;
 use crate::ranks::Ranks;
-use crate::stall::{Excused, Stall};
-use crate::time::Time;
+use crate::time::{Time, Uptime};
 use crate::timing::Timing;
-use crate::wire::{Opinion, Pace};
+use crate::wire::Opinion;
 
 #[derive(Clone, Default)]
 pub(super) struct Contact {
@@ -23,7 +23,7 @@ pub(super) struct Contact {
     /// Since when such frames have kept coming.
     heard_since: Time,
     /// When chunks or acknowledgements last came from it.
-    pub data_at: Time,
+    pub data_at: Uptime,
     /// Its latest opinion, and when that came.
     pub opinion: Option<(Time, Opinion)>,
     /// Those whom that finds crashed, as this member has ever since. No stall makes it forget this.
@@ -35,10 +35,8 @@ pub(super) struct Contact {
     asked_at: Option<Time>,
     /// The time that the latest question carried, which unlike that is never forgotten.
     latest_question: Time,
-    /// When the first question was asked that it has not answered in time.
-    owed_since: Option<Time>,
-    /// Since its latest answer, in time or not.
-    excused: Excused,
+    /// Since when it has owed a timely answer.
+    pub owed_since: Option<Uptime>,
     /// When the newest question was asked that it has answered. It was running after that.
     answered: Option<Time>,
     /// The latest question that had been asked when it first answered, in this view or after an absence.
@@ -46,10 +44,6 @@ pub(super) struct Contact {
 }
 
 impl Contact {
-    pub fn owed_since(&self) -> Option<Time> {
-        self.owed_since
-    }
-
     /// Returns whether this is the first frame of the view to come from it.
     pub fn hear(&mut self, now: Time, timing: Timing) -> bool {
         if !self.is_still_heard(now, timing) {
@@ -73,9 +67,9 @@ impl Contact {
         self.asked_at.map_or(Time::default(), |at| at + gap)
     }
 
-    pub fn ask(&mut self, now: Time) {
+    pub fn ask(&mut self, now: Time, owed_since: Uptime) {
         (self.asked_at, self.latest_question) = (Some(now), now);
-        self.owed_since.get_or_insert(now);
+        self.owed_since.get_or_insert(owed_since);
     }
 
     /// The last question may have been lost, so the next need not wait.
@@ -83,24 +77,23 @@ impl Contact {
         self.asked_at = None;
     }
 
-    /// Returns the length of the silence that this answer ends, if it is in time to end one.
+    /// Returns since when this answer was owed, if it is in time to end a silence.
     pub fn handle_answer(
         &mut self,
-        now: Time,
+        cx: &Context,
         asked: Time,
         patience: Duration,
-    ) -> Option<Duration> {
-        if asked > now {
+    ) -> Option<Uptime> {
+        if asked > cx.now {
             return None;
         }
-        // A late answer ends no silence, but this server's stalls may be all that made it late.
-        (self.round_trip, self.excused) = (now - asked, Excused::default());
+        self.round_trip = cx.arrived_at() - asked;
         if self.round_trip >= patience {
             return None;
         }
         self.answered = self.answered.max(Some(asked));
         self.back_after.get_or_insert(self.latest_question);
-        self.owed_since.take().map(|since| now - since)
+        self.owed_since.take()
     }
 
     /// It counts towards no majority now, so no answer that it has given may end a minority.
@@ -121,16 +114,5 @@ impl Contact {
     /// Whether it is certain to have been running less than `span` ago.
     pub fn ran_within(&self, now: Time, span: Duration) -> bool {
         self.answered.is_some_and(|asked| now - asked < span)
-    }
-
-    /// This server has been stalled, so the silence that it has seen proves little.
-    pub fn restart_clock(&mut self, stall: Stall, timing: Timing) {
-        self.owed_since = self.owed_since.map(|since| self.excused.restart(since, stall, timing));
-        self.asked_at = None;
-        // Its opinion may have waited in the socket all that time, and it may have shared the stall.
-        self.opinion.take_if(|_| stall.length >= timing.opinion_lasts());
-        if let Some((at, opinion)) = &mut self.opinion {
-            (*at, opinion.pace) = (*at - stall.length, opinion.pace.max(Pace::Strained));
-        }
     }
 }

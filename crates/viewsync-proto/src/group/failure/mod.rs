@@ -1,14 +1,13 @@
 //! Failure detection. It decides only how soon things happen, never what is safe.
 
-mod blockage;
 mod contact;
 mod detector;
 mod pace;
 mod paces;
+mod questions;
 mod streaks;
 mod verdict;
 
-pub(crate) use blockage::Unreached;
 pub(crate) use detector::{Detector, Introspection};
 pub(crate) use pace::Progress;
 pub(crate) use paces::Paces;

@@ -6,7 +6,6 @@
 use super::pace::Pacer;
 use super::streaks::Streaks;
 use crate::group::context::Context;
-use crate::stall::Stall;
 use crate::view::View;
 
 #[derive(Default)]
@@ -17,12 +16,6 @@ pub(crate) struct Paces {
 }
 
 impl Paces {
-    pub fn handle_stall(&mut self, stall: Stall) {
-        self.own.handle_stall();
-        self.outpaced.handle_stall(stall);
-        self.hung.handle_stall(stall);
-    }
-
     pub(super) fn bequeath(mut self, cx: &Context, view: &View, next: &View) -> Paces {
         let timing = cx.timing();
         self.own.handle_view(cx.now, timing);

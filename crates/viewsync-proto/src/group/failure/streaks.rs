@@ -5,18 +5,16 @@ use std::time::Duration;
 
 use crate::group::context::Context;
 use crate::ranks::{Rank, Ranks};
-use crate::stall::Stall;
-use crate::time::Time;
+use crate::time::{Time, Uptime};
 use crate::timing::Timing;
 use crate::view::View;
 
 #[derive(Default)]
 struct Streak {
-    /// When the finding was last made, and for how long this server has been stalled since.
+    /// When the finding was last made, and by when it must be made again.
     last: Time,
-    stalled: Duration,
-    /// For how long it has been made, and how much of that was without overload.
-    length: Duration,
+    lapses_at: Uptime,
+    /// For how long it has been made without overload.
     counted: Duration,
     /// Whether it is from the view before, and the finding has yet to be made in this one.
     is_inherited: bool,
@@ -33,13 +31,13 @@ impl Streaks {
     /// wakes. It outlasts a stall too, but a long one adds no more than a short gap would, since
     /// everyone may have shared it.
     pub fn observe(&mut self, cx: &Context, found: Ranks, is_overloaded: bool) {
-        let short_gap = cx.timing().opinion_lasts();
-        self.0.retain(|_, it| cx.now - it.last < short_gap + it.stalled);
+        let short_gap = cx.timing().opinion_lasts(Duration::ZERO);
+        self.0.retain(|_, it| cx.uptime() < it.lapses_at);
         for rank in found.iter() {
             let streak = self.0.entry(rank).or_insert(Streak { last: cx.now, ..Streak::default() });
             let gap = (cx.now - streak.last).min(short_gap);
-            (streak.last, streak.stalled, streak.is_inherited) = (cx.now, Duration::ZERO, false);
-            streak.length += gap;
+            (streak.last, streak.is_inherited) = (cx.now, false);
+            streak.lapses_at = cx.uptime() + cx.timing().opinion_lasts(cx.lateness());
             streak.counted += if is_overloaded { Duration::ZERO } else { gap };
         }
     }
@@ -53,10 +51,10 @@ impl Streaks {
     /// once the finding is made in that, which has to wait for a majority to install it.
     pub fn bequeath(self, view: &View, next: &View, timing: Timing) -> Streaks {
         let inherit = |(rank, streak): (Rank, Streak)| {
-            let stalled = streak.stalled + timing.long_wait();
+            let lapses_at = streak.lapses_at + timing.long_wait();
             Some((
                 next.rank_of(&view.members[rank])?,
-                Streak { stalled, is_inherited: true, spans_views: true, ..streak },
+                Streak { lapses_at, is_inherited: true, spans_views: true, ..streak },
             ))
         };
         Streaks(self.0.into_iter().filter_map(inherit).collect())
@@ -67,23 +65,13 @@ impl Streaks {
         self.0.values().any(|it| it.spans_views)
     }
 
-    pub fn handle_stall(&mut self, stall: Stall) {
-        self.0.values_mut().for_each(|it| it.stalled += stall.length);
-    }
-
     /// Those whose streak is long enough.
     pub fn complete(&self, cx: &Context) -> Ranks {
-        self.current(cx, |streak| streak.counted >= cx.timing().streak_borne())
-    }
-
-    /// Those whose streak has gone on for `span`, overload or not.
-    pub fn lasting(&self, cx: &Context, span: Duration) -> Ranks {
-        self.current(cx, |streak| streak.length >= span)
-    }
-
-    fn current(&self, cx: &Context, holds: impl Fn(&Streak) -> bool) -> Ranks {
-        let counts = |it: &Streak| cx.now - it.last < cx.timing().opinion_lasts() && holds(it);
-        let current = self.0.iter().filter(|(_, streak)| !streak.is_inherited && counts(streak));
-        current.map(|(&rank, _)| rank).collect()
+        let is_complete = |it: &Streak| {
+            !it.is_inherited
+                && cx.now - it.last < cx.timing().opinion_lasts(Duration::ZERO)
+                && it.counted >= cx.timing().streak_borne()
+        };
+        self.0.iter().filter(|(_, streak)| is_complete(streak)).map(|(&rank, _)| rank).collect()
     }
 }

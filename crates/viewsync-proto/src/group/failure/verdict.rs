@@ -63,9 +63,9 @@ impl Verdict {
     }
 
     /// Counts as silent as many of these as the view can spare.
-    pub fn add_blocked(&mut self, blocked: Ranks, size: usize) {
+    pub fn add_unreached(&mut self, unreached: Ranks, size: usize) {
         let spare = (size - self.out().len()).saturating_sub(size / 2 + 1);
-        self.silent = self.silent | (blocked - self.out()).iter().take(spare).collect();
+        self.silent = self.silent | (unreached - self.out()).iter().take(spare).collect();
     }
 
     pub fn out(&self) -> Ranks {

@@ -1,8 +1,6 @@
 //! Who is keeping this member's own chunks from becoming stable, and since when. The failure detector
 //! asks those who take long whether they are there.
 
-use std::time::Duration;
-
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
 
@@ -30,12 +28,6 @@ impl Awaited {
             };
             self.earliest = self.earliest.min(*since);
         }
-    }
-
-    /// Makes every wait so much shorter.
-    pub fn excuse(&mut self, span: Duration) {
-        self.members.iter_mut().for_each(|(_, since)| *since = *since + span);
-        self.earliest = self.earliest + span;
     }
 
     /// Since when the longest wait has lasted. It is [`Time::NEVER`] if there is none.

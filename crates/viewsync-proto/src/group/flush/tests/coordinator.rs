@@ -1,13 +1,9 @@
-use std::time::Duration;
-
 use super::{ballot, promise};
 use crate::group::failure::{Detector, Introspection};
 use crate::group::flush::{Coordinator, Step};
 use crate::group::rig::{A, B, C, D, E, Rig};
 use crate::ranks::{Rank, Ranks};
-use crate::stall::Stall;
 use crate::time::Time;
-use crate::timing::Timing;
 use crate::wire::{Ballot, InView, Opinion, Pace, Proposal, Tone};
 
 /// One of five members, whose detector hears the same opinions every millisecond.
@@ -72,9 +68,7 @@ impl Scene {
 
     /// It is stalled for half a second, and then hears only this member say that `E` has crashed.
     fn wake_to_word_of_a_crash(&mut self, from: Rank) {
-        self.rig.wait(500);
-        let stall = Stall { woke_at: self.rig.now, length: Duration::from_millis(500) };
-        self.detector.restart_clocks(stall, Timing::default());
+        self.rig.stall(500);
         self.opinions = [None; 5];
         self.says(from).crashed.insert(E);
         self.poll();
@@ -381,15 +375,4 @@ fn a_coordinator_that_has_run_out_of_time_twice_lets_the_others_lead() {
         last_in_line.promised = Some((ballot(2, A), last_in_line.rig.now));
         assert!(scene.until_ballot().unwrap() > 500 + last_in_line.until_ballot().unwrap());
     }
-}
-
-#[test]
-fn a_member_that_is_blamed_for_a_blockage_waits_only_for_those_that_are_not() {
-    let wait = |blamed: &[Rank]| {
-        let mut scene = Scene::after_a_crash(A);
-        scene.detector.handle_complaint(&scene.rig.cx(), E, blamed.iter().copied().collect());
-        scene.until_ballot().unwrap()
-    };
-    assert!(wait(&[A]) > 1000);
-    assert_eq!(wait(&[A, B, C, D]), wait(&[]));
 }

@@ -1,0 +1,139 @@
+//! Who asks whom, and when.
+//!
+//! In calm a member asks only the next in rank, and those that hold up its chunks. One that sees trouble
+//! raises the alarm: it asks everyone, and names those who are overdue. The others then ask only those,
+//! and the first few in rank, who may have to coordinate, ask everyone. So a failure costs a few frames
+//! for each member. Everyone asks everyone only if the alarm outlasts the timeout.
+
+use std::time::Duration;
+
+use tracing::debug;
+
+use super::Detector;
+use crate::clock::Spell;
+use crate::group::context::Context;
+use crate::ranks::{Rank, Ranks};
+use crate::time::Time;
+use crate::wire::{InView, Tone};
+
+/// How many members gather every opinion from the start of an alarm.
+const FIRST_TO_JUDGE: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Alarm {
+    /// Those whom others have named since the last review, if any has raised it.
+    heard: Option<Ranks>,
+    /// Those whom others have lately named, and until when that spares this member from naming them.
+    named: Ranks,
+    heard_until: Time,
+    spell: Spell,
+    /// When this member may next raise it, and when it next asks its successor.
+    raise_at: Time,
+    ring_at: Option<Time>,
+}
+
+impl Alarm {
+    pub fn hear(&mut self, overdue: Ranks) {
+        self.heard = Some(self.heard.unwrap_or_default() | overdue);
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.spell.holds()
+    }
+}
+
+impl Detector {
+    pub(super) fn put_questions(
+        &mut self,
+        cx: &mut Context,
+        awaited: Ranks,
+        overdue: Ranks,
+        is_troubled: bool,
+    ) {
+        let timing = cx.timing();
+        let interval = timing.question_interval(cx.lateness());
+        self.heed_alarm(cx, interval);
+        let has_news = is_troubled || !(overdue - self.alarm.named).is_empty();
+        if has_news && cx.every(interval, &mut self.alarm.raise_at) {
+            debug!(group = %cx.group(), "raised the alarm");
+            self.send_questions(cx, self.others(), Tone::Alarmed(cx.now.as_micros(), overdue));
+        }
+        if is_troubled || !overdue.is_empty() {
+            self.mine.relayed.iter().for_each(|rank| cx.retry_direct(self.server(rank)));
+        }
+        // Every side of a partition has a member whose successor is on another. The answer also
+        // shows that the view still exists.
+        let ring_at = cx.now.next_multiple_of(timing.ring_interval());
+        cx.wake_at(ring_at);
+        if self.alarm.ring_at.replace(ring_at).is_some_and(|at| cx.now >= at) {
+            self.ask(cx, Ranks::only((self.me + 1) % self.contacts.len()), cx.beat());
+        }
+        // A short timeout brings the question no sooner, but it does bring the accusation.
+        let awaited_after = timing.awaited_after(self.timeout);
+        let counted = awaited_after - timing.overdue_after(self.timeout) / 2;
+        self.ask_late(cx, awaited, awaited_after, counted);
+        let owes = |&rank: &Rank| self.contacts[rank].owed_since.is_some();
+        self.ask(cx, self.others().iter().filter(owes).collect(), interval);
+    }
+
+    fn heed_alarm(&mut self, cx: &mut Context, interval: Duration) {
+        if cx.now >= self.alarm.heard_until {
+            (self.alarm.named, self.alarm.spell) = Default::default();
+        }
+        let Some(named) = self.alarm.heard.take().map(|it| it & self.others()) else { return };
+        self.ask_late(
+            cx,
+            named - self.alarm.named,
+            interval / 2,
+            cx.timing().overdue_after(self.timeout),
+        );
+        (self.alarm.named, self.alarm.heard_until) =
+            (self.alarm.named | named, cx.now + 2 * interval);
+        let has_lasted = cx.uptime() - self.alarm.spell.observe(cx.uptime(), true)
+            > self.timeout + cx.beat() / 2;
+        let ahead = Ranks::all(self.me) - named - self.suspects();
+        let judges = has_lasted || ahead.len() < FIRST_TO_JUDGE;
+        self.ask(cx, if judges { self.others() } else { named }, interval / 2);
+    }
+
+    /// Asks members that have already kept the group waiting. So much of that is `counted` against
+    /// them, unless they have been heard meanwhile.
+    fn ask_late(&mut self, cx: &mut Context, ranks: Ranks, gap: Duration, counted: Duration) {
+        self.ask(cx, ranks, gap);
+        for rank in (ranks & self.unheard_for(cx, counted)).iter() {
+            let since = &mut self.contacts[rank].owed_since;
+            *since = since.map(|since| since.min(cx.uptime() - counted));
+        }
+    }
+
+    /// Asks those of these members that have not been asked for `gap`. One that owes an answer is
+    /// asked again only at the usual interval.
+    pub fn ask(&mut self, cx: &mut Context, ranks: Ranks, gap: Duration) {
+        let interval = cx.timing().question_interval(cx.lateness());
+        let is_due = |&rank: &Rank| {
+            let contact = &self.contacts[rank];
+            cx.now
+                >= contact.next_question_at(if contact.owed_since.is_some() {
+                    interval
+                } else {
+                    gap
+                })
+        };
+        self.send_questions(
+            cx,
+            ranks.iter().filter(is_due).collect(),
+            Tone::Asking(cx.now.as_micros()),
+        );
+    }
+
+    fn send_questions(&mut self, cx: &mut Context, ranks: Ranks, tone: Tone) {
+        let ranks = (ranks & self.others()) - self.gone;
+        for rank in ranks.iter() {
+            self.contacts[rank].ask(cx.now, cx.uptime());
+            cx.watch(self.server(rank));
+        }
+        if !ranks.is_empty() {
+            cx.send_to_ranks(&self.view, ranks, InView::Opinion(self.mine, tone));
+        }
+    }
+}
