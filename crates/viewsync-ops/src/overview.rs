@@ -84,7 +84,10 @@ impl Overview {
                 let relayed =
                     peer.via.as_ref().map(|via| format!("dead or slow, relayed by {via}"));
                 let unconnected = peer.problem.clone().filter(|_| !peer.connected);
-                Some((peer.server.clone(), relayed.or(unconnected)?))
+                Some((
+                    peer.server.clone(),
+                    relayed.or(unconnected).or(peer.slow.map(|it| it.to_string()))?,
+                ))
             };
             let problems: BTreeMap<_, _> = status.peers.iter().filter_map(problem_of).collect();
             peer_problems.extend((!problems.is_empty()).then(|| (server.clone(), problems)));

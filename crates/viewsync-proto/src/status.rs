@@ -210,6 +210,30 @@ pub enum Change {
     Resumed,
 }
 
+/// What makes the connection to a peer very slow.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Slow {
+    /// This server keeps waiting for a processor.
+    Starved,
+    /// The path carries less than is sent on it.
+    Congested,
+    /// Its quickest round trip is over half a second.
+    Distant,
+}
+
+impl std::fmt::Display for Slow {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Slow::Starved => "slow, since this server is short of CPU",
+            Slow::Congested => {
+                "slow, since the path carries too little, or the peer is short of CPU"
+            }
+            Slow::Distant => "slow, since the round trip is over half a second",
+        })
+    }
+}
+
 /// The connection to one other server.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerStatus {
@@ -220,6 +244,9 @@ pub struct PeerStatus {
     /// The server that relays that connection, if the direct path is dead or slow.
     #[serde(default)]
     pub via: Option<Name>,
+    /// Why it is so slow to answer that a view may take over five seconds, if it is.
+    #[serde(default)]
+    pub slow: Option<Slow>,
     /// What went wrong last, if it is not connected.
     pub problem: Option<String>,
     /// Whether the application has messages for it now, and they have not got through for a second.

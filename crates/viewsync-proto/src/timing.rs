@@ -95,6 +95,8 @@ pub(crate) const SETTLES_IN: Duration = Duration::from_secs(4);
 pub(crate) const STARTING_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same for one that is behind a relay, or lately was: time to lose it and connect by a slow path.
 pub(crate) const RELAYED_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Beyond this round trip a view may take over five seconds, and `status` says so.
+pub(crate) const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// How late a server must be for its own timer to conclude that it was stalled.
 pub(crate) const STALLED_AFTER: Duration = Duration::from_millis(50);
 /// One stall counts for a quarter of the timeout, and for this at most.

@@ -23,6 +23,8 @@ const FRAMES_PER_LANE: usize = 2;
 pub(super) enum Stage {
     Dialling,
     AwaitingHello,
+    /// Accepted, and open once the caller shows that our hello has reached it.
+    Unproven,
     Open,
     /// Turned away, but kept for a moment so that our hello reaches the peer and tells it why.
     Lingering,
@@ -46,6 +48,8 @@ pub(super) struct Connection {
     /// The server that relays it.
     pub via: Option<Name>,
     pub generation: u64,
+    /// The caller's hello, while it is unproven.
+    pub hello: Option<Hello>,
     /// When our hello was sent, until the peer has shown that it has read it.
     pub greeted_at: Option<Uptime>,
     /// When it is closed, unless it is open by then.

@@ -104,6 +104,7 @@ impl Links {
             dialled: stage == Stage::Dialling,
             via: None,
             generation: 0,
+            hello: None,
             greeted_at: None,
             deadline,
             deframer: Default::default(),
@@ -162,6 +163,16 @@ impl Links {
             self.say_hello(now, id, known.map_or(0, |peer| peer.generation));
         }
         match checked {
+            // Only one direction has carried a full packet yet, so a relay that works is kept for now.
+            Ok(hello)
+                if !dialled
+                    && self.relay_of(&hello.server).is_some()
+                    && !self.is_overdue(&hello.server) =>
+            {
+                self.connections
+                    .entry(id)
+                    .and_modify(|it| (it.stage, it.hello) = (Stage::Unproven, Some(hello)));
+            }
             Ok(hello) => self.open(now, id, hello),
             Err(problem) => self.turn_away(now, id, expected.or(claimed), problem),
         }
@@ -222,6 +233,14 @@ impl Links {
         {
             warn!(%server, "cannot talk to a peer: {problem}");
             peer.problem = Some(problem);
+        }
+    }
+
+    /// The caller has said more on an unproven connection, or has closed the one that it replaces.
+    pub(super) fn open_proven(&mut self, now: Uptime, id: ConnectionId) {
+        match self.connections.get_mut(&id).and_then(|it| it.hello.take()) {
+            Some(hello) if self.admits(&hello.server, false) => self.open(now, id, hello),
+            _ => self.close(now, id),
         }
     }
 
@@ -354,6 +373,11 @@ impl Links {
             return;
         } else if peer.current == Some(id) {
             peer.lose(now, &mut self.rng);
+            let is_theirs =
+                |it: &Connection| it.hello.as_ref().is_some_and(|it| it.server == server);
+            if let Some((&unproven, _)) = self.connections.iter().rfind(|(_, it)| is_theirs(it)) {
+                return self.open_proven(now, unproven);
+            }
         } else if peer.detour.take_if(|dial| *dial == id).is_some() {
             // Whatever went wrong may have been the relay's doing, so it says nothing of the peer.
             peer.search.repeat_by(now + self.timing.seek_again_after(peer.owed_for(now)));
@@ -379,15 +403,17 @@ impl Links {
         self.deadline = self.deadline.min(peer.redial_at);
 
         // A refusal says nothing of a process that has said hello since we dialled, nor of one that
-        // has lost its relay.
-        if how == Closed::Refused && process == peer.process && !peer.was_relayed {
+        // has lost its relay. And a crash closes connections, so beside an open one it is a wrong address.
+        if how == Closed::Refused
+            && process == peer.process
+            && !peer.was_relayed
+            && peer.current.is_none()
+        {
             peer.problem = Some("nothing listens at its address".to_owned());
             if let Some(process) = process.filter(|&process| !peer.has_ended(process)) {
                 debug!(%server, "a refused dial shows that a peer has crashed");
                 peer.mark_ended(process);
-                let half_open = peer.current;
                 self.notices.push_back(Notice::Crashed(server));
-                half_open.into_iter().for_each(|id| self.close(now, id));
             }
         }
     }

@@ -41,7 +41,7 @@ impl Respite {
         Some(pinged_at.max(self.moved_at).unwrap_or(opened_at) + respite)
     }
 
-    fn is_moving(&self, now: Uptime) -> bool {
+    pub fn is_moving(&self, now: Uptime) -> bool {
         self.moved_at.is_some_and(|at| now - at < LONGEST_RESPITE)
     }
 }

@@ -301,7 +301,13 @@ fn known_issue_a_sleeper_stops_nothing_beside_a_server_with_a_much_older_note() 
 #[test]
 #[should_panic(expected = "a dead server is taken for a second primary")]
 fn known_issue_a_dead_founders_last_answer_is_no_second_history() {
+    // The crash may take that answer with it.
+    (0..20).for_each(hear_a_dead_founder_after_sends);
+}
+
+fn hear_a_dead_founder_after_sends(sends: u32) {
     let (mut stage, everyone @ [a, b, c, _, _, _], []) = Stage::with_spares();
+    (0..sends).for_each(|_| _ = stage.send_until_stable(a));
     [a, b, c].into_iter().for_each(|server| stage.restart(server, Disk::Kept));
     let founder = stage.until_anyone("installed a view");
     stage.mute(founder, &everyone);

@@ -29,6 +29,7 @@ mod minority;
 mod needless_halts;
 mod old_files;
 mod orders;
+mod out_of_range;
 mod paths;
 mod quick_views;
 mod resuming;

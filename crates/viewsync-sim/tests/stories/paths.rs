@@ -9,7 +9,7 @@ const STEADY: Load = Load { gap: 5 * MS, burst: 1, bytes: 16 };
 
 #[test]
 fn a_bad_path_is_gone_around_and_is_used_again_once_it_is_mended() {
-    for bad in [Path::Cut, Path::Rejecting, Path::Slow(200 * MS)] {
+    for bad in [Path::Cut, Path::Rejecting, Path::Slow(200 * MS), Path::Narrow] {
         for back in [bad, Path::Open] {
             let (mut stage, [a, b, c]) = Stage::backing_off();
             stage.set_path(a, b, bad);
@@ -102,6 +102,17 @@ fn a_firewall_that_was_gone_around_is_not_taken_for_a_crash_when_the_relay_dies(
         let rest: Vec<_> = everyone.into_iter().filter(|&server| server != relay).collect();
         assert_eq!(stage.views()[1..], [rest]);
     }
+}
+
+/// As at an address that the server no longer has.
+#[test]
+fn a_refused_dial_beside_an_open_connection_is_no_crash() {
+    let (mut stage, [a, b, paused]) = Stage::backing_off_with(10 * SECOND);
+    stage.pause(paused, false);
+    [a, b].into_iter().for_each(|it| stage.set_path(it, paused, Path::Rejecting));
+    stage.chatter(&[a, b], 100 * MS);
+    stage.wait(5 * SECOND);
+    assert_eq!(stage.views().len(), 1);
 }
 
 #[test]

@@ -2,16 +2,21 @@
 //!
 //! A crash is recognised by a refused dial, so a dial must not wait for DNS. Answers are kept, and
 //! are looked up again in the background whenever a dial fails. To connect is no success yet, since
-//! another server may have been given the address.
+//! another server may have been given the address. Nor is a refusal believed at once if the server has
+//! since called from another address, as a replaced pod does before its peers' answers have caught up.
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use tokio::sync::watch;
 use viewsync_proto::Name;
+
+/// How long such a refusal waits for a new answer.
+const SECOND_OPINION_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Resolver(Mutex<HashMap<Name, Arc<Host>>>);
@@ -30,6 +35,8 @@ struct Lookup {
     found: Vec<SocketAddr>,
     error: Option<String>,
     running: bool,
+    /// Whether the server has called from none of them, since a dial last reached it.
+    is_in_doubt: bool,
 }
 
 impl Resolver {
@@ -48,24 +55,25 @@ impl Resolver {
             return Ok((connect(literal).await?, Unconfirmed { host: None, index: None }));
         }
         let host = self.host(server, address);
-        let addresses = host.addresses().await?;
-        // Also covers a dial that the node gives up on, which simply drops this future.
-        let mut unconfirmed = Unconfirmed { host: Some(host.clone()), index: None };
-        let mut failure = io::Error::from(ErrorKind::HostUnreachable);
-        for _ in &addresses {
-            let index = host.first.fetch_add(1, Relaxed);
-            match connect(addresses[index % addresses.len()]).await {
-                Ok(connection) => {
-                    host.first.store(index, Relaxed);
-                    unconfirmed.index = Some(index);
-                    return Ok((connection, unconfirmed));
-                }
-                // A refusal at one address says more than having no route to another.
-                Err(_) if failure.kind() == ErrorKind::ConnectionRefused => {}
-                Err(error) => failure = error,
-            }
+        let outcome = host.try_each(&connect).await;
+        let is_refused =
+            outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused);
+        if !(is_refused && host.lookup.borrow().is_in_doubt) {
+            return outcome;
         }
-        Err(failure)
+        // The failure has begun a lookup.
+        let mut lookups = host.lookup.subscribe();
+        let _ = tokio::time::timeout(SECOND_OPINION_WAIT, lookups.wait_for(|it| !it.running)).await;
+        host.try_each(&connect).await
+    }
+
+    /// This server has connected from that address.
+    pub fn note_call(&self, server: &Name, from: IpAddr) {
+        if let Some(host) = self.0.lock().unwrap_or_else(PoisonError::into_inner).get(server) {
+            host.lookup.send_modify(|lookup| {
+                lookup.is_in_doubt |= lookup.found.iter().all(|it| it.ip() != from.to_canonical());
+            });
+        }
     }
 
     fn host(&self, server: &Name, address: &str) -> Arc<Host> {
@@ -81,6 +89,33 @@ impl Resolver {
 }
 
 impl Host {
+    async fn try_each<T, F>(
+        self: &Arc<Self>,
+        connect: impl Fn(SocketAddr) -> F,
+    ) -> io::Result<(T, Unconfirmed)>
+    where
+        F: Future<Output = io::Result<T>>,
+    {
+        let addresses = self.addresses().await?;
+        // Also covers a dial that the node gives up on, which simply drops this future.
+        let mut unconfirmed = Unconfirmed { host: Some(self.clone()), index: None };
+        let mut failure = io::Error::from(ErrorKind::HostUnreachable);
+        for _ in &addresses {
+            let index = self.first.fetch_add(1, Relaxed);
+            match connect(addresses[index % addresses.len()]).await {
+                Ok(connection) => {
+                    self.first.store(index, Relaxed);
+                    unconfirmed.index = Some(index);
+                    return Ok((connection, unconfirmed));
+                }
+                // A refusal at one address says more than having no route to another.
+                Err(_) if failure.kind() == ErrorKind::ConnectionRefused => {}
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
     async fn addresses(self: &Arc<Self>) -> io::Result<Vec<SocketAddr>> {
         if self.lookup.borrow().found.is_empty() {
             self.look_up();
@@ -125,7 +160,9 @@ pub(super) struct Unconfirmed {
 
 impl Unconfirmed {
     pub fn confirm(mut self) {
-        self.host = None;
+        if let Some(host) = self.host.take() {
+            host.lookup.send_modify(|lookup| lookup.is_in_doubt = false);
+        }
     }
 }
 
@@ -161,6 +198,25 @@ mod tests {
         let before = stale[host.first.load(Relaxed) % stale.len()].port();
         host.lookup.subscribe().wait_for(|lookup| !lookup.running).await.unwrap();
         [before, resolver.try_each(&server, "localhost:3", connect).await.unwrap().0]
+    }
+
+    #[tokio::test]
+    async fn a_refusal_waits_for_a_new_answer_only_if_the_server_has_called_from_elsewhere() {
+        for (called_from, port) in [([127, 0, 0, 9], None), ([127, 0, 0, 1], Some(3))] {
+            let (resolver, server) = (Resolver::default(), "a".parse().unwrap());
+            let stale = SocketAddr::from(([127, 0, 0, 9], 1));
+            resolver.host(&server, "localhost:3").lookup.send_modify(|it| it.found = vec![stale]);
+            resolver.note_call(&server, called_from.into());
+            let connect = |address: SocketAddr| async move {
+                if address == stale {
+                    Err(ErrorKind::ConnectionRefused.into())
+                } else {
+                    Ok(address.port())
+                }
+            };
+            let outcome = resolver.try_each(&server, "localhost:3", connect).await;
+            assert_eq!(outcome.ok().map(|(port, _)| port), port);
+        }
     }
 
     #[tokio::test]
