@@ -74,7 +74,6 @@ pub(super) struct Output {
     pub awaited: bool,
     /// The most that one of its packets carries, if the driver has said.
     pub segment_bytes: usize,
-    pub padded_at: Uptime,
 }
 
 impl Output {
