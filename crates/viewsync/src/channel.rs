@@ -73,7 +73,7 @@ impl Channel {
 
     /// Sends a request, and waits for the reply for as long as the other server answers pings. One that
     /// has been silent for half a second, or for `evict_after_ms` if that is more, is given up on.
-    /// While the [usual round trip](Channel::usual_round_trip) is long, it is given up to four seconds.
+    /// While the [lateness](Channel::lateness) is high, it is given up to four seconds.
     pub async fn ask(&self, to: &Name, payload: impl Into<Bytes>) -> Result<Bytes, AskError> {
         let payload = payload.into();
         if payload.len() > MAX_MESSAGE_BYTES {
@@ -130,27 +130,6 @@ impl Channel {
     /// single slow peer add nothing.
     pub fn lateness(&self) -> Duration {
         self.server.lock().map_or(Duration::ZERO, |state| state.node.lateness(self.server.now()))
-    }
-
-    /// The earlier name of [`Channel::lateness`].
-    pub fn usual_round_trip(&self) -> Duration {
-        self.lateness()
-    }
-
-    /// Whether that is 20 ms or more, and this server has been kept from running in the last two seconds.
-    pub fn is_starved(&self) -> bool {
-        let now = self.server.now();
-        self.lateness() >= Duration::from_millis(20)
-            && self
-                .server
-                .lock()
-                .is_some_and(|it| it.node.has_stalled_since(now, now - Duration::from_secs(2)))
-    }
-
-    /// Whether half of this server's peers say that they are late too. If it is starved and they do not,
-    /// the trouble is its own.
-    pub fn are_others_congested(&self) -> bool {
-        self.server.lock().is_some_and(|state| state.node.are_peers_late())
     }
 
     /// The quickest round trip on the present connection to this server, or zero if there is none.

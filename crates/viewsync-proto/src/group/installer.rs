@@ -130,7 +130,7 @@ impl Installer {
             if progressed_at > self.hope.progressed_at {
                 self.hope = Hope::new(progressed_at);
             }
-            self.hope.since.get_or_insert(cx.uptime());
+            self.hope.since.get_or_insert(cx.uptime() - (cx.now - self.hope.progressed_at));
             let deadline = progressed_at + cx.timing().fetch_timeout();
             cx.wake_at(deadline);
             if cx.now >= deadline {

@@ -87,7 +87,7 @@ impl Recipient {
 
     /// It may hold the group up for as long as a silent member may.
     fn patience(&self, cx: &Context) -> Duration {
-        cx.timing().patience_with_learner(cx.lateness(), cx.steady_round_trip(&self.learner.server))
+        cx.timing().patience_with_learner(cx.lateness(), cx.distance(&self.learner.server))
     }
 
     /// A slow learner would only be evicted again. But in an overloaded group all are slow, and it must still
