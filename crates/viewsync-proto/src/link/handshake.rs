@@ -301,7 +301,10 @@ impl Links {
         }
         let replaced = peer.current.replace(id);
         peer.meet(now, hello.process);
-        (peer.round_trip, peer.fastest, peer.lateness, peer.told) = Default::default();
+        // A new connection on the same path is as far, until a pong says otherwise.
+        let is_same_path = via.is_none() && !peer.was_relayed;
+        peer.round_trip = peer.round_trip.min(peer.earlier_round_trip) * is_same_path.into();
+        (peer.fastest, peer.lateness, peer.told) = Default::default();
         peer.was_relayed = via.is_some();
         (peer.via, peer.search, peer.opened_at) = (via, Default::default(), now);
         (peer.problem, peer.late_hellos, peer.replacement) = Default::default();

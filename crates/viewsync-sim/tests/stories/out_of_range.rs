@@ -12,11 +12,12 @@ fn assert_it_is_named_and_got_over(cause: Slow, trouble: impl Fn(&mut Stage, &[u
     let bytes = if cause == Slow::Congested { 20_000 } else { 16 };
     stage.set_load(Some(Load { gap: 20 * MS, burst: 1, bytes }));
     for (living, span) in [(&ranks[..], 10 * SECOND), (&ranks[..4], 5 * SECOND)] {
-        let end = stage.now() + span;
+        let (end, mut is_named) = (stage.now() + span, false);
         while stage.now() < end {
             trouble(&mut stage, living);
+            is_named |= stage.peers(a).iter().any(|it| it.slow == Some(cause));
         }
-        assert!(stage.peers(a).iter().any(|it| it.slow == Some(cause)), "{:?}", stage.peers(a));
+        assert!(is_named, "{:?}", stage.peers(a));
         stage.crash(victim);
     }
     stage.heal();

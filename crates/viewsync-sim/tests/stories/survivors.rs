@@ -806,6 +806,11 @@ fn a_sale_that_a_joiner_was_given_as_it_was_admitted_is_not_overwritten() {
     stage.crash(joiner);
     stage.until_view_of(&[0, 2, 3, 4, 5, 6]);
     stage.start(joiner, Disk::Kept);
+    stage.until_it(joiner, "began to learn");
+    while donor_of(&mut stage, joiner) == behind {
+        stage.restart(joiner, Disk::Kept);
+        stage.until_it(joiner, "began to learn");
+    }
     stage.until_it(joiner, "a learner is ready to be admitted");
     let coordinator = stage.until_anyone("wedged");
     stage.isolate(behind);
@@ -1072,6 +1077,8 @@ fn start_two_learners(stage: &mut Stage) -> [usize; 2] {
 fn a_joiner_that_founds_an_epoch_before_it_has_its_cut_fetches_what_another_holds() {
     let (mut stage, _) = Stage::of::<5>();
     let donors = start_two_learners(&mut stage);
+    // So that each has wedged before the other's sale arrives.
+    stage.set_paths(&donors[..1], &donors[1..], Path::Slow(MS / 2));
     stage.until_anyone("wedged");
     let sales = donors.map(|donor| stage.send(donor));
     let joiner = stage.until_anyone("a learner was admitted");
