@@ -44,8 +44,13 @@ Once a send is stable in a durable view, a crash no longer excuses any loss. It 
 | 4855 | Under safe delivery a forced founder replayed only what it knew to be committed. A log's marks lag, so it dropped a send that was on both disks | A durable founder replays all that is held |
 | 1833 | An old disk beside the note of a later epoch with a roster of one said "nothing lost". That is outside the assumptions, but can be seen | The proof refuses it |
 | 219, and 4 in 20,000 | News of a commit is sent as a distance below `held`, so one that was ahead of the sender's disk was never told | News says what has arrived |
+| 30011547 | **A committed send was lost in silence**, with one disk. A lone founder still had the extra share of the window from its last stay, and so could seal | The share ends with the stay |
+| 30025033 | A lone founder's state had a send that was in doubt. Its disk was lost, and the next epoch lacked what a reader might have seen | Its barriers wait for the second member too. The promise about a view's first state now leaves out that view |
+| 30006486 | An old disk beside an illegible note said "nothing lost" | The proof refuses that, and any later state that is not loaded |
+| 30005195 | An old disk that resumed two views back counted as a live member, so a view of two waited for ever | It does not count |
+| 30021063, 30025777 | A learner that had been evicted for lag kept a lone founder from sending for 15 s | A founder that needs it takes it at once |
 
-Three of its demands are different for durable groups only. A lone founder is no majority for promise 5. A prompt send is allowed two syncs. The only disk of a roster is not rolled back.
+Some of its demands are different for durable groups only. A member with an old log is not counted on for a majority. A lone founder is no majority for promise 5. A prompt send is allowed two syncs. The only disk of a roster is not rolled back.
 
 Twelve planted mistakes, 200 to 211, leave out each sync and rule. Eight are caught by a story, most of which hang a disk at the step in question. Four are caught by seeds, at 175, 210, 689 and 2,065.
 Two of those first seemed caught by seed 219, which failed without them too.

@@ -9,5 +9,5 @@ mod record;
 mod sends;
 mod views;
 
-pub(crate) use epochs::Presence;
+pub(crate) use epochs::{Presence, is_lone_and_durable};
 pub(crate) use record::{Oracle, StayId};

@@ -30,6 +30,8 @@ pub(crate) struct Oracle {
     /// then destroys nothing.
     pub is_on_disk: bool,
     pub has_had_full_disk: bool,
+    /// The views in which an application's barrier has passed.
+    pub confirmed: BTreeSet<ViewId>,
     /// In the order in which applications first heard of them.
     pub(super) epochs: Vec<EpochRecord>,
     pub(super) stays: Vec<Stay>,
@@ -100,6 +102,7 @@ impl Oracle {
             is_harmed: false,
             is_on_disk: false,
             has_had_full_disk: false,
+            confirmed: BTreeSet::new(),
             views: BTreeMap::new(),
             decided: BTreeMap::new(),
             epochs: Vec::new(),

@@ -51,10 +51,11 @@ impl World {
         let is_only_disk = self.layout.durable && self.agreed_roster(group) == [server];
         let seat = &mut self.servers[server].seats[group];
         if self.layout.durable && matches!(disk, Disk::Empty | Disk::TornSave | Disk::LostSave) {
-            if worst == Some(Rollback::SavedFile) && seat.drive.has_file() {
+            let has_any = seat.drive.has_file() || !seat.records.note().is_blank();
+            if worst == Some(Rollback::SavedFile) && has_any {
                 return;
             }
-            seat.rollback = seat.rollback.max(seat.drive.has_file().then_some(Rollback::Note));
+            seat.rollback = seat.rollback.max(has_any.then_some(Rollback::Note));
         }
         // The promises assume that no other disk is old beside one with an old saved file.
         match disk {

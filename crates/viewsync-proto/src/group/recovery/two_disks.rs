@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::answers::Answers;
-use crate::configuration::Note;
+use crate::configuration::{Note, SavedNote};
 use crate::name::Name;
 use crate::view::View;
 use crate::wire::{Reach, Standing};
@@ -36,6 +36,10 @@ impl<'a> Answers<'a> {
                 note.as_of.number <= 2 && note.configuration.roster.len() >= keepers.len().min(2)
             }
         };
+        let may_hide_more = |it: &Standing| {
+            reach_of(it, note).is_none()
+                && (it.note == SavedNote::Illegible || it.state_as_of() > Some(last.id))
+        };
         is_latest
             && last.configuration.durable
             && note.configuration.durable
@@ -43,7 +47,7 @@ impl<'a> Answers<'a> {
             && answers.clone().count() == keepers.len()
             && answers.filter(|it| reach_of(it, note).is_none()).count()
                 <= usize::from(keepers.len() > 1)
-            && self.iter().all(|it| it.split.is_none())
+            && self.iter().all(|it| it.split.is_none() && !may_hide_more(it))
     }
 
     /// The rosters of that view and of all that may have followed it, unless one of those needed no two disks.
