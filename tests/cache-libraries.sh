@@ -1,0 +1,63 @@
+#!/usr/bin/env bash
+# Stock locks, sessions, rate limiters and near caches work on the cache, and Sentinel clients follow its owner.
+# Each part is one language. Node 20 or later must be on the PATH, since Debian's is older.
+# needs: default-jdk-headless iproute2 maven python3 python3-venv redis-tools util-linux
+# parts: 4
+set -euo pipefail
+
+languages=(python node go java)
+language=${languages[$1 - 1]}
+here=$PWD/tests/cache-libraries/$language
+deps=$PWD/target/cache-libraries/$language
+
+install_python() {
+  [ -d "$deps/venv" ] || python3 -m venv "$deps/venv"
+  "$deps/venv/bin/pip" install -q --disable-pip-version-check -r "$here/requirements.txt"
+}
+test_python() {
+  run "$deps/venv/bin/python" -B -m unittest discover -v -s "$here"
+  run "$deps/venv/bin/python" -B "$here/sentinel.py"
+}
+
+install_node() {
+  cp "$here"/* "$deps"
+  npm ci --silent --no-audit --ignore-scripts --prefix "$deps"
+}
+test_node() {
+  run node --test --test-reporter spec "$deps/libraries.test.mjs"
+  for client in ioredis node-redis; do run node "$deps/sentinel.mjs" $client; done
+}
+
+install_go() {
+  . tests/lib/go.sh "$deps/venv"
+  go test -C "$here" -buildvcs=false -c -o "$deps/tests"
+}
+test_go() {
+  run "$deps/tests" -test.v
+}
+
+install_java() {
+  mvn -q -B -f "$here" -Dmaven.repo.local="$deps/maven" dependency:copy-dependencies -DoutputDirectory="$deps/jars"
+  javac -proc:none -nowarn -cp "$deps/jars/*" -d "$deps/classes" "$here"/*.java
+}
+test_java() {
+  local java=(java -ea -XX:TieredStopAtLevel=1 -cp "$deps/classes:$deps/jars/*")
+  run "${java[@]}" Libraries
+  for client in jedis lettuce redisson; do run "${java[@]}" Sentinel $client; done
+}
+
+if [ "${2:-}" != --prepared ]; then
+  mkdir -p "$deps"
+  "install_$language"
+  exec tests/lib/private-network "$0" "$1" --prepared
+fi
+
+. tests/lib/cache.sh "$deps/fleet"
+
+# A Sentinel test kills the owner, so each program begins with the group made whole.
+run() {
+  start_caches
+  timeout 180 "$@"
+}
+"test_$language"
+echo ok
