@@ -14,7 +14,7 @@ use crate::network::{self, HOSTS, address};
 
 const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 
-/// Every server owns keys, and every server must also forward for a group that it is not in.
+/// Most owners follow another group's owner, and every server must forward for a group that it is not in.
 const ROSTERS: [&[usize]; 3] = [&[0, 1, 2], &[3, 4, 5], &[1, 2, 3, 4, 5]];
 
 /// The cache's failure timeout, and otherwise whatever helps Redis to lose little and recover fast.
@@ -106,9 +106,13 @@ impl Cluster {
 
     /// The servers that decide who gets a seat.
     pub async fn owners(&self) -> Vec<usize> {
+        let sign = match self.system {
+            System::Cache => "owns=1",
+            System::Redis => "role:master",
+        };
         let mut owners = Vec::new();
         for host in 0..HOSTS {
-            if self.text(host, &["INFO", "replication"]).await.contains("role:master") {
+            if self.text(host, &["INFO"]).await.contains(sign) {
                 owners.push(host);
             }
         }
