@@ -14,6 +14,7 @@ class Group:
     prefix: str | None = None  # of a cache group's keys, if not its name
     carry_on: bool = False  # whether a cache group serves on after a loss
     answer_at: str = "committed"  # a cache group's file always spells it out
+    durable: bool = False
 
 
 @dataclass(frozen=True)
@@ -37,7 +38,7 @@ class Plan:
     @property
     def spares_nobody(self) -> bool:
         """Whether its bouts stop whole rosters, so that no process can live long."""
-        return self.bouts == _STOPS
+        return self.bouts in (_STOPS, _CUTS)
 
     @property
     def servers(self) -> list[str]:
@@ -83,6 +84,14 @@ _STOPPING = (
     Plan("stops", False, _STOPPED, 40, bouts=_STOPS),
     Plan("cache-stops", True, _stable(_STOPPED, "three"), 60, bouts=_STOPS),
 )
+_CUTS = ("cut_all", "cut_all", "cut_majority", "storm_of_cuts", "cut_and_empty_a_disk", "cut_and_damage_a_log")
+_CUTS += ("cut_and_restore_a_disk", "cut_beside_a_silent_server", "cut_and_lose_a_server")
+_CUTS += ("stop_twice", "pause", "split")
+_LOGGED = tuple(replace(group, durable=True) for group in _STOPPED)
+_DURABLE = (
+    Plan("durable", False, _LOGGED, 40, bouts=_CUTS),
+    Plan("cache-durable", True, _stable(_LOGGED, "three"), 60, bouts=_CUTS),
+)
 
 _FULL = (
     Plan("small", False, _SMALL + _MORE, 80),
@@ -102,6 +111,7 @@ _FULL = (
     # The other fleets see so many stalls that their servers are seldom at their least patient.
     Plan("quiet", False, (_group("five", 1, 5), _group("three-safe", 1, 3)), 40, bouts=_HARMLESS),
     *_STOPPING,
+    *_DURABLE,
     Plan("cache-joins", True, _JOINED, 10, bouts=("join_beside_a_pause",) * 16),
 )
 _OVER_ROWS = ("kill", "pause", "partial", "crash_in_flush", "slow_link")
@@ -145,6 +155,7 @@ _SHORT = (
     Plan("quiet-large", False, (_group("eleven", 1, 11),), 5, bouts=_HARMLESS, batch=3),
     replace(_FULL[-1], batch=4),
     *(replace(plan, batch=5) for plan in _STOPPING),
+    *(replace(plan, batch=6) for plan in _DURABLE),
 )
 # The short form as it was when seed 1215173969 failed. Keep its fleets and decks, or that seed means nothing.
 _CROWDED = (*_UNOPERATED, _SIDECARS, _CACHES)

@@ -16,8 +16,8 @@ from .faults import Injector
 from .fleet import DRAIN_S, Fleet
 from .network import Network
 from .operator import Operator
+from .power_cuts import PowerCuts
 from .recoveries import Recoveries
-from .stops import Stops
 
 SPARE_AFTER = 0.15  # of the run; until then any server may be killed, and all at once
 MOST_EXTRA_BOUTS = 20
@@ -80,7 +80,7 @@ def main(form: str, name: str, folder: str, programs: str, seed: str, seconds: s
         probes.ask(fleet, record)
         fleet.disks.keep_copies()
         injector = Injector(fleet, network, record)
-        kind = Recoveries if plan.operated else Stops
+        kind = Recoveries if plan.operated else PowerCuts
         _play(fleet, kind(fleet, injector, operator, record, random.Random(seed + name)), float(seconds))
     time.sleep(1)
     waiting = fleet.drain()

@@ -81,7 +81,7 @@ class Disks:
     def damage_saves(self, server: str, how: str, rng: random.Random) -> int:
         """What it has saved is "deleted", "truncated", "flipped", or "old" as on the recent copy. Counts the files."""
         source = self._folder / "recent" / server if how == "old" else self.data_dir(server)
-        files, self._damage[server] = sorted(source.glob("*.saved")), how
+        files, self._damage[server] = sorted([*source.glob("*.saved"), *source.glob("*.checkpoint")]), how
         for file in files:
             contents = bytearray(file.read_bytes())
             # A header and a trailer are short, and would seldom be hit by chance.

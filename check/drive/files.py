@@ -11,7 +11,8 @@ TINY = "tiny"  # a cache group that is only there to be filled
 
 
 def first_groups(plan: Plan) -> list[Group]:
-    return [*plan.groups, *[Group(TINY, tuple(plan.servers[:3]), carry_on=True)] * plan.cache]
+    tiny = Group(TINY, tuple(plan.servers[:3]), carry_on=True, durable=plan.groups[0].durable)
+    return [*plan.groups, *[tiny] * plan.cache]
 
 
 def text(plan: Plan, groups: Iterable[Group]) -> str:
@@ -31,6 +32,8 @@ def text(plan: Plan, groups: Iterable[Group]) -> str:
     for group in groups:
         lines += [f"[groups.{group.name}]", f"roster = {list(group.roster)}"]
         lines += ['delivery = "safe"'] * group.safe
+        if group.durable != plan.cache:  # or else it is the program's default
+            lines.append(f"durable = {str(group.durable).lower()}")
         if group.evict_after_ms != shared:
             lines.append(f"evict_after_ms = {group.evict_after_ms}")
         if plan.cache:
