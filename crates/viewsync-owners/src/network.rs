@@ -13,6 +13,15 @@ pub trait Network {
     /// Broadcasts a message that is tied to this view. After [`SendError::Full`], the driver polls again once there is room.
     fn broadcast(&mut self, view: ViewId, message: &[u8]) -> Result<Box<dyn Receipt>, SendError>;
 
+    /// The same, for a rare small message that must go out even if the group's disks are full.
+    fn broadcast_from_reserve(
+        &mut self,
+        view: ViewId,
+        message: &[u8],
+    ) -> Result<Box<dyn Receipt>, SendError> {
+        self.broadcast(view, message)
+    }
+
     /// Begins a barrier. Once that has passed, its receipt has reached every stage.
     fn barrier(&mut self, view: ViewId) -> Box<dyn Receipt>;
 

@@ -130,7 +130,12 @@ pub(super) struct Members<'a> {
 
 impl Outlet for Members<'_> {
     fn broadcast(&mut self, header: Header, payload: &[u8]) -> Result<Box<dyn Receipt>, SendError> {
-        self.network.broadcast(self.view.id, &header.encode_with(payload))
+        let message = header.encode_with(payload);
+        match payload {
+            // Or a group whose disks are full could not open a term, and so could not even be read.
+            [] => self.network.broadcast_from_reserve(self.view.id, &message),
+            _ => self.network.broadcast(self.view.id, &message),
+        }
     }
 
     fn barrier(&mut self) -> Box<dyn Receipt> {

@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 
+use crate::configuration::Note;
 use crate::group::{Head, Record};
 use crate::name::Name;
+use crate::view::Member;
 
 /// One step on a group's saved file, which is a sequence of records of about 300 KiB at most.
 ///
@@ -35,6 +37,15 @@ pub enum FileRequest {
     Delete,
     /// Keep the file for an operator, and never load it again.
     SetAside,
+}
+
+/// A member that has loaded a saved file, and may resume only once the whole of a large fleet has answered.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ResumeQuestion {
+    /// Its new name.
+    pub member: Member,
+    /// Of the view that it would resume.
+    pub note: Note,
 }
 
 /// Why a stop saved nothing, and so was no better than a crash.

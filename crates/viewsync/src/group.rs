@@ -11,7 +11,7 @@ use crate::answer::Answer;
 use crate::app_state::AppState;
 use crate::pace;
 use crate::receipt::{Barrier, Receipt};
-use crate::state::{Hold, Signals};
+use crate::state::{Hold, Signals, State};
 
 /// This server's place in one group. Clones share it, and can be used from any task or thread.
 ///
@@ -98,6 +98,20 @@ impl Group {
     #[inline]
     pub fn try_send_in(&self, view: ViewId, payload: &[u8]) -> Result<Receipt, SendError> {
         self.send_now(payload, Some(view))
+    }
+
+    /// Like [`Group::try_send_in`], but it is not refused for a full disk.
+    pub(crate) fn send_from_reserve(
+        &self,
+        view: ViewId,
+        payload: &[u8],
+    ) -> Result<Receipt, SendError> {
+        self.send_by(|state| {
+            state.node.use_reserve(self.0.id, true);
+            let sent = state.send(self.0.id, payload, Some(view));
+            state.node.use_reserve(self.0.id, false);
+            sent
+        })
     }
 
     /// Waits until [`Group::try_send`] would not say [`SendError::Full`].
@@ -208,10 +222,18 @@ impl Group {
 
     #[inline]
     fn send_now(&self, payload: &[u8], tie: Option<ViewId>) -> Result<Receipt, SendError> {
+        self.send_by(|state| state.send(self.0.id, payload, tie))
+    }
+
+    #[inline]
+    fn send_by(
+        &self,
+        send: impl FnOnce(&mut State) -> Result<Answer<Outcome>, SendError>,
+    ) -> Result<Receipt, SendError> {
         pace::count_message();
         let not_member = SendError::Refused(Refusal::NotMember);
         let state = self.0.server.lock().ok_or(not_member);
-        match state.and_then(|mut state| state.send(self.0.id, payload, tie)) {
+        match state.and_then(|mut state| send(&mut state)) {
             Err(error) if error == not_member && self.0.signals.unread_view.exists() => {
                 let answer = Answer::new();
                 answer.settle(Outcome::InDoubt);

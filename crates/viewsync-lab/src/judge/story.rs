@@ -89,6 +89,8 @@ pub struct Story<'a> {
     pub chapters: Vec<Chapter<'a>>,
     /// The faults that hit the group's roster.
     pub timeline: Timeline,
+    /// Whether a member's place survives a kill.
+    pub is_durable: bool,
     /// For each member that any view lists, a time at which its process was running.
     alive_at: HashMap<&'a Member, Micros>,
 }
@@ -130,7 +132,7 @@ impl<'a> Story<'a> {
             alive_at.entry(member).or_insert_with(|| born().unwrap_or(view.at));
         }
         alive_at.extend(actors.iter().map(|actor| (&actor.stay.me, actor.life.born)));
-        Story { group, times, actors, chapters, timeline, alive_at }
+        Story { group, times, actors, chapters, timeline, is_durable: false, alive_at }
     }
 
     /// Each view with the next one on record in its epoch.
@@ -156,8 +158,11 @@ impl<'a> Story<'a> {
         self.death_of(member).map_or(NEVER, |fault| fault.at)
     }
 
-    /// Whether SIGTERM ended a member's process, nothing cut its stop short, and it kept its disk.
+    /// Whether a member kept its disk, and either has a log or was given SIGTERM and the time to stop.
     pub fn has_saved(&self, member: &Member) -> bool {
+        if self.is_durable {
+            return self.death_of(member).is_some_and(|fault| !fault.swaps_disk);
+        }
         self.death_of(member).is_some_and(|fault| fault.kind == Kind::Stop && !fault.swaps_disk)
             && self
                 .actors

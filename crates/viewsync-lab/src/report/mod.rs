@@ -74,7 +74,8 @@ pub fn build(
     for (group, plan) in layout.groups.iter().enumerate() {
         let own: Vec<&Life> =
             plan.roster.iter().flat_map(|&server| &lives[server]).copied().collect();
-        let story = Story::new(group, &own, timeline.among(&plan.roster), times);
+        let mut story = Story::new(group, &own, timeline.among(&plan.roster), times);
+        story.is_durable = plan.durable;
         report.violations.extend(judge_group(&story, plan.delivery == Delivery::Safe));
         report.stable_checked += stability::cases(&story).len();
         for firing in guessed.iter().filter(|firing| firing.group == Some(group)) {

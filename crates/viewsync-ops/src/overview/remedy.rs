@@ -186,6 +186,13 @@ impl Remedy {
     pub(super) fn make_room(group: &Name, survey: &Survey) -> Option<Remedy> {
         let full = survey.statuses(group).filter(|(_, it)| it.needs == Some(Need::Room));
         let full = Some(few(full.map(|(server, _)| server), 8)).filter(|it| !it.is_empty())?;
+        if survey.primaries(group).iter().any(|view| view.configuration.durable) {
+            let advice = format!(
+                "There is no room for its files at {full}, so they stay out. Free three times the size \
+                 of the state on each one's disk, and they return by themselves."
+            );
+            return Some(Remedy { advice, command: None, risk: None });
+        }
         let advice = format!(
             "There is no room for its snapshot at {full}, so they keep their old state and stay out. \
              Give each a data_dir on a sound disk, with twice the size of the state free. They try again \

@@ -3,6 +3,8 @@
 //! A member resumes wedged in its last view, so to the others it was only paused. An ordinary flush
 //! then restarts the group, in a view that lists the member under a new name.
 
+use std::task::Poll;
+
 use tracing::{error, info, warn};
 
 use super::flush::Repair;
@@ -13,6 +15,9 @@ use super::recovery::Salvage;
 use super::saved::{Clearance, Head, Loaded, Loader, Place};
 use super::seeker::Seeker;
 use super::{Context, Group, Role};
+use crate::configuration::Note;
+use crate::name::Name;
+use crate::storage::ResumeQuestion;
 use crate::view::{Member, View};
 use crate::wire::{Saved, Stage, Standing};
 
@@ -54,6 +59,26 @@ impl Group {
             false => self.history.know(cx, &view),
         }
         self.recovery.restore(&state, split);
+    }
+
+    /// See [`Node::resume_question`](crate::Node::resume_question).
+    pub fn resume_question(&self, cx: &Context) -> Poll<Option<ResumeQuestion>> {
+        let Restart { clearance, name, .. } = &self.restart;
+        match (clearance, name, self.history.newest()) {
+            (Some(clearance), Some(name), Some(view)) if clearance.awaits_roll() => {
+                Poll::Ready(Some(ResumeQuestion { member: name.clone(), note: Note::of(view) }))
+            }
+            _ if clearance.is_some() || self.has_yet_to_load(cx) => Poll::Pending,
+            _ => Poll::Ready(None),
+        }
+    }
+
+    pub fn pass_over(&mut self, asked: &ResumeQuestion, strangers: impl Iterator<Item = Name>) {
+        if let Restart { clearance: Some(clearance), name: Some(name), .. } = &mut self.restart
+            && *name == asked.member
+        {
+            clearance.pass_over(strangers);
+        }
     }
 
     /// Whether its only state is in the file.

@@ -155,15 +155,18 @@ impl GroupLog {
         let mut books = lock(&self.books);
         books.sizes.set_replay_bytes(upkeep.replay_bytes());
         let mut least = books.sizes.least_room();
-        if books.checkpoint.is_some() {
-            least.checkpoint_bytes = 0;
-        }
-        // Twice as much, so that this is seldom needed, and so that a full disk shows early.
+        // More than it needs, so that this is seldom done, and so that a checkpoint can avert a shortage.
         let is_low = books.is_tight || upkeep.room_bytes() < least.log_bytes;
-        let log_bytes = if is_low { 2 * least.log_bytes } else { least.log_bytes };
+        let mut ample = Room {
+            checkpoint_bytes: least.checkpoint_bytes + least.log_bytes,
+            log_bytes: if is_low { 2 * least.log_bytes } else { least.log_bytes },
+        };
+        if books.checkpoint.is_some() {
+            (least.checkpoint_bytes, ample.checkpoint_bytes) = (0, 0);
+        }
         drop(books);
 
-        let is_tight = upkeep.make_room(Room { log_bytes, ..least }).is_err();
+        let is_tight = upkeep.make_room(ample).is_err();
         let shortage = is_tight.then(|| upkeep.make_room(least).err()).flatten();
         let (used_bytes, free_bytes) = (upkeep.disk_bytes(), self.dir.free_bytes().unwrap_or(0));
         lock(&self.books).is_tight = is_tight;

@@ -130,6 +130,19 @@ impl Network for Outlet {
         Ok(Box::new(sent?))
     }
 
+    fn broadcast_from_reserve(
+        &mut self,
+        view: ViewId,
+        message: &[u8],
+    ) -> Result<AnyReceipt, SendError> {
+        match self.broadcast(view, message) {
+            Err(SendError::Refused(Refusal::DiskFull)) => {
+                Ok(Box::new(self.group.send_from_reserve(view, message)?))
+            }
+            sent => sent,
+        }
+    }
+
     fn barrier(&mut self, view: ViewId) -> AnyReceipt {
         Box::new(self.group.barrier(view))
     }

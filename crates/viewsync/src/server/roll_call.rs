@@ -5,12 +5,16 @@
 //! connection between every two servers. So the first server of the file asks for them all. To need that one
 //! server costs nothing, since it has to answer anyway. An asker calls only those that the first one's file lacks.
 //!
+//! A member that would resume from a saved file must hear from the whole fleet too, with or without `auto_init`.
+//! In a large one, a roll tells it which few servers it has to ask itself.
+//!
 //! The first server sends each roll to all who are waiting. If they came to fetch it, hundreds would give
 //! up on it and dial again whenever it was busy, and so keep it busy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,8 +23,8 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use viewsync_proto::{
-    AreRivals, Configuration, Epoch, GroupId, MAX_MESSAGE_BYTES, Name, Note, SavedNote,
-    StartQuestion,
+    AreRivals, Configuration, Epoch, GroupId, MAX_MESSAGE_BYTES, Name, Node, Note, ResumeQuestion,
+    SavedNote, StartQuestion,
 };
 
 use super::NotesAtStart;
@@ -72,6 +76,14 @@ struct Answer {
     wants_the_roll: bool,
     /// A number that is drawn once for each process.
     process: u64,
+    file: File,
+}
+
+/// What a roll says of a server's fleet file.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct File {
+    auto_init: bool,
+    layout_digest: u32,
 }
 
 /// A number that is drawn afresh at every start and every reload. From a server's answer on, its wish
@@ -108,9 +120,8 @@ impl Stamp {
                 drawn.number = draw();
             }
         }
-        for Candidate { group, noted, question, .. } in ready {
-            let epoch = noted.as_ref().map(|note| note.as_of.epoch);
-            let occasion = (epoch, question.participants.clone());
+        for Candidate { group, question, .. } in ready {
+            let occasion @ (epoch, _) = question.occasion();
             let before = drawn.waiting.insert(group.clone(), occasion.clone());
             // The first start of a fleet is spared a roll. With no note, each of the roster needs its own.
             if before.map_or(epoch.is_some(), |before| before != occasion) {
@@ -129,9 +140,26 @@ pub(super) fn draw() -> u64 {
 struct Candidate {
     id: GroupId,
     group: Name,
-    question: StartQuestion,
-    /// What this server has in its note, if that is legible.
-    noted: Option<Note>,
+    question: Question,
+}
+
+enum Question {
+    /// With what this server has in its note, if that is legible.
+    Start(StartQuestion, Option<Note>),
+    Resume(ResumeQuestion),
+}
+
+impl Question {
+    fn occasion(&self) -> Occasion {
+        match self {
+            Question::Start(it, noted) => {
+                (noted.as_ref().map(|note| note.as_of.epoch), it.participants.clone())
+            }
+            Question::Resume(ResumeQuestion { member, note }) => {
+                (Some(note.as_of.epoch), [(member.server.clone(), member.stay.into())].into())
+            }
+        }
+    }
 }
 
 /// What the servers answered.
@@ -139,7 +167,7 @@ struct Candidate {
 struct Roll {
     asked: BTreeSet<Name>,
     /// With their stamps.
-    present: BTreeMap<Name, u64>,
+    present: BTreeMap<Name, (u64, File)>,
     waiting: Vec<Name>,
     /// With the servers that have each.
     traces: Vec<(Trace, Vec<Name>)>,
@@ -170,7 +198,7 @@ impl Roll {
         }
         self.waiting.extend(answer.wants_the_roll.then(|| server.clone()));
         self.processes.insert(server.clone(), answer.process);
-        self.present.insert(server, answer.stamp);
+        self.present.insert(server, (answer.stamp, answer.file));
     }
 
     /// Leaves for the next roll those whose stamps the last one lacked, and returns whether there are any.
@@ -190,23 +218,48 @@ impl Roll {
         ask_each(&channel, self.waiting.clone(), &Message::Roll(self), ROLL_LASTS).await;
     }
 
+    fn is_fresh_for(&self, (me, stamp): (&Name, u64)) -> bool {
+        self.present.get(me).is_some_and(|it| it.0 == stamp)
+    }
+
+    /// Those that could tell a resuming member nothing. With the same file, they know of no servers that it lacks.
+    fn strangers(
+        &self,
+        me: &Name,
+        group: &Name,
+        own: &Configuration,
+        are_rivals: &AreRivals,
+    ) -> BTreeSet<Name> {
+        let layout = self.present[me].1.layout_digest;
+        let alike = self.present.iter().filter(|(_, (_, file))| file.layout_digest == layout);
+        let mut strangers = BTreeSet::from_iter(alike.map(|(server, _)| server.clone()));
+        for ((other, theirs), holders) in &self.traces {
+            if other == group || theirs.as_ref().is_none_or(|theirs| are_rivals(own, theirs)) {
+                holders.iter().for_each(|it| _ = strangers.remove(it));
+            }
+        }
+        strangers
+    }
+
     /// Why the group may not start. What its own roster has of it is for the protocol to judge.
     fn objection(
         &self,
-        (me, stamp): (&Name, u64),
-        Candidate { group, question, noted, .. }: &Candidate,
+        me: (&Name, u64),
+        (group, question, noted): (&Name, &StartQuestion, &Option<Note>),
         wanted: &Configuration,
         are_rivals: &AreRivals,
     ) -> Option<String> {
         let mut neighbours = question.neighbours.iter();
         if self.asked.is_empty() {
             return Some("the file's first server has given no roll yet".into());
-        } else if let Some(server) = neighbours.find(|it| !self.present.contains_key(*it)) {
+        } else if let Some(server) =
+            neighbours.find(|it| self.present.get(*it).is_none_or(|it| !it.1.auto_init))
+        {
             return Some(format!("{server} does not answer, or does not set auto_init"));
         }
         // A server is sent only a roll that began after its stamp was drawn. So of two rivals, the one
         // that got its file later goes by a roll that has them both.
-        if self.present.get(me) != Some(&stamp) {
+        if !self.is_fresh_for(me) {
             return Some(
                 "the last roll is older than this server's file, or than the group's stop".into(),
             );
@@ -261,13 +314,11 @@ impl RollCall {
         state.map_or_else(BTreeMap::new, |state| super::notes_in(&self.notes_at_start, &state))
     }
 
-    /// A server whose file does not set `auto_init` gives no answer, and so no group starts by itself.
     async fn answer(&self, mut inbox: Inbox, latest: &watch::Sender<Latest>, is_wanted: &Notify) {
         while let Some(request) = inbox.next().await {
             let fleet = self.fleet();
             let is_from_first = request.from == fleet.servers()[0].name;
             match postcard::from_bytes(&request.payload) {
-                _ if !fleet.auto_init() => {}
                 Ok(Message::CallTheRoll) => {
                     is_wanted.notify_one();
                     request.reply(Bytes::new());
@@ -292,6 +343,7 @@ impl RollCall {
             wants_the_roll: is_for_first
                 && (self.wants_a_group_without_a_note(fleet) || !ready.is_empty()),
             process: self.process,
+            file: File { auto_init: fleet.auto_init(), layout_digest: fleet.layout_digest() },
         }
     }
 
@@ -355,7 +407,8 @@ impl RollCall {
                     _ = latest.changed() => {}
                     () = self.news.notified() => wish_at = Instant::now(),
                 }
-            } else if fleet.auto_init() && self.has_a_group_without_a_note() {
+            } else if fleet.auto_init() && self.has_a_group_without_a_note() || self.is_restarting()
+            {
                 sleep(LOOK_EVERY).await;
             } else {
                 tokio::select! {
@@ -370,9 +423,10 @@ impl RollCall {
     /// A server that has only just started has yet to join them.
     fn wants_a_group_without_a_note(&self, fleet: &Fleet) -> bool {
         let notes = self.notes();
-        fleet
-            .groups_of(&self.me)
-            .any(|it| notes.get(&it.name).and_then(SavedNote::legible).is_none())
+        fleet.auto_init()
+            && fleet
+                .groups_of(&self.me)
+                .any(|it| notes.get(&it.name).and_then(SavedNote::legible).is_none())
     }
 
     fn has_a_group_without_a_note(&self) -> bool {
@@ -380,13 +434,22 @@ impl RollCall {
         joined.iter().flatten().any(|(_, it)| notes.get(it).and_then(SavedNote::legible).is_none())
     }
 
+    fn is_restarting(&self) -> bool {
+        let Some(mut state) = self.hold.lock() else { return false };
+        let mut groups = state.joined().into_iter();
+        groups.any(|(id, _)| state.node.resume_question(self.hold.now(), id) != Poll::Ready(None))
+    }
+
     fn groups_that_are_ready(&self) -> Vec<Candidate> {
         let notes = self.notes();
         let Some(mut state) = self.hold.lock() else { return Vec::new() };
         let groups = state.joined().into_iter().filter_map(|(id, group)| {
+            if let Poll::Ready(Some(it)) = state.node.resume_question(self.hold.now(), id) {
+                return Some(Candidate { id, group, question: Question::Resume(it) });
+            }
             let question = state.node.start_question(self.hold.now(), id)?;
             let noted = notes.get(&group).and_then(SavedNote::legible).cloned();
-            Some(Candidate { id, group, question, noted })
+            Some(Candidate { id, group, question: Question::Start(question, noted) })
         });
         groups.collect()
     }
@@ -402,10 +465,27 @@ impl RollCall {
     ) -> bool {
         let me = (&self.me, stamp);
         let mut all_may_start = true;
-        for candidate in ready {
-            let Some(wanted) = fleet.configuration(&candidate.group) else { continue };
-            let objection = roll.objection(me, &candidate, &wanted, &self.are_rivals);
-            let Candidate { id, group, question, .. } = candidate;
+        for Candidate { id, group, question } in ready {
+            let (question, noted) = match question {
+                Question::Start(question, noted) => (question, noted),
+                Question::Resume(asked) if roll.is_fresh_for(me) => {
+                    let strangers = roll.strangers(
+                        &self.me,
+                        &group,
+                        &asked.note.configuration,
+                        &self.are_rivals,
+                    );
+                    self.tell_node(fleet, |it| it.pass_over(id, &asked, strangers.into_iter()));
+                    continue;
+                }
+                Question::Resume(_) => {
+                    all_may_start = false;
+                    continue;
+                }
+            };
+            let Some(wanted) = fleet.configuration(&group) else { continue };
+            let objection =
+                roll.objection(me, (&group, &question, &noted), &wanted, &self.are_rivals);
             all_may_start &= objection.is_none();
             match objection {
                 Some(why) if objections.get(&group) == Some(&why) => {}
@@ -413,16 +493,16 @@ impl RollCall {
                     tracing::info!(%group, "the group cannot start by itself: {why}");
                     objections.insert(group, why);
                 }
-                None => self.permit(fleet, id, question),
+                None => self.tell_node(fleet, |it| it.permit_start(self.hold.now(), id, question)),
             }
         }
         all_may_start
     }
 
-    fn permit(&self, judged: &Arc<Fleet>, group: GroupId, answered: StartQuestion) {
+    fn tell_node(&self, judged: &Arc<Fleet>, verdict: impl FnOnce(&mut Node)) {
         // Compared under the lock, so that a reload cannot come in between.
         if let Some(mut state) = self.hold.lock().filter(|_| Arc::ptr_eq(judged, &self.fleet())) {
-            state.node.permit_start(self.hold.now(), group, answered);
+            verdict(&mut state.node);
         }
     }
 }

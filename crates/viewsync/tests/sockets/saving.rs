@@ -38,6 +38,52 @@ async fn stopped<const N: usize>(names: [&'static str; N]) -> Cluster {
     cluster
 }
 
+/// Too many to ask one by one. The last of them knows of a rival at first.
+#[tokio::test]
+async fn in_a_large_fleet_a_roll_call_finds_the_servers_that_a_stopped_group_must_ask() {
+    let names = Vec::from_iter((0..90).map(|n| format!("s{n:02}")));
+    let bind = |_| std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (ports, dir) = (Vec::from_iter(names.iter().map(bind)), tempfile::tempdir().unwrap());
+    let fleet =
+        names.iter().zip(&ports).fold(viewsync::Fleet::builder("test"), |fleet, (name, port)| {
+            fleet.server(name, port.local_addr().unwrap())
+        });
+    let fleet = fleet.group(GROUP, ["s01"]).group("other", ["s89"]);
+    let boot = async |n: usize, auto_init, are_rivals| {
+        let server = viewsync::Server::builder(
+            fleet.clone().auto_init(auto_init).build().unwrap(),
+            &names[n],
+        );
+        let server = server.listener(ports[n].try_clone().unwrap()).rivals(move |_, _| are_rivals);
+        server.data_dir(dir.path().join(&names[n])).start().await.unwrap()
+    };
+    let mut others = Vec::new();
+    for n in (0..89).filter(|&n| n != 1) {
+        others.push(boot(n, true, false).await);
+    }
+    let mut epoch = None;
+    for (auto_init, are_rivals) in [(true, false), (false, true), (false, false)] {
+        let servers = [boot(1, auto_init, are_rivals).await, boot(89, auto_init, are_rivals).await];
+        let (replica, other) =
+            (Replica::join(&servers[0], GROUP), Replica::join(&servers[1], "other"));
+        let began = std::time::Instant::now();
+        if are_rivals {
+            let rival =
+                viewsync::Wait { server: "s89".parse().unwrap(), why: viewsync::Why::KnowsRival };
+            eventually(|| servers[0].status().groups[0].waiting_for.contains(&rival)).await;
+            assert!(still_pending(replica.view_of(&["s01"])).await);
+        } else {
+            let view = replica.view_of(&["s01"]).await;
+            assert_eq!(*epoch.get_or_insert(view.id.epoch), view.id.epoch);
+            other.view_of(&["s89"]).await;
+        }
+        assert!(began.elapsed().as_secs() < 10, "without a roll it takes 11 s");
+        for server in servers {
+            soon(server.shutdown()).await;
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_group_that_is_stopped_whole_under_load_comes_back_with_every_committed_send() {
     let mut cluster = Cluster::of(&ABC);

@@ -26,6 +26,7 @@ pub(crate) struct App {
     /// A member counts itself in a gate's barrier, so that waits until its view is on disk.
     pub holds_gate: bool,
     pub is_disk_full: bool,
+    pub uses_reserve: bool,
 }
 
 impl App {
@@ -34,6 +35,7 @@ impl App {
         App {
             holds_gate: false,
             is_disk_full: false,
+            uses_reserve: false,
             inbox,
             outbox: Outbox::new(settings),
             barriers,
@@ -67,7 +69,8 @@ impl App {
         if payload.len() > MAX_MESSAGE_BYTES {
             return Err(SendError::TooLarge { bytes: payload.len() });
         }
-        let room = if self.is_disk_full { Err(Refusal::DiskFull) } else { Ok(()) };
+        let room =
+            if self.is_disk_full && !self.uses_reserve { Err(Refusal::DiskFull) } else { Ok(()) };
         self.admit(tie, current).and(room).inspect_err(|_| self.outbox.counters.refused += 1)?;
         if !self.has_room(is_leaving) {
             return Err(SendError::Full);

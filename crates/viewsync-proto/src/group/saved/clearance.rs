@@ -4,6 +4,9 @@
 //! in its place. Their files cannot tell. So it takes the word of a server that was never down, or else that
 //! of the whole fleet. A durable group must restart by itself, and quickly, so it asks only a few and those that
 //! they name, and does not wait long for any. Beyond that it relies on the disks of the gone being erased.
+//!
+//! If every member of a large fleet asked all of it, they would need a connection between every two servers.
+//! So there the driver first finds, by one roll call for all groups, which servers have nothing to tell.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +18,7 @@ use crate::status::{Wait, Why};
 use crate::time::Time;
 use crate::timing::SAMPLE_WAIT;
 use crate::view::View;
-use crate::wire::{Recovery as Message, Rivals, Stage, Standing};
+use crate::wire::{Recovery as Message, Rivals, Standing};
 
 /// How many servers of the fleet it asks at a time. Each takes a connection.
 const MOST_ASKED: usize = 32;
@@ -34,11 +37,25 @@ pub(crate) struct Clearance {
     sample: Option<(BTreeSet<Name>, Time)>,
     asked: Vec<Name>,
     ask_at: Time,
+    awaits_roll: bool,
+    has_had_roll: bool,
 }
 
 impl Clearance {
     pub fn asked(&self) -> &[Name] {
         &self.asked
+    }
+
+    pub fn awaits_roll(&self) -> bool {
+        self.awaits_roll
+    }
+
+    pub fn pass_over(&mut self, strangers: impl Iterator<Item = Name>) {
+        for server in strangers.filter(|it| !self.objectors.contains(it)) {
+            self.fears_rival.entry(server.clone()).or_insert(false);
+            self.cleared_by.insert(server);
+        }
+        (self.awaits_roll, self.has_had_roll) = (false, true);
     }
 
     pub fn waiting_for(&self) -> Vec<Wait> {
@@ -114,18 +131,19 @@ impl Clearance {
                 self.sample.get_or_insert_with(|| (sample(cx, view), cx.now + SAMPLE_WAIT));
             cx.wake_at(*until);
         }
-        let unheard = cx.fleet().filter(|it| **it != own.server && self.is_waiting_for(cx.now, it));
-        // The first to be cleared vouches for the rest, which go on slowly in case it never is.
-        let is_first =
-            !survey.answers().any(|it| it.is_at(Stage::Asking) && it.server < own.server);
-        let most = match is_first {
-            _ if is_barred || is_vouched_for => 0,
-            true => MOST_ASKED,
-            false if self.sample.is_some() => MOST_ASKED,
-            false => 1,
-        };
-        let asked: Vec<Name> = unheard.take(most).cloned().collect();
         let is_due = cx.every(cx.timing().inquiry_interval(), &mut self.ask_at);
+        let unheard = cx.fleet().filter(|it| **it != own.server && self.is_waiting_for(cx.now, it));
+        let unheard = Vec::from_iter(unheard.take_while(|_| !is_barred && !is_vouched_for));
+        let is_cleared = !is_barred && unheard.is_empty();
+        self.awaits_roll = self.sample.is_none()
+            && !self.has_had_roll
+            && unheard.len() > MOST_ASKED + view.configuration.roster.len();
+        let asked: Vec<Name> = match self.awaits_roll {
+            // Slowly, in case no roll comes.
+            true if !is_due => self.asked.clone(),
+            true => unheard.into_iter().take(1).cloned().collect(),
+            false => unheard.into_iter().take(MOST_ASKED).cloned().collect(),
+        };
         for server in asked.iter().filter(|it| is_due || !self.asked.contains(it)) {
             ask(cx, view, server);
             cx.watch(server);
@@ -134,7 +152,7 @@ impl Clearance {
             self.asked = asked;
             cx.review_peers();
         }
-        !is_barred && self.asked.is_empty()
+        is_cleared
     }
 }
 
