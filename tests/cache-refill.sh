@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# After a power cut, the commands that `viewsync status` prints refill a cache group from a file, while a buyer retries.
+# After a power cut, the commands that `viewsync status` prints refill a cache group that was in memory from a file, while a buyer retries.
 # needs: iproute2 redis-tools util-linux
 set -euo pipefail
 [ "${1:-}" = --prepared ] || exec tests/lib/private-network "$0" --prepared
@@ -16,6 +16,7 @@ cat >fleet.toml <<EOT
 cluster = "refill"
 auth.operator_token_file = "operator.token"
 groups.seats.roster = ["s0", "s1", "s2"]
+groups.seats.durable = false
 EOT
 for n in 0 1 2; do
   echo "servers.s$n = { client = '127.0.0.1:$((port + n))', address = '127.0.0.1:$((port + 3 + n))', http = '127.0.0.1:$((port + 6 + n))' }"

@@ -23,6 +23,7 @@ pub struct Planner;
 impl Application for Planner {
     fn prepare(&self, file: &Fleet, census: &Census) -> Result<Fleet, String> {
         in_words(Plan::new(file, census).and_then(|plan| plan.fleet()))
+            .map(Fleet::durable_by_default)
     }
 
     fn allow_reload(&self, file: &Fleet, running: &Fleet, census: &Census) -> Result<(), String> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::Instant;
-use viewsync::owners::{Heard, Port};
+use viewsync::owners::{Decision, Heard, Port};
 use viewsync::{AppState, Error, JoinError, Name, Server, SnapshotWriter};
 use viewsync_replica::{Config, Moment, Replica, Surroundings, Trouble};
 
@@ -75,6 +75,11 @@ impl Stay {
     /// Poll after giving it anything.
     pub fn replica(&mut self) -> &mut Replica {
         self.parts().1
+    }
+
+    pub fn begin_backup(&mut self) -> Option<Decision> {
+        let (port, replica) = self.parts();
+        replica.begin_backup(port.network(), clock::read())
     }
 
     fn parts(&mut self) -> (&mut Port, &mut Replica) {

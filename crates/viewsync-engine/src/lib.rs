@@ -19,6 +19,7 @@ pub use engine::{Engine, Version};
 pub use error::{CROSS_SLOT, Error};
 pub use format::FormatError;
 pub use format::decision::{Effect, effects};
+pub use format::edit::Edit;
 pub use format::snapshot::{Loader, MAX_PART_BYTES, Snapshot};
 pub use host::{Context, Host};
 pub use limits::{MAX_KEY_BYTES, MAX_REPLY_BYTES, MAX_VALUE_BYTES, MAX_WRITE_BYTES};

@@ -39,6 +39,8 @@ const ORDERS_AT_ONCE: usize = 32;
 const MOST_JUDGES: usize = 3;
 /// The longest that [`Server::found`] waits for a group to form.
 const FORMING_TAKES: Duration = Duration::from_secs(10);
+/// An application's answer may be megabytes long, or wait for its group.
+const APPLICATION_TAKES: Duration = Duration::from_secs(10);
 
 /// Why a server gave no answer, or the answer with which it refused.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -348,10 +350,7 @@ impl Client {
             let (client, turns, method) = (self.clone(), turns.clone(), method.clone());
             asking.spawn(async move {
                 let _turn = turns.acquire().await;
-                let timeout = client.timeout;
-                let reply = tokio::time::timeout(timeout, client.ask(&server, method, path, body));
-                let late = |_| Err(unreachable(format_args!("no answer in {timeout:?}")));
-                (key, reply.await.unwrap_or_else(late))
+                (key, within(client.timeout, client.ask(&server, method, path, body)).await)
             });
         }
         asking.join_all().await.into_iter().collect()
@@ -364,6 +363,17 @@ impl Client {
         path: &str,
         body: Bytes,
     ) -> Result<T, RequestError> {
+        serde_json::from_slice(&self.ask_for_bytes(server, method, path, body).await?)
+            .map_err(|error| unreachable(format_args!("its answer cannot be read: {error}")))
+    }
+
+    async fn ask_for_bytes(
+        &self,
+        server: &Name,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Bytes, RequestError> {
         let address = self.fleet.server(server).and_then(|spec| spec.http.as_deref());
         let address = address.ok_or_else(|| unreachable("no `http` address in the fleet file"))?;
         let mut request = (Request::builder().method(method).uri(path))
@@ -374,29 +384,50 @@ impl Client {
         }
         let request = request.body(Full::new(body)).map_err(unreachable)?;
 
-        let stream = connect(address).await?;
-        let answer = match &self.tls {
-            None => exchange(stream, request).await?,
-            Some(tls) => {
-                let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
-                let host = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
-                match tls.connect(host.map_err(unreachable)?, stream).await {
-                    Ok(stream) => exchange(stream, request).await?,
-                    Err(error) if !met_plaintext(&error) => return Err(unreachable(error)),
-                    Err(_) if self.fleet.allow_plaintext() == Plaintext::Everyone => {
-                        exchange(connect(address).await?, request).await?
-                    }
-                    Err(error) if answered_in_plaintext(&error) => {
-                        let problem = format!("it does not answer in TLS: {HOW_TO_TURN_ON}");
-                        return Err(unreachable(problem));
-                    }
-                    Err(_) => return Err(unreachable("it hung up during the TLS handshake")),
-                }
-            }
-        };
-        serde_json::from_slice(&answer)
-            .map_err(|error| unreachable(format_args!("its answer cannot be read: {error}")))
+        exchange(self.connect(address).await?, request).await
     }
+
+    /// Connects to a server's operator port or client port, with TLS if the fleet has it.
+    pub async fn connect(&self, address: &str) -> Result<Box<dyn Stream>, RequestError> {
+        let stream = connect(address).await?;
+        let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
+        let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
+        let host = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
+        match tls.connect(host.map_err(unreachable)?, stream).await {
+            Ok(stream) => Ok(Box::new(stream)),
+            Err(error) if !met_plaintext(&error) => Err(unreachable(error)),
+            Err(_) if self.fleet.allow_plaintext() == Plaintext::Everyone => {
+                Ok(Box::new(connect(address).await?))
+            }
+            Err(error) if answered_in_plaintext(&error) => {
+                Err(unreachable(format!("it does not answer in TLS: {HOW_TO_TURN_ON}")))
+            }
+            Err(_) => Err(unreachable("it hung up during the TLS handshake")),
+        }
+    }
+
+    /// Puts a request to what a server's program has given [`Operations::answer_with`](crate::Operations::answer_with).
+    pub async fn ask_application(
+        &self,
+        server: &Name,
+        request: &impl Serialize,
+    ) -> Result<Bytes, RequestError> {
+        let asking = self.ask_for_bytes(server, Method::POST, "/app", to_body(request));
+        within(self.timeout + APPLICATION_TAKES, asking).await
+    }
+}
+
+/// A connection, with or without TLS.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+async fn within<T>(
+    timeout: Duration,
+    reply: impl Future<Output = Result<T, RequestError>>,
+) -> Result<T, RequestError> {
+    let late = |_| Err(unreachable(format_args!("no answer in {timeout:?}")));
+    tokio::time::timeout(timeout, reply).await.unwrap_or_else(late)
 }
 
 fn to_body(request: &impl Serialize) -> Bytes {

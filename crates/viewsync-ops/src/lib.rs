@@ -45,7 +45,7 @@ mod words;
 
 pub use application::Application;
 pub use census::Census;
-pub use client::{Client, RequestError};
+pub use client::{Client, RequestError, Stream};
 pub use dev::DevArgs;
 pub use error::Error;
 pub use explain::{explain_disks, explain_loss, explain_obstacle};
@@ -65,6 +65,6 @@ pub use reload::{Preview, Reloaded};
 pub use runtime::run_to_exit;
 pub use service::{ServeArgs, Service};
 pub use signals::Termination;
-pub use start_vetoes::{start_vetoes, veto_for_silence, vetoes_of_plans};
+pub use start_vetoes::{SECOND_LOOK_AFTER, start_vetoes, veto_for_silence, vetoes_of_plans};
 pub use survey::Survey;
 pub use words::{duration, few, size, word};

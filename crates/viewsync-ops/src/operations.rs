@@ -14,7 +14,7 @@ use viewsync::{Configuration, Name, Server};
 use crate::application::Application;
 use crate::error::Error;
 use crate::files::Secrets;
-use crate::http::{self, Port};
+use crate::http::{self, Answerer, Port};
 use crate::reload::Reloader;
 
 /// How often waits are sampled: well inside the default `evict_after`.
@@ -142,6 +142,14 @@ impl Operations {
     /// Adds the application's own metrics to `/metrics`. They are read on the operator thread.
     pub fn register_metrics<T>(&self, register: impl FnOnce(&mut Registry) -> T) -> T {
         register(&mut self.port.app_metrics())
+    }
+
+    /// Has the program answer `POST /app`, on the operator thread. Only the first call counts.
+    pub fn answer_with<F>(&self, answer: impl Fn(serde_json::Value) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<Vec<u8>, String>> + Send + 'static,
+    {
+        self.port.answerer.get_or_init(|| Answerer(Box::new(move |it| Box::pin(answer(it)))));
     }
 
     /// The tokens in force. It changes after each reload, by when [`Server::fleet`] has too. Unlike

@@ -19,6 +19,6 @@ mod saved;
 pub use dir::{Dir, File};
 pub use memory::{Image, MemoryDir};
 pub use real::RealDir;
-pub use record::MAX_RECORD_BYTES;
+pub use record::{MAX_RECORD_BYTES, Run};
 pub use record_file::Records;
 pub use saved::{Found, SavedFile, Saving};

@@ -17,17 +17,19 @@ pub const MAX_RECORD_BYTES: usize = 16 << 20;
 pub(crate) const FRAME_BYTES: usize = 8;
 const END: u32 = u32::MAX;
 
-/// How far a run has been written, or read.
+/// How far a run of checksummed records has been written, or read.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Run {
+pub struct Run {
     checksum: u32,
 }
 
 impl Run {
+    /// It can be read only with the salt that it was written with.
     pub fn new(salt: u32) -> Run {
         Run { checksum: salt }
     }
 
+    /// Adds a record.
     pub fn write(&mut self, to: &mut impl Write, record: &[u8]) -> io::Result<()> {
         if record.len() > MAX_RECORD_BYTES {
             return Err(too_large(record.len(), MAX_RECORD_BYTES));
@@ -35,6 +37,7 @@ impl Run {
         self.write_frame(to, record.len() as u32, record)
     }
 
+    /// Marks the end, without which the run counts as cut short.
     pub fn end(mut self, to: &mut impl Write) -> io::Result<()> {
         self.write_frame(to, END, &[])
     }

@@ -2,7 +2,9 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -17,9 +19,17 @@ static char fault(void) {
     return letter;
 }
 
-ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
+// Room that was reserved counts as not there, since this cannot refuse the reserving.
+static int needs_room(int file, off64_t end) {
     struct stat status;
-    if (fault() == 'f' && fstat(file, &status) == 0 && offset + (off64_t)length > status.st_size) {
+    char link[32], path[4096] = {0};
+    sprintf(link, "/proc/self/fd/%d", file);
+    return (fstat(file, &status) == 0 && end > status.st_size) ||
+           (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".checkpointing"));
+}
+
+ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
+    if (fault() == 'f' && needs_room(file, offset + length)) {
         errno = ENOSPC;
         return -1;
     }

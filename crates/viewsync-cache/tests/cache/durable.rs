@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::fleet::*;
 
 const THREE: &str = "groups.g.roster = ['s0', 's1', 's2']\nauto_init = false";
-const DURABLE: &str = "groups.g.durable = true";
+const DURABLE: &str = "# It is durable by default.";
 
 /// A group of three, and how many of its seats have been sold.
 struct Sale {
@@ -110,6 +110,28 @@ fn a_full_slow_or_broken_disk_costs_its_members_place_and_no_sale() {
         sale.fleet.until(0..3, "members=3");
         eventually("the problem to go", || sale.row(server).disk_problem.is_none());
     }
+    sale.crash();
+    sale.restart_with_every_sale();
+}
+
+#[test]
+fn a_group_with_no_room_refuses_writes_and_goes_on_once_there_is_room() {
+    let mut sale = Sale::open(DURABLE);
+    sale.set_disks(0..3, "full");
+    let mut client = sale.fleet.client(0);
+    eventually("a clear refusal", || {
+        let error = (0..100).find_map(|_| sale.try_selling(&mut client));
+        error.is_some_and(|it| it.contains("disk"))
+    });
+    eventually("a read", || client.say("EXISTS seat:0") == ":1");
+    // A new owner must take over with no room.
+    sale.crash();
+    (0..3).for_each(|server| sale.fleet.restart(server));
+    eventually("a read", || sale.fleet.client(0).say("EXISTS seat:0") == ":1");
+
+    sale.set_disks(0..3, "");
+    sale.sell(0, 10);
+    sale.fleet.until(0..3, "members=3");
     sale.crash();
     sale.restart_with_every_sale();
 }

@@ -71,6 +71,7 @@ impl Fleet {
         fleet
     }
 
+    /// Most tests need a crash to lose a member's state. So groups are in memory unless `toml` has the word "durable".
     pub fn configure(&self, toml: &str) {
         let start = if toml.contains("auto_init") { "" } else { "auto_init = true\n" };
         let mut text =
@@ -83,6 +84,18 @@ impl Fleet {
             writeln!(text, "servers.s{server}.listen = '127.0.0.1:{peer_port}'").unwrap();
             writeln!(text, "servers.s{server}.http = '127.0.0.1:{}'", self.port(server) + 3)
                 .unwrap();
+        }
+        let groups = viewsync::Fleet::from_toml(&text).unwrap().groups().to_vec();
+        for key in groups
+            .iter()
+            .filter(|_| !toml.contains("durable"))
+            .map(|it| format!("groups.{}", it.name))
+        {
+            let inline = format!("{key} = {{");
+            text = match text.contains(&inline) {
+                true => text.replace(&inline, &format!("{inline} durable = false,")),
+                false => format!("{text}{key}.durable = false\n"),
+            };
         }
         let path = self.dir.path().join("fleet.toml");
         // A server that is starting must not read half a file.

@@ -1,6 +1,7 @@
 //! The cache as real processes on loopback, through a stock client. Cuts need a network of their
 //! own, and are in `viewsync-onsale`.
 
+mod backups;
 mod blocked_io;
 mod clocks;
 mod commands;

@@ -677,10 +677,10 @@ fn a_group_is_given_keys_while_most_of_the_fleet_is_silent_only_if_all_of_those_
 
 /// Stops g, on s0, and gives its keys to h on s2. The order is true, since s0 stays stopped until it has
 /// ended. Then s0 starts with its saved state and its old file, which has this many servers.
-fn assert_a_stopped_group_gives_way(servers_in_old_file: usize) {
+fn assert_a_stopped_group_gives_way(servers_in_old_file: usize, kind: &str) {
     let mut fleet = Fleet::stopped(3, 0, "");
     let [old, new] =
-        [("g", 0), ("h", 2)].map(|(name, at)| format!("{TOLD}{}", group(name, at, "x:")));
+        [("g", 0), ("h", 2)].map(|(name, at)| format!("# {kind}\n{TOLD}{}", group(name, at, "x:")));
     start(&mut fleet, 0, &old, "g");
     fleet.init_group("g");
     fleet.until([0], "members=1");
@@ -705,12 +705,12 @@ fn assert_a_stopped_group_gives_way(servers_in_old_file: usize) {
 
 #[test]
 fn a_stopped_group_does_not_resume_with_keys_that_were_given_away() {
-    assert_a_stopped_group_gives_way(3);
+    ["in memory", "durable"].iter().for_each(|it| assert_a_stopped_group_gives_way(3, it));
 }
 
 #[test]
 fn a_stopped_group_does_not_resume_with_keys_that_went_to_servers_which_its_file_lacks() {
-    assert_a_stopped_group_gives_way(2);
+    ["in memory", "durable"].iter().for_each(|it| assert_a_stopped_group_gives_way(2, it));
 }
 
 #[test]

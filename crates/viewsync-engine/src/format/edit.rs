@@ -6,6 +6,7 @@ use minicbor::{Decode, Encode};
 #[derive(Debug, Clone, Copy, PartialEq, Encode, Decode)]
 #[cbor(map)]
 #[rustfmt::skip]
+#[allow(missing_docs, reason = "each variant says what its fields are")]
 pub enum Edit<'a> {
     /// Makes the key a string, whatever it was.
     #[n(0)] Set {

@@ -149,6 +149,27 @@ impl Loader {
     ///
     /// If it is damaged, or is not the next part of the same snapshot. The loader is of no further use.
     pub fn add(&mut self, part: &[u8]) -> Result<(), FormatError> {
+        let mut log = UndoLog::new();
+        self.read(part, |keyspace, edit| keyspace.restore(edit, &mut log).map(|()| log.clear()))
+    }
+
+    /// In place of [`Loader::add`], for a reader that keeps no data. A key's edits come together.
+    ///
+    /// # Errors
+    ///
+    /// The same.
+    pub fn scan(&mut self, part: &[u8], mut visit: impl FnMut(Edit)) -> Result<(), FormatError> {
+        self.read(part, |_, edit| {
+            visit(edit);
+            Ok(())
+        })
+    }
+
+    fn read(
+        &mut self,
+        part: &[u8],
+        mut take: impl FnMut(&mut Keyspace, Edit) -> Result<(), FormatError>,
+    ) -> Result<(), FormatError> {
         if std::mem::replace(&mut self.progress, Progress::Failed) != Progress::Loading {
             return Err(FormatError::BadEnd);
         }
@@ -162,15 +183,14 @@ impl Loader {
         self.parts += 1;
         self.stream.extend_from_slice(part.stream);
 
-        let (mut decoder, mut used, mut log) = (Decoder::new(&self.stream), 0, UndoLog::new());
+        let (mut decoder, mut used) = (Decoder::new(&self.stream), 0);
         loop {
             match decoder.decode() {
-                Ok(edit) => self.keyspace.restore(edit, &mut log)?,
+                Ok(edit) => take(&mut self.keyspace, edit)?,
                 Err(error) if error.is_end_of_input() => break,
                 Err(error) => return Err(error.into()),
             }
             used = decoder.position();
-            log.clear();
         }
         self.stream.drain(..used);
         if self.stream.len() > if part.is_last { 0 } else { MAX_EDIT_BYTES } {

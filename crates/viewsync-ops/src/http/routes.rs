@@ -1,7 +1,9 @@
 //! What the operator port answers.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::fmt;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use http_body_util::{BodyExt, Full, Limited};
@@ -43,6 +45,17 @@ const SURVEY_LEAST_REST: Duration = Duration::from_millis(500);
 
 type Response = hyper::Response<Full<Bytes>>;
 
+type Answer = Pin<Box<dyn Future<Output = Result<Vec<u8>, String>> + Send>>;
+
+/// The program's own part of the port.
+pub(crate) struct Answerer(pub Box<dyn Fn(serde_json::Value) -> Answer + Send + Sync>);
+
+impl fmt::Debug for Answerer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Answerer")
+    }
+}
+
 /// What the operator port knows.
 #[derive(Debug)]
 pub(crate) struct Port {
@@ -52,6 +65,7 @@ pub(crate) struct Port {
     reloader: Reloader,
     waited: Mutex<Waited>,
     app_metrics: Mutex<Registry>,
+    pub answerer: OnceLock<Answerer>,
     readiness: Readiness,
     pub(crate) owned: OwnedGroups,
     /// Whether the server is ready. Finding out takes the lock that the groups work under.
@@ -70,6 +84,7 @@ impl Port {
             waited: Mutex::default(),
             app_metrics: Mutex::default(),
             owned: OwnedGroups::default(),
+            answerer: OnceLock::new(),
             glance: Glance::default(),
             survey: tokio::sync::Mutex::default(),
         }
@@ -151,13 +166,14 @@ impl Port {
             (("POST", "/rosters"), _) => {
                 with_body(body, async |it: Vec<_>| json(&self.own().past_rosters(&it))).await
             }
+            (("POST", "/app"), _) => with_body(body, |it| self.ask_application(it)).await,
             (("POST", "/settled"), _) => with_body(body, async |it| self.settled(&it)).await,
             (("POST", "/found"), _) => with_body(body, |it| self.found(it)).await,
             (("POST", "/remove"), _) => with_body(body, |it| self.remove(it)).await,
             _ => say(
                 StatusCode::NOT_FOUND,
                 "GET /, /healthz, /readyz, /metrics, /status, /layout or /fleet; \
-                 POST /check, /conflicts, /reload, /standings, /rosters, /settled, /found or /remove",
+                 POST /app, /check, /conflicts, /reload, /standings, /rosters, /settled, /found or /remove",
             ),
         }
     }
@@ -242,6 +258,16 @@ impl Port {
         json(&())
     }
 
+    async fn ask_application(&self, request: serde_json::Value) -> Response {
+        let Some(Answerer(answer)) = self.answerer.get() else {
+            return say(StatusCode::NOT_FOUND, "this server's program takes no such request");
+        };
+        match answer(request).await {
+            Ok(bytes) => reply(StatusCode::OK, "application/octet-stream", bytes),
+            Err(why) => say(StatusCode::CONFLICT, why),
+        }
+    }
+
     async fn found(&self, Founding { group, plan }: Founding) -> Response {
         tracing::warn!(%group, order = ?plan.order, "an operator gives this server a plan");
         let server = self.server.clone();
@@ -292,7 +318,7 @@ fn json(value: &impl Serialize) -> Response {
     reply(StatusCode::OK, JSON, to_json(value))
 }
 
-fn say(status: StatusCode, line: impl std::fmt::Display) -> Response {
+fn say(status: StatusCode, line: impl fmt::Display) -> Response {
     reply(status, TEXT, format!("{line}\n"))
 }
 

@@ -7,10 +7,11 @@ use anyhow::{anyhow, bail, ensure};
 use tokio::time::Instant;
 use viewsync::{Fleet, Name, Order, Origin, Plan, UNVERIFIED_CALLER, Why};
 use viewsync_ops::{
-    Client, GroupOverview, Overview, Survey, explain_obstacle, veto_for_silence, vetoes_of_plans,
+    Client, GroupOverview, Overview, SECOND_LOOK_AFTER, Survey, explain_obstacle, veto_for_silence,
+    vetoes_of_plans,
 };
 
-use super::order::{SECOND_LOOK_AFTER, check_names, say_plan};
+use super::order::{check_names, say_plan};
 use super::status::{asks_for_force, say_remedy, say_servers};
 use super::target::{RunningFleet, look};
 use super::text::{confirm, confirm_by, count, few, say};

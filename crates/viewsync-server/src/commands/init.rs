@@ -9,9 +9,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use viewsync::{Cause, Configuration, Fleet, Name, Order, Plan};
-use viewsync_ops::{Client, Survey, differences, explain_obstacle, start_vetoes, veto_for_silence};
+use viewsync_ops::{
+    Client, SECOND_LOOK_AFTER, Survey, differences, explain_obstacle, start_vetoes,
+    veto_for_silence,
+};
 
-use super::order::{SECOND_LOOK_AFTER, check_names, say_plan};
+use super::order::{check_names, say_plan};
 use super::target::{self, LOOK_EVERY, RunningFleet};
 use super::text::{few, say, say_problems};
 

@@ -1,15 +1,9 @@
 //! What `init` and `force` share: an order becomes a plan, which is shown and then given to its founder.
 
-use std::time::Duration;
-
 use viewsync::{Fleet, Name, Order, Plan, UNVERIFIED_CALLER};
 use viewsync_ops::{Survey, explain_disks, explain_loss};
 
 use super::text::{few, say};
-
-/// A plan is given only if a second look, this much later, leads to it too. A server that is running
-/// the group out of sight calls at least once a second, so by then it has been seen at the door.
-pub const SECOND_LOOK_AFTER: Duration = Duration::from_millis(1200);
 
 /// Refuses a name that nothing here knows, since it is probably mistyped.
 pub fn check_names(

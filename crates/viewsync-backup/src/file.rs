@@ -1,0 +1,184 @@
+//! A backup's file.
+//!
+//! After a line that says what it is, it is one checksummed [`Run`] of records in CBOR: a header, and then each
+//! group's name followed by the parts of its snapshot. A reader skips a field that it does not know, so any
+//! change that it must not skip needs a new [`VERSION`].
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use minicbor::bytes::ByteVec;
+use minicbor::{Decode, Encode};
+use viewsync::Name;
+use viewsync_engine::Loader;
+use viewsync_store::Run;
+
+use crate::progress::Progress;
+
+const LABEL: &[u8] = b"viewsync-cache backup\n";
+const VERSION: u32 = 1;
+const SALT: u32 = u32::from_le_bytes(*b"back");
+
+#[derive(Debug, Clone, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub struct Header {
+    #[n(0)]
+    version: u32,
+    #[n(1)]
+    pub cluster: Name,
+    /// When the backup began, since the Unix epoch.
+    #[n(2)]
+    pub taken_at_ms: u64,
+}
+
+#[derive(Debug, Encode, Decode)]
+#[cbor(map)]
+pub enum Record {
+    #[n(0)]
+    Group {
+        #[n(0)]
+        name: Name,
+        /// Its agreed `app` table, which says which keys are its own.
+        #[n(1)]
+        app: ByteVec,
+    },
+    #[n(1)]
+    Part(#[n(0)] ByteVec),
+}
+
+pub struct Writer<W> {
+    to: W,
+    run: Run,
+}
+
+impl<W: Write> Writer<W> {
+    pub fn new(mut to: W, cluster: Name, taken_at_ms: u64) -> io::Result<Writer<W>> {
+        to.write_all(LABEL)?;
+        let mut writer = Writer { to, run: Run::new(SALT) };
+        writer.write(Header { version: VERSION, cluster, taken_at_ms }).map(|()| writer)
+    }
+
+    pub fn write(&mut self, record: impl Encode<()>) -> io::Result<()> {
+        let bytes = minicbor::to_vec(record).expect("writing to a Vec cannot fail");
+        self.run.write(&mut self.to, &bytes)
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        self.run.end(&mut self.to)?;
+        self.to.flush()
+    }
+}
+
+pub struct Reader<R> {
+    from: R,
+    run: Run,
+    pub header: Header,
+    pub read_bytes: u64,
+    pub total_bytes: u64,
+}
+
+impl Reader<BufReader<File>> {
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let metadata = path.metadata()?;
+        ensure!(metadata.is_file(), "it is not a regular file");
+        Reader::new(BufReader::new(File::open(path)?), metadata.len())
+    }
+}
+
+/// What a whole file has of one group.
+#[derive(Debug, PartialEq)]
+pub struct Held {
+    pub app: Vec<u8>,
+    pub keys: u64,
+}
+
+impl<R: Read> Reader<R> {
+    fn new(mut from: R, total_bytes: u64) -> anyhow::Result<Reader<R>> {
+        let (mut label, mut run) = (Vec::new(), Run::new(SALT));
+        from.by_ref().take(LABEL.len() as u64).read_to_end(&mut label)?;
+        ensure!(label == LABEL, "it was not written by `viewsync-cache backup`");
+        let header: Header = minicbor::decode(&run.read(&mut from)?.context("it has no header")?)?;
+        let version = header.version;
+        ensure!(version == VERSION, "it has format {version}, and this build reads only {VERSION}");
+        Ok(Reader { from, run, header, read_bytes: 0, total_bytes })
+    }
+
+    pub fn next(&mut self) -> anyhow::Result<Option<Record>> {
+        let Some(bytes) = self.run.read(&mut self.from)? else {
+            ensure!(self.from.read(&mut [0])? == 0, "something follows its end");
+            return Ok(None);
+        };
+        self.read_bytes += bytes.len() as u64;
+        Ok(Some(minicbor::decode(&bytes)?))
+    }
+
+    /// Reads and checks all the rest, down to each key.
+    pub fn check(mut self) -> anyhow::Result<(Header, BTreeMap<Name, Held>)> {
+        let (mut groups, mut progress) = (BTreeMap::new(), Progress::new(Some(self.total_bytes)));
+        let mut next = self.next()?;
+        while let Some(record) = next {
+            let Record::Group { name, app } = record else { bail!("it has data of no group") };
+            let (mut loader, mut last_key, mut keys) = (Loader::default(), None, 0);
+            next = self.next()?;
+            while let Some(Record::Part(part)) = &next {
+                loader.scan(part, |edit| {
+                    if edit.key().is_some() && edit.key() != last_key.as_deref() {
+                        (last_key, keys) = (edit.key().map(Vec::from), keys + 1);
+                    }
+                })?;
+                progress.show("checking", self.read_bytes);
+                next = self.next()?;
+            }
+            ensure!(loader.is_whole(), "its copy of {name} is not whole");
+            let earlier = groups.insert(name, Held { app: app.into(), keys });
+            ensure!(earlier.is_none(), "it has one group twice");
+        }
+        Ok((self.header, groups))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One key of each type. Every later build must read it.
+    const SAMPLE: &[u8] = include_bytes!("../samples/format-1.backup");
+
+    fn check(bytes: &[u8]) -> anyhow::Result<(Header, BTreeMap<Name, Held>)> {
+        Reader::new(bytes, 0)?.check()
+    }
+
+    #[test]
+    fn the_sample_of_format_1_is_read_and_is_what_this_build_writes() {
+        let (Header { cluster, taken_at_ms, .. }, groups) = check(SAMPLE).unwrap();
+        assert!(groups.values().map(|it| it.keys).eq([6]));
+
+        let (mut reader, mut copy) = (Reader::new(SAMPLE, 0).unwrap(), Vec::new());
+        let mut writer = Writer::new(&mut copy, cluster, taken_at_ms).unwrap();
+        while let Some(record) = reader.next().unwrap() {
+            writer.write(record).unwrap();
+        }
+        writer.finish().unwrap();
+        assert_eq!(copy, SAMPLE);
+    }
+
+    #[test]
+    fn any_flipped_bit_missing_end_or_added_byte_is_refused() {
+        for at in 0..SAMPLE.len() {
+            let mut flipped = SAMPLE.to_vec();
+            flipped[at] ^= 1 << (at % 8);
+            assert!(check(&flipped).is_err() && check(&SAMPLE[..at]).is_err(), "at {at}");
+        }
+        assert!(check(&[SAMPLE, b"\n"].concat()).is_err());
+    }
+
+    #[test]
+    fn a_later_format_is_named() {
+        let mut writer = Writer { to: LABEL.to_vec(), run: Run::new(SALT) };
+        writer.write(Header { version: 2, ..check(SAMPLE).unwrap().0 }).unwrap();
+        assert!(check(&writer.to).unwrap_err().to_string().contains("format 2"));
+    }
+}

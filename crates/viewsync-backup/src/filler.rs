@@ -1,0 +1,149 @@
+//! Turning a snapshot into the commands that add its keys to a group.
+//!
+//! A key that the group has is left alone, and any other appears whole or not at all. So a restore that was cut
+//! short can be run again. For that, a collection is built under a scratch key in its own slot, and then renamed.
+
+use std::collections::HashMap;
+
+use anyhow::bail;
+use viewsync_engine::{Edit, slot};
+
+use crate::connection::{Connection, Pipeline};
+
+/// A command that adds to a collection is ended at either of these.
+const MOST_WORDS: usize = 2000;
+const MOST_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub struct Filler {
+    prefix: String,
+    /// By slot. The count is how many names have been tried.
+    scratch_keys: (HashMap<u16, Vec<u8>>, u32),
+    collection: Option<Collection>,
+    /// Each is sent only if all of the one before has succeeded.
+    stages: Vec<Pipeline>,
+    present: Pipeline,
+    /// A key cannot belong to the group.
+    has_stray: bool,
+    /// How many keys the group had already.
+    pub kept: u64,
+}
+
+struct Collection {
+    key: Vec<u8>,
+    scratch: Vec<u8>,
+    command: &'static [u8],
+    /// Those that are in no command yet.
+    words: Vec<Vec<u8>>,
+    word_bytes: usize,
+    is_begun: bool,
+    deadline_ms: Option<u64>,
+}
+
+impl Filler {
+    /// Every key of the group begins with `prefix`.
+    pub fn new(prefix: &str) -> Filler {
+        Filler { prefix: prefix.into(), ..Filler::default() }
+    }
+
+    pub fn add(&mut self, edit: Edit) {
+        if self.collection.as_ref().is_some_and(|it| Some(&*it.key) != edit.key()) {
+            self.end_collection();
+        }
+        match edit {
+            Edit::Set { key, value, deadline_ms } => {
+                let deadline = deadline_ms.unwrap_or(0).to_string();
+                let words = [b"SET", key, value, b"NX", b"PXAT", deadline.as_bytes()];
+                self.present.add(&words[..if deadline_ms.is_some() { 6 } else { 4 }]);
+            }
+            Edit::PutField { key, field, value } => self.add_to(key, b"HSET", &[field, value]),
+            Edit::PutMember { key, member } => self.add_to(key, b"SADD", &[member]),
+            Edit::PutScore { key, member, score } => {
+                self.add_to(key, b"ZADD", &[format!("{score:e}").as_bytes(), member])
+            }
+            Edit::Insert { key, element, .. } => self.add_to(key, b"RPUSH", &[element]),
+            Edit::Deadline { deadline_ms, .. } => {
+                self.collection.iter_mut().for_each(|it| it.deadline_ms = deadline_ms)
+            }
+            // Only scripts, which clients send again when they are missing.
+            _ => {}
+        }
+    }
+
+    fn add_to(&mut self, key: &[u8], command: &'static [u8], words: &[&[u8]]) {
+        let mut it = self.collection.take().unwrap_or_else(|| Collection {
+            key: key.into(),
+            scratch: self.scratch_key(slot(key)),
+            command,
+            words: Vec::new(),
+            word_bytes: 0,
+            is_begun: false,
+            deadline_ms: None,
+        });
+        if it.words.len() >= MOST_WORDS || it.word_bytes >= MOST_BYTES {
+            it.write_words(&mut self.present);
+        }
+        it.word_bytes += words.iter().map(|word| word.len()).sum::<usize>();
+        it.words.extend(words.iter().copied().map(Vec::from));
+        self.collection = Some(it);
+    }
+
+    fn scratch_key(&mut self, wanted: u16) -> Vec<u8> {
+        let (keys, tried) = &mut self.scratch_keys;
+        // Every slot turns up long before this, unless the prefix has a tag.
+        while !keys.contains_key(&wanted) && *tried < 1 << 20 {
+            let key = format!("{}\0restoring:{tried}", self.prefix).into_bytes();
+            keys.entry(slot(&key)).or_insert(key);
+            *tried += 1;
+        }
+        self.has_stray |= !keys.contains_key(&wanted);
+        keys.get(&wanted).cloned().unwrap_or_default()
+    }
+
+    /// Call it after the last edit too.
+    pub fn end_collection(&mut self) {
+        let Some(mut it) = self.collection.take() else { return };
+        if it.is_begun {
+            it.write_words(&mut self.present);
+            self.stages.push(std::mem::take(&mut self.present));
+        }
+        let out = self.present.add(&[b"MULTI"]);
+        if !it.is_begun {
+            it.write_words(out);
+        }
+        if let Some(deadline) = it.deadline_ms {
+            out.add(&[b"PEXPIREAT", &it.scratch, deadline.to_string().as_bytes()]);
+        }
+        out.add(&[b"RENAMENX", &it.scratch, &it.key]);
+        // Its reply tells a key that was kept from one that was added.
+        out.add(&[b"TYPE", &it.scratch]).add(&[b"DEL", &it.scratch]).add(&[b"EXEC"]);
+    }
+
+    pub async fn send(&mut self, connection: &mut Connection) -> anyhow::Result<()> {
+        anyhow::ensure!(!self.has_stray, "the file has a key that is not this group's");
+        self.stages.push(std::mem::take(&mut self.present));
+        for stage in std::mem::take(&mut self.stages) {
+            for line in connection.exchange(&stage).await? {
+                match &*line {
+                    "$-1" | "+hash" | "+set" | "+zset" | "+list" => self.kept += 1,
+                    // The collection's time was up.
+                    "-ERR no such key" => {}
+                    error if error.starts_with('-') => bail!("{}", &error[1..]),
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Collection {
+    fn write_words(&mut self, out: &mut Pipeline) {
+        if !std::mem::replace(&mut self.is_begun, true) {
+            out.add(&[b"DEL", &self.scratch]);
+        }
+        let words = self.words.iter().map(Vec::as_slice);
+        out.add(&Vec::from_iter([self.command, &self.scratch].into_iter().chain(words)));
+        (self.words, self.word_bytes) = Default::default();
+    }
+}

@@ -1,0 +1,18 @@
+//! Backups of the cache's groups.
+//!
+//! [`Backup`] fetches a snapshot of each group from the operator port of a member, where [`serve`] hands it
+//! out, and writes them all to one file. [`Restore`] checks such a file, and then refills each group as any
+//! operator could, through a client port.
+
+mod backup;
+mod connection;
+mod file;
+mod filler;
+mod progress;
+mod restore;
+mod source;
+mod target;
+
+pub use backup::Backup;
+pub use restore::Restore;
+pub use source::serve;

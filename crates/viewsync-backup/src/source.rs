@@ -1,0 +1,82 @@
+//! A server's side of a backup. The operator port's answers are brief, so a snapshot goes out in pages.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use minicbor::bytes::ByteVec;
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use viewsync::Name;
+use viewsync_engine::Snapshot;
+use viewsync_ops::Operations;
+
+/// 2 MiB at most.
+const PARTS_PER_PAGE: usize = 32;
+/// A snapshot keeps alive all that has changed since it was taken, so one that nobody reads is dropped.
+const KEPT_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    Begin(Name),
+    /// The [`Page::next`] of the last page. It can be used once.
+    Next(u64),
+}
+
+#[derive(Encode, Decode)]
+#[cbor(map)]
+pub struct Page {
+    #[n(0)]
+    pub parts: Vec<ByteVec>,
+    #[n(1)]
+    pub next: Option<u64>,
+}
+
+/// The rest of each snapshot that is being read.
+#[derive(Clone, Default)]
+struct Unread(Arc<Mutex<HashMap<u64, Snapshot>>>);
+
+/// Answers `backup`. `snapshot_of` gives a group's data with every write that was confirmed before the call,
+/// or says why this server cannot.
+pub fn serve<F>(operations: &Operations, snapshot_of: impl Fn(Name) -> F + Send + Sync + 'static)
+where
+    F: Future<Output = Result<Snapshot, String>> + Send + 'static,
+{
+    let (unread, snapshot_of) = (Unread::default(), Arc::new(snapshot_of));
+    operations.answer_with(move |request| {
+        let (unread, snapshot_of) = (unread.clone(), snapshot_of.clone());
+        async move {
+            let snapshot = match serde_json::from_value(request).map_err(|it| it.to_string())? {
+                Request::Begin(group) => snapshot_of(group).await?,
+                Request::Next(ticket) => {
+                    unread.take(ticket).ok_or("it has dropped the snapshot")?
+                }
+            };
+            let page = tokio::task::spawn_blocking(move || unread.page_of(snapshot));
+            page.await.map_err(|it| it.to_string())
+        }
+    });
+}
+
+impl Unread {
+    fn take(&self, ticket: u64) -> Option<Snapshot> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).remove(&ticket)
+    }
+
+    fn page_of(self, mut snapshot: Snapshot) -> Vec<u8> {
+        let parts = Vec::from_iter(snapshot.by_ref().take(PARTS_PER_PAGE).map(ByteVec::from));
+        let next = (parts.len() == PARTS_PER_PAGE).then(|| self.keep(snapshot));
+        minicbor::to_vec(Page { parts, next }).expect("writing to a Vec cannot fail")
+    }
+
+    fn keep(self, rest: Snapshot) -> u64 {
+        let ticket = getrandom::u64().expect("the operating system has randomness");
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).insert(ticket, rest);
+        tokio::spawn(async move {
+            tokio::time::sleep(KEPT_FOR).await;
+            self.take(ticket).map(|rest| tokio::task::spawn_blocking(move || drop(rest)))
+        });
+        ticket
+    }
+}

@@ -1,0 +1,37 @@
+//! Takes the snapshots that `backup` asks for, on behalf of the operator's thread.
+
+use tokio::sync::{mpsc, oneshot};
+use viewsync::Name;
+use viewsync_ops::Operations;
+
+use crate::stay::Stay;
+
+const NOT_THE_OWNER: &str = "it is not the group's owner";
+
+/// Something to do with a group's replica. It is dropped if this server is not in the group.
+pub type Visit = (Name, Box<dyn FnOnce(&mut Stay) + Send>);
+
+pub fn serve(operations: &Operations) -> mpsc::UnboundedReceiver<Visit> {
+    let (visits, to_make) = mpsc::unbounded_channel();
+    viewsync_backup::serve(operations, move |group| {
+        let visits = visits.clone();
+        async move {
+            let read = visit(&visits, &group, Stay::begin_backup).await.ok_or(NOT_THE_OWNER)?;
+            read.await.map_err(|why| why.to_string())?;
+            let data =
+                |stay: &mut Stay| stay.replica().summary().is_owner.then(|| stay.replica().data());
+            Ok(visit(&visits, &group, data).await.ok_or(NOT_THE_OWNER)?)
+        }
+    });
+    to_make
+}
+
+async fn visit<T: Send + 'static>(
+    visits: &mpsc::UnboundedSender<Visit>,
+    group: &Name,
+    look: fn(&mut Stay) -> Option<T>,
+) -> Option<T> {
+    let (tell, seen) = oneshot::channel();
+    visits.send((group.clone(), Box::new(move |stay| drop(tell.send(look(stay)))))).ok()?;
+    seen.await.ok()?
+}

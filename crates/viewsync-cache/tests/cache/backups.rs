@@ -1,0 +1,141 @@
+//! `backup` and `restore`, as an operator runs them.
+
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use crate::fleet::*;
+
+const GROUPS: &str = "groups.g.roster = ['s0', 's1', 's2']\nauto_init = false\n\
+                      groups.h = { roster = ['s1'], app.prefix = 'h:' }\n# Both are durable.";
+const SECURED: &str = "tls.dir = 'certs'\nauth.operator_token_file = 'operator.token'";
+const SAMPLE: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../viewsync-backup/samples/format-1.backup");
+
+const WRITES: &str = "
+    SET seat:1 ann => OK
+    SET hold:1 bob PXAT 9000000000000 => OK
+    HSET cart a 1 b 2 => :2
+    PEXPIREAT cart 9000000000001 => :1
+    SADD free 7 => :1
+    ZADD queue -inf x 0.1 y => :2
+    RPUSH jobs c a b => :3";
+const READS: &str = "
+    GET seat:1 => ann
+    PEXPIRETIME seat:1 => :-1
+    PEXPIRETIME hold:1 => :9000000000000
+    HMGET cart a b => 1,2
+    PEXPIRETIME cart => :9000000000001
+    SMEMBERS free => 7
+    ZRANGEBYSCORE queue -inf -inf => x
+    ZRANGEBYSCORE queue 0.1 0.1 => y
+    LRANGE jobs 0 -1 => c,a,b";
+
+fn running(toml: &str) -> Fleet {
+    let fleet = Fleet::start(3, &format!("{GROUPS}\n{toml}"));
+    fleet.init();
+    fleet.until(0..3, "members=3");
+    fleet
+}
+
+#[track_caller]
+fn run(fleet: &Fleet, line: &str, succeeds: bool, phrase: &str) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_viewsync-cache"));
+    let output = command.args(line.split(' ')).current_dir(&fleet.dir).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(output.status.success() == succeeds && text.contains(phrase), "{line}: {text}");
+}
+
+fn hand_over(from: &Fleet, to: &Fleet) {
+    std::fs::copy(from.dir.path().join("copy"), to.dir.path().join("copy")).unwrap();
+}
+
+#[test]
+fn a_backup_under_load_is_of_one_moment_and_fills_a_fleet_that_has_never_run() {
+    let (old, is_over) = (running(SECURED), AtomicBool::new(false));
+    let mut client = old.client(0);
+    client.transcript(WRITES);
+    for batch in 0..30 {
+        client.pipeline((0..100).map(|it| format!("RPUSH long {:x>900}", 100 * batch + it)));
+    }
+    client.transcript("SADD h:1 x => :1\nMSET {n}a 0 {n}b 0 => OK");
+    let confirmed = std::thread::scope(|scope| {
+        let mut buyer = old.client(2);
+        let is_over = &is_over;
+        scope.spawn(move || {
+            for count in (1..100_000).take_while(|_| !is_over.load(Relaxed)) {
+                buyer.say(&format!("MSET {{n}}a {count} {{n}}b {count}"));
+            }
+        });
+        eventually("load", || client.say("GET {n}a") != "0");
+        let confirmed: u64 = client.say("GET {n}a").parse().unwrap();
+        run(&old, "backup copy", true, "g: 9 keys\nh: 1 keys");
+        is_over.store(true, Relaxed);
+        confirmed
+    });
+
+    let new = Fleet::start(3, &format!("{GROUPS}\n{SECURED}"));
+    (0..3).for_each(|server| drop(new.client(server)));
+    hand_over(&old, &new);
+    run(&new, "restore copy --resume", true, "g: restored 9 keys");
+    let mut client = new.client(2);
+    client.transcript(READS);
+    client.transcript(&format!("LLEN long => :3000\nLINDEX long 2999 => {:x>900}", 2999));
+    client.transcript("SMEMBERS h:1 => x");
+    let count = client.say("GET {n}a");
+    assert!(count == client.say("GET {n}b") && count.parse::<u64>().unwrap() >= confirmed);
+    run(&new, "backup copy", true, "g: 9 keys\nh: 1 keys");
+}
+
+#[test]
+fn the_sample_of_format_1_fills_an_empty_group_which_stays_halted_until_it_is_resumed() {
+    let fleet = running("");
+    std::fs::copy(SAMPLE, fleet.dir.path().join("copy")).unwrap();
+    run(&fleet, "restore copy", true, "still halted: g");
+    fleet.client(0).transcript("SET seat:2 eve NX => HALTED...\nSET h:1 x => OK");
+    run(&fleet, "restore copy --resume", true, "restored 0 keys, and kept its own 6");
+    fleet.client(0).transcript(READS);
+}
+
+#[test]
+fn a_halted_group_keeps_what_is_newer_than_the_backup() {
+    let fleet = running("");
+    std::fs::copy(SAMPLE, fleet.dir.path().join("copy")).unwrap();
+    let halt = fleet.resume(0, "g").replace("RESUME", "HALT");
+    let refill = halt.replace("HALT g EPOCH", "REFILL g");
+    let lines = ["AUTH operator client-secret", &halt, &refill, "SET seat:1 cat", "SADD free 8"];
+    assert_eq!(fleet.client(0).pipeline(lines), ["OK", "OK", "OK", "OK", ":1"]);
+    run(&fleet, "restore copy g --resume", true, "restored 4 keys, and kept its own 2");
+    fleet.client(1).transcript("GET seat:1 => cat\nSMEMBERS free => 8\nLLEN jobs => :3");
+}
+
+#[test]
+fn a_damaged_or_wrong_file_changes_nothing() {
+    let old = running("");
+    old.client(0).transcript(&format!("{WRITES}\nSET h:1 x => OK"));
+    run(&old, "backup fleet.toml", false, "will not replace fleet.toml");
+    run(&old, "backup copy nobody", false, "no group nobody");
+    run(&old, "backup copy", true, "wrote and checked");
+
+    let new = running("");
+    let whole = std::fs::read(old.dir.path().join("copy")).unwrap();
+    let mut flipped = whole.clone();
+    flipped[whole.len() - 12] ^= 1;
+    for (bytes, why) in [
+        (&flipped[..], "wrong checksum"),
+        (&whole[..whole.len() - 1], "cut short"),
+        (b"SET seat:1 ann\n", "not written by"),
+    ] {
+        std::fs::write(new.dir.path().join("copy"), bytes).unwrap();
+        run(&new, "restore copy --resume", false, why);
+    }
+    hand_over(&old, &new);
+    run(&new, "restore copy nobody", false, "no group nobody, but only g, h");
+    run(&new, "restore copy --from-cluster other", false, "it is of cluster test");
+    new.client(0).transcript("SET h:2 y => OK");
+    run(&new, "restore copy", false, "h is not halted");
+    new.client(0).transcript("GET seat:1 => nil\nGET h:1 => nil");
+
+    let divided = running("groups.other.roster = ['s0']");
+    hand_over(&old, &divided);
+    run(&divided, "restore copy g", false, "g held other keys then");
+}
