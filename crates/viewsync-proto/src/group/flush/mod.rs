@@ -15,4 +15,4 @@ pub(crate) use acceptor::Acceptor;
 pub(crate) use closed::ClosedView;
 pub(crate) use coordinator::{Coordinator, Step};
 pub(crate) use long_fetches::LongFetches;
-pub(crate) use repair::{Repair, offer, offer_to_joiners, serve_fetch, take_fetched, take_offer};
+pub(crate) use repair::{Repair, offer, serve_fetch, take_fetched, take_offer};

@@ -170,19 +170,6 @@ pub(crate) fn offer(cx: &mut Context, view: &View, streams: &Streams, to: Rank, 
     send_frame(cx, view, streams, &view.members[to].server, &mut wants.to_vec(), OFFER_BYTES);
 }
 
-/// Likewise along with the decision, for its joiners. Nothing is stable until they have installed it.
-pub(crate) fn offer_to_joiners(
-    cx: &mut Context,
-    view: &View,
-    streams: &Streams,
-    decision: &Proposal,
-) {
-    for joiner in decision.joiners() {
-        let mut wants: Vec<_> = Want::between(&decision.base, &decision.cut).collect();
-        send_frame(cx, view, streams, joiner, &mut wants, FRAME_TARGET_BYTES);
-    }
-}
-
 /// Only for a member that is wedged, and so neither delivers nor acknowledges what it takes.
 /// Nobody asked for it, so it gets only the room of one view. Whatever the cut needs beyond that is fetched.
 pub(crate) fn take_offer(streams: &mut Streams, me: Rank, pieces: Pieces) -> Result<(), Malformed> {
