@@ -7,7 +7,7 @@ Each speaks of the code as it was then. Lock-step trees, the grid's rounds, evic
   [what the models found](model-counterexamples.md), [what the simulator found](simulator-findings.md),
   [what "nothing lost" covers](nothing-lost.md)
 - **Speed:** [the baseline](baseline.md), [waiting for a beat](waiting-for-a-beat.md), [spreading](spreading.md),
-  [batching](batching.md), [flush latency](flush-latency.md), [the library's hot path](library-hot-path.md),
+  [batching](batching.md), [flush latency](flush-latency.md), [a view change, step by step](2027-01-08-view-changes.md), [wake-ups](2027-01-08-wake-ups.md), [the library's hot path](library-hot-path.md),
   [shortening the tail](shortening-the-tail.md), [the fleet's CPU](fleet-cpu.md), [small machines](small-machines.md),
   [the grid](grid.md), [the earlier design on many machines](machines-with-trees.md), [hubs, rows and the tick on 40 machines](2027-01-05-rows-on-small-machines.md)
 - **Trade-offs:** [evicting early](evicting-early.md), [heartbeats](heartbeats.md), [safe delivery](safe-delivery.md),
