@@ -178,6 +178,22 @@ fn messages_are_retained_only_while_a_dropped_member_may_return() {
 }
 
 #[test]
+fn a_member_whose_donor_is_lost_during_its_return_applies_nothing_twice() {
+    for step in 0..7 {
+        let (mut stage, everyone @ [a, b, .., e]) = group::<5>(64);
+        stage.pause(e, false);
+        stage.chatter(&[a, b], 400 * MS);
+        stage.set_pace(e, 0, MS / 10);
+        stage.resume(e);
+        let donor = stage.until_anyone("began to feed a learner");
+        stage.until_it(e, RETURNS);
+        stage.wait(step * step * MS);
+        stage.crash(donor);
+        stage.until_view_of(&Vec::from_iter(everyone.into_iter().filter(|&it| it != donor)));
+    }
+}
+
+#[test]
 fn a_member_keeps_its_state_whenever_the_others_crash_during_its_return() {
     for step in 0..12 {
         let (mut stage, everyone @ [a, b, c]) = group(64);
