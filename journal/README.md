@@ -11,7 +11,7 @@ Each speaks of the code as it was then. Lock-step trees, the grid's rounds, evic
   [shortening the tail](shortening-the-tail.md), [the fleet's CPU](fleet-cpu.md), [small machines](small-machines.md),
   [the grid](grid.md), [the earlier design on many machines](machines-with-trees.md), [hubs, rows and the tick on 40 machines](2027-01-05-rows-on-small-machines.md)
 - **Trade-offs:** [evicting early](evicting-early.md), [heartbeats](heartbeats.md), [safe delivery](safe-delivery.md),
-  [rejoining](rejoining.md), [patience](patience.md)
+  [rejoining](rejoining.md), [quick return](2027-01-08-quick-return.md), [joins that finish](2027-01-08-joins-that-finish.md), [patience](patience.md)
 - **Clients:** [the sidecar](sidecar.md), [forwarding in the cache](cache-forwarding.md), [its batches](cache-batches.md), [its shedding](cache-shedding.md),
   [checks that can fail](cache-checks-that-can-fail.md), [every on-sale run](cache-on-sale-runs.md),
   [misconfigured caches](cache-misconfigured.md), [taking a stalled owner's keys](2027-01-05-owners.md),

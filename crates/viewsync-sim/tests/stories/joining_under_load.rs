@@ -1,5 +1,7 @@
 //! A join finishes at its first attempt whatever holds it back, and costs the senders no more than it must.
 
+use std::sync::atomic::Ordering;
+
 use viewsync_proto::Delivery;
 use viewsync_sim::{Disk, Layout, MS, Micros, Path, SECOND};
 
@@ -52,6 +54,14 @@ fn a_joiner_with_no_disk_finishes_although_far_more_is_sent_meanwhile_than_it_ca
 fn a_joiner_whose_disk_fails_finishes_without_it() {
     let mut stage = begin::<3>(Layout { spill_records: Some(4), ..layout(3, 8, true) }, 0);
     assert_eq!(attempts_to_finish(&mut stage, 10_000), 2);
+}
+
+/// The first attempt leaves it a state, so the second hangs on its snapshot. Two more then end on the backlog.
+#[test]
+fn a_joiner_whose_disk_hangs_finishes_without_it() {
+    let mut stage = begin::<3>(layout(3, 8, true), 20 * MS);
+    stage.layout().disks_hang.store(true, Ordering::Relaxed);
+    assert_eq!(attempts_to_finish(&mut stage, 10_000), 5);
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub(crate) struct Backlog {
     spill: Option<Box<dyn Spill>>,
     spilled: usize,
     awaits_disk: bool,
+    /// Whether the last attempt ended while it did. If two in a row do, the disk has hung.
+    ended_awaiting_disk: bool,
     has_spill_failed: bool,
     /// A spill that failed sits out the next attempt, which then fits in memory or slows the senders.
     benched: Option<Box<dyn Spill>>,
@@ -91,6 +93,8 @@ impl Backlog {
     }
 
     pub fn clear(&mut self) {
+        self.has_spill_failed |= self.awaits_disk && self.ended_awaiting_disk;
+        self.ended_awaiting_disk = self.awaits_disk;
         (self.memory, self.bytes, self.spilled, self.awaits_disk) = Default::default();
         self.spill.iter_mut().for_each(|spill| spill.clear());
     }

@@ -14,7 +14,7 @@ use crate::chunk::cost_of;
 use crate::group::context::Context;
 use crate::group::stream::Streams;
 use crate::settings::MAX_MESSAGE_BYTES;
-use crate::time::Time;
+use crate::time::Uptime;
 use crate::view::{Member, View};
 use crate::wire::{Report, Sponsored, Transfer};
 
@@ -36,10 +36,10 @@ pub(super) struct Recipient {
     throttle: Throttle,
     has_held: bool,
     report: Report,
-    heard_at: Time,
+    heard_at: Uptime,
     /// Whether its application keeps up as well as its donor's does.
     is_fit: bool,
-    on_probation_since: Option<Time>,
+    on_probation_since: Option<Uptime>,
     is_sponsored: bool,
 }
 
@@ -62,13 +62,13 @@ impl Recipient {
             is_awaited: false,
             is_returning: false,
             // A trail may be longer than a feed, and that is no reason to stop the senders.
-            throttle: Throttle::new(cx.now, usual.max(feed.backlog_bytes() + usual / 2)),
+            throttle: Throttle::new(cx.uptime(), usual.max(feed.backlog_bytes() + usual / 2)),
             feed,
             earlier: Earlier::default(),
             step_bytes: (window_bytes.min(cx.settings().window_bytes()) / 16).max(1) as usize,
             has_held: false,
             report: Report::default(),
-            heard_at: cx.now,
+            heard_at: cx.uptime(),
             is_fit: true,
             on_probation_since: None,
             is_sponsored: false,
@@ -81,7 +81,7 @@ impl Recipient {
     }
 
     /// If the donor must deliver nothing for its sake, until when at most.
-    pub fn holds_until(&self) -> Option<Time> {
+    pub fn holds_until(&self) -> Option<Uptime> {
         self.throttle.holds_until(self.feed.backlog_bytes(), self.feed.lag_bytes())
     }
 
@@ -102,16 +102,16 @@ impl Recipient {
         };
         let loaded_bytes = report.loaded_bytes.saturating_sub(self.report.loaded_bytes);
         let work_bytes = taken_bytes.saturating_add(loaded_bytes);
-        self.throttle.count_work(cx.now, cx.timing(), self.patience(cx), work_bytes);
+        self.throttle.count_work(cx.uptime(), cx.timing(), self.patience(cx), work_bytes);
         if is_idle {
-            self.throttle.excuse(cx.now);
+            self.throttle.excuse(cx.uptime());
         }
         if report.is_eligible && (self.is_fit || self.throttle.has_ceiling()) {
-            self.on_probation_since.get_or_insert(cx.now);
+            self.on_probation_since.get_or_insert(cx.uptime());
         } else {
             self.restart_probation();
         }
-        (self.report, self.heard_at) = (report, cx.now);
+        (self.report, self.heard_at) = (report, cx.uptime());
     }
 
     fn restart_probation(&mut self) {
@@ -151,11 +151,11 @@ impl Recipient {
             self.is_sponsored = is_ready && self.is_fit && lag <= level;
             let ceiling = level.saturating_sub(self.feed.largest_bytes() as u64);
             match self.is_sponsored {
-                true => self.throttle.hold_for_flush(cx.now, ceiling),
-                false => self.throttle.close_in(cx.now, cx.timing(), lag),
+                true => self.throttle.hold_for_flush(cx.uptime(), ceiling),
+                false => self.throttle.close_in(cx.uptime(), cx.timing(), lag),
             }
         }
-        if !self.throttle.review(cx.now, self.patience(cx)) && self.throttle.has_ceiling() {
+        if !self.throttle.review(cx.uptime(), self.patience(cx)) && self.throttle.has_ceiling() {
             self.restart_probation();
         }
         self.is_sponsored
@@ -178,14 +178,14 @@ impl Recipient {
         if behind {
             cx.send_transfer(&self.learner.server, self.transfer, Transfer::Outrun);
         }
-        let is_lost =
-            cx.has_crashed(&self.learner) || cx.now - self.heard_at > cx.timing().learner_timeout();
+        let is_lost = cx.has_crashed(&self.learner)
+            || cx.uptime() - self.heard_at > cx.timing().learner_timeout();
         if behind || is_lost || backlog_bytes > room_bytes {
             debug!(learner = %self.learner, behind, is_lost, "gave up on a learner");
             return false;
         }
         if let Some(until) = self.holds_until() {
-            cx.wake_at(until);
+            cx.has_waited_until(until);
             if !std::mem::replace(&mut self.has_held, true) {
                 debug!(learner = %self.learner, "slowed down for a learner");
             }

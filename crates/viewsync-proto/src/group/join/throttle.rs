@@ -6,22 +6,22 @@
 
 use std::time::Duration;
 
-use crate::time::Time;
+use crate::time::Uptime;
 use crate::timing::Timing;
 
 /// A learner is working if it takes in this part of the group's traffic, or of a full feed in each second.
 const LEAST_SHARE: f64 = 1.0 / 8.0;
 
 pub(super) struct Throttle {
-    began: Time,
+    began: Uptime,
     /// The cost of all that the donor has delivered since.
     traffic_bytes: u64,
     /// The cost at which the feed counts as full. It has room for as much again, for when the donor does not wait.
     limit_bytes: usize,
     /// The moment up to which the learner has done the least work that is asked of it.
-    worked_until: Time,
+    worked_until: Uptime,
     /// When the donor stops waiting for more. `None` if it has.
-    deadline: Option<Time>,
+    deadline: Option<Uptime>,
     ceiling: Ceiling,
 }
 
@@ -34,7 +34,7 @@ enum Ceiling {
 }
 
 impl Throttle {
-    pub fn new(now: Time, limit_bytes: usize) -> Throttle {
+    pub fn new(now: Uptime, limit_bytes: usize) -> Throttle {
         let (deadline, ceiling) = (Some(now), Ceiling::None);
         Throttle { began: now, traffic_bytes: 0, limit_bytes, worked_until: now, deadline, ceiling }
     }
@@ -44,12 +44,12 @@ impl Throttle {
     }
 
     /// In bytes a second. A burst at the start counts as a second's traffic.
-    fn traffic_rate(&self, now: Time) -> f64 {
+    fn traffic_rate(&self, now: Uptime) -> f64 {
         self.traffic_bytes as f64 / (now - self.began).as_secs_f64().max(1.0)
     }
 
     /// The learner has taken in or applied so much more.
-    pub fn count_work(&mut self, now: Time, timing: Timing, patience: Duration, bytes: u64) {
+    pub fn count_work(&mut self, now: Uptime, timing: Timing, patience: Duration, bytes: u64) {
         match &mut self.ceiling {
             // So the wait for a flush that does not come is bounded too.
             Ceiling::Fixed(_) => return,
@@ -64,14 +64,14 @@ impl Throttle {
     }
 
     /// The learner has had nothing to work on.
-    pub fn excuse(&mut self, now: Time) {
+    pub fn excuse(&mut self, now: Uptime) {
         if self.ceiling == Ceiling::None {
             self.worked_until = self.worked_until.max(now);
         }
     }
 
     /// Keeps the ceiling within a beat's traffic of the lag. A learner that catches up by itself never meets it.
-    pub fn close_in(&mut self, now: Time, timing: Timing, lag_bytes: u64) {
+    pub fn close_in(&mut self, now: Uptime, timing: Timing, lag_bytes: u64) {
         let slack = self.traffic_rate(now) * timing.beat.as_secs_f64();
         let highest = lag_bytes.saturating_add(slack as u64);
         self.ceiling = match self.ceiling {
@@ -81,7 +81,7 @@ impl Throttle {
         };
     }
 
-    pub fn hold_for_flush(&mut self, now: Time, ceiling_bytes: u64) {
+    pub fn hold_for_flush(&mut self, now: Uptime, ceiling_bytes: u64) {
         (self.ceiling, self.worked_until) = (Ceiling::Fixed(ceiling_bytes), now);
     }
 
@@ -94,13 +94,13 @@ impl Throttle {
     }
 
     /// Returns whether the learner is working.
-    pub fn review(&mut self, now: Time, patience: Duration) -> bool {
+    pub fn review(&mut self, now: Uptime, patience: Duration) -> bool {
         self.deadline = Some(self.worked_until + patience).filter(|&deadline| now < deadline);
         self.deadline.is_some()
     }
 
     /// If the donor must deliver nothing, until when at most.
-    pub fn holds_until(&self, backlog_bytes: usize, lag_bytes: u64) -> Option<Time> {
+    pub fn holds_until(&self, backlog_bytes: usize, lag_bytes: u64) -> Option<Uptime> {
         let is_too_far = match self.ceiling {
             Ceiling::Falling(ceiling) | Ceiling::Fixed(ceiling) if lag_bytes >= ceiling => true,
             _ => backlog_bytes >= self.limit_bytes,
