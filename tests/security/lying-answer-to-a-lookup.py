@@ -19,9 +19,7 @@ def case():
     view["configuration"]["app"] = b'[share]\nprefix = "other:"\nexcept = []\nbefore = %d\nafter = 0\n' % (0 if CONTROL else 2**64 - 1)
     client = fleet.client("a")
     client.send("GET", "other:1")
-    request = peer.wait_for(number(DIRECT, 1, digest("cache")))
-    lead = number(3) + blob("other") + b"\1" + encode_view(view) + number(0, 1, 0, 0)
-    peer.send(number(DIRECT, 2, request.number()) + struct.pack("<BQI", 0, 0, len(lead)) + lead)
+    peer.answer_next(lambda _: number(LEAD) + blob("other") + number(PRIMARY) + encode_view(view) + number(0, 1, 0, 0, 0))
     # That a asked shows that x is admitted.
     sleep(2)
     panics = [line.strip() for line in fleet.log("a").splitlines() if "panicked" in line]

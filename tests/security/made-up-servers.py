@@ -18,14 +18,12 @@ def keep_misleading(lookups):
 
 
 def mislead(peer, names, lookups):
-    while True:
-        request = peer.wait_for(number(DIRECT, 1, digest("cache")))
+    def lead(_):
         servers = b"".join(blob(f"{next(names) % 16**5:x}") + blob("") for _ in range(NAMES))
-        lead = number(3) + blob("other") + number(0, NAMES) + servers
-        peer.send(number(DIRECT, 2, request.number()) + struct.pack("<BQI", 0, 0, len(lead)) + lead)
-        # The question is about a group, and is `Locate`.
-        request.take(14), request.blob()
-        lookups += [time.time()] * (request.number() == 5)
+        return number(LEAD) + blob("other") + number(0, NAMES) + servers
+
+    while True:
+        lookups += [time.time()] * (peer.answer_next(lead) == LOCATE_KEY)
 
 
 def case():

@@ -14,7 +14,7 @@ AFTER_S = 15  # Three times as long as a call lasts.
 
 
 def call_itself(thief):
-    thief.send(thief.question(pass_on("seats", "x", route("seats"))))
+    thief.send(thief.question(pass_on("x", route("seats"))))
 
 
 def inquire(thief):
@@ -33,18 +33,17 @@ def hang_on(trick, stop):
             sleep(0.1)
 
 
-def execute(thief, key, op):
-    """Carries out one request as a buyer, at whichever member owns the key."""
+def execute(thief, *words):
+    """Carries out one command as a buyer, at the group's owner. Returns the last line of the reply."""
     answer = thief.ask(route("seats"))
-    assert answer.numbers(2) == [2, 3]
-    view = answer.view()
-    answer.number()
-    for partition, term in enumerate(answer.numbers(answer.number())):
-        owner = view["members"][(partition + term % 2) % len(view["members"])][0]
-        request = about("seats", number(0, *view["id"], partition, term, 0, 0, 1), blob(key), op, number(0, 0))
-        answer = thief.ask(pass_on("seats", owner, request))
-        if answer.number() == 0:
-            return answer.blob().decode() if answer.numbers(3)[2] == 3 else "OK"
+    assert (answer.number(), answer.blob(), answer.number()) == (LEAD, b"seats", PRIMARY)
+    view, command = answer.view(), number(0, len(words)) + b"".join(map(blob, words))
+    for owner, *_ in view["members"]:
+        batch = number(time.time_ns(), 1, 0, *view["id"], 0, 0, 0, 1, 0, 0) + blob(command)
+        answer = thief.ask(pass_on(owner, number(EXECUTE) + blob("seats") + batch))
+        if answer.numbers(1) == [ANSWER] and answer.number() == 0:
+            answer.numbers(4)
+            return answer.blob().decode().split()[-1]
 
 
 def revoke_x(fleet):
@@ -73,7 +72,7 @@ def keep_connected(trick):
 
     fleet.stop("x")
     assert until(lambda: fleet.members("a") == list("abc"), 20)
-    assert execute(Peer("x", "a").admitted(), "seat:1", number(0)) == "ann", "the thief is not obeyed even before"
+    assert execute(Peer("x", "a").admitted(), "GET", "seat:1") == "ann", "the thief is not obeyed even before"
     stop = threading.Event()
     thread = threading.Thread(target=hang_on, args=(trick, stop), daemon=True)
     thread.start()
@@ -84,8 +83,8 @@ def keep_connected(trick):
 
     try:
         thief = Peer("x", "a")
-        read = execute(thief, "seat:1", number(0))
-        execute(thief, "seat:1", number(3) + blob("thief") + number(0, 0, 0))
+        read = execute(thief, "GET", "seat:1")
+        execute(thief, "SET", "seat:1", "thief")
         saw = f"a new connection was let in and read {read!r}"
     except OSError:
         read, saw = None, "a new connection was turned away"
@@ -100,9 +99,8 @@ def say_ok_to_everything(listener, context):
         try:
             thief = Peer("x", connection=context.wrap_socket(listener.accept()[0], server_side=True))
             while True:
-                request = thief.wait_for(number(DIRECT, 1, digest("cache")))
-                answer = number(0, 1, 1, 0)
-                thief.send(number(DIRECT, 2, request.number()) + struct.pack("<BQI", 0, 0, len(answer)) + answer)
+                ok = number(ANSWER, 0, 40, *[1] * 40, 40, *[5] * 40) + blob("+OK\r\n" * 40) + number(0, 0, 0, 0)
+                thief.answer_next(lambda kind: ok if kind == EXECUTE else number(SAME_TERM))
         except OSError:
             pass
 
@@ -113,6 +111,7 @@ def wait_to_be_dialled():
     fleet.start_and_init()
     buyer, seats = fleet.client("d"), [f"seat:{it}" for it in range(40)]
     assert all(buyer("SET", seat, "ann", "NX") == "OK" for seat in seats)
+    assert "owns=1" in fleet.ask("x", "INFO"), "d would never dial x"
     fleet.stop("x")
     Peer("x", "d").admitted().connection.close()
     revoke_x(fleet)
