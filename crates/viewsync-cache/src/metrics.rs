@@ -110,7 +110,7 @@ impl Collector for OfClients {
         }
         let help = "Errors answered, by their first word";
         let mut metric = out.encode_descriptor("errors", help, None, MetricType::Counter)?;
-        for (code, count) in stats.errors {
+        for (code, count) in stats.errors() {
             metric
                 .encode_family(&[("code", code)])?
                 .encode_counter::<NoLabelSet, _, u64>(&count, None)?;

@@ -64,7 +64,8 @@ impl Share {
 
     /// Whether the key belongs to this group or to another with the same prefix.
     fn covers(&self, key: &[u8]) -> bool {
-        let has = |prefix: &String| key.starts_with(prefix.as_bytes());
+        // Comparing no bytes can take `memcmp` longer than comparing many.
+        let has = |prefix: &String| prefix.is_empty() || key.starts_with(prefix.as_bytes());
         has(&self.prefix) && !self.except.iter().any(has)
     }
 

@@ -10,7 +10,7 @@ pub(crate) const MODEST_BYTES: usize = 16 << 10;
 /// A connection with nothing unanswered can send a command of this size, whatever the others hold.
 pub(crate) const SPARE_BYTES: usize = 320 << 10;
 /// A connection with this much unanswered is not read from.
-pub(crate) const WINDOW_BYTES: usize = 1 << 20;
+pub(crate) const WINDOW_BYTES: usize = 256 << 10;
 /// The unanswered commands of all connections together.
 pub(crate) const SHARED_BYTES: usize = 64 << 20;
 

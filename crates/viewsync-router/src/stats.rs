@@ -1,6 +1,5 @@
 //! Counts for the metrics, kept so that a command takes no lock and no lookup.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use viewsync_engine::{COMMANDS, Command};
@@ -8,10 +7,14 @@ use viewsync_engine::{COMMANDS, Command};
 /// Each is twice the last, from an eighth of a millisecond to 16 s, and then there is one for the rest.
 const BUCKETS: usize = 19;
 const FIRST_BUCKET_US: u64 = 125;
-/// Errors that an alert may watch for, which exist from the start so that the first one is a rise.
-const EXPECTED_ERRORS: [&str; 6] = ["BUSY", "CLUSTERDOWN", "HALTED", "INDOUBT", "LOADING", "OOM"];
-/// A script can make up any code, so one that is in neither list counts as `ERR`.
-const OTHER_ERRORS: [&str; 10] = [
+/// A script can make up any code, so one that is not listed counts as the last.
+const ERRORS: [&str; 17] = [
+    "BUSY",
+    "CLUSTERDOWN",
+    "HALTED",
+    "INDOUBT",
+    "LOADING",
+    "OOM",
     "CROSSSLOT",
     "EXECABORT",
     "NOAUTH",
@@ -22,14 +25,14 @@ const OTHER_ERRORS: [&str; 10] = [
     "TRYAGAIN",
     "WRONGPASS",
     "WRONGTYPE",
+    "ERR",
 ];
 
 /// What a router's clients have done.
 #[derive(Debug, Clone)]
 pub struct Stats {
     commands: Vec<CommandStats>,
-    /// Errors answered, by their first word.
-    pub errors: BTreeMap<&'static str, u64>,
+    errors: [u64; ERRORS.len()],
 }
 
 /// One command's counts.
@@ -44,8 +47,10 @@ pub struct CommandStats {
 
 impl Default for Stats {
     fn default() -> Stats {
-        let errors = EXPECTED_ERRORS.into_iter().map(|code| (code, 0)).collect();
-        Stats { commands: vec![CommandStats::default(); COMMANDS.len()], errors }
+        Stats {
+            commands: vec![CommandStats::default(); COMMANDS.len()],
+            errors: Default::default(),
+        }
     }
 }
 
@@ -55,6 +60,11 @@ impl Stats {
         COMMANDS.iter().map(|it| it.name).zip(&self.commands).filter(|(_, it)| it.started > 0)
     }
 
+    /// Errors answered, by their first word.
+    pub fn errors(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        ERRORS.into_iter().zip(self.errors)
+    }
+
     pub(crate) fn of(&mut self, command: &'static Command) -> &mut CommandStats {
         let offset = std::ptr::from_ref(command).addr() - COMMANDS.as_ptr().addr();
         &mut self.commands[offset / size_of::<Command>()]
@@ -62,9 +72,8 @@ impl Stats {
 
     pub(crate) fn note_reply(&mut self, reply: &[u8]) {
         if let [b'-', text @ ..] = reply {
-            let mut codes = EXPECTED_ERRORS.iter().chain(&OTHER_ERRORS);
-            let code = codes.find(|code| text.starts_with(code.as_bytes())).unwrap_or(&"ERR");
-            *self.errors.entry(code).or_default() += 1;
+            let code = ERRORS.iter().position(|code| text.starts_with(code.as_bytes()));
+            self.errors[code.unwrap_or(ERRORS.len() - 1)] += 1;
         }
     }
 }

@@ -92,6 +92,7 @@ pub enum Event {
 }
 
 pub fn encode(message: &impl Serialize) -> Bytes {
-    let encoded = postcard::to_extend(message, Vec::with_capacity(512));
+    let size = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
+    let encoded = size.and_then(|size| postcard::to_extend(message, Vec::with_capacity(size)));
     encoded.expect("writing to a Vec cannot fail").into()
 }

@@ -9,7 +9,7 @@ use viewsync_proto::Time;
 use viewsync_replica::{Caller, Run, RunReplies};
 use viewsync_resp::Protocol;
 
-use super::connection::Connection;
+use super::connection::{Connection, Context};
 use crate::Stats;
 use crate::limits::MODEST_BYTES;
 use crate::net::{GroupId, Net};
@@ -68,16 +68,29 @@ impl Backlog {
 
 impl Connection {
     /// The one rule for overload: what has waited beyond the deadline is refused, but not from a modest connection.
-    pub(super) fn shed(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
-        let deadline =
-            Duration::from_millis(self.deadline_ms.unwrap_or(net.groups[id].deadline_ms()));
-        let is_late = |it: &Request| net.clock.running - it.arrived > deadline;
-        while !deadline.is_zero()
+    fn is_late(&self, net: &Net, id: GroupId, arrived: Time) -> bool {
+        let deadline_ms = self.deadline_ms.unwrap_or(net.groups[id].deadline_ms());
+        deadline_ms > 0
+            && net.clock.running > arrived + Duration::from_millis(deadline_ms)
             && !self.handshake.is_operator()
-            && self.unanswered_bytes >= MODEST_BYTES
-            && let Some(backlog) =
-                self.backlogs.get_mut(&id).filter(|it| it.requests.front().is_some_and(is_late))
-            && let Some(request) = backlog.pop()
+    }
+
+    /// Applies that to the present command before it costs any more. A connection that is behind is not modest.
+    pub(super) fn refuses_unread(&mut self, cx: &mut Context, id: GroupId) -> bool {
+        let is_refused = self.is_behind && self.is_late(cx.net, id, self.arrived);
+        if is_refused {
+            cx.stats.note_reply(BUSY);
+            self.outbox.push(BUSY);
+        }
+        is_refused
+    }
+
+    /// Applies it to the requests that are about to be sent.
+    pub(super) fn shed(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
+        while self.unanswered_bytes >= MODEST_BYTES
+            && let Some(oldest) = self.backlogs.get(&id).and_then(|it| it.requests.front())
+            && self.is_late(net, id, oldest.arrived)
+            && let Some(request) = self.backlogs.get_mut(&id).and_then(Backlog::pop)
         {
             self.finish(net, stats, id, request, BUSY);
         }

@@ -67,8 +67,8 @@ pub struct Connection {
     pub held: Option<Vec<Bytes>>,
     pub held_since: Option<Time>,
     /// The earliest that the input may have reached the socket, and whether more is waiting there.
-    arrived: Time,
-    is_behind: bool,
+    pub arrived: Time,
+    pub is_behind: bool,
     pub read_at: Time,
     /// When the client last took some output, or had none to take.
     pub written_at: Time,

@@ -102,7 +102,11 @@ impl Connection {
             (Span::Several, Route::EveryGroup) => self.send_to_every_group(cx, command, words),
             _ => {
                 let (id, kind) = (span.group(cx)?, Kind::Command(command));
-                self.send(cx, id, kind, command.writes, words, |out| request::command(out, words));
+                if !self.refuses_unread(cx, id) {
+                    self.send(cx, id, kind, command.writes, words, |out| {
+                        request::command(out, words)
+                    });
+                }
                 Ok(())
             }
         }

@@ -86,7 +86,10 @@ impl Directory {
     }
 
     fn with_prefix_of(&self, key: &[u8]) -> impl Iterator<Item = &Vec<(Share, Place)>> {
-        self.prefix_lengths.iter().filter_map(|&length| self.by_prefix.get(key.get(..length)?))
+        self.prefix_lengths.iter().filter_map(|&length| match length {
+            0 => self.by_prefix.values().next(),
+            _ => self.by_prefix.get(key.get(..length)?),
+        })
     }
 
     pub fn file(&mut self, filed: BTreeMap<Name, FiledGroup>) {
