@@ -41,7 +41,7 @@ def execute(thief, *words):
     for owner, *_ in view["members"]:
         batch = number(time.time_ns(), 1, 0, *view["id"], 0, 0, 0, 1, 0, 0) + blob(command)
         answer = thief.ask(pass_on(owner, number(EXECUTE) + blob("seats") + batch))
-        if answer.numbers(1) == [ANSWER] and answer.number() == 0:
+        if answer.number() == ANSWER_AFTER and answer.number() == 0:
             answer.numbers(4)
             return answer.blob().decode().split()[-1]
 

@@ -32,7 +32,7 @@ pub(crate) const IN_HAND_BYTES: usize = 64 << 20;
 
 /// In a fleet with more servers than this, each so many in the order of names share a relay.
 pub(crate) const ROW_SERVERS: usize = 32;
-/// A server that is sent this many batches in a second is worth a connection of its own.
+/// A server that answers this many batches in a second is worth a connection of its own.
 pub(crate) const BATCHES_WORTH_A_CONNECTION: u32 = 16;
 /// How many other servers are asked for a group that cannot be found, in case their files are newer.
 pub(crate) const NEIGHBOURS: usize = 8;

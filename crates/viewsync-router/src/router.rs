@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use viewsync_proto::{Configuration, Name, Time};
-use viewsync_replica::{Batch, Output, Route, Summary};
+use viewsync_replica::{Answer, Batch, Output, Position, Route, Summary};
 use viewsync_resp::{CommandSpec, Flow, Handshake};
 
 use crate::client::{self, Clients};
@@ -35,6 +35,8 @@ pub struct Router {
     announced: BTreeMap<GroupId, Name>,
     /// Questions that wait for a replica of this group or, with none, for the server that they were relayed to.
     in_hand: BTreeMap<u64, (Asker, Option<GroupId>, usize)>,
+    /// Where its group was when each first attempt among those was submitted.
+    submitted_at: BTreeMap<u64, Position>,
     in_hand_bytes: BTreeMap<Option<GroupId>, usize>,
 }
 
@@ -53,6 +55,7 @@ impl Router {
             announced,
             in_hand,
             in_hand_bytes,
+            submitted_at: BTreeMap::new(),
         }
     }
 
@@ -164,7 +167,7 @@ impl Router {
         self.sources.entry(id).and_modify(Source::forget);
         let tokens = self.in_hand.iter().filter(|(_, it)| it.1 == Some(id)).map(|it| *it.0);
         for token in Vec::from_iter(tokens) {
-            self.conclude(token, Reply::Answer(viewsync_replica::Answer::InDoubt));
+            self.conclude(token, Answer::InDoubt);
         }
     }
 
@@ -172,7 +175,7 @@ impl Router {
     pub fn handle_replica(&mut self, group: &Name, output: Output) {
         let id = self.net.groups.add(group);
         match output {
-            Output::Answer(token, answer) => self.conclude(token, Reply::Answer(answer)),
+            Output::Answer(token, answer) => self.conclude(token, answer),
             Output::Changed(changes) => self.sources.entry(id).or_default().handle_changes(changes),
             Output::Gap => self.sources.entry(id).or_default().forget(),
             Output::Route(route) => {
@@ -256,6 +259,8 @@ impl Router {
     fn submit(&mut self, asker: Asker, id: GroupId, batch: Batch) {
         let bytes = batch.runs.iter().map(|run| run.requests.len()).sum();
         if let Some(token) = self.take_in_hand(asker, Some(id), bytes) {
+            let member = self.net.groups[id].membership.as_ref().filter(|_| batch.attempt == 0);
+            self.submitted_at.extend(member.map(|it| (token, it.summary.position)));
             self.net.actions.push_back(Action::Submit(
                 self.net.groups[id].name.clone(),
                 token,
@@ -291,7 +296,11 @@ impl Router {
         Some(asker)
     }
 
-    fn conclude(&mut self, token: u64, reply: Reply) {
+    fn conclude(&mut self, token: u64, answer: Answer) {
+        let reply = match self.submitted_at.remove(&token) {
+            Some(position) => Reply::AnswerAfter(answer, position),
+            None => Reply::Answer(answer),
+        };
         if let Some(asker) = self.take_from_hand(token) {
             self.net.reply(asker, reply);
         }
@@ -299,11 +308,17 @@ impl Router {
 
     fn take_reply(&mut self, ticket: u64, reply: Result<Reply, AskFailure>) {
         let Router { net, feeds, clients, lanes, .. } = self;
+        let (reply, is_after) = match reply {
+            Ok(Reply::AnswerAfter(answer, position)) => (Ok(Reply::Answer(answer)), Some(position)),
+            other => (other, None),
+        };
         let Some((asked, reply)) = net.handle_reply(ticket, reply) else { return };
         match asked.purpose {
             Purpose::Batch(id) => {
                 let lane = lanes.get_mut(&id).expect("a lane is never removed");
+                net.groups[id].answer_is_after = is_after;
                 lane.handle_reply(net, clients, ticket, asked.at, reply);
+                net.groups[id].answer_is_after = None;
             }
             Purpose::Feed(id) => feeds.handle_reply(net, id, ticket, reply, &mut clients.sink()),
             Purpose::Test(_) | Purpose::Search(_) => {}

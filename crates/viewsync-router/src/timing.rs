@@ -24,7 +24,9 @@ pub const LAST_CHANCE: Duration = ms(400);
 pub const OVERDUE_AT_COMMITTED: Duration = ms(10);
 /// Otherwise only an eviction replaces it, so there is less hurry.
 pub const OVERDUE_AT_STABLE: Duration = ms(100);
-/// The usual pause before asking again, or asking another server.
+/// How long one server is given before another is asked too.
+pub const ASK_ANOTHER: Duration = ms(200);
+/// The usual pause before asking again.
 pub const ASK_AGAIN: Duration = ms(25);
 /// A server with no majority may just have been quicker to answer than those that have one.
 pub const BELIEVE_NO_VIEW: Duration = ms(1000);
@@ -38,6 +40,8 @@ pub const LOOKUP_WAIT: Duration = ms(500);
 pub const NEWS_LASTS: Duration = ms(1000);
 /// How long a relay or a path that has failed is avoided.
 pub const DETOUR_LASTS: Duration = ms(5000);
+/// A connection that was behind has caught up once it has stayed so for this long.
+pub const CAUGHT_UP_AFTER: Duration = ms(50);
 
 /// An owner with no news answers its followers this often.
 pub const FEED_BEAT: Duration = ms(1000);

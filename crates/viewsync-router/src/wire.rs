@@ -37,6 +37,8 @@ pub enum Reply {
     Declined,
     /// From a relay, or from the asker's own driver.
     Failed(AskFailure),
+    /// To a batch's first attempt, whose requests have seen every change up to there.
+    AnswerAfter(Answer, Position),
 }
 
 /// What one server knows of where a group is.
@@ -84,11 +86,17 @@ pub struct News {
 /// A [`viewsync_engine::Effect`].
 #[derive(Serialize, Deserialize)]
 pub enum Event {
+    /// Those that follow are of the decision that ends here.
+    Decision(Position),
     Changed(Bytes),
     Deleted(Bytes),
     Expired(Bytes),
     Flushed,
-    Published { channel: Bytes, message: Bytes, is_sharded: bool },
+    Published {
+        channel: Bytes,
+        message: Bytes,
+        is_sharded: bool,
+    },
 }
 
 pub fn encode(message: &impl Serialize) -> Bytes {

@@ -117,3 +117,31 @@ fn a_subscriber_whose_server_has_slept_through_too_much_is_closed() {
     fleet.signal(2, "CONT");
     assert_closed(&mut listener);
 }
+
+/// Lettuce would keep the value all the same, and never hear of the key again.
+#[test]
+fn a_write_from_before_a_read_invalidates_nothing() {
+    let fleet = two_groups();
+    let (mut reader, mut writer) = (fleet.client(2), fleet.client(1));
+    reader.transcript("HELLO 3 => server... \n CLIENT TRACKING ON => OK");
+    for key in 0..500 {
+        writer.pipeline(["INCR {a}busy".into(), format!("SET {{a}}{key} v")]);
+        reader.transcript(&format!("GET {{a}}{key} => v"));
+    }
+}
+
+#[test]
+fn a_read_that_races_with_a_write_sees_it_or_is_invalidated() {
+    let fleet = two_groups();
+    let (mut reader, mut writer) = (fleet.client(2), fleet.client(0));
+    reader.transcript("HELLO 3 => server... \n CLIENT TRACKING ON => OK");
+    for key in 0..500 {
+        reader.0.send_packed_command(format!("GET {{a}}{key}\n").as_bytes()).unwrap();
+        writer.transcript(&format!("SET {{a}}{key} v => OK"));
+        if std::iter::repeat_with(|| reader.hear()).find(|it| !it.starts_with('>')).unwrap()
+            == "nil"
+        {
+            assert_eq!(reader.hear(), format!(">invalidate {{a}}{key}"));
+        }
+    }
+}

@@ -220,6 +220,7 @@ impl Connection {
             Kind::Watch => reply = self.transaction.handle_watch_reply(reply),
             Kind::Order => reply = self.orders.handle_reply(net, id, reply),
         }
+        self.listening.end_reads(id, request.slot, net.groups[id].answer_is_after);
         stats.note_reply(reply);
         self.outbox.fill(request.slot, request.part, reply);
     }

@@ -15,6 +15,7 @@ use super::transaction::Transaction;
 use crate::feed::Feeds;
 use crate::limits::{REQUEST_BYTES, SPARE_BYTES};
 use crate::net::{GroupId, Net};
+use crate::timing::CAUGHT_UP_AFTER;
 use crate::{ClientId, Stats};
 
 /// All that a command can use outside its connection.
@@ -69,6 +70,8 @@ pub struct Connection {
     /// The earliest that the input may have reached the socket, and whether more is waiting there.
     pub arrived: Time,
     pub is_behind: bool,
+    /// When its latest spell of that began, and when it was last seen.
+    behind: Option<(Time, Time)>,
     pub read_at: Time,
     /// When the client last took some output, or had none to take.
     pub written_at: Time,
@@ -115,6 +118,7 @@ impl Connection {
             held_since,
             arrived,
             is_behind,
+            behind: None,
             read_at,
             written_at,
             slow_lookup_at,
@@ -156,8 +160,13 @@ impl Connection {
     }
 
     pub fn receive(&mut self, input: &[u8], is_behind: bool, now: Time) {
-        if !std::mem::replace(&mut self.is_behind, is_behind) {
-            self.arrived = now;
+        // A socket is empty for a moment whenever it is read faster than its client can write a backlog.
+        let spell = self
+            .behind
+            .filter(|(_, last)| self.is_behind || is_behind && now - *last < CAUGHT_UP_AFTER);
+        self.arrived = spell.map_or(now, |(since, _)| since);
+        if is_behind || self.is_behind {
+            (self.behind, self.is_behind) = (Some((self.arrived, now)), is_behind);
         }
         self.read_at = now;
         self.input.extend_from_slice(input);
@@ -290,6 +299,7 @@ impl Connection {
         encode: impl FnOnce(&mut BytesMut),
     ) {
         let client = self.id();
+        self.listening.begin_reads(cx, client, id, request.slot);
         let backlog = self.backlogs.entry(id).or_insert_with(|| {
             cx.ready.push((id, client));
             Backlog::default()

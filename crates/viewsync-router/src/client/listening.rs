@@ -1,13 +1,16 @@
 //! The commands for subscriptions and tracking, and what their clients are sent unasked.
 
+use std::collections::BTreeMap;
+
 use bytes::{Bytes, BytesMut};
 use viewsync_engine::{Command, matches_pattern};
 use viewsync_resp::{Protocol, Value, encode_command};
 
 use super::connection::{Connection, Context, Halt, Outcome, Stage, Words, fail, number};
 use crate::ClientId;
-use crate::feed::{INVALIDATIONS, Kind, Origin, Push, Tracker};
+use crate::feed::{Feeds, INVALIDATIONS, Kind, Origin, Push, Seen, Tracker};
 use crate::limits::{TOPIC_BYTES, UNREAD_PUSH_BYTES};
+use crate::net::GroupId;
 
 const MOST_PREFIXES: usize = 64;
 const WHILE_SUBSCRIBED: [&str; 9] = [
@@ -31,6 +34,10 @@ pub struct Listening {
     tracking: Option<Tracking>,
     /// `CLIENT CACHING` has been sent for the next request.
     is_excepted: bool,
+    /// The keys to track: for the next request, for those that are under way by their slots, and for those answered.
+    pub next_reads: BTreeMap<GroupId, Vec<Bytes>>,
+    reads: BTreeMap<(u64, GroupId), Vec<Bytes>>,
+    answered_reads: Vec<(Vec<Bytes>, Seen)>,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -52,6 +59,17 @@ enum Mode {
 impl Listening {
     pub fn end_request(&mut self) {
         self.is_excepted = false;
+    }
+
+    pub fn begin_reads(&mut self, cx: &mut Context, client: ClientId, id: GroupId, slot: u64) {
+        if let Some(keys) = self.next_reads.remove(&id) {
+            keys.iter().for_each(|key| cx.feeds.tracking.note_read(client, key.clone()));
+            self.reads.insert((slot, id), keys);
+        }
+    }
+
+    pub fn end_reads(&mut self, id: GroupId, slot: u64, seen: Seen) {
+        self.answered_reads.extend(self.reads.remove(&(slot, id)).map(|keys| (keys, seen)));
     }
 
     fn count(&mut self, kind: Kind) -> &mut usize {
@@ -244,8 +262,40 @@ impl Connection {
             (b"getredir", None, _) => {
                 Ok(Value::Integer(tracking.map_or(-1, |it| it.redirect.unwrap_or(0) as i64)))
             }
+            (b"trackinginfo", None, _) => Ok(self.describe_tracking()),
             _ => return None,
         })
+    }
+
+    fn describe_tracking(&self) -> Value {
+        let tracking = self.listening.tracking.as_ref();
+        let flags: &[_] = match (tracking.map(|it| it.mode), self.listening.is_excepted) {
+            (None, _) => &["off"],
+            (Some(Mode::EveryRead), _) => &["on"],
+            (Some(Mode::Broadcast), _) => &["on", "bcast"],
+            (Some(Mode::OptIn), false) => &["on", "optin"],
+            (Some(Mode::OptIn), true) => &["on", "optin", "caching-yes"],
+            (Some(Mode::OptOut), false) => &["on", "optout"],
+            (Some(Mode::OptOut), true) => &["on", "optout", "caching-no"],
+        };
+        Value::map([
+            ("flags", Value::array(flags.iter().copied().map(Value::bulk))),
+            ("redirect", Value::Integer(tracking.map_or(-1, |it| it.redirect.unwrap_or(0) as i64))),
+            (
+                "prefixes",
+                Value::array(tracking.iter().flat_map(|it| it.prefixes.clone()).map(Value::Bulk)),
+            ),
+        ])
+    }
+
+    /// Follows each reply that is out of date already with its invalidation.
+    pub(super) fn judge_reads(&mut self, feeds: &mut Feeds) {
+        for (mut keys, seen) in std::mem::take(&mut self.listening.answered_reads) {
+            keys.retain(|key| feeds.tracking.note_reply(self.id(), key, seen));
+            if !keys.is_empty() {
+                self.receive_push(Push::Invalidate(&keys));
+            }
+        }
     }
 
     fn begin_tracking(&mut self, cx: &mut Context, options: &Words) -> Outcome<Value> {
@@ -285,16 +335,18 @@ impl Connection {
             Some(Mode::EveryRead) => true,
             Some(mode) => self.listening.is_excepted == (mode == Mode::OptIn),
         };
+        if !self.transaction.is_open() || self.transaction.is_doomed() {
+            self.listening.next_reads.clear();
+        }
+        let mut reads = Vec::new();
         if is_tracked && (!command.writes || command.name.starts_with("eval")) {
             for key in command.keys(words) {
                 let id = self.group_of(cx, key)?;
-                if !cx.feeds.covers(self.id(), id) {
-                    return Err(Halt::Later);
-                }
+                reads.push(cx.feeds.covers(self.id(), id).then_some((id, key)).ok_or(Halt::Later)?);
             }
-            command
-                .keys(words)
-                .for_each(|key| self.transaction.note_read(cx, self.handshake.id(), key));
+        }
+        for (id, key) in reads {
+            self.listening.next_reads.entry(id).or_default().push(Bytes::copy_from_slice(key));
         }
         self.listening.is_excepted &= self.transaction.is_open();
         Ok(())
@@ -311,15 +363,17 @@ impl Connection {
             _ if is_far_behind => self.stage = Stage::Aborted,
             (Push::Close, _) => self.stage = Stage::Finishing,
             (Push::Message(words), _) => self.push_array(|_, out| encode_command(words, out)),
-            (Push::Invalidate(key), Some(None)) => self.invalidate(key),
-            (Push::Invalidate(key), Some(Some(to))) => {
-                self.outbox.push_redirect(to, key.map(Bytes::copy_from_slice))
-            }
+            (Push::Invalidate(keys), Some(None)) => self.invalidate(keys),
+            (Push::Invalidate(keys), Some(Some(to))) => self.outbox.push_redirect(to, keys.into()),
         }
     }
 
-    pub(super) fn invalidate(&mut self, key: Option<&[u8]>) {
-        let keys = key.map_or(Value::Null, |key| Value::array([bulk(key)]));
+    pub(super) fn invalidate(&mut self, keys: &[Bytes]) {
+        let keys = if keys.is_empty() {
+            Value::Null
+        } else {
+            Value::array(keys.iter().cloned().map(Value::Bulk))
+        };
         if self.outbox.writable_bytes > UNREAD_PUSH_BYTES {
             self.stage = Stage::Aborted;
         } else if self.handshake.protocol == Protocol::Resp3 {

@@ -80,7 +80,7 @@ impl Clients {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.receive(input, is_behind, net.clock.running);
         self.advance(net, feeds, id);
-        self.settle(net, id);
+        self.settle(net, feeds, id);
         self.needs_poll = true;
     }
 
@@ -227,7 +227,7 @@ impl Clients {
             if self.blocked.contains(&id) {
                 self.advance(net, feeds, id);
             }
-            self.settle(net, id);
+            self.settle(net, feeds, id);
         }
         if is_tick {
             self.next_tick = net.clock.running + TICK;
@@ -254,8 +254,9 @@ impl Clients {
     }
 
     /// Does what follows from any change to a connection.
-    fn settle(&mut self, net: &mut Net, id: ClientId) {
+    fn settle(&mut self, net: &mut Net, feeds: &mut Feeds, id: ClientId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.judge_reads(feeds);
         if connection.stage == Stage::Aborted {
             return self.abort(net, id);
         }
@@ -268,9 +269,9 @@ impl Clients {
         if connection.outbox.has_output() || connection.stage == Stage::Finishing {
             wake(net, connection);
         }
-        for (to, key) in std::mem::take(&mut connection.outbox.redirects) {
+        for (to, keys) in std::mem::take(&mut connection.outbox.redirects) {
             match self.connections.get_mut(&to) {
-                Some(target) => target.invalidate(key.as_deref()),
+                Some(target) => target.invalidate(&keys),
                 None => self.sink()(id, Push::Close),
             }
             self.touched.push(to);

@@ -15,7 +15,7 @@ enum Slot {
     Gathering(Box<Gather>),
     Ready(Vec<u8>),
     /// An invalidation for another connection, which must not overtake the replies before it.
-    Redirect(ClientId, Option<Bytes>),
+    Redirect(ClientId, Vec<Bytes>),
 }
 
 #[derive(Default)]
@@ -30,7 +30,7 @@ pub struct Outbox {
     pub writable_bytes: usize,
     /// The replies that wait for an earlier one.
     pub held_bytes: usize,
-    pub redirects: Vec<(ClientId, Option<Bytes>)>,
+    pub redirects: Vec<(ClientId, Vec<Bytes>)>,
 }
 
 impl Outbox {
@@ -71,9 +71,9 @@ impl Outbox {
         self.held_bytes += reply.len();
     }
 
-    pub fn push_redirect(&mut self, to: ClientId, key: Option<Bytes>) {
-        self.held_bytes += key.as_ref().map_or(0, Bytes::len);
-        self.slots.push_back(Slot::Redirect(to, key));
+    pub fn push_redirect(&mut self, to: ClientId, keys: Vec<Bytes>) {
+        self.held_bytes += keys.iter().map(Bytes::len).sum::<usize>();
+        self.slots.push_back(Slot::Redirect(to, keys));
         self.release_ready();
     }
 
@@ -104,9 +104,9 @@ impl Outbox {
                     self.held_bytes -= reply.len();
                     self.release(&reply);
                 }
-                Some(Slot::Redirect(to, key)) => {
-                    self.held_bytes -= key.as_ref().map_or(0, Bytes::len);
-                    self.redirects.push((to, key));
+                Some(Slot::Redirect(to, keys)) => {
+                    self.held_bytes -= keys.iter().map(Bytes::len).sum::<usize>();
+                    self.redirects.push((to, keys));
                 }
                 _ => {}
             }

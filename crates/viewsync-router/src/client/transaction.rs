@@ -10,7 +10,6 @@ use viewsync_resp::{Protocol, Value, encode_command, split_command};
 use super::backlog::Kind;
 use super::connection::{Connection, Context, Halt, Outcome, Words, fail};
 use super::dispatch::Span;
-use crate::ClientId;
 use crate::limits::REQUEST_BYTES;
 use crate::net::GroupId;
 
@@ -35,14 +34,16 @@ struct Queued {
     commands: BytesMut,
     span: Span,
     writes: bool,
-    /// The keys to track from `EXEC` on.
-    reads: Vec<Bytes>,
     is_doomed: bool,
 }
 
 impl Transaction {
     pub fn is_open(&self) -> bool {
         self.queued.is_some()
+    }
+
+    pub fn is_doomed(&self) -> bool {
+        self.queued.as_ref().is_some_and(|it| it.is_doomed)
     }
 
     pub fn bytes(&self) -> usize {
@@ -53,16 +54,6 @@ impl Transaction {
     pub fn doom(&mut self) {
         if let Some(queued) = &mut self.queued {
             *queued = Queued { is_doomed: true, ..Queued::default() };
-        }
-    }
-
-    /// Tracks a key from when it is read, which in a transaction is at `EXEC`.
-    pub fn note_read(&mut self, cx: &mut Context, client: ClientId, key: &[u8]) {
-        match &mut self.queued {
-            Some(queued) => {
-                queued.reads.extend((!queued.is_doomed).then(|| Bytes::copy_from_slice(key)))
-            }
-            None => cx.feeds.note_read(client, key),
         }
     }
 
@@ -91,6 +82,7 @@ impl Connection {
             ("exec", false) => Value::error("ERR EXEC without MULTI"),
             ("discard", false) => Value::error("ERR DISCARD without MULTI"),
             ("multi", false) => {
+                self.listening.next_reads.clear();
                 self.transaction.queued = Some(Queued::default());
                 Value::OK
             }
@@ -157,7 +149,6 @@ impl Connection {
         while split_command(&mut rest, &mut next).is_some() {
             commands.push(next.clone());
         }
-        queued.reads.iter().for_each(|key| cx.feeds.note_read(self.id(), key));
         let sent = [words, &commands.concat()].concat();
         let encode =
             |out: &mut BytesMut| request::transaction(out, &transaction.watched, &commands);

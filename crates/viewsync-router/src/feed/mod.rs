@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 pub use source::{Audience, Source};
 pub use topics::{INVALIDATIONS, Kind, Origin, SWITCH_MASTER, Topics};
-pub use tracking::Tracker;
 use tracking::Tracking;
+pub use tracking::{Seen, Tracker};
 use viewsync_proto::Time;
 use viewsync_replica::{Position, Term};
 
@@ -27,8 +27,8 @@ use crate::wire::{Event, Follow, Interest, Question, Reply};
 #[derive(Clone, Copy)]
 pub enum Push<'a> {
     Message(&'a [&'a [u8]]),
-    /// One key, or all.
-    Invalidate(Option<&'a [u8]>),
+    /// With no keys, it is for all.
+    Invalidate(&'a [Bytes]),
     /// It may have missed a message, and there is no other way to say so.
     Close,
 }
@@ -38,7 +38,7 @@ pub type Sink<'a> = &'a mut dyn FnMut(ClientId, Push);
 #[derive(Default)]
 pub struct Feeds {
     pub topics: Topics,
-    tracking: Tracking,
+    pub tracking: Tracking,
     feeds: BTreeMap<GroupId, Feed>,
     /// Rises whenever what clients want does, and then the version that the feeds have been given.
     version: u64,
@@ -107,10 +107,6 @@ impl Feeds {
         })
     }
 
-    pub fn note_read(&mut self, client: ClientId, key: &[u8]) {
-        self.tracking.note_read(client, key);
-    }
-
     /// Whether every owner that can be reached knows what clients wanted at this version.
     pub fn has_reached(&self, version: u64) -> bool {
         let knows = |feed: &Feed| feed.is_lost || feed.answered.0 >= feed.version.min(version);
@@ -142,14 +138,20 @@ impl Feeds {
         if has_gap {
             self.tell_of_loss(net, id, true, sink);
         }
-        news.events.iter().for_each(|event| self.deliver(id, event, sink));
+        let mut decision = news.to;
+        news.events.iter().for_each(|event| self.deliver(id, &mut decision, event, sink));
+        self.tracking.broadcast(sink);
     }
 
-    fn deliver(&mut self, id: GroupId, event: &Event, sink: Sink) {
+    fn deliver(&mut self, id: GroupId, decision: &mut Position, event: &Event, sink: Sink) {
         match event {
-            Event::Changed(key) => self.tracking.invalidate(key, sink),
+            Event::Decision(next) => {
+                self.tracking.broadcast(sink);
+                *decision = *next;
+            }
+            Event::Changed(key) => self.tracking.note_change(key, *decision, sink),
             Event::Deleted(key) | Event::Expired(key) => {
-                self.tracking.invalidate(key, sink);
+                self.tracking.note_change(key, *decision, sink);
                 let name = if let Event::Deleted(_) = event { "del" } else { "expired" };
                 self.topics.publish_removal(name.as_bytes(), key, sink);
             }

@@ -160,8 +160,10 @@ impl Source {
         }
         let mut bytes = 0;
         for changes in self.kept.range(first..) {
+            news.events.push(Event::Decision(changes.to));
             let add = |effect| news.events.extend(interest.event_for(effect, changes, share));
             news.has_gap |= effects(&changes.edits, add).is_err();
+            news.events.pop_if(|last| matches!(last, Event::Decision(_)));
             (news.to, bytes) = (changes.to, bytes + changes.edits.len());
             if bytes >= 4 * BATCH_BYTES && !news.events.is_empty() {
                 break;

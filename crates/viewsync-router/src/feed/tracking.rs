@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use viewsync_replica::Position;
 
 use super::{Push, Sink};
 use crate::ClientId;
 use crate::limits::TRACKED_BYTES;
 use crate::net::GroupId;
 
-const OVERHEAD_BYTES: usize = 64;
+const OVERHEAD_BYTES: usize = 256;
 
 pub enum Tracker {
     /// It is told once of each key that it has read. Those are in these groups.
@@ -21,9 +22,44 @@ pub enum Tracker {
 #[derive(Default)]
 pub struct Tracking {
     pub trackers: BTreeMap<ClientId, Tracker>,
-    readers: BTreeMap<Bytes, BTreeSet<ClientId>>,
+    readers: BTreeMap<Bytes, BTreeMap<ClientId, Box<Reader>>>,
+    /// The keys that the present decision has changed, if there are broadcasts.
+    changed: BTreeSet<Bytes>,
     broadcasts: BTreeMap<Bytes, BTreeSet<ClientId>>,
     bytes: usize,
+}
+
+/// One client's reads of one key.
+///
+/// Changes and replies come by different ways, so either can overtake the other. A client must hear of every change
+/// that a read has missed. It should hear of no other, since some libraries would keep the value all the same.
+#[derive(Default)]
+struct Reader {
+    unanswered: u32,
+    /// The latest change that has come meanwhile.
+    change: Option<Position>,
+    /// What its earliest and its latest read had seen, if it may hold a copy.
+    copies: Option<(Seen, Seen)>,
+}
+
+/// The changes that a read is known to have seen.
+pub type Seen = Option<Position>;
+
+fn includes(seen: Seen, change: Position) -> bool {
+    seen.is_some_and(|it| it.epoch == change.epoch && it.edits >= change.edits)
+}
+
+impl Reader {
+    /// Returns whether to tell the client now.
+    fn note_change(&mut self, change: Position) -> bool {
+        self.change = (self.unanswered > 0).then_some(change);
+        let Some((_, latest)) = self.copies.take_if(|(earliest, _)| !includes(*earliest, change))
+        else {
+            return false;
+        };
+        self.copies = includes(latest, change).then_some((latest, latest));
+        true
+    }
 }
 
 impl Tracking {
@@ -50,22 +86,51 @@ impl Tracking {
         self.broadcasts.keys().cloned().collect()
     }
 
-    pub fn note_read(&mut self, client: ClientId, key: &[u8]) {
-        if self.readers.entry(Bytes::copy_from_slice(key)).or_default().insert(client) {
-            self.bytes += key.len() + OVERHEAD_BYTES;
+    pub fn note_read(&mut self, client: ClientId, key: Bytes) {
+        let bytes = key.len() + OVERHEAD_BYTES;
+        let reader = self.readers.entry(key).or_default().entry(client).or_insert_with(|| {
+            self.bytes += bytes;
+            Box::default()
+        });
+        reader.unanswered += 1;
+    }
+
+    /// Returns whether the reply is out of date already, or the key is no longer tracked.
+    pub fn note_reply(&mut self, client: ClientId, key: &[u8], seen: Seen) -> bool {
+        let Some(reader) = self.readers.get_mut(key).and_then(|it| it.get_mut(&client)) else {
+            return true;
+        };
+        reader.unanswered = reader.unanswered.saturating_sub(1);
+        reader.copies = Some((reader.copies.map_or(seen, |it| it.0), seen));
+        reader.change.is_some_and(|change| !includes(seen, change))
+    }
+
+    pub fn note_change(&mut self, key: &Bytes, change: Position, sink: Sink) {
+        self.changed.extend((!self.broadcasts.is_empty()).then(|| key.clone()));
+        let Some(readers) = self.readers.get_mut(key) else { return };
+        let before = readers.len();
+        readers.retain(|&client, reader| {
+            if reader.note_change(change) {
+                sink(client, Push::Invalidate(std::slice::from_ref(key)));
+            }
+            reader.unanswered > 0 || reader.copies.is_some()
+        });
+        self.bytes -= (before - readers.len()) * (key.len() + OVERHEAD_BYTES);
+        if readers.is_empty() {
+            self.readers.remove(key);
         }
     }
 
-    pub fn invalidate(&mut self, key: &[u8], sink: Sink) {
-        self.tell_readers(key, sink);
-        let matching = self.broadcasts.iter().filter(|(prefix, _)| key.starts_with(prefix));
-        matching.flat_map(|it| it.1).for_each(|&client| sink(client, Push::Invalidate(Some(key))));
-    }
-
-    fn tell_readers(&mut self, key: &[u8], sink: Sink) {
-        for client in self.readers.remove(key).unwrap_or_default() {
-            self.bytes -= key.len() + OVERHEAD_BYTES;
-            sink(client, Push::Invalidate(Some(key)));
+    /// Call it at the end of each decision. Its keys share one message for each prefix.
+    pub fn broadcast(&mut self, sink: Sink) {
+        let changed = std::mem::take(&mut self.changed);
+        for (prefix, clients) in self.broadcasts.iter().filter(|_| !changed.is_empty()) {
+            let keys = changed.range(prefix.clone()..).take_while(|key| key.starts_with(prefix));
+            let keys = Vec::from_iter(keys.cloned());
+            clients
+                .iter()
+                .filter(|_| !keys.is_empty())
+                .for_each(|&client| sink(client, Push::Invalidate(&keys)));
         }
     }
 
@@ -73,16 +138,19 @@ impl Tracking {
     pub fn invalidate_group(&self, id: GroupId, sink: Sink) {
         for (&client, tracker) in &self.trackers {
             if !matches!(tracker, Tracker::Reads(groups) if !groups.contains(&id)) {
-                sink(client, Push::Invalidate(None));
+                sink(client, Push::Invalidate(&[]));
             }
         }
     }
 
     pub fn make_room(&mut self, sink: Sink) {
         while self.bytes > TRACKED_BYTES
-            && let Some(key) = self.readers.keys().next().cloned()
+            && let Some((key, readers)) = self.readers.pop_first()
         {
-            self.tell_readers(&key, sink);
+            self.bytes -= readers.len() * (key.len() + OVERHEAD_BYTES);
+            readers
+                .keys()
+                .for_each(|&client| sink(client, Push::Invalidate(std::slice::from_ref(&key))));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use viewsync_proto::{Configuration, Name, Time};
 use viewsync_replica::{
-    GroupSettings, KnownEra, Placement, Route, Share, Summary, Term, likely_owner,
+    GroupSettings, KnownEra, Placement, Position, Route, Share, Summary, Term, likely_owner,
 };
 
 use super::paths::Way;
@@ -43,6 +43,8 @@ pub struct Group {
     /// When a member that vouched for the owner was last asked.
     pub confirmed_at: Option<Time>,
     pub era: KnownEra,
+    /// While an answer is being handed out: the changes that its requests are known to have seen.
+    pub answer_is_after: Option<Position>,
     pub(super) approach: Approach,
 }
 
@@ -59,7 +61,17 @@ pub(super) struct Approach {
 impl Group {
     pub fn new(name: Name) -> Group {
         let (filed, agreed, membership, reach, confirmed_at, era, approach) = Default::default();
-        Group { name, filed, agreed, membership, reach, confirmed_at, era, approach }
+        Group {
+            name,
+            filed,
+            agreed,
+            membership,
+            reach,
+            confirmed_at,
+            era,
+            answer_is_after: None,
+            approach,
+        }
     }
 
     pub fn placement(&self) -> Option<&Placement> {

@@ -15,7 +15,7 @@ use paths::{Paths, Way};
 pub use search::Quest;
 use search::Search;
 use viewsync_proto::{Configuration, Name, Time};
-use viewsync_replica::{Placement, Route, Term};
+use viewsync_replica::{Answer, Placement, Route, Term};
 
 use crate::timing::{ASK_AGAIN, Clock, DETOUR_LASTS, NEWS_LASTS};
 use crate::wire::{Question, Reply, encode};
@@ -201,9 +201,6 @@ impl Net {
     /// Call it only with an [open term](Net::open_term). Returns the ticket.
     pub fn ask_owner(&mut self, id: GroupId, question: Question, purpose: Purpose) -> u64 {
         let owner = self.groups[id].placement().expect("a term is open").owner().clone();
-        if let Purpose::Batch(_) | Purpose::Feed(_) = purpose {
-            self.paths.note_batch(&owner, self.clock.now);
-        }
         self.ask(owner, self.way_to(id), question, purpose)
     }
 
@@ -242,12 +239,15 @@ impl Net {
     ) -> Option<(Asked, Reply)> {
         let asked = self.asked.remove(&ticket)?;
         let has_relay_failed =
-            reply.is_err() && asked.first_hop != asked.to && asked.way == Way::Usual;
+            reply.is_err() && asked.first_hop != asked.to && !matches!(asked.way, Way::Through(_));
         match reply {
             Ok(_) => self.paths.note_answer(asked.first_hop.clone(), asked.at),
             Err(_) => self.paths.note_failure(&asked.first_hop, self.clock.now),
         }
         let reply = reply.unwrap_or_else(Reply::Failed);
+        if let Reply::Answer(Answer::Replies(..)) | Reply::News(_) = reply {
+            self.paths.note_batch(&asked.to, self.clock.now);
+        }
         let id = match asked.purpose {
             Purpose::Batch(id) | Purpose::Feed(id) | Purpose::Test(id) => id,
             Purpose::Search(quest) => {
@@ -279,8 +279,8 @@ impl Net {
         }
         let others = self.witnesses(id);
         let next = match failed.way {
-            Way::Usual if failed.first_hop != failed.to => Some(Way::Direct),
-            Way::Usual | Way::Direct => self.random.choice(others).map(Way::Through),
+            Way::Usual if failed.first_hop != failed.to => Some(Way::Aside),
+            Way::Usual | Way::Aside => self.random.choice(others).map(Way::Through),
             Way::Through(_) => None,
         };
         self.groups[id].approach.detour = next.map(|way| (way, self.clock.now + DETOUR_LASTS));

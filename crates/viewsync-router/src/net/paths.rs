@@ -16,14 +16,16 @@ use crate::timing::{DETOUR_LASTS, NEWS_LASTS};
 pub enum Way {
     /// Through the row's relay, unless there is a reason not to.
     Usual,
-    Direct,
+    /// Through the next relay, since the usual one may be cut off.
+    Aside,
     /// Through this member, since the direct path is dead.
     Through(Name),
 }
 
 #[derive(Default)]
 pub struct Paths {
-    /// The servers before this one in its row, each with the time until which it is avoided.
+    /// Its own row's and then the others', each with the time until which it is avoided. Another row's has its
+    /// connections already, so a failure costs one dial. A relay itself has none.
     relays: Vec<(Name, Time)>,
     /// Those that share a group with this one.
     partners: BTreeSet<Name>,
@@ -45,8 +47,10 @@ impl Paths {
     pub fn file(&mut self, me: &Name, layout: &Layout) {
         let servers = layout.servers.keys();
         let rank = servers.clone().take_while(|it| *it < me).count();
-        let before = if servers.len() > ROW_SERVERS { rank % ROW_SERVERS } else { 0 };
-        let relays = servers.clone().skip(rank - before).take(before);
+        let firsts = servers.clone().step_by(ROW_SERVERS);
+        let rows =
+            if servers.len() > ROW_SERVERS && rank % ROW_SERVERS > 0 { firsts.len() } else { 0 };
+        let relays = firsts.cycle().skip(rank / ROW_SERVERS).take(rows);
         self.relays = relays.map(|it| (it.clone(), Time::default())).collect();
         let around = servers.clone().skip(rank).chain(servers.take(rank));
         self.neighbours = around.filter(|it| *it != me).take(NEIGHBOURS).cloned().collect();
@@ -57,13 +61,15 @@ impl Paths {
     /// `None` to ask the server itself.
     pub fn relay_to(&self, server: &Name, way: &Way, now: Time) -> Option<Name> {
         let relay = match way {
-            Way::Direct => return None,
             Way::Through(member) => member,
-            Way::Usual if self.partners.contains(server) => return None,
-            Way::Usual if self.contacts.get(server).is_some_and(|it| now < it.busy_until) => {
+            _ if self.partners.contains(server) => return None,
+            _ if self.contacts.get(server).is_some_and(|it| now < it.busy_until) => {
                 return None;
             }
-            Way::Usual => &self.relays.iter().take(2).find(|(_, until)| *until <= now)?.0,
+            Way::Usual | Way::Aside => {
+                let working = self.relays.iter().filter(|(_, until)| *until <= now);
+                &working.take(if *way == Way::Aside { 2 } else { 1 }).last()?.0
+            }
         };
         (relay != server).then(|| relay.clone())
     }
@@ -130,7 +136,7 @@ mod tests {
         let (mut paths, owner, now) = (paths_of(40, 600), name(99), Time::default());
         assert_eq!(paths.relay_to(&owner, &Way::Usual, now), Some(name(32)));
         paths.note_failure(&name(32), now);
-        assert_eq!(paths.relay_to(&owner, &Way::Usual, now), Some(name(33)));
+        assert_eq!(paths.relay_to(&owner, &Way::Usual, now), Some(name(64)));
         (0..BATCHES_WORTH_A_CONNECTION).for_each(|_| paths.note_batch(&owner, now));
         assert_eq!(paths.relay_to(&owner, &Way::Usual, now), None);
         assert_eq!(paths.relay_to(&owner, &Way::Usual, now + DETOUR_LASTS), Some(name(32)));

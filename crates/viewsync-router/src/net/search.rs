@@ -38,6 +38,7 @@ pub struct Search {
     wanted_at: Time,
     /// When a member last gave a view, or else when it began.
     vouched_at: Time,
+    asked_at: Time,
     next_at: Time,
     is_overdue: bool,
     has_asked_neighbours: bool,
@@ -62,6 +63,7 @@ impl Search {
             began,
             wanted_at,
             vouched_at,
+            asked_at: now,
             next_at,
             is_overdue,
             has_asked_neighbours,
@@ -257,9 +259,10 @@ impl Net {
         search.next_at = now + self.clock.paced(pause);
         self.clock.has_reached(search.next_at);
         // A second server may need a dial, so the first is given time to answer.
-        if is_waiting && now - search.vouched_at < self.clock.paced(2 * ASK_AGAIN) {
+        if is_waiting && now - search.asked_at < self.clock.paced(ASK_ANOTHER) {
             return;
         }
+        search.asked_at = now;
         let Some(server) = search.take_turn(is_for_owner) else { return };
         let question = match quest {
             Quest::Key(_) => Question::LocateKey(search.key.clone().unwrap_or_default()),
@@ -273,7 +276,7 @@ impl Net {
         let trusts_relay = now - search.vouched_at < self.clock.paced(BELIEVE_NO_VIEW);
         self.ask(
             server,
-            if trusts_relay { Way::Usual } else { Way::Direct },
+            if trusts_relay { Way::Usual } else { Way::Aside },
             question,
             Purpose::Search(quest),
         );
@@ -306,7 +309,7 @@ impl Net {
         if candidate.said.is_some() {
             // Made-up servers fail at once, and each that has lately been called slows every turn of the links.
             if search.untried().is_some() && self.servers.contains_key(&candidate.server) {
-                search.next_at = self.clock.running;
+                (search.next_at, search.asked_at) = (self.clock.running, Time::default());
             }
             search.candidates.push_back(candidate);
         } else if let Quest::Owner(_) = quest {
