@@ -127,7 +127,9 @@ fn a_group_with_no_room_refuses_writes_and_goes_on_once_there_is_room() {
     // A new owner must take over with no room.
     sale.crash();
     (0..3).for_each(|server| sale.fleet.restart(server));
-    eventually("a read", || sale.fleet.client(0).say("EXISTS seat:0") == ":1");
+    // One server may have been left out, and then answers LOADING.
+    let reads = |server: &usize| sale.fleet.client(*server).say("EXISTS seat:0") == ":1";
+    eventually("a read at two members", || (0..3).filter(reads).count() >= 2);
 
     sale.set_disks(0..3, "");
     sale.sell(0, 10);
