@@ -2,8 +2,7 @@
 """docs/cache.md: CLUSTERDOWN comes "within about two seconds" if a server reaches none of the group.
 
 A server that has lately found others slow to answer gives them longer, and silence does not undo that. Here the round
-trips of an outsider grow, and then the whole group stops. With 280 and 450 ms, as with no slow spell, the error must be in time.
-It is not if, at 450 ms, the outsider has been using only one owner. It then counts as overloaded, and dials no other member."""
+trips of an outsider grow, and then the whole group stops. With 280 and 450 ms, as with no slow spell, the error must be in time."""
 from caches import *
 
 

@@ -108,7 +108,6 @@ fn groups_that_have_not_been_seen_and_do_not_answer_do_not_add_up_their_waits() 
     }
 }
 
-/// A slow connection lets in 128 keys at a time, and each lot used to wait 1.5 s: 24 s in all.
 #[test]
 fn commands_that_wait_behind_those_for_a_dead_group_do_not_each_wait_in_full() {
     let mut fleet = Fleet::start(2, "groups.g.roster = ['s0']");
@@ -132,7 +131,6 @@ fn a_group_that_stops_just_after_a_slow_spell_is_soon_found_to_be_out_of_reach()
     stop_a_group_after(State::Sluggish);
 }
 
-/// Such a server dials nobody to find out, but it has a connection to each member.
 #[test]
 fn a_group_that_stops_is_soon_found_to_be_out_of_reach_by_an_overloaded_server_too() {
     stop_a_group_after(State::Slow);

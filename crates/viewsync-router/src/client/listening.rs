@@ -218,7 +218,7 @@ impl Tracking {
                 (b"bcast", _, Mode::EveryRead) => tracking.mode = Mode::Broadcast,
                 (b"optin", _, Mode::EveryRead) => tracking.mode = Mode::OptIn,
                 (b"optout", _, Mode::EveryRead) => tracking.mode = Mode::OptOut,
-                // An edit does not say whose it is. An invalidation too many does no harm.
+                // An edit does not say whose it is, so the client hears of its own too.
                 (b"noloop", ..) => {}
                 _ => return fail("ERR syntax error"),
             }

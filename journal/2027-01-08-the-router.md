@@ -1,0 +1,44 @@
+# The cache's router
+
+## The problem
+
+The request path was a circle of 18 files, with a task, a channel and 17 allocations for each command. It had three overload rules and three measures of slowness, and the simulator could run none of it.
+Four cases from outside failed: a rush of TLS clients, waiting `MGET` clients, a long pipeline, and `CLUSTERDOWN` from a healthy group.
+
+## The design
+
+`viewsync-router` is one state machine: bytes from clients and messages from servers in, actions out. `viewsync-resp` gives it each read of a socket whole (`Conversation`). The sidecar keeps the older `Session`.
+
+| old rules | the one that replaces them |
+| --- | --- |
+| Ask for a batch's fate, set it aside, hold its keys | Send the same batch to whoever owns the group, until one answers. One that surely did nothing is taken apart |
+| Two queues, hashes of the keys in flight and in doubt | A connection has requests in one batch at a time, for each group |
+| A deadline for each request, with five corrections | A request fails only if its group has answered nothing for the whole of its wait, by a clock that stops while the server is paused |
+| Arrears, a fleet's load, futile commands, a narrow window | A deadline that the user sets |
+| Close the client that holds most replies | Stop sending requests, and close only a client that has stopped reading |
+| 256 callers that have yet to authenticate | As many as there are free places |
+
+**Relays.** These were counted, and only the second was built.
+
+| way to 150 owners from 600 servers | connections | hops |
+| --- | --- | --- |
+| direct, or through a fixed member of each group | 90,000 | 1 or 2 |
+| one relay for each 32 servers | 3,400 | 2 |
+| a relay at each end | 850 | 3 |
+
+A relay keeps no state of the group: it passes an encoded question to a named server. The same message goes around a dead path.
+
+**Messages** are edits, so a server follows an owner from a position. Following any member was dropped before it was built, since a member can apply a decision long after the owner has answered it.
+A subscriber must follow every group, because Redisson and Spring publish from scripts, to channels that need not belong to the script's group.
+
+## What went wrong
+
+- **A resent batch waited for a new round.** With every connection reset each 50 ms, rounds took 300 ms, and no attempt saw its own end. The test of reset links gave `INDOUBT` in two of eight runs. My first guess, that the router changed its path too eagerly, was true and was not the cause. An owner now answers a settled batch at once.
+- **A fence was given up on at every poll**, since it has no requests to wait for: 597 fences in half a second. A step-by-step test and the simulator found it within minutes of each other.
+- **"An invalidation too many does no harm" was wrong.** A write from before a read used up the read's registration, in 3 to 4% of such pairs. Lettuce handles that invalidation before it stores the value, and then keeps it for ever. An answer now says which changes its requests had seen. `NOLOOP` is still ignored, which is safe, since that invalidation follows a real change.
+- **An empty socket does not mean that a client has caught up.** Once refusals were cheap, the server read faster than the generator could write its backlog, and each empty read began the deadline afresh. The p99 rose to 2.1 s and stayed there after the overload, in one run of three. A connection must now keep up for 50 ms.
+- **The way around a failed relay was itself a storm.** At first a server fell back to its row's second server and then to direct calls, and a search asked another member every 25 ms, each of which the relay had to dial. One relay reached 522 open files in a cold start.
+
+## Measurements
+
+FIGURES
