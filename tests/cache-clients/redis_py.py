@@ -21,13 +21,8 @@ for options in ({}, {"protocol": 2}):
         pipeline.incr("py:count")
     assert pipeline.execute() == list(range(1, 101))
 
-    # The default pipeline is a transaction. It fails, so it must have had no effect.
-    try:
-        c.pipeline().decr("py:count").execute()
-        sys.exit("a transaction succeeded")
-    except redis.ResponseError as error:
-        assert "no transactions" in str(error)
-    assert c.get("py:count") == b"100"
+    # The default pipeline is a transaction.
+    assert c.pipeline().decr("py:count").get("py:count").execute() == [99, b"99"]
 
     try:
         a.incr("py:seat")
