@@ -117,8 +117,10 @@ impl App {
             preface.put_u32(part.len() as u32);
             preface.put(part);
         }
-        let (_, own) = self.snapshots.iter_mut().find(|it| it.0 == id).expect("it was just taken");
-        *own = [&preface[..], &[0], own].concat().into();
+        // A fault may already have aborted it.
+        if let Some((_, own)) = self.snapshots.iter_mut().find(|it| it.0 == id) {
+            *own = [&preface[..], &[0], own].concat().into();
+        }
     }
 
     pub(crate) fn send_cargo(

@@ -68,6 +68,9 @@ impl Buyer {
     }
 
     pub fn read_orders(&mut self, history: &mut History, era: usize) {
+        if self.awaited.len() >= MOST_AWAITED {
+            return;
+        }
         self.write(None, &["MULTI"]);
         self.write(None, &["LLEN", "orders"]);
         self.write(None, &["LRANGE", "orders", "-16", "-1"]);

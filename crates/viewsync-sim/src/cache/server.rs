@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use viewsync_owners::{Input, Network, Receipt, Stage};
 use viewsync_proto::{Configuration, GroupId, Name, Origin, SendError, Time, ViewId};
-use viewsync_replica::{GroupSettings, Moment, Replica};
+use viewsync_replica::{GroupSettings, Moment, Replica, Route};
 use viewsync_resp::{Flow, Handshake};
 use viewsync_router::{Action, FiledGroup, Router};
 
@@ -29,6 +29,10 @@ pub struct CacheServer {
     budget_bytes: usize,
     /// How far its wall clock is ahead of the world's time.
     wall_offset_us: i64,
+    /// Its buyers only read. A write would hold up the reads of an owner that has been replaced, and so hide them.
+    only_reads: bool,
+    /// Its replica suspects the owner, and says that it is itself behind, for no reason. So owners change often.
+    is_fickle: bool,
     router: Router,
     /// With the application that it rides on.
     replica: Option<(GroupId, Replica)>,
@@ -82,6 +86,8 @@ impl CacheServer {
             read_settings,
             budget_bytes,
             wall_offset_us,
+            only_reads: seed.is_multiple_of(3),
+            is_fickle: seed % 5 < 3,
             router,
             replica,
             questions,
@@ -101,8 +107,18 @@ impl CacheServer {
     /// Has one buyer send a pipeline of this many requests.
     pub fn shop(&mut self, at: &mut Surroundings<'_>, history: &mut History, requests: u64) {
         let most_bytes = LARGE_BYTES.min(self.budget_bytes as u64 / 2);
-        let buyer = self.some_buyer(at, history);
-        (0..requests).for_each(|_| buyer.shop(history, era(at.oracle), at.dice, most_bytes));
+        if let Some((_, replica)) = self.replica.as_mut().filter(|_| self.is_fickle)
+            && let Route::Primary(placement) = replica.route()
+        {
+            replica.suspect(placement.term());
+        }
+        let (only_reads, buyer) = (self.only_reads, self.some_buyer(at, history));
+        for _ in 0..requests {
+            match only_reads {
+                true => buyer.read_orders(history, era(at.oracle)),
+                false => buyer.shop(history, era(at.oracle), at.dice, most_bytes),
+            }
+        }
     }
 
     /// Whether all is answered, and this request or a later one has been served. Until then it keeps asking.
@@ -156,6 +172,7 @@ impl CacheServer {
                 let mut network = Outlet { at, app, checked: Ok(()) };
                 network.feed(replica, history, now)?;
                 for (from, note) in notes.drain(..) {
+                    let is_behind = is_behind || self.is_fickle && network.at.dice.one_in(2);
                     replica.handle_note(&mut network, now, &from, &note, is_behind);
                 }
                 again_at = replica.poll(&mut network, now);
