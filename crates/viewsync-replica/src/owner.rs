@@ -24,9 +24,11 @@ const TURN: Duration = Duration::from_millis(1);
 /// A round of this size is full: it takes no more, and waits for no earlier one.
 const ROUND_BYTES: usize = 128 << 10;
 const MOST_FULL_ROUNDS: usize = 32;
-/// In a view of up to this many, two rounds may be under way. A larger one has one at a time.
+/// In a view of up to this many members, several rounds may be under way. A larger one has one at a time.
 const SMALL_VIEW: usize = 5;
-/// A round wakes every member, so in a larger view they begin at least this far apart, for each member.
+const SMALL_VIEWS_ROUNDS: usize = 4;
+/// A round wakes every member, so in a view of at least this many they begin some time apart.
+const LARGE_VIEW: usize = 10;
 const GAP_PER_MEMBER: Duration = Duration::from_micros(250);
 /// Keys that nobody reads are removed this often, so that they share rounds.
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
@@ -296,8 +298,9 @@ impl Owner {
         let is_empty = self.open.held.is_empty() && turn.state.engine.unsealed_bytes() == 0;
         let (most_rounds, due_at) = match self.members {
             _ if self.is_full(turn) => (MOST_FULL_ROUNDS, now),
-            ..=SMALL_VIEW => (2, now),
-            _ => (1, self.next_round_at),
+            ..=SMALL_VIEW => (SMALL_VIEWS_ROUNDS, now),
+            LARGE_VIEW.. => (1, self.next_round_at),
+            _ => (1, now),
         };
         if !self.send_last(turn) || is_empty || self.rounds.len() >= most_rounds {
             return Time::NEVER;
