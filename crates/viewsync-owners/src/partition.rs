@@ -15,7 +15,7 @@ use crate::decision::{Apply, Decision};
 use crate::log::Log;
 use crate::network::Receipt;
 use crate::tenure::Tenure;
-use crate::watch::Watch;
+use crate::watch::{Turnover, Watch};
 use crate::wire::{Header, Kind, Note, Outlet, Place};
 
 /// How soon a broadcast that found no room, or was refused, is tried again.
@@ -45,6 +45,8 @@ pub(super) struct Partition {
     /// As the successor, one and then the other. An owner that has been fenced is the next term's successor.
     watch: Option<Watch>,
     takeover: Option<Takeover>,
+    /// `None` in a view's first term.
+    turnover: Option<Turnover>,
     /// The application has long had a backlog.
     pub is_behind: bool,
 }
@@ -81,7 +83,7 @@ impl Partition {
         let tenure = (panel.owner == seat.me).then(|| Tenure::new(term, log, seat, panel, now));
         let watch = (panel.deputies.filter(|&(successor, _)| successor == seat.me))
             .map(|(_, witness)| Watch::new(term, panel.owner, witness, now));
-        let (fenced_below, confirmed, reply, takeover, is_behind) = Default::default();
+        let (fenced_below, confirmed, reply, takeover, turnover, is_behind) = Default::default();
         Partition {
             seat,
             term,
@@ -92,6 +94,7 @@ impl Partition {
             tenure,
             watch,
             takeover,
+            turnover,
             is_behind,
         }
     }
@@ -165,6 +168,8 @@ impl Partition {
         if is_new {
             let mut next =
                 Partition::new(self.seat, Term { number: log.term, ..self.term }, log, now);
+            let turnover = *next.turnover.insert(Turnover::next(self.turnover, now));
+            next.watch.iter_mut().for_each(|watch| watch.turnover = turnover);
             // The term that it meant to skip has opened after all. Its fence stands.
             if let Some(takeover) = self.takeover.take_if(|it| it.ends == log.term) {
                 (next.watch, next.takeover) = (None, Some(takeover));

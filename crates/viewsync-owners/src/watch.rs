@@ -11,13 +11,39 @@ use crate::wire::{Note, Outlet};
 
 /// How long a suspected owner has to answer, beyond what the path to it needs.
 const STALLED_AFTER: Duration = Duration::from_millis(15);
+/// That doubles, for a while, with each term in a row that was shorter than this. Otherwise, where delays vary by
+/// more than it, two members could take the keys from each other for ever, and neither would settle anything.
+const SHORT_TERM: Duration = Duration::from_secs(1);
+const MOST_DOUBLINGS: u32 = 6;
 /// A member that has lost its keys pings their owner this often, to find out whether it is well itself.
 const PING_EVERY: Duration = Duration::from_millis(25);
 /// It takes them back when it has gone so long without a gap in the pongs that is as long as this.
 const PROBATION: Duration = Duration::from_secs(5);
 const LONGEST_GAP: Duration = Duration::from_millis(60);
 
+/// When a term began here, and how many short ones came just before it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Turnover {
+    began: Time,
+    short_terms: u32,
+}
+
+impl Turnover {
+    pub fn next(before: Option<Turnover>, now: Time) -> Turnover {
+        let short = before.filter(|it| now - it.began < SHORT_TERM);
+        Turnover {
+            began: now,
+            short_terms: short.map_or(0, |it| MOST_DOUBLINGS.min(it.short_terms + 1)),
+        }
+    }
+
+    fn patience(self, now: Time) -> Duration {
+        STALLED_AFTER * if now - self.began < PROBATION { 1 << self.short_terms } else { 1 }
+    }
+}
+
 pub(super) struct Watch {
+    pub turnover: Turnover,
     term: Term,
     owner: usize,
     witness: usize,
@@ -48,7 +74,15 @@ impl Watch {
         let is_home = term.number % 2 == 1;
         let probation =
             is_home.then_some(Probation { well_since: now, heard_at: now, ping_at: now });
-        Watch { term, owner, witness, suspicion: Suspicion::None, probation, suspects_at: None }
+        Watch {
+            turnover: Turnover::default(),
+            term,
+            owner,
+            witness,
+            suspicion: Suspicion::None,
+            probation,
+            suspects_at: None,
+        }
     }
 
     /// For an owner that has been fenced. The keys wait for its successor, which it treats as their owner.
@@ -66,7 +100,7 @@ impl Watch {
         out.tell(self.owner, self.term, Note::Ping);
         match self.suspicion {
             Suspicion::None => {
-                let until = now + STALLED_AFTER + out.distance(self.owner);
+                let until = now + self.turnover.patience(now) + out.distance(self.owner);
                 self.suspicion = Suspicion::AskedOwner { until };
             }
             Suspicion::AskedOwner { .. } => {}
@@ -172,6 +206,20 @@ mod tests {
             assert_eq!(pings.0, [OWNER, OWNER, WITNESS, OWNER, WITNESS]);
             assert!(!(is_owner_first && watch.handle_pong(OWNER, due)));
             assert_eq!(watch.handle_pong(WITNESS, due), !is_owner_first);
+        }
+    }
+
+    #[test]
+    fn each_short_term_in_a_row_doubles_an_owners_time_to_answer_for_a_while() {
+        let (mut turnover, mut now) = (None, Time::default());
+        for (lasted, times) in [(MOMENT, 1), (MOMENT, 2), (MOMENT, 4), (SHORT_TERM, 1), (MOMENT, 2)]
+        {
+            now = now + lasted;
+            let (mut watch, mut pings, _) = watch(2);
+            watch.turnover = *turnover.insert(Turnover::next(turnover, now));
+            watch.suspect(&mut pings, now);
+            assert_eq!(watch.poll(&mut pings, now), Some(now + times * STALLED_AFTER + DISTANCE));
+            assert_eq!(watch.turnover.patience(now + PROBATION), STALLED_AFTER);
         }
     }
 
