@@ -92,10 +92,10 @@ fn large_writes_for_a_stuck_group_hold_up_none_for_another() {
     let (mut bystander, value) = (fleet.client(3), "v".repeat(120 << 10));
     bystander.transcript("SET g:0 ann => OK");
     fleet.signal(1, "STOP");
-    // Together they are 84 MiB, which is more than the memory that connections share.
-    for _ in 0..80 {
+    // Together they are 65 MiB, which is more than the memory that connections share. Each may hold only a little.
+    for _ in 0..560 {
         let mut writer = fleet.client(3);
-        let writes = redis::cmd("SETNX").arg("g:1").arg(&value).get_packed_command().repeat(9);
+        let writes = redis::cmd("SETNX").arg("g:1").arg(&value).get_packed_command();
         std::thread::spawn(move || {
             let _ = writer.0.send_packed_command(&writes);
             while writer.0.recv_response().is_ok() {}
@@ -104,7 +104,7 @@ fn large_writes_for_a_stuck_group_hold_up_none_for_another() {
     eventually("the writes to start", || {
         let metrics = fleet.get(3, "/metrics");
         let rest = metrics.split_once(r#"commands_total{command="setnx"} "#).map(|it| it.1);
-        rest.and_then(|it| it.lines().next()?.parse().ok()).is_some_and(|count: u32| count >= 500)
+        rest.and_then(|it| it.lines().next()?.parse().ok()).is_some_and(|count: u32| count >= 560)
     });
     std::thread::sleep(Duration::from_millis(300));
 
