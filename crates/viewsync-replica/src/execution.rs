@@ -51,7 +51,8 @@ impl<'a> Execution<'a> {
     ) -> Execution<'a> {
         // To expire a key is to write, so keys last longer while the disk is full.
         if is_disk_full {
-            context.expired_before_ms = 0;
+            let first_ms = state.engine.next_deadline_ms().unwrap_or(u64::MAX);
+            context.expired_before_ms = context.expired_before_ms.min(first_ms);
         }
         let (lengths, bytes) = (Vec::with_capacity(32), Vec::with_capacity(512));
         Execution { state, group, context, is_disk_full, lengths, bytes, order: None }

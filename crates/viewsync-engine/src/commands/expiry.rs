@@ -112,9 +112,13 @@ pub fn expire(call: &mut Call, words: &Words, unit: Unit) -> Result {
     Ok(())
 }
 
+/// Unless two clocks are far apart, a new key is never said to have more time than it was given.
 pub fn ttl(call: &mut Call, words: &Words, unit: Unit) -> Result {
+    const FAR_APART_MS: u64 = 100;
+    let origin_ms = (unit.origin_ms(call) as u64)
+        .min(call.context.expired_before_ms.saturating_add(FAR_APART_MS));
     let rounded = |at: u64| {
-        let ms = at.saturating_sub(unit.origin_ms(call) as u64);
+        let ms = at.saturating_sub(origin_ms);
         ((ms + unit.ms as u64 / 2) / unit.ms as u64) as i64
     };
     let answer =

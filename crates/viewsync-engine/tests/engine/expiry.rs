@@ -44,6 +44,7 @@ fn deadlines_are_set_by_the_later_clock_and_enforced_by_the_earlier() {
     owner.say("SET relative ann PX 100");
     owner.say(&format!("SET absolute ann PXAT {}", NOW_MS + 100));
     assert_eq!(owner.say("PEXPIRETIME relative"), (NOW_MS + 5100).to_string());
+    assert_eq!(owner.say("PTTL relative"), "5000");
     assert_eq!(owner.say("MGET relative absolute"), "[ann ann]");
     owner.context.expired_before_ms += 5000;
     assert_eq!(owner.say("MGET relative absolute"), "[ann nil]");
