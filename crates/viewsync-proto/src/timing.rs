@@ -509,6 +509,13 @@ impl Timing {
     /// server asks the whole roster, so at the usual pace a waiting group costs far more than an idle one.
     pub const SLOWER_BEFORE_INIT: u32 = 50;
 
+    /// The same under load (1 to 20). Each of a roster's answers names the whole roster, so the cost of an
+    /// inquiry grows with the square of its size.
+    pub fn inquiries_slower(roster: usize, lateness: Duration) -> u32 {
+        let cost = (roster as f64 / 40.0).powi(2);
+        (cost * lateness.div_duration_f64(BORNE_LATENESS).min(2.0)).clamp(1.0, 20.0) as u32
+    }
+
     /// How long a server with no primary gives its roster to answer, before it follows a mere caller (300 ms).
     pub fn look_before_heeding_callers(self) -> Duration {
         3 * self.beat
