@@ -55,10 +55,11 @@ sells() {
 until_true starts
 until_true shows ' 3/3 '
 
-# No large message is needed to find the path, and none lures the two back to it.
+# The path is gone around, and the small packets of a handshake do not lure the two back to it.
 lose_large_packets 'ip saddr 10.9.1.2 ip daddr 10.9.2.2'
-until_true shows 'relayed by s3'
 for _ in {1..10}; do sells 1 2 3 && sleep 0.3; done
+until_true shows 'relayed by s3'
+sleep 2
 if grep 'returned to the direct path' s?.log; then fail "they returned to the bad path"; fi
 shows 'seats +ok +1 +3/3' || fail "one bad path cost a view"
 nft flush ruleset

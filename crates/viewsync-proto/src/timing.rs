@@ -67,7 +67,7 @@ pub(crate) const UNHEARD_IN_USE: Duration = Duration::from_millis(500);
 /// It is pinged this often even if it is heard, since a slow path is never silent.
 pub(crate) const UNTESTED_IN_USE: Duration = Duration::from_secs(1);
 /// Peers that no group watches are pinged this often, so that a flush finds the path to them warm.
-pub(crate) const KEEPALIVE: Duration = Duration::from_secs(8);
+pub(crate) const KEEPALIVE: Duration = Duration::from_secs(16);
 
 /// How long a server may go on starting a group by itself after its neighbours knew nothing of it.
 pub(crate) const START_PERMITTED_FOR: Duration = Duration::from_secs(30);
@@ -233,10 +233,12 @@ impl Timing {
 
 /// Failure detection.
 impl Timing {
-    /// How often a member asks the next in rank, even if nothing is sent (300 ms). A send finds a
-    /// silent member by itself, so this need not be quick.
-    pub fn ring_interval(self) -> Duration {
-        3 * self.beat
+    /// How often a member asks the next in rank, even if nothing is sent (300 ms, or 900 ms once the view has
+    /// been quiet for ten seconds). A send finds a silent member by itself, and this is most of what an idle
+    /// group costs. Promise 5 has room for the longer one only while the timeout has not grown.
+    pub fn ring_interval(self, quiet_for: Duration) -> Duration {
+        let least = if quiet_for < PAUSE_REMEMBERED_FOR { 0 } else { 900 };
+        (3 * self.beat).max(Duration::from_millis(least))
     }
 
     /// How long a barrier, a greeting or a view change may be outstanding before it counts as held up
@@ -544,7 +546,10 @@ mod tests {
     /// From a member's going silent, on the most congested link, until every member has a verdict.
     fn detection(timing: Timing) -> Duration {
         let patience = timing.longest_timeout();
-        timing.ring_interval() + timing.overdue_after(patience) + patience + timing.beat
+        timing.ring_interval(Duration::ZERO)
+            + timing.overdue_after(patience)
+            + patience
+            + timing.beat
     }
 
     /// From a verdict to a decision, in a ballot that has to wait for a straggler.

@@ -10,7 +10,7 @@ use crate::violation::{Checked, require};
 /// The protocol's marks at the two ends of a minority.
 const MARKS: [Mark; 2] =
     ["cannot reach a majority, and refuses sends", "the majority is back in reach"];
-/// A running server takes a turn at least once a beat, so a longer gap is a pause.
+/// A running member of a minority takes a turn at least once a beat, so a longer gap is a pause.
 const LONGEST_GAP: Micros = 150 * MS;
 /// Two pongs and an answer, each as slow as any is waited for.
 const DELAY_MATTERS_FOR: Micros = 4_500 * MS;

@@ -61,6 +61,66 @@ fn a_member_that_is_gone_frozen_or_mute_stalls_a_send_for_300_ms_and_a_deaf_one_
 }
 
 #[test]
+fn a_group_that_has_long_been_idle_drops_a_silent_member_in_little_over_a_second() {
+    for phase in 0..10 {
+        let (mut stage, ranks @ [.., last]) = Stage::of::<5>();
+        stage.wait(10 * SECOND + phase * 97 * MS);
+        stage.vanish(last);
+        stage.wait(1150 * MS);
+        assert_eq!(stage.views()[1..], [&ranks[..4]]);
+    }
+}
+
+fn with_timeout<const N: usize>(evict_after: Micros) -> (Stage, [usize; N]) {
+    let mut layout = Layout::plain(N, Delivery::OnReceipt);
+    (layout.wiring.latency, layout.timeouts) = (MS / 5, vec![evict_after]);
+    Stage::from(layout)
+}
+
+#[test]
+fn a_short_timeout_makes_an_idle_group_no_dearer() {
+    let [usual, short] = [200 * MS, 10 * MS].map(|evict_after| {
+        let (mut stage, _) = with_timeout::<5>(evict_after);
+        let before = stage.steps();
+        stage.wait(30 * SECOND);
+        stage.steps() - before
+    });
+    assert!(short <= usual * 11 / 10, "{short} steps in place of {usual}");
+}
+
+#[test]
+fn a_timeout_of_40_ms_bears_pauses_of_20_and_then_costs_under_60() {
+    for victim in [0, 5, 11] {
+        let (mut stage, ranks) = with_timeout::<12>(40 * MS);
+        stage.set_load(Some(BUSY));
+        for paused in [0, 3, 11] {
+            pause_for(&mut stage, ranks[paused], 20 * MS);
+            stage.wait(200 * MS);
+        }
+        stage.pause(ranks[victim], false);
+        let stall = stall(&mut stage, ranks[1]);
+        assert!(stall <= 60 * MS, "{stall} µs for rank {victim}");
+        assert_eq!(stage.views().iter().map(Vec::len).collect::<Vec<_>>(), [12, 11]);
+    }
+}
+
+#[test]
+fn servers_that_are_all_short_of_cpu_neither_evict_nor_redial() {
+    let (mut stage, ranks) = Stage::of::<12>();
+    stage.set_load(Some(Load { gap: 20 * MS, ..BUSY }));
+    let dials = stage.dials();
+    ranks.into_iter().for_each(|server| stage.pause(server, false));
+    // In the end each waits over 300 ms for its turn.
+    for (turn, server) in (0..1200).zip(ranks.into_iter().cycle()) {
+        stage.resume(server);
+        stage.wait(2 * MS);
+        stage.pause(server, false);
+        stage.wait(turn * 20);
+    }
+    assert_eq!((stage.views().len(), stage.dials()), (1, dials));
+}
+
+#[test]
 fn pauses_of_150_ms_cost_no_view_and_no_handshake() {
     for load in [None, Some(Load { gap: 5 * MS, ..BUSY })] {
         let (mut stage, ranks) = Stage::of::<12>();

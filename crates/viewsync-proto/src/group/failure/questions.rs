@@ -27,6 +27,8 @@ pub(super) struct Alarm {
     named: Ranks,
     heard_until: Time,
     spell: Spell,
+    /// While there is no alarm, and nothing is slow.
+    quiet: Spell,
     /// When this member may next raise it, and when it next asks its successor.
     raise_at: Time,
     ring_at: Option<Time>,
@@ -63,10 +65,15 @@ impl Detector {
         }
         // Every side of a partition has a member whose successor is on another. The answer also
         // shows that the view still exists.
-        let ring_at = cx.now.next_multiple_of(timing.ring_interval());
+        let successor = Ranks::only((self.me + 1) % self.contacts.len());
+        let is_quiet = !has_news
+            && !self.alarm.is_on()
+            && self.time_to_vote(cx, successor) == timing.evict_after;
+        let quiet_for = cx.uptime() - self.alarm.quiet.observe(cx.uptime(), is_quiet);
+        let ring_at = cx.now.next_multiple_of(timing.ring_interval(quiet_for));
         cx.wake_at(ring_at);
         if self.alarm.ring_at.replace(ring_at).is_some_and(|at| cx.now >= at) {
-            self.ask(cx, Ranks::only((self.me + 1) % self.contacts.len()), cx.beat());
+            self.ask(cx, successor, cx.beat());
         }
         // A short timeout brings the question no sooner, but it does bring the accusation.
         let awaited_after = timing.awaited_after(self.timeout);
