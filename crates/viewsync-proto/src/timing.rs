@@ -160,8 +160,8 @@ impl Timing {
         self.evict_after.max(5 * self.beat)
     }
 
-    /// How long a member may take to answer (200 ms to 1.5 s). That is twice the `longest` that a healthy
-    /// one is known to need, for a pause or for its distance, and grows in proportion to the `lateness`.
+    /// How long a member may take to answer (200 ms to 1.5 s). That is twice the `longest` pause that a
+    /// healthy one has lately made, and grows in proportion to the `lateness`.
     pub fn timeout(self, lateness: Duration, longest: Duration) -> Duration {
         let factor = lateness.div_duration_f64(BORNE_LATENESS);
         let for_load = self.evict_after.min(EVICT_AFTER).mul_f64(factor);
