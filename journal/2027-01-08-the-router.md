@@ -41,4 +41,16 @@ A subscriber must follow every group, because Redisson and Spring publish from s
 
 ## Measurements
 
-FIGURES
+These are from a quiet 32-core machine, with groups in memory. Each cell has three alternate runs.
+
+A group of three, offered an open-loop load on 12 connections spread over its servers: half `SET NX` of 200 bytes, and half `GET`. The second build has a window of 256 KiB and not 1 MiB, refuses a late command before queueing it, and skips two comparisons with an empty prefix. Those were not measured apart, and together they are within the noise.
+
+| | the first build | the second |
+| --- | --- | --- |
+| p99 at 350,000 a second, in the last half second of two, in ms | 62, 20, 3 | 4, 11, 3 |
+| answered of 700,000 a second with no deadline, in thousands | 322, 390, 582 | 509, 476, 534 |
+| answered in time of 1,500,000 a second for 4 s, with `deadline_ms = 200` | 459, 491, 529 | 414, 386, 538 |
+| back to a p99 under 10 ms within a second | 3 of 3 | 2 of 3, which led to the 50 ms above |
+
+600 servers with `--buyers any` at 10,000 a second, on the second build: one run had a steady p99 of 17 ms, 1,429 ms in its warm-up, and 396 ms during faults. **The other two had not finished after 110 s**, with every core busy.
+The machine's vCPUs waited 5 s for its host in the first, and 162 s and 199 s in those two. The changes to relays above came after this.
