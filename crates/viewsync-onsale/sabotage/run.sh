@@ -12,6 +12,7 @@ rm -rf "$scratch"/{crates,examples,spec}
 cp -r Cargo.toml Cargo.lock crates examples spec target/debug/viewsync-onsale "$scratch"
 
 (($#)) || set -- "$here"/sabotage/*.patch
+missed=
 for patch in "$@"; do
   name=$(basename "$patch" .patch)
   rm -rf "${scratch:?}/$name"
@@ -19,10 +20,11 @@ for patch in "$@"; do
   (cd "$scratch" && cargo build -q -p viewsync-cache --target-dir target)
   patch -s -d "$scratch" -p1 --reverse <"$patch"
   read -ra options < <(sed -n 's/^Options: //p' "$patch")
+  # A group may notice the mistake and halt, which fails the run. Its history must still be rejected.
   "$scratch/viewsync-onsale" history "$scratch/$name" "${options[@]}" --answer-at committed --operations 0 \
-    --program "$scratch/target/debug/viewsync-cache"
+    --program "$scratch/target/debug/viewsync-cache" || true
   status=0
   "$scratch/porcupine" "$scratch/$name/history.jsonl" || status=$?
-  [ $status = 1 ] || { echo "FAILED: Porcupine did not catch $name" >&2; exit 1; }
-  echo "caught: $name"
+  if [ $status = 1 ]; then echo "caught: $name"; else missed+=" $name"; fi
 done
+[ -z "$missed" ] || { echo "FAILED: Porcupine did not catch$missed" >&2; exit 1; }

@@ -1,3 +1,7 @@
+import io.lettuce.core.RedisClient;
+import io.lettuce.core.TrackingArgs;
+import io.lettuce.core.support.caching.CacheAccessor;
+import io.lettuce.core.support.caching.ClientSideCaching;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +26,7 @@ import org.springframework.session.data.redis.config.annotation.web.http.EnableR
 import org.springframework.session.data.redis.config.annotation.web.http.EnableRedisIndexedHttpSession;
 import org.springframework.session.events.AbstractSessionEvent;
 
-/** Redisson and Spring Session. Run with -ea. */
+/** Redisson, Spring Session, and Lettuce's near cache. Run with -ea. */
 public class Libraries {
   @EnableRedisHttpSession
   static class PlainSessions {}
@@ -37,6 +41,7 @@ public class Libraries {
           aLockKeepsOthersOut(clients);
           aRateLimiterAdmitsItsLimit(clients);
           aLocalMapIsToldOfAWrite(clients);
+          aNearCacheIsToldOfAWrite();
           aSessionIsShared(
               spring(PlainSessions.class, 0).getBean(RedisSessionRepository.class),
               spring(PlainSessions.class, 1).getBean(RedisSessionRepository.class));
@@ -90,6 +95,19 @@ public class Libraries {
       for (var map : maps) {
         Servers.until(() -> price.equals(map.get("A1")) && map.cachedValues().contains(price));
       }
+    }
+  }
+
+  static void aNearCacheIsToldOfAWrite() throws Exception {
+    var writer = RedisClient.create(Servers.url(Servers.PORTS.get(0))).connect().sync();
+    for (int port : Servers.PORTS) {
+      var kept = new ConcurrentHashMap<String, String>();
+      var connection = RedisClient.create(Servers.url(port)).connect();
+      var near = ClientSideCaching.enable(CacheAccessor.forMap(kept), connection, TrackingArgs.Builder.enabled());
+      writer.set("price:" + port, "50");
+      Servers.until(() -> near.get("price:" + port).equals("50") && !kept.isEmpty());
+      writer.set("price:" + port, "60");
+      Servers.until(() -> near.get("price:" + port).equals("60"));
     }
   }
 

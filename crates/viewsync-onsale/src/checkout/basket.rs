@@ -57,6 +57,8 @@ pub enum Fate {
     HoldLost,
     /// It was told that it had bought, and then did not find its seats sold to it.
     OrderUnseen,
+    /// It gave up. If it was buying, it may have bought.
+    Unanswered,
 }
 
 impl Basket {

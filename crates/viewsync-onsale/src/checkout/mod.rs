@@ -53,14 +53,13 @@ pub async fn run(
     let (mut random, mut ended) = (fastrand::Rng::with_seed(seed), Vec::new());
     let start = |via, buyer, _| {
         let (basket, random) = (Basket::choose(buyer, &mut random), random.fork());
-        async move { anyhow::Ok((basket.check_out(via, random).await?, basket)) }
+        async move { (basket.check_out(via, random).await.unwrap_or(Fate::Unanswered), basket) }
     };
     load.run(faults, start, |result| ended.push(result)).await?;
 
     let (mut fates, mut orders) = (BTreeMap::<Fate, usize>::new(), Vec::new());
     let mut seats_of = BTreeMap::<u8, u64>::new();
-    for result in ended {
-        let (fate, basket) = result?;
+    for (fate, basket) in ended {
         *fates.entry(fate).or_default() += 1;
         let seats = seats_of.entry(basket.event).or_default();
         *seats = basket.seats.end.max(*seats);
@@ -71,8 +70,9 @@ pub async fn run(
     let reader = &FrontEnd::new(PATIENCE);
     let map = read_map(reader, seats_of).await?;
     let (verdict, unlisted) = (Verdict::of(&orders, &map), count_unlisted(reader, &orders).await?);
-    let [partial, holds_lost, unseen] = [Fate::Partial, Fate::HoldLost, Fate::OrderUnseen]
-        .map(|it| fates.get(&it).map_or(0, |n| *n));
+    let [partial, holds_lost, unseen, unanswered] =
+        [Fate::Partial, Fate::HoldLost, Fate::OrderUnseen, Fate::Unanswered]
+            .map(|it| fates.get(&it).map_or(0, |n| *n));
     println!("baskets: {}, {fates:?}", fates.values().sum::<usize>());
     println!("seats sold: {}; sold twice: {}", map.len(), verdict.sold_twice);
     println!("partial baskets: {partial}; holds lost early: {holds_lost}");
@@ -82,7 +82,7 @@ pub async fn run(
     );
     println!("seats taken by no confirmed order: {}", verdict.stranded);
     ensure!(!orders.is_empty(), "nothing was bought");
-    let wrongs = partial + holds_lost + unseen + unlisted;
+    let wrongs = partial + holds_lost + unseen + unlisted + unanswered;
     ensure!(verdict == Verdict::default() && wrongs == 0, "the checkout went wrong");
     Ok(())
 }

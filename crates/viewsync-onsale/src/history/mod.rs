@@ -167,6 +167,12 @@ pub async fn run(
             perform(via, name, commands, began).await
         }
     };
+    // The history is kept even if the servers do not recover.
+    let mut recovery = Ok(());
+    let faults = async {
+        recovery = faults.await;
+        Ok(())
+    };
     load.run(faults, start, |result| results.push(result)).await?;
 
     let mut file = BufWriter::new(File::create(path)?);
@@ -176,6 +182,7 @@ pub async fn run(
     file.flush()?;
     let answered = results.iter().flatten().filter(|done| done.return_ns.is_some()).count();
     println!("{} operations, {answered} answered: {}", results.len(), path.display());
+    recovery?;
     // A system that answered nothing would be linearizable.
     anyhow::ensure!(answered > results.len() / 2, "too few operations were answered");
     if matches!(workload, Workload::Atomic) {
