@@ -21,7 +21,7 @@ for patch in "$@"; do
   patch -s -d "$scratch" -p1 --reverse <"$patch"
   read -ra options < <(sed -n 's/^Options: //p' "$patch")
   # A group may notice the mistake and halt, which fails the run. Its history must still be rejected.
-  "$scratch/viewsync-onsale" history "$scratch/$name" "${options[@]}" --answer-at committed --operations 0 \
+  "$scratch/viewsync-onsale" history "$scratch/$name" "${options[@]}" --answer-at committed --operations 0 --rate 3000 \
     --program "$scratch/target/debug/viewsync-cache" || true
   status=0
   "$scratch/porcupine" "$scratch/$name/history.jsonl" || status=$?

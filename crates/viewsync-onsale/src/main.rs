@@ -36,6 +36,12 @@ enum Test {
         /// Use pairs of keys, with scripts and transactions
         #[arg(long, conflicts_with = "cold")]
         atomic: bool,
+        // Gains: shows a replaced owner that answers reads, which a write ahead of them would hold up. Off
+        // because that owner then gets no writes. Turn it on after a change to reads. See
+        // journal/2027-01-08-the-cache-from-outside.md.
+        /// Send only reads to the server that is being harmed
+        #[arg(long, conflicts_with_all = ["cold", "atomic"])]
+        read_victim: bool,
         #[command(flatten)]
         args: Args,
     },
@@ -95,7 +101,10 @@ fn main() -> anyhow::Result<()> {
     let (args, kind) = match Test::parse() {
         Test::Sale(args) => (args, Clients::Sale),
         Test::Checkout(args) => (args, Clients::Checkout),
-        Test::History { atomic: true, args } => (args, Clients::History(Workload::Atomic)),
+        Test::History { atomic: true, args, .. } => (args, Clients::History(Workload::Atomic)),
+        Test::History { read_victim: true, args, .. } => {
+            (args, Clients::History(Workload::ReadVictim))
+        }
         Test::History { args, .. } if args.cold => (args, Clients::History(Workload::Cold)),
         Test::History { args, .. } => (args, Clients::History(Workload::Plain)),
         Test::Fleet(command) => return command.run(),
@@ -136,7 +145,7 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
         Clients::History(workload) => {
             let (load, path) =
                 (load(history::FRONT_ENDS, history::PATIENCE), args.dir.join("history.jsonl"));
-            history::run(&load, args.seed, workload, &path, faults).await?;
+            history::run(&load, args.seed, workload, &victim, &path, faults).await?;
         }
     }
     cluster.until_whole().await

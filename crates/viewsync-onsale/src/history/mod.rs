@@ -12,8 +12,10 @@ use redis::Value;
 use serde::Serialize;
 use tokio::time::Instant;
 
+use crate::faults::Victim;
 use crate::front_end::{FrontEnd, Response};
 use crate::load::Load;
+use crate::network::HOSTS;
 
 /// Enough that a read is seldom kept from a stalled server by the writes ahead of it in a pipeline.
 pub const FRONT_ENDS: usize = 64;
@@ -40,6 +42,8 @@ pub enum Workload {
     Plain,
     Cold,
     Atomic,
+    /// As `Plain`, but no write is sent to the server that is being harmed.
+    ReadVictim,
 }
 
 /// A key in use. Each operation in flight holds a clone of its name.
@@ -107,17 +111,20 @@ async fn perform(
     via: Arc<FrontEnd>,
     key: String,
     commands: Vec<Vec<String>>,
+    only_read: Option<Victim>,
     began: Instant,
 ) -> Option<Operation> {
     let call_ns = began.elapsed().as_nanos();
-    let (server, response) = via.route_by(&key, |host| send(&via, host, &commands)).await;
     let is_read = matches!(&*commands[0][0], "GET" | "MGET");
+    let shunned = only_read.filter(|_| !is_read).map(|victim| victim.get());
+    let divert = |host| if Some(host) == shunned { (host + 1) % HOSTS } else { host };
+    let (chosen, response) = via.route_by(&key, |host| send(&via, divert(host), &commands)).await;
     let (return_ns, replies) = match response {
         Ok(reply) => (Some(began.elapsed().as_nanos()), flatten(reply?)),
         Err(failure) if failure.is_definite() || is_read => return None,
         Err(_) => (None, Vec::new()),
     };
-    Some(Operation { server, key, commands, call_ns, return_ns, replies })
+    Some(Operation { server: divert(chosen), key, commands, call_ns, return_ns, replies })
 }
 
 /// `None` if a transaction was not run, since its watched key changed or could not be read.
@@ -146,6 +153,7 @@ pub async fn run(
     load: &Load,
     seed: u64,
     workload: Workload,
+    aim: &Victim,
     path: &Path,
     faults: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
@@ -155,16 +163,19 @@ pub async fn run(
     let start = |via, number, _| {
         let key = keys[random.usize(..KEYS)].take(number);
         let (name, commands) = match workload {
-            Workload::Plain => (key.to_string(), vec![choose_command(&mut random, &key, number)]),
+            Workload::Plain | Workload::ReadVictim => {
+                (key.to_string(), vec![choose_command(&mut random, &key, number)])
+            }
             Workload::Atomic => (key.to_string(), atomic::choose(&mut random, &key, number)),
             Workload::Cold => {
                 let command = choose_cold_command(&mut random, number);
                 (command[1].clone(), vec![command])
             }
         };
+        let only_read = matches!(workload, Workload::ReadVictim).then(|| aim.clone());
         async move {
             let _in_flight = key;
-            perform(via, name, commands, began).await
+            perform(via, name, commands, only_read, began).await
         }
     };
     // The history is kept even if the servers do not recover.
