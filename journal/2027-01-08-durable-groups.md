@@ -39,14 +39,14 @@ Once a send is stable in a durable view, a crash no longer excuses any loss. It 
 
 | seeds | what | cure |
 | --- | --- | --- |
-| about 1 in 200 | A founder that waits for its second disk and loses the others stays a primary for ever. Its sends hang, and `force` is refused. Neither the design nor the model has this | It is in a minority once no learner has asked for two seconds |
+| about 1 in 200 | A founder that waits for its second disk and loses the others stays a primary for ever. Its sends hang, and `force` is refused. Neither the design nor the model has this | It is in a minority once no server that it could admit has asked for two seconds |
 | 2520 | `force` passed over the logs of servers whose applications had not joined, and lost a committed send, saying "may have lost" | It waits for them |
 | 4855 | Under safe delivery a forced founder replayed only what it knew to be committed. A log's marks lag, so it dropped a send that was on both disks | A durable founder replays all that is held |
 | 1833 | An old disk beside the note of a later epoch with a roster of one said "nothing lost". That is outside the assumptions, but can be seen | The proof refuses it |
 | 219, and 4 in 20,000 | News of a commit is sent as a distance below `held`, so one that was ahead of the sender's disk was never told | News says what has arrived |
 | 30011547 | **A committed send was lost in silence**, with one disk. A lone founder still had the extra share of the window from its last stay, and so could seal | The share ends with the stay |
 | 30025033 | A lone founder's state had a send that was in doubt. Its disk was lost, and the next epoch lacked what a reader might have seen | Its barriers wait for the second member too. The promise about a view's first state now leaves out that view |
-| 30006486 | An old disk beside an illegible note said "nothing lost" | The proof refuses that, and any later state that is not loaded |
+| 30006486 | An old disk beside an illegible note said "nothing lost" | I first made the proof refuse an illegible note. The independent tester showed that one damaged disk then halts a cache, so that is undone: two bad disks are outside the assumption, and the simulator now knows it. The proof still refuses a later state that is not loaded |
 | 30005195 | An old disk that resumed two views back counted as a live member, so a view of two waited for ever | It does not count |
 | 30021063, 30025777 | A learner that had been evicted for lag kept a lone founder from sending for 15 s | A founder that needs it takes it at once |
 
@@ -59,4 +59,4 @@ Two of those first seemed caught by seed 219, which failed without them too.
 
 The shared promise check counts a successor's majority by members' names, so it objects whenever a view of two resumes. Keeping the name would satisfy that judge and break another of the same check, `doubt-resolves`:
 a stop ends its sends in doubt for good, which is promised only of a member that is out. It would also break the released manual's word that an excluded member comes back as a new one, on which programs that number each member's messages rely.
-So the name changes, and the project's own judge counts a renamed member only if the driver saw a place on its disk at every start since.
+So the name changes, and the project's own judge counts a renamed member only if the driver saw a place on its disk at every start since, and if enough members for the larger quorum can have voted. The independent tester found the latter missing.

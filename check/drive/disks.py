@@ -61,10 +61,10 @@ class Disks:
             with suppress(shutil.Error):  # a file was renamed meanwhile; the rest is copied
                 shutil.copytree(self.data_dir(server), self._folder / age / server)
 
-    def prepare(self, server: str, disk: str) -> dict[str, str]:
+    def prepare(self, server: str, disk: str) -> list[str]:
         """It is "kept", "empty", "old", "recent", or "without GROUP".
 
-        Returns the groups whose places it may hold, each with whether that is its "own" or an "old" copy.
+        Returns the groups whose places it may hold.
         """
         if disk.startswith("without "):
             self.note(server, disk.removeprefix("without ")).unlink(missing_ok=True)
@@ -75,8 +75,7 @@ class Disks:
         self.data_dir(server).mkdir(exist_ok=True)
         damage = self._damage.pop(server, None)
         files = [*self.data_dir(server).glob("*.saved"), *self.data_dir(server).glob("*.checkpoint")]
-        age = "old" if damage == "old" or disk in ("old", "recent") else "own"
-        return {file.stem: age for file in files if damage in (None, "old")}
+        return [file.stem for file in files if damage in (None, "old")]
 
     def damage_saves(self, server: str, how: str, rng: random.Random) -> int:
         """What it has saved is "deleted", "truncated", "flipped", or "old" as on the recent copy. Counts the files."""

@@ -61,7 +61,7 @@ class Fleet:
         for server in servers:
             self.servers[server].send_signal(signal.SIGHUP)
 
-    def start_server(self, server: str, disk: str = "kept") -> dict[str, str]:
+    def start_server(self, server: str, disk: str = "kept") -> list[str]:
         """Returns the places that it found on its disk."""
         places = self.disks.prepare(server, disk)
         program = self._programs / ("viewsync-cache" if self.plan.cache else "viewsync")

@@ -14,7 +14,7 @@ def restart(began, seconds, keepers, lossless):
     return line(seconds, "restart", group="g", began=began * SECOND, keepers=list(keepers), lossless=lossless)
 
 
-def start(seconds, number, server, **places):
+def start(seconds, number, server, *places):
     return line(seconds, "undo", id=number, began=seconds * SECOND, places={server: places})
 
 
@@ -50,7 +50,7 @@ def group_record():
         ]
     record["a.2"] += [send(9.5, 1), told(9.7, "stable", 1, "a/2")]
     faults = [fault(5 + number / 10, number, "stop", server) for number, server in enumerate("abc")]
-    faults += [start(7, 0, "a", g="own"), start(7.1, 1, "b", g="own")]
+    faults += [start(7, 0, "a", "g"), start(7.1, 1, "b", "g"), start(7.2, 2, "c", "g")]
     return record | {
         "faults": [*faults, restart(4, 9, "abc", True), restart(10, 14, "b", False), line(15, "end")]
     }
@@ -74,9 +74,9 @@ def resume_with(**fields):
 GROUP_CASES = [
     ("one-primary", resume_with(members=["a/2"])),
     ("one-primary", drop("faults", 7.1)),
-    ("one-primary", change("faults", 7.1, places={"b": {}})),
-    ("one-primary", change("faults", 7.1, places={"b": {"another": "own"}})),
-    ("one-primary", change("faults", 7.1, places={"b": {"g": "old"}})),
+    ("one-primary", change("faults", 7.1, places={"b": []})),
+    ("one-primary", change("faults", 7.1, places={"b": ["another"]})),
+    ("one-primary", drop("faults", 7.2)),
     ("one-primary", add("faults", start(7.5, 9, "b"))),
     ("resumed-views-lose-nothing", resume_with(**state(0, 0))),
     ("resumed-views-lose-nothing", resume_with(**state(1, 1))),

@@ -27,23 +27,27 @@ def one_story(history: History, verdict: Verdict):
 def resumed(history: History, before: Stay, after: Stay) -> set[str]:
     """The members of one view that restarted with their places on disk, and are in the next under new names."""
 
-    def places(name: str) -> list[str | None]:
-        """What its server found at each start since, as the driver saw it."""
-        server = server_of(name)
-        undos = history.timeline.lines["undo"]
-        starts = [undo for undo in undos if server in undo.get("places", ()) and undo["began"] < after.t]
+    def starts(name: str) -> list[dict]:
+        server, undos = server_of(name), history.timeline.lines["undo"]
+        undos = [undo for undo in undos if server in undo.get("places", ()) and undo["began"] < after.t]
         if name in history.members:
-            starts = [undo for undo in starts if undo["began"] > history.members[name].stays[0].t]
-        else:  # It ended before it had read any view, so only the last start is certain to have come later.
-            starts = [undo for undo in starts[-1:] if undo["t"] > before.t - DEADLINE]
-        return [undo["places"][server].get(history.group.name) for undo in starts]
+            return [undo for undo in undos if undo["began"] > history.members[name].stays[0].t]
+        # It ended before it had read any view, so only the last start is certain to have come later.
+        return [undo for undo in undos[-1:] if undo["t"] > before.t - DEADLINE]
 
+    def has_kept_its_place(name: str) -> bool:
+        found = [history.group.name in undo["places"][server_of(name)] for undo in starts(name)]
+        return bool(found) and all(found)
+
+    restarted = {name: starts(name) for name in before.members if has_kept_its_place(name)}
+    first_start = min((undos[0]["began"] for undos in restarted.values()), default=NEVER)
+    # A member may vote and not be kept, as a leaver does.
+    running = {name for name, member in history.members.items() if member.process.last > first_start}
+    voters = restarted.keys() | set(before.members) & (running | set(after.members))
+    # Any one disk may be old, so it takes so many that they meet every majority in two.
+    has_slack = 2 * len(voters) >= len(before.members) + 2 or len(before.members) == 1
     renamed = {server_of(name) for name in after.members if name not in before.members}
-    found = {name: places(name) for name in before.members if server_of(name) in renamed}
-    with_place = {name for name, ages in found.items() if ages and all(ages)}
-    # An old copy counts only among so many that they meet every majority in two.
-    has_slack = 2 * len(with_place | set(before.members) & set(after.members)) >= len(before.members) + 2
-    return {name for name in with_place if has_slack or "old" not in found[name]}
+    return {name for name in restarted if has_slack and server_of(name) in renamed}
 
 
 def one_primary(history: History, verdict: Verdict):

@@ -45,8 +45,8 @@ mod linux {
         let stack = vec![0u128; STACK_WORDS].leak().as_mut_ptr_range().end;
         let argument = ptr::without_provenance_mut(reader.as_raw_fd() as usize);
         let (mut all, mut before) = (MaybeUninit::uninit(), MaybeUninit::uninit());
-        // SAFETY: the child has an aligned stack that is never freed, and touches no other memory. It is
-        // born with every signal blocked, so it never runs a handler. Each mask is written before it is read.
+        // SAFETY: the child has an aligned stack that is never freed, and touches no other memory, but for this
+        // thread's `errno` if a call fails, which at worst misreports one error. It is born with every signal blocked, so it never runs a handler. Each mask is written before it is read.
         let started = unsafe {
             libc::sigfillset(all.as_mut_ptr());
             libc::pthread_sigmask(libc::SIG_SETMASK, all.as_ptr(), before.as_mut_ptr());

@@ -50,7 +50,9 @@ impl World {
         let worst = worst.filter_map(|it| self.servers[it].seats[group].rollback).max();
         let is_only_disk = self.layout.durable && self.agreed_roster(group) == [server];
         let seat = &mut self.servers[server].seats[group];
-        if self.layout.durable && matches!(disk, Disk::Empty | Disk::TornSave | Disk::LostSave) {
+        if self.layout.durable
+            && matches!(disk, Disk::Empty | Disk::Garbled | Disk::TornSave | Disk::LostSave)
+        {
             let has_any = seat.drive.has_file() || !seat.records.note().is_blank();
             if worst == Some(Rollback::SavedFile) && has_any {
                 return;

@@ -191,6 +191,11 @@ fn a_founder_is_not_confirmed_while_a_log_could_bring_back_a_place() {
 #[test]
 fn a_founder_sends_nothing_alone_and_can_be_forced_once_it_is_deserted() {
     let (mut stage, [a, b], sale) = after_a_sale();
+    // A busy sender has a larger share of the window, which must not outlast its stay.
+    for _ in 0..300 {
+        _ = stage.send_bytes(a, 100_000, false);
+        stage.wait(MS);
+    }
     stage.restart(b, Disk::Empty);
     stage.until(|stage| stage.epochs() == 2);
     stage.crash(b);
@@ -300,4 +305,27 @@ fn servers_that_were_called_gone_do_not_resume_within_reach_of_the_forced_side()
     stage.wait(10 * SECOND);
     assert!(stage.count("loaded its saved state") > 0);
     assert_eq!((stage.count("resumed its place"), stage.epochs()), (0, 2));
+}
+
+#[test]
+fn a_disk_whose_note_is_damaged_with_its_log_counts_as_empty() {
+    let (mut stage, everyone @ [.., c], sale) = after_a_sale::<3>();
+    cut_power(&mut stage, &everyone);
+    stage.start(c, Disk::TornSave);
+    stage.restart(c, Disk::Garbled);
+    stage.start_all(&everyone);
+    assert_returns_whole(&mut stage, &everyone, sale);
+}
+
+#[test]
+fn a_caller_off_the_roster_does_not_keep_a_deserted_founder_from_being_forced() {
+    let (mut stage, [a, b], sale) = with_two_outsiders();
+    stage.set_roster(2, 0, &[a, b, 2]);
+    stage.start(a, Disk::Kept);
+    stage.start(b, Disk::Empty);
+    stage.until(|stage| stage.epochs() == 2);
+    stage.crash(b);
+    stage.force_as_printed(&[b]);
+    stage.until(|stage| stage.epochs() == 3);
+    assert_returns_whole(&mut stage, &[a], sale);
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::answers::Answers;
-use crate::configuration::{Note, SavedNote};
+use crate::configuration::Note;
 use crate::name::Name;
 use crate::view::View;
 use crate::wire::{Reach, Standing};
@@ -36,10 +36,8 @@ impl<'a> Answers<'a> {
                 note.as_of.number <= 2 && note.configuration.roster.len() >= keepers.len().min(2)
             }
         };
-        let may_hide_more = |it: &Standing| {
-            reach_of(it, note).is_none()
-                && (it.note == SavedNote::Illegible || it.state_as_of() > Some(last.id))
-        };
+        let may_hide_more =
+            |it: &Standing| reach_of(it, note).is_none() && it.state_as_of() > Some(last.id);
         is_latest
             && last.configuration.durable
             && note.configuration.durable
