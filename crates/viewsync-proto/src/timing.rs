@@ -235,7 +235,7 @@ impl Timing {
 impl Timing {
     /// How often a member asks the next in rank, even if nothing is sent (300 ms, or 900 ms once the view has
     /// been quiet for ten seconds). A send finds a silent member by itself, and this is most of what an idle
-    /// group costs. Promise 5 has room for the longer one only while the timeout has not grown.
+    /// group costs. Promise 5 has room for the longer one only while the timeout has grown little.
     pub fn ring_interval(self, quiet_for: Duration) -> Duration {
         let least = if quiet_for < PAUSE_REMEMBERED_FOR { 0 } else { 900 };
         (3 * self.beat).max(Duration::from_millis(least))

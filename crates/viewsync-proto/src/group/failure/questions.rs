@@ -68,7 +68,7 @@ impl Detector {
         let successor = Ranks::only((self.me + 1) % self.contacts.len());
         let is_quiet = !has_news
             && !self.alarm.is_on()
-            && self.time_to_vote(cx, successor) == timing.evict_after;
+            && self.time_to_vote(cx, successor) <= timing.long_wait();
         let quiet_for = cx.uptime() - self.alarm.quiet.observe(cx.uptime(), is_quiet);
         let ring_at = cx.now.next_multiple_of(timing.ring_interval(quiet_for));
         cx.wake_at(ring_at);
