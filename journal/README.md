@@ -26,7 +26,7 @@ Each speaks of the code as it was then. Lock-step trees, the grid's rounds, evic
   [turning TLS on](2027-01-04-turning-tls-on.md)
 - **Nobody waits for the slowest member:** [hubs and rows](2027-01-05-hubs-and-rows.md), [waves by the hubs](2027-01-05-waves.md), [naps between passes](2027-01-05-naps.md), [shares, and a learner that cannot keep up](2027-01-05-shares.md),
   [timeouts and timers](2027-01-05-timing.md)
-- **Paths and silence:** [relays](2027-01-05-relays.md), [a detector with one question](2027-01-05-one-question.md), [the 200 ms default](2027-01-05-patience.md), [three faults around relays](2027-01-05-attacking-relays.md), [why the short check failed](2027-01-05-why-the-short-check-failed.md)
+- **Paths and silence:** [one timeout, and paths that prove themselves](2027-01-08-one-timeout.md), [relays](2027-01-05-relays.md), [a detector with one question](2027-01-05-one-question.md), [the 200 ms default](2027-01-05-patience.md), [three faults around relays](2027-01-05-attacking-relays.md), [why the short check failed](2027-01-05-why-the-short-check-failed.md)
 - **Committed sends:** [what a sender is told](2027-01-05-committed-sends.md), [keeping them when a group forms anew](2027-01-05-committed-through-forming-anew.md), [checking them, and dead paths, from outside](2027-01-05-checking-committed-and-paths.md)
 - **Smaller recovery:** [the design](2027-01-05-smaller-recovery.md), [orders as plans](2027-01-05-orders-as-plans.md), [what the models found](2027-01-05-modelling-smaller-recovery.md), [checking it from outside](2027-01-05-checking-recovery.md), [what the simulator found](2027-01-05-simulating-smaller-recovery.md),
   [views that are taken late, and a state that `force` threw away](2027-01-05-views-taken-late.md)
