@@ -23,6 +23,18 @@ All of them looked at what the learner had *received*. None knew what it had app
 
 The ceiling has no floor, so any learner that works becomes level. The wait before the flush is the same ceiling, held still.
 
+## Measured
+
+| run | before | after |
+| --- | --- | --- |
+| 900 MiB under large writes | still out after 45 s | in after 11.1 s on two cores, with no overflow. Once the cache was durable, 19.6 s there, at the first attempt, and 13.8, 13.8 and 14.0 s on six quiet cores |
+| buyers after a distant joiner's hiccup, of 250 a second | a third | 250, in one run on two cores |
+| `hot-400k`, cut to 20 s: two rejoins with 256 MiB, ms | 3,337, 1,250; 1,129, 1,266; 1,282, 1,198 | 1,060, 1,107; 1,093, 1,144; 1,133, 1,118 |
+| the same: p99.9 of the second in which each was admitted, ms | 34, 29; 24, 33; 25, 25 | 30, 30; 34, 27; 40, 32 |
+
+The first two "before" figures are those of the reports. The last two rows are alternate runs of a998bdcd and f4eff145 on 32 quiet cores, whose waits are given [with the quick return](2027-01-08-quick-return.md#measured). Those commits differ in much besides joins.
+While the snapshot was on its way, the p99.9 was 14 to 15 ms, against 12 to 14 at other times. So the tail is the admission's view change, and this work did not shorten it.
+
 ## Options that lost
 
 These were weighed on paper, except where a story is named.

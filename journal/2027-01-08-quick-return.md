@@ -26,6 +26,17 @@ Only the last was built. Another sender's chunk is in the cut if that sender rep
 - **Probation is a quarter as long.** The usual 200 ms after one failure would have used up most of the 300 ms that were asked for. It still doubles with each failure.
 - **A durable member's log carries on.** A checkpoint would cost as much as the snapshot that was saved.
 
+## Measured
+
+`bench/quick-return --value-bytes 4096` on 32 quiet cores, in alternate runs, built without link-time optimisation. A cache group of three holds 1,077 MiB under TLS, and 75 clients write. Each server is paused for 600 ms in turn, the owner included.
+
+| | ms until all three are in one view again | the vCPUs' wait for the host, s |
+| --- | --- | --- |
+| a998bdcd, by snapshot | 3,705, 3,635, 3,609; 3,721, 3,690, 4,139; 3,836, 3,857, 3,796 | 16.2; 5.5; 3.4 |
+| f4eff145, which is also durable | 62, 61, 62; 63, 62, 61; 60, 63, 61 | 2.8; 10.8; 7.5 |
+
+The waits are for whole runs, which also played `hot-400k`. Probation is 50 ms of each figure. In a trace on two cores, the member was ready 5 to 8 ms after it heard that it had been dropped.
+
 ## Wrong guesses
 
 - The first model let a wedged member seal a chunk, and so found a lone member outside the cut.

@@ -210,3 +210,28 @@ fn a_member_keeps_its_state_whenever_the_others_crash_during_its_return() {
         assert!(stage.has(a, sale));
     }
 }
+
+#[test]
+fn a_durable_member_returns_with_no_checkpoint_and_its_log_outlasts_a_power_cut_at_any_step() {
+    for step in 0..14 {
+        let plain = Layout::plain(3, Delivery::OnReceipt);
+        let layout = Layout { quick_return: true, durable: true, starts_by_itself: false, ..plain };
+        let (mut stage, everyone @ [a, b, c]) = Stage::from(layout);
+        stage.isolate(c);
+        let lost = stage.send(c);
+        stage.until_view_of(&[a, b]);
+        let sale = stage.send_until_stable(a);
+        let checkpoints = stage.count("began a checkpoint");
+        stage.heal();
+        stage.until_it(c, RETURNS);
+        stage.wait(step * step * MS);
+        assert_eq!(stage.count("began a checkpoint"), checkpoints);
+        assert!(step < 13 || stage.view().members.len() == 3, "the last step finds it back");
+
+        everyone.into_iter().for_each(|server| stage.vanish(server));
+        stage.start_all(&everyone);
+        stage.until_view_of(&everyone);
+        assert!(stage.has(c, sale) && !stage.has(c, lost));
+        assert_eq!(stage.count("cannot load its saved state, and sets the file aside"), 0);
+    }
+}
