@@ -1,7 +1,7 @@
 //! What the commands say of states that were saved at a stop, and do with them.
 
 use rustix::process::Signal;
-use viewsync::Origin;
+use viewsync::{Origin, Why};
 
 use crate::cluster::{Cluster, NO_EVICTION, TOLD_TO_START, channel, eventually, members};
 
@@ -68,4 +68,46 @@ fn remove_deletes_the_saved_states_of_a_group_that_is_still_waiting() {
     cluster.start_all("abcd");
     cluster.run("remove g --yes").expect(0, &["g has no primary", "removed g at b"]);
     eventually("its file is gone", || (!cluster.path("data-b/g.saved").exists()).then_some(()));
+}
+
+#[test]
+fn status_says_that_a_server_which_cannot_save_is_stopping() {
+    let mut cluster = Cluster::formed("ab", &[TOLD_TO_START, &channel("g", "ab")]);
+    std::fs::create_dir(cluster.path("data-a/g.saving")).unwrap();
+    cluster.kill_together("b");
+    cluster.signal('a', Signal::TERM);
+    cluster.wait_for("g", |g| g.servers[0].disk_problem.is_some());
+    cluster.start('b');
+    cluster.wait_for("g", |g| g.waiting_for.iter().any(|it| it.why == Why::Stopping));
+    let status = cluster.run("status").expect(3, &["a has been told to stop"]);
+    assert!(!status.text.contains("not_joined"), "{}", status.text);
+}
+
+#[test]
+fn status_blames_the_disk_of_a_server_that_cannot_resume_and_does_not_call_it_silent() {
+    let mut cluster = stopped_in_turn();
+    std::fs::create_dir_all(cluster.path("data-c/g.spent/in-the-way")).unwrap();
+    cluster.start_all("bcd");
+    cluster.start('a');
+    eventually("status blames the disk alone", || {
+        let text = cluster.run("status").text;
+        (text.contains("waiting for c (broken_disk): g") && !text.contains("c (silent)"))
+            .then_some(())
+    });
+}
+
+#[test]
+fn a_durable_group_needs_a_data_directory_and_check_shows_the_change() {
+    let groups = [TOLD_TO_START, &channel("g", "ab"), "groups.g.durable = true\n"];
+    let mut cluster = Cluster::formed("ab", &groups[..2]);
+    cluster.write_fleet("ab", &groups);
+    cluster.run("check").expect(0, &["will change durable from false to true"]);
+    cluster.run("reload").expect(0, &[]);
+    cluster.run("status").expect(0, &["g: durable, view", "a sync"]);
+
+    cluster.kill_together("ab");
+    cluster.run("serve --name a").expect(1, &["group g is durable, and this server has no data"]);
+    cluster.start_all("ab");
+    let view = cluster.wait_for("g", |g| g.has_primary && members(g) == "ab").view.unwrap();
+    assert_ne!(view.origin, Origin::MayHaveLost);
 }
