@@ -17,6 +17,7 @@ use viewsync_replica::{Config, Moment, Replica, Surroundings, Trouble};
 use crate::metrics::GroupGauges;
 use crate::{clock, layout};
 
+const PARTS_AT_ONCE: usize = 8;
 const MEASURE_EVERY_US: i64 = 100_000;
 
 /// What `PUBLISH` answers for a channel, which may be sharded.
@@ -152,17 +153,24 @@ fn free_elsewhere(large: impl Send + 'static) {
     spawn_blocking(move || drop(large));
 }
 
-/// A part takes well under a millisecond to make, and requests are served between any two.
+/// Reading every key is mostly waiting for memory, so parts are made on another thread, a few at a time.
 async fn write_snapshot(
     mut writer: SnapshotWriter,
     mut parts: impl Iterator<Item = Bytes> + Send + 'static,
 ) {
-    while let Some(part) = parts.next() {
-        if writer.write(part).await.is_err() {
-            // The joiner has gone, or has turned to another donor.
-            return free_elsewhere(parts);
+    loop {
+        let make = move || (Vec::from_iter(parts.by_ref().take(PARTS_AT_ONCE)), parts);
+        let Ok((made, rest)) = spawn_blocking(make).await else { return };
+        let is_last = made.len() < PARTS_AT_ONCE;
+        for part in made {
+            if writer.write(part).await.is_err() {
+                // The joiner has gone, or has turned to another donor.
+                return free_elsewhere(rest);
+            }
         }
-        yield_now().await;
+        if is_last {
+            return writer.finish();
+        }
+        parts = rest;
     }
-    writer.finish();
 }
