@@ -28,6 +28,7 @@ pub struct Execution<'a> {
     state: &'a mut State,
     group: &'a Name,
     context: Context,
+    /// The owner has then taken back all its edits, and makes none.
     is_disk_full: bool,
     lengths: Vec<u32>,
     bytes: Vec<u8>,
@@ -46,14 +47,9 @@ impl<'a> Execution<'a> {
     pub fn new(
         state: &'a mut State,
         group: &'a Name,
-        mut context: Context,
+        context: Context,
         is_disk_full: bool,
     ) -> Execution<'a> {
-        // To expire a key is to write, so keys last longer while the disk is full.
-        if is_disk_full {
-            let first_ms = state.engine.next_deadline_ms().unwrap_or(u64::MAX);
-            context.expired_before_ms = context.expired_before_ms.min(first_ms);
-        }
         let (lengths, bytes) = (Vec::with_capacity(32), Vec::with_capacity(512));
         Execution { state, group, context, is_disk_full, lengths, bytes, order: None }
     }
@@ -77,6 +73,12 @@ impl<'a> Execution<'a> {
                     Ok(()) => self.carry_out(&request),
                     Err(Bar::Refused(why)) => self.write_error(&why),
                     Err(Bar::OtherEra) => break,
+                }
+                // To find that a key's time is up is to write.
+                if self.is_disk_full && self.state.engine.version() != version {
+                    self.state.engine.discard();
+                    self.bytes.truncate(start);
+                    self.write_error(&refusal::disk_full(self.group));
                 }
                 self.lengths.push((self.bytes.len() - start) as u32);
                 counts[at] += 1;

@@ -172,11 +172,14 @@ fn a_published_message_reaches_no_router_until_it_is_settled() {
 #[test]
 fn with_a_full_disk_writes_are_refused_with_no_effect_and_reads_go_on() {
     let mut group = Group::new();
+    group.ask(run("SET hold ann PX 10"));
     group.wire.refusal = Some(Refusal::DiskFull);
     assert_eq!(group.ask(run("INCR n")), "NotOwner");
     let refused = refusal::disk_full(&super::group());
     assert_eq!(group.ask(run("INCR n; GET n")), format!("-{refused} $-1"));
+    group.wait_ms(20);
+    assert_eq!(group.ask(run("GET hold; GET n")), format!("-{refused} $-1"));
     group.wire.refusal = None;
     group.wait_ms(250);
-    assert_eq!(group.ask(run("INCR n")), ":1");
+    assert_eq!(group.ask(run("INCR n; GET hold")), ":1 $-1");
 }
