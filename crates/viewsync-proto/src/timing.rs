@@ -259,10 +259,15 @@ impl Timing {
         (self.overdue_after(timeout) / 2).max(Duration::from_millis(15).min(timeout / 2))
     }
 
-    /// How often a question is repeated (100 ms, or four times the `lateness` up to 500 ms).
-    pub fn question_interval(self, lateness: Duration) -> Duration {
+    /// The `lateness` up to 125 ms, and that for each 24 members of a larger view, since all may be asking all.
+    pub fn load(lateness: Duration, members: usize) -> Duration {
+        lateness.min(Duration::from_millis(125)) * members.max(24) as u32 / 24
+    }
+
+    /// How often a question is repeated (100 ms, or four times the `load`).
+    pub fn question_interval(self, load: Duration) -> Duration {
         let usual = self.beat.min(self.evict_after / 2).max(SHORTEST_EVICT_AFTER);
-        usual.max((4 * lateness).min(SLOWEST_REDIAL))
+        usual.max(4 * load)
     }
 
     /// How old an answer may be and still end a minority (500 ms), if it has come a long `distance`
@@ -274,8 +279,8 @@ impl Timing {
     }
 
     /// How long an opinion counts (300 ms, or three intervals between questions).
-    pub fn opinion_lasts(self, lateness: Duration) -> Duration {
-        3 * self.beat.max(self.question_interval(lateness))
+    pub fn opinion_lasts(self, load: Duration) -> Duration {
+        3 * self.beat.max(self.question_interval(load))
     }
 
     /// A member that is asked each beat, and is not heard for this long, is not merely far away (250 ms).

@@ -53,7 +53,7 @@ impl Detector {
         is_troubled: bool,
     ) {
         let timing = cx.timing();
-        let interval = timing.question_interval(cx.lateness());
+        let interval = timing.question_interval(self.load(cx));
         self.heed_alarm(cx, interval);
         let has_news = is_troubled || !(overdue - self.alarm.named).is_empty();
         if has_news && cx.every(interval, &mut self.alarm.raise_at) {
@@ -116,7 +116,7 @@ impl Detector {
     /// Asks those of these members that have not been asked for `gap`. One that owes an answer is
     /// asked again only at the usual interval.
     pub fn ask(&mut self, cx: &mut Context, ranks: Ranks, gap: Duration) {
-        let interval = cx.timing().question_interval(cx.lateness());
+        let interval = cx.timing().question_interval(self.load(cx));
         let is_due = |&rank: &Rank| {
             let contact = &self.contacts[rank];
             cx.now
