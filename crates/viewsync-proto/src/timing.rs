@@ -113,23 +113,28 @@ pub(crate) const LATENESS_HALVES_IN: Duration = Duration::from_secs(1);
 /// late on average went silent for up to a second.
 pub(crate) const BORNE_LATENESS: Duration = Duration::from_millis(5);
 
-/// On the rows, a pass is followed by at least this long for each frame: a few times what it cost.
-pub(crate) const TICK_FOR_EACH_FRAME: Duration = Duration::from_micros(70);
-pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(10);
-/// Elsewhere a member waits no longer than this for an answer before sending more. So on a long, lossy
-/// or stuck path batches overlap, at a rate that even a small machine can take.
-pub(crate) const LONGEST_BATCH: Duration = Duration::from_millis(8);
-/// The most that the root rests after a wave. Those who wait for the next have not yet given up by then.
-pub(crate) const LONGEST_REST: Duration = Duration::from_millis(6);
-/// A stream that brings nothing is given at least this long before another source is asked for it.
-pub(crate) const SHORTEST_STARVATION: Duration = Duration::from_millis(2);
-/// A sender's stream is given between these to make stable progress, before it counts as stalled.
-pub(crate) const SHORTEST_STALL: Duration = Duration::from_millis(8);
-pub(crate) const LONGEST_STALL: Duration = Duration::from_millis(250);
-/// How long a view keeps to the rows after heavy traffic.
-pub(crate) const HEAVY_TRAFFIC_LASTS: Duration = Duration::from_secs(1);
-/// How often the traffic is weighed for that.
-pub(crate) const TRAFFIC_REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// The beat of a root that carries light traffic for several senders. It is also how long any root waits for
+/// answers before it sends more.
+pub(crate) const LONGEST_BEAT: Duration = Duration::from_millis(8);
+/// With a beat no longer than this, sends go with the answers to waves, and take three beats to be stable.
+pub(crate) const LONGEST_CARRYING_BEAT: Duration = Duration::from_micros(2500);
+/// For how long traffic is counted before the beat is set by it.
+pub(crate) const TRAFFIC_PERIOD: Duration = Duration::from_millis(40);
+/// How long before the end of a beat a sender posts what it has saved up.
+pub(crate) const POST_AHEAD: Duration = Duration::from_micros(1500);
+/// How long the answer to a wave waits for the application to deliver it.
+pub(crate) const ANSWER_HELD_FOR: Duration = Duration::from_millis(1);
+/// A member has at least this long to answer a wave.
+pub(crate) const SHORTEST_PATIENCE: Duration = Duration::from_micros(2500);
+/// The wait before another way to a silent member is tried doubles from twice the first of these to the second.
+pub(crate) const SHORTEST_RETRY: Duration = Duration::from_millis(8);
+pub(crate) const LONGEST_RETRY: Duration = Duration::from_millis(500);
+/// How long a way that works is kept. By then the links have gone around a dead path.
+pub(crate) const DETOUR_LASTS: Duration = Duration::from_secs(1);
+/// For how long after a root was last found late it is given no chunks.
+pub(crate) const ROOT_SHUNNED_FOR: Duration = Duration::from_millis(50);
+/// How often a shared root works out who is keeping it waiting.
+pub(crate) const AWAITED_REVIEW_INTERVAL: Duration = Duration::from_millis(3);
 /// How often a sender considers its share of the window.
 pub(crate) const SHARE_REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -207,11 +212,6 @@ impl Timing {
     /// offer may also have waited for a pause, so there is a limit to what that adds.
     pub fn relayed_dial(self, patience: Duration, way_round: Duration) -> Duration {
         self.long_wait().max(patience).min(CONNECT_TIMEOUT) + (4 * way_round).min(CONNECT_TIMEOUT)
-    }
-
-    /// For how long a hub's pongs must stand out before the rows are called for (300 ms).
-    pub fn far_hub_tested_for(self) -> Duration {
-        3 * self.beat
     }
 
     /// How much older than a seek a relay's ping may be, for its pong to bring an offer (25 ms).

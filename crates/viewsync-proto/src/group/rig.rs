@@ -16,9 +16,7 @@ use crate::time::Time;
 use crate::timing::Timing;
 use crate::view::View;
 use crate::view::tests::view_of;
-use crate::wire::{
-    self, Data, Deframer, Frame, Head, Hello, InView, Message, Pieces, Proposal, Stamps,
-};
+use crate::wire::{self, Deframer, Frame, Head, Hello, InView, Message, Pieces, Proposal};
 
 /// Every rig has these servers, and its view is the first few of them.
 const ROSTER: &str = "abcdefghijkl";
@@ -182,12 +180,6 @@ pub(crate) fn view(size: usize) -> View {
 
 pub(crate) fn name(rank: Rank) -> Name {
     ROSTER[rank..=rank].parse().unwrap()
-}
-
-/// A frame of the steady state that says nothing.
-pub(crate) fn data() -> Data {
-    let (stamps, (news, acks)) = (Stamps { now: 0, echo: None }, Default::default());
-    Data { is_greeting: false, wanted: Ranks::NONE, stamps, rest_micros: 0, news, acks }
 }
 
 /// A chunk with one message of this size.

@@ -72,7 +72,7 @@ impl InView {
     pub fn expects_answer(&self) -> bool {
         matches!(
             self,
-            InView::Data(Data { is_greeting: true, .. })
+            InView::Data(Data::Greeting { .. })
                 | InView::Opinion(_, Tone::Asking(_) | Tone::Alarmed(..))
                 | InView::Prepare(_)
                 | InView::Accept(..)

@@ -7,7 +7,9 @@ mod hello;
 mod message;
 mod recovery;
 
-pub(crate) use data::{Ack, Agreed, Call, Data, News, Progress, Reason, ShareRequest, Stamps};
+pub(crate) use data::{
+    Ack, Agreed, Answer, Branch, Data, Gap, Header, News, Progress, ShareRequest, Wave,
+};
 pub(crate) use durable::{Backed, Backings, Reach};
 pub use frame::Envelope;
 pub(crate) use frame::{

@@ -1,12 +1,12 @@
-//! Who is keeping this member's own chunks from becoming stable, and since when. The failure detector
+//! Who is keeping this member waiting, and since when. The failure detector
 //! asks those who take long whether they are there.
 
 use crate::ranks::{Rank, Ranks};
 use crate::time::Time;
 
 pub(crate) struct Awaited {
-    /// For each member: the last chunk that it is known to have delivered, and since when it has owed the
-    /// next. Each has its own time, so that word from the others buys a silent one no more.
+    /// For each member: how far it is known to have got, and since when it has owed
+    /// more. Each has its own time, so that word from the others buys a silent one no more.
     members: Vec<(u64, Time)>,
     earliest: Time,
 }
@@ -16,15 +16,14 @@ impl Awaited {
         Awaited { members: vec![(0, Time::NEVER); size], earliest: Time::NEVER }
     }
 
-    /// This member has `sent` more, or others have `delivered` more of it.
-    pub fn update(&mut self, now: Time, sent: u64, delivered: impl Fn(Rank) -> u64) {
+    /// `progress` is a count that changes whenever a member does something, or nothing if it owes nothing.
+    pub fn update(&mut self, now: Time, progress: impl Fn(Rank) -> Option<u64>) {
         self.earliest = Time::NEVER;
         for (member, (last, since)) in self.members.iter_mut().enumerate() {
-            let before = std::mem::replace(last, delivered(member));
-            *since = match *last {
-                last if last >= sent => Time::NEVER,
-                last if last > before => now,
-                _ => now.min(*since),
+            *since = match progress(member) {
+                None => Time::NEVER,
+                Some(count) if std::mem::replace(last, count) != count => now,
+                Some(_) => now.min(*since),
             };
             self.earliest = self.earliest.min(*since);
         }

@@ -1,0 +1,100 @@
+//! A sender's choice of the root that carries its chunks. It needs nobody's consent.
+//!
+//! A sender is its own root unless others are sending too. Then they share waves, by all choosing the first in
+//! rank that is not known to be late.
+
+use std::time::Duration;
+
+use tracing::debug;
+
+use crate::group::context::Context;
+use crate::ranks::{Rank, Ranks};
+use crate::time::Time;
+use crate::timing::{LONGEST_BEAT, ROOT_SHUNNED_FOR};
+
+/// In a view no larger than this, a shared wave saves no more frames than its posts cost.
+const UNSHARED_UP_TO: usize = 3;
+/// If so many roots have failed a sender, the fault is probably not theirs.
+const SHARED_ROOTS: usize = 3;
+/// Each chunk of another sender counts as company for a beat. This many beats of it make a crowd.
+const CROWD: u32 = 3;
+
+pub(super) struct Carrier {
+    me: Rank,
+    size: usize,
+    pub root: Rank,
+    company_until: Time,
+    shunned_until: [Time; SHARED_ROOTS],
+    /// The roots that have been given up on since a chunk was last committed.
+    failed: Ranks,
+    /// That chunk, and since when the next has been awaited of the present root.
+    committed: u64,
+    waiting_since: Time,
+}
+
+impl Carrier {
+    pub fn new(size: usize, me: Rank, root: Rank) -> Carrier {
+        let (company_until, shunned_until, failed, committed) = Default::default();
+        Carrier {
+            me,
+            size,
+            root,
+            company_until,
+            shunned_until,
+            failed,
+            committed,
+            waiting_since: Time::NEVER,
+        }
+    }
+
+    /// These senders have new chunks.
+    pub fn observe(&mut self, now: Time, senders: Ranks) {
+        let others = (senders - Ranks::only(self.me)).len() as u32;
+        let until = self.company_until.max(now) + others * LONGEST_BEAT;
+        self.company_until = until.min(now + 4 * CROWD * LONGEST_BEAT);
+    }
+
+    pub fn is_crowded(&self, now: Time) -> bool {
+        self.size > UNSHARED_UP_TO && self.company_until > now + CROWD * LONGEST_BEAT
+    }
+
+    pub fn shun(&mut self, now: Time, late: Ranks) {
+        for root in (late & Ranks::all(SHARED_ROOTS)).iter() {
+            self.shunned_until[root] = now + ROOT_SHUNNED_FOR;
+        }
+    }
+
+    pub fn restart_clock(&mut self) {
+        self.waiting_since = Time::NEVER;
+    }
+
+    pub fn choose(&mut self, now: Time, shares: bool) {
+        let is_fit = |&it: &Rank| self.shunned_until[it] <= now && !self.failed.contains(it);
+        self.root = (0..SHARED_ROOTS).find(is_fit).filter(|_| shares).unwrap_or(self.me);
+    }
+
+    /// Gives up on a root that has committed nothing for all of `patience`, although there `is_waiting` a send.
+    pub fn watch(
+        &mut self,
+        cx: &mut Context,
+        committed: u64,
+        is_waiting: bool,
+        patience: Duration,
+    ) {
+        if std::mem::replace(&mut self.committed, committed) != committed {
+            (self.failed, self.waiting_since) = (Ranks::NONE, Time::NEVER);
+        }
+        if !is_waiting || self.root == self.me {
+            return self.restart_clock();
+        }
+        self.waiting_since = self.waiting_since.min(cx.now);
+        if cx.has_come(self.waiting_since + patience * (1 << self.failed.len())) {
+            debug!(group = %cx.group(), "turned to another root, since none of its chunks was committed");
+            self.failed.insert(self.root);
+            self.shun(cx.now, self.failed);
+            self.choose(cx.now, true);
+            self.restart_clock();
+            self.watch(cx, committed, is_waiting, patience);
+        }
+    }
+}

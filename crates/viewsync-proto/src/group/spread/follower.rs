@@ -1,0 +1,211 @@
+//! This member's part in another's tree: it passes each wave on, answers it, and posts chunks to that root.
+//!
+//! A relay waits for its branch with no time limit. No branch is needed for a majority, and the root goes
+//! around one that is late.
+
+use std::time::Duration;
+
+use super::cursor::{self, Cursor};
+use super::tree::Tree;
+use crate::group::context::Context;
+use crate::group::stream::Streams;
+use crate::ranks::{Rank, Ranks};
+use crate::time::Time;
+use crate::timing::{ANSWER_HELD_FOR, LONGEST_BEAT, POST_AHEAD};
+use crate::view::View;
+use crate::wire::{Ack, Answer, Branch, Data, Gap, Progress, Wave};
+
+pub(super) struct Follower {
+    me: Rank,
+    pub tree: Tree,
+    /// Towards whoever brought the latest wave, and straight to the root. The first is unused if they are the same.
+    to_parent: Cursor,
+    to_root: Cursor,
+    awaited: Ranks,
+    wave_at: Time,
+    posted_at: Time,
+    /// The frame that did not follow on from what this member holds, until its author has been told.
+    gap: Option<u64>,
+    /// This member's latest acknowledgement, and the latest wave that it has answered for its whole branch.
+    told: Ack,
+    answered: u64,
+    /// The acknowledgements that go with the next answer.
+    gathered: Vec<Ack>,
+    /// Since when that has been held back.
+    held_since: Option<Time>,
+}
+
+impl Follower {
+    pub fn new(size: usize, me: Rank, root: Rank) -> Follower {
+        let (awaited, wave_at, posted_at, gap, told, answered, gathered, held_since) =
+            Default::default();
+        let [to_parent, to_root] = [(); 2].map(|()| Cursor::new(root, vec![0; size]));
+        let tree = Tree::new(size, root);
+        Follower {
+            me,
+            tree,
+            to_parent,
+            to_root,
+            awaited,
+            wave_at,
+            posted_at,
+            gap,
+            told,
+            answered,
+            gathered,
+            held_since,
+        }
+    }
+
+    /// Its chunks have been taken in.
+    pub fn handle_wave(&mut self, now: Time, streams: &Streams, from: Rank, wave: &Wave) {
+        let tree = &mut self.tree;
+        if wave.header.stamp < tree.header.stamp {
+            return;
+        } else if from != self.to_parent.to {
+            self.to_parent = Cursor::new(from, vec![0; streams.len()]);
+        }
+        let children = (wave.branch.awaited | wave.branch.late) - Ranks::only(self.me);
+        tree.pass_to(children.iter().map(|it| (it, Branch::default())));
+        (self.awaited, self.wave_at, self.gap) = (wave.branch.awaited, now, None);
+        for news in &wave.news {
+            let sender = Rank::from(news.sender);
+            tree.senders.insert(sender);
+            tree.last[sender] = news.last;
+            tree.delivered_by_majority[sender] = news.delivered_by_majority();
+            if streams.held(sender) < news.last {
+                self.gap = Some(wave.frame);
+            }
+        }
+        (tree.header, tree.has_more) = (wave.header, wave.has_more || self.gap.is_some());
+    }
+
+    pub fn handle_answer(&mut self, streams: &Streams, from: Rank, answer: Answer) {
+        self.tree.handle_answer(streams, from, &answer);
+        answer.acks.into_iter().for_each(|ack| self.gather(ack));
+    }
+
+    /// Members that have got equally far share one acknowledgement, as a whole branch usually does.
+    fn gather(&mut self, mut ack: Ack) {
+        self.gathered.retain_mut(|it| {
+            if (it.stamp, it.senders, &it.progress) == (ack.stamp, ack.senders, &ack.progress) {
+                ack.members = ack.members | it.members;
+            }
+            it.members = it.members - ack.members;
+            !it.members.is_empty()
+        });
+        self.gathered.push(ack);
+    }
+
+    /// What was written to this member may have been lost.
+    pub fn repeat_to(&mut self, member: Rank) {
+        self.tree.repeat_to(member);
+        if member == self.tree.root {
+            self.to_root.sent.fill(0);
+        }
+        if member == self.to_parent.to {
+            self.to_parent.sent.fill(0);
+            self.told = Ack::default();
+        }
+    }
+
+    /// This member has turned to another root. If it comes back, it posts everything again.
+    pub fn withdraw(&mut self) {
+        (self.tree.posted[self.me], self.tree.header.is_followed) = (0, false);
+        (self.to_root.sent[self.me], self.to_parent.sent[self.me]) = (0, 0);
+    }
+
+    /// Only as far as the wave goes, so that it is the same for all who keep up.
+    fn progress<'a>(&'a self, streams: &'a Streams) -> impl Iterator<Item = Progress> + 'a {
+        self.tree.senders.iter().map(|sender| {
+            let (Progress { held, delivered }, last) =
+                (streams.progress(sender), self.tree.last[sender]);
+            Progress { held: held.min(last), delivered: delivered.min(last) }
+        })
+    }
+
+    /// Whether to answer now. An answer waits a moment for an application that `is_busy`, so that one says both
+    /// "held" and "delivered".
+    pub fn is_answer_due(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        streams: &Streams,
+        is_busy: bool,
+    ) -> bool {
+        let answered = self.tree.answered_by(self.awaited);
+        let is_first = answered > self.answered;
+        let has_progressed = || !self.progress(streams).eq(self.told.progress.iter().copied());
+        let is_syncing = |it: Rank| streams.synced(it) < streams.held(it).min(self.tree.last[it]);
+        let is_wanted = match is_first {
+            true => !self.tree.senders.iter().any(is_syncing) || has_progressed(),
+            false => {
+                answered == self.tree.header.stamp
+                    && (!self.gathered.is_empty() || has_progressed())
+            }
+        };
+        if !is_wanted {
+            return false;
+        }
+        let since = *self.held_since.get_or_insert(cx.now);
+        let wait = if is_first { ANSWER_HELD_FOR } else { LONGEST_BEAT };
+        (!is_busy && !self.tree.has_more || cx.has_come(since + wait))
+            && cursor::has_room(cx, view, self.to_parent.to)
+    }
+
+    /// Whether to post a send now. The first in each beat goes at once, and the rest together just before its end.
+    pub fn is_post_due(&mut self, cx: &mut Context) -> bool {
+        let beat = Duration::from_micros(self.tree.header.beat_micros.into());
+        let last_call = (self.wave_at + beat - POST_AHEAD).max(self.posted_at + POST_AHEAD);
+        !self.tree.header.is_followed
+            && (!self.tree.posters().contains(self.me) || cx.has_come(last_call))
+    }
+
+    pub fn transmit(&mut self, cx: &mut Context, view: &View, streams: &Streams, answers: bool) {
+        self.tree.transmit(cx, view, streams);
+        let (root, parent) = (self.tree.root, self.to_parent.to);
+        let mut answer = Answer::default();
+        if answers {
+            let mut progress = Vec::with_capacity(self.tree.senders.len());
+            progress.extend(self.progress(streams));
+            let (stamp, senders) = (self.tree.header.stamp, self.tree.senders);
+            self.told = Ack { members: Ranks::only(self.me), stamp, senders, progress };
+            self.gather(self.told.clone());
+            (self.answered, self.held_since) = (self.tree.answered_by(self.awaited), None);
+            answer.acks = std::mem::take(&mut self.gathered);
+        }
+        if answers || self.gap.is_some() && cursor::has_room(cx, view, parent) {
+            answer.gap = self.gap.take().map(|frame| Gap { frame, held: streams.all_held() });
+            self.write(cx, view, streams, parent, answer);
+        }
+        // What a relay could not fit into its answer follows at once.
+        while (!self.tree.header.is_followed || answers && parent == root)
+            && self.tree.posters().iter().any(|it| self.to_root.sent[it] < self.tree.posted[it])
+            && cursor::has_room(cx, view, root)
+        {
+            self.posted_at = cx.now;
+            self.write(cx, view, streams, root, Answer::default());
+        }
+    }
+
+    fn write(
+        &mut self,
+        cx: &mut Context,
+        view: &View,
+        streams: &Streams,
+        to: Rank,
+        mut answer: Answer,
+    ) {
+        let tree = &mut self.tree;
+        let cursor = if to == tree.root { &mut self.to_root } else { &mut self.to_parent };
+        let posters =
+            if to == tree.root || tree.header.is_followed { tree.posters() } else { Ranks::NONE };
+        let posters: Ranks =
+            posters.iter().filter(|&it| cursor.sent[it] < tree.posted[it]).collect();
+        posters.iter().for_each(|it| cursor.sent[it] = cursor.sent[it].max(tree.last[it]));
+        let load = cursor.advance(streams, posters, &tree.posted);
+        answer.root = tree.root as u8;
+        answer.news = posters.iter().map(|it| tree.news(streams, it, cursor.sent[it])).collect();
+        cursor::write(cx, view, streams, to, Data::Answer(answer), load);
+    }
+}

@@ -1,0 +1,225 @@
+//! This member as a root: it begins waves, counts their answers, and tells senders what came of their chunks.
+
+use std::time::Duration;
+
+use super::cursor::{self, Load};
+use super::routes::{DIRECT_UP_TO, Routes};
+use super::tempo::Tempo;
+use super::tree::Tree;
+use crate::group::context::Context;
+use crate::group::stream::{Streams, Tally};
+use crate::ranks::{Rank, Ranks};
+use crate::settings::Delivery;
+use crate::time::Time;
+use crate::timing::{LONGEST_BEAT, LONGEST_CARRYING_BEAT};
+use crate::view::View;
+use crate::wire::{Agreed, Answer, Data, Header, Progress};
+
+pub(super) struct Root {
+    pub tree: Tree,
+    pub routes: Routes,
+    tally: Tally,
+    /// Whether there is a reason for a wave besides new chunks, and one that should wait for no beat.
+    is_pressed: bool,
+    /// The wave whose round is being timed.
+    timed: Option<u64>,
+    /// Until when it keeps to the beat, since it has lately carried the chunks of others.
+    shared_until: Time,
+    /// For each stream, the last commit that a wave has told of.
+    announced: Vec<u64>,
+    /// What each sender has been told, and those for whom there may be more.
+    told: Vec<(Agreed, u64)>,
+    untold: Ranks,
+}
+
+impl Root {
+    pub fn new(size: usize, me: Rank) -> Root {
+        Root {
+            tree: Tree::new(size, me),
+            routes: Routes::new(size, me),
+            tally: Tally::new(size),
+            is_pressed: false,
+            timed: None,
+            shared_until: Time::default(),
+            announced: vec![Streams::VIEW_CHUNK; size],
+            told: vec![Default::default(); size],
+            untold: Ranks::NONE,
+        }
+    }
+
+    pub fn held_by(&self, member: Rank) -> u64 {
+        self.tally.progress(self.tree.root, member).held
+    }
+
+    /// How many chunks it has put into waves.
+    pub fn carried(&self) -> u64 {
+        self.tree.senders.iter().map(|it| self.tree.last[it]).sum()
+    }
+
+    /// How many of those have reached this stage at a member.
+    pub fn reached(&self, streams: &Streams, member: Rank, stage: fn(Progress) -> u64) -> u64 {
+        let of = |it| stage(self.tally.progress(it, member)).max(streams.agreed(it).stable);
+        self.tree.senders.iter().map(|it| of(it).min(self.tree.last[it])).sum()
+    }
+
+    pub fn has_unstable(&self, streams: &Streams) -> bool {
+        self.tree.senders.iter().any(|it| streams.agreed(it).stable < self.tree.last[it])
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        cx: &Context,
+        streams: &Streams,
+        tempo: &mut Tempo,
+        from: Rank,
+        mut answer: Answer,
+    ) {
+        self.tree.handle_answer(streams, from, &answer);
+        for ack in &mut answer.acks {
+            ack.members.remove(self.tree.root);
+            // Nobody acknowledges what has been in no wave. A relay cannot tell, so it is not blamed.
+            if ack
+                .senders
+                .iter()
+                .zip(&ack.progress)
+                .all(|(sender, it)| it.held.max(it.delivered) <= self.tree.last[sender])
+            {
+                self.tally.record(ack);
+                self.routes.handle_answer(cx.now, ack.members, ack.stamp, tempo.patience(cx));
+            }
+        }
+        if let Some(stamp) = self.timed.take_if(|it| self.routes.has_majority_seen(*it)) {
+            tempo.record_round(cx.now - Time::from_micros(stamp));
+        }
+    }
+
+    /// What was written to this member may have been lost.
+    pub fn repeat_to(&mut self, member: Rank) {
+        self.tree.repeat_to(member);
+        self.told[member] = Default::default();
+        self.untold = self.untold | (self.tree.senders & Ranks::only(member));
+    }
+
+    /// Answers may have been lost, and a wave has them all given again.
+    pub fn ask_again(&mut self, streams: &Streams) {
+        self.is_pressed |= self.has_unstable(streams);
+    }
+
+    /// Adds up the acknowledgements, this member's own among them.
+    pub fn count(&mut self, streams: &mut Streams) {
+        for sender in (streams.take_progressed() & self.tree.senders).iter() {
+            self.tally.record_one(sender, Ranks::only(self.tree.root), streams.progress(sender));
+        }
+        for sender in self.tally.take_grown().iter() {
+            let count = self.tally.count(sender);
+            self.tree.delivered_by_majority[sender] = count.delivered_by_majority;
+            if sender == self.tree.root {
+                streams.mark_delivered_by_majority(sender, count.delivered_by_majority);
+            }
+            streams.agree(sender, count.agreed);
+            self.untold.insert(sender);
+        }
+    }
+
+    /// More of these streams is committed or stable, by any root's count.
+    pub fn handle_agreement(&mut self, view: &View, streams: &Streams, senders: Ranks) {
+        let senders = senders & self.tree.senders;
+        self.untold = self.untold | senders;
+        // Others hear what is committed with the next chunk, unless they are waiting to deliver it.
+        let is_news =
+            |it: Rank| streams.agreed(it).committed.min(self.tree.last[it]) > self.announced[it];
+        self.is_pressed |=
+            view.configuration.delivery == Delivery::Safe && senders.iter().any(is_news);
+    }
+
+    /// Whether to begin a wave now. If this member `has_sends` for it, they are sealed first.
+    pub fn is_wave_due(
+        &mut self,
+        cx: &mut Context,
+        streams: &Streams,
+        tempo: &Tempo,
+        has_sends: bool,
+    ) -> bool {
+        let (header, posters) = (self.tree.header, self.tree.posters());
+        let is_wanted = has_sends || self.is_pressed || header.is_followed || !posters.is_empty();
+        // A sender that has not answered a wave may not have had the outcome that went with it.
+        if is_wanted || self.routes.is_any_owing(self.tree.senders) || self.has_unstable(streams) {
+            let patience = tempo.patience(cx);
+            let fails_at = self.routes.next_failure(patience);
+            if cx.now >= fails_at {
+                self.routes.reroute(cx.now, patience);
+                return true;
+            }
+            // Where a late member holds up nobody else there is no hurry, which spares a timer for each send.
+            let is_urgent = is_wanted || streams.len() > DIRECT_UP_TO || cx.now < self.shared_until;
+            cx.wake_at(if is_urgent { fails_at } else { fails_at + 3 * LONGEST_BEAT });
+        }
+        // A chunk that was sealed before its wave is full, and so worth a write of its own.
+        let is_full = posters.contains(self.tree.root) && cx.now >= self.shared_until;
+        let wait = match self.routes.is_answered() {
+            _ if is_full => Duration::ZERO,
+            true if self.is_pressed => Duration::ZERO,
+            true => Duration::from_micros(header.beat_micros.into()),
+            // On a long path waves overlap, at a rate that even a small machine can take.
+            false => LONGEST_BEAT + cx.lateness().min(2 * LONGEST_BEAT),
+        };
+        is_wanted && (wait.is_zero() || cx.has_come(Time::from_micros(header.stamp) + wait))
+    }
+
+    /// The `absent` may not have installed the view.
+    pub fn begin_wave(&mut self, now: Time, streams: &Streams, tempo: &Tempo, absent: Ranks) {
+        let (me, tree) = (self.tree.root, &mut self.tree);
+        let (stamp, posters) = (now.as_micros().max(tree.header.stamp + 1), tree.posters());
+        tree.pass_to(self.routes.begin_wave(now, stamp, absent).into_iter());
+        tree.senders = tree.senders | posters;
+        for sender in posters.iter() {
+            tree.last[sender] = tree.posted[sender];
+            self.tally.record_one(sender, Ranks::only(me), streams.progress(sender));
+        }
+        let is_shared = !(posters - Ranks::only(me)).is_empty();
+        if is_shared {
+            self.shared_until = now + 4 * LONGEST_BEAT;
+        }
+        // Every send is waiting for a new view to become stable.
+        let is_settled = streams.agreed(me).stable >= Streams::VIEW_CHUNK;
+        let beat = if now < self.shared_until && is_settled { tempo.beat } else { Duration::ZERO };
+        tree.header = Header {
+            stamp,
+            beat_micros: beat.as_micros() as u32,
+            round_micros: tempo.round.as_micros().try_into().unwrap_or(u32::MAX),
+            is_followed: is_shared && beat <= LONGEST_CARRYING_BEAT,
+            late: self.routes.blamed(),
+        };
+        (self.is_pressed, self.untold) = (false, Ranks::NONE);
+        self.timed.get_or_insert(stamp);
+        for sender in self.tree.senders.iter() {
+            self.told[sender] = self.outcome(streams, sender);
+            self.announced[sender] = self.told[sender].0.committed.max(Streams::VIEW_CHUNK);
+        }
+    }
+
+    fn outcome(&self, streams: &Streams, sender: Rank) -> (Agreed, u64) {
+        let news = self.tree.news(streams, sender, self.tree.last[sender]);
+        (news.agreed(), news.delivered_by_majority())
+    }
+
+    pub fn transmit(&mut self, cx: &mut Context, view: &View, streams: &Streams) {
+        self.tree.transmit(cx, view, streams);
+        // One frame usually says both "committed" and "stable".
+        if self.tree.header.is_followed || !self.routes.is_answered() && self.has_unstable(streams)
+        {
+            return;
+        }
+        for sender in (std::mem::take(&mut self.untold) - Ranks::only(self.tree.root)).iter() {
+            let outcome = self.outcome(streams, sender);
+            if outcome == self.told[sender] {
+            } else if cursor::has_room(cx, view, sender) {
+                self.told[sender] = outcome;
+                let news = self.tree.news(streams, sender, self.tree.last[sender]);
+                cursor::write(cx, view, streams, sender, Data::Outcome(news), Load::default());
+            } else {
+                self.untold.insert(sender);
+            }
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! A root's choice of the way to each member.
+//!
+//! Members that answer in time are split into branches, each with one of them as its relay. Any other is
+//! *late*: nobody waits for it, and it relays for nobody. So when a relay stalls, its whole branch is late and is
+//! written to directly, and all but the relay come back with their next answer. A member that stays
+//! silent is tried through one relay after another, in case only a path is dead.
+
+use std::time::Duration;
+
+use tracing::debug;
+
+use crate::ranks::{Rank, Ranks};
+use crate::time::Time;
+use crate::timing::{DETOUR_LASTS, LONGEST_RETRY, SHORTEST_RETRY};
+use crate::wire::Branch;
+
+/// In a view no larger than this, a root writes to everyone itself.
+pub(crate) const DIRECT_UP_TO: usize = 9;
+
+#[derive(Clone, Copy)]
+struct Route {
+    /// The latest wave that it has answered.
+    answered: u64,
+    /// Since when it has owed an answer by the present way.
+    owed_since: Time,
+    /// How many ways have failed since it last answered.
+    failures: u32,
+    /// Which relay is tried, as a count of the detours so far, and until when if it works.
+    detours: usize,
+    detour_until: Option<Time>,
+}
+
+pub(super) struct Routes {
+    me: Rank,
+    routes: Vec<Route>,
+    late: Ranks,
+    /// The latest wave, and those who have yet to answer it.
+    stamp: u64,
+    owing: Ranks,
+}
+
+impl Routes {
+    pub fn new(size: usize, me: Rank) -> Routes {
+        let route = Route {
+            answered: 0,
+            owed_since: Time::NEVER,
+            failures: 0,
+            detours: 0,
+            detour_until: None,
+        };
+        Routes { me, routes: vec![route; size], late: Ranks::NONE, stamp: 0, owing: Ranks::NONE }
+    }
+
+    fn others(&self) -> Ranks {
+        Ranks::all(self.routes.len()) - Ranks::only(self.me)
+    }
+
+    fn is_minority(&self, members: Ranks) -> bool {
+        2 * members.len() < self.routes.len()
+    }
+
+    /// If most seem late, the fault is more likely this member's own.
+    pub fn blamed(&self) -> Ranks {
+        if self.is_minority(self.late) { self.late } else { Ranks::NONE }
+    }
+
+    pub fn is_any_owing(&self, members: Ranks) -> bool {
+        !(self.owing & members).is_empty()
+    }
+
+    fn has_majority_answered(&self) -> bool {
+        self.is_minority(self.owing)
+    }
+
+    /// Whether a majority has answered this wave or a later one.
+    pub fn has_majority_seen(&self, stamp: u64) -> bool {
+        self.is_minority(self.owing.iter().filter(|&it| self.routes[it].answered < stamp).collect())
+    }
+
+    /// Whether nobody is left who is worth waiting for.
+    pub fn is_answered(&self) -> bool {
+        self.has_majority_answered() && (self.owing - self.late).is_empty()
+    }
+
+    pub fn handle_answer(&mut self, now: Time, members: Ranks, stamp: u64, patience: Duration) {
+        let is_in_time = now - Time::from_micros(stamp) < patience;
+        for member in (members & self.owing).iter() {
+            let route = &mut self.routes[member];
+            if stamp <= route.answered || stamp > self.stamp {
+                continue;
+            }
+            (route.answered, route.owed_since, route.failures) = (stamp, now, 0);
+            if stamp == self.stamp {
+                route.owed_since = Time::NEVER;
+                self.owing.remove(member);
+            }
+            if is_in_time && route.detour_until.is_none() {
+                self.late.remove(member);
+            }
+            route.detour_until.take_if(|until| *until <= now);
+        }
+    }
+
+    pub fn restart_clocks(&mut self, now: Time) {
+        self.owing.iter().for_each(|it| self.routes[it].owed_since = now);
+    }
+
+    fn fails_at(&self, member: Rank, patience: Duration) -> Time {
+        let Route { owed_since, failures, .. } = self.routes[member];
+        if !self.late.contains(member) {
+            return owed_since + patience;
+        }
+        let wait = patience.max(SHORTEST_RETRY) * (1 << failures.clamp(1, 8));
+        owed_since + wait.min(LONGEST_RETRY).max(patience)
+    }
+
+    pub fn next_failure(&self, patience: Duration) -> Time {
+        let prompt = (self.owing - self.late).iter().min_by_key(|&it| self.routes[it].owed_since);
+        let members = (self.owing & self.late).iter().chain(prompt);
+        members.map(|it| self.fails_at(it, patience)).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Picks another way to each member that has had its time.
+    pub fn reroute(&mut self, now: Time, patience: Duration) {
+        for member in self.owing.iter() {
+            if now < self.fails_at(member, patience) {
+                continue;
+            }
+            let route = &mut self.routes[member];
+            (route.owed_since, route.failures) = (now, route.failures + 1);
+            if !self.late.contains(member) {
+                debug!(member, "stopped waiting for a late member");
+                self.late.insert(member);
+            } else if route.detour_until.take().is_none() {
+                debug!(member, "tried another relay to a silent member");
+                (route.detours, route.detour_until) = (route.detours + 1, Some(now + DETOUR_LASTS));
+            }
+        }
+    }
+
+    /// Returns those to whom the root writes this wave, each with its branch. The `absent` may not have
+    /// installed the view.
+    pub fn begin_wave(&mut self, now: Time, stamp: u64, absent: Ranks) -> Vec<(Rank, Branch)> {
+        (self.stamp, self.owing) = (stamp, self.others());
+        for member in self.owing.iter() {
+            self.routes[member].owed_since = now.min(self.routes[member].owed_since);
+        }
+        // Relays are counted down from the root, so that each root has others, and the first root's deputies are none.
+        let prompt = self.others() - self.late - absent;
+        let below = prompt & Ranks::all(self.me);
+        let mut order: Vec<Rank> = (prompt - below).iter().chain(below.iter()).collect();
+        order.reverse();
+        let is_small = self.routes.len() <= DIRECT_UP_TO;
+        let relays = if is_small { order.len() } else { order.len().isqrt() };
+        let mut plan: Vec<_> = order[..relays].iter().map(|&it| (it, Branch::default())).collect();
+        for (index, &leaf) in order[relays..].iter().enumerate() {
+            plan[index % relays].1.awaited.insert(leaf);
+        }
+        for member in (self.others() - prompt).iter() {
+            let Route { detours, detour_until, .. } = self.routes[member];
+            match detour_until.and(detours.checked_rem(relays)) {
+                Some(relay) => plan[relay].1.late.insert(member),
+                None => plan.push((member, Branch::default())),
+            }
+        }
+        plan
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::view::MAX_MEMBERS;
+
+    #[test]
+    fn a_wave_reaches_everyone_once_and_no_branch_stands_between_the_root_and_a_majority() {
+        for (size, root) in (3..=MAX_MEMBERS).flat_map(|size| [(size, 0), (size, size / 2)]) {
+            let plan = Routes::new(size, root).begin_wave(Time::default(), 1, Ranks::NONE);
+            let mut reached = Ranks::only(root);
+            for branch in plan.iter().map(|(relay, it)| it.awaited | Ranks::only(*relay)) {
+                assert!((reached & branch).is_empty() && size - branch.len() > size / 2);
+                reached = reached | branch;
+            }
+            assert_eq!(reached, Ranks::all(size));
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! How often waves go, and how long anyone waits for one.
+//!
+//! A wave wakes every member, whatever it carries. So a root that carries the sends of others begins at most one
+//! in each *beat*, which is as long as the view's traffic takes to fill one.
+
+use std::time::Duration;
+
+use crate::group::context::Context;
+use crate::time::Time;
+use crate::timing::{
+    LONGEST_BEAT, LONGEST_CARRYING_BEAT, LONGEST_RETRY, SHORTEST_PATIENCE, TRAFFIC_PERIOD,
+};
+use crate::view::View;
+
+/// A wave is worth its wake-ups when it has this much for each member.
+const FULL_WAVE_BYTES_FOR_EACH_MEMBER: usize = 512;
+
+pub(super) struct Tempo {
+    size: usize,
+    /// How long a majority takes to answer a wave, smoothed.
+    pub round: Duration,
+    pub beat: Duration,
+    /// The bytes of all senders, and since when they have been counted.
+    traffic: (usize, Time),
+}
+
+impl Tempo {
+    pub fn new(cx: &Context, view: &View) -> Tempo {
+        let mut distances: Vec<_> = view.members.iter().map(|it| cx.distance(&it.server)).collect();
+        let size = distances.len();
+        let round = *distances.select_nth_unstable(size / 2).1
+            * if size > super::DIRECT_UP_TO { 2 } else { 1 };
+        Tempo { size, round, beat: Duration::ZERO, traffic: (0, cx.now) }
+    }
+
+    pub fn count_bytes(&mut self, now: Time, bytes: usize) {
+        let (counted, since) = &mut self.traffic;
+        *counted = counted.saturating_add(bytes);
+        if now - *since >= TRAFFIC_PERIOD && bytes > 0 {
+            let waves = *counted as f64 / (self.size * FULL_WAVE_BYTES_FOR_EACH_MEMBER) as f64;
+            let beat = (now - *since).min(LONGEST_RETRY).div_f64(waves);
+            // Posts cost as much at any beat, so one in between would save no frames.
+            self.beat = if beat <= LONGEST_CARRYING_BEAT { beat } else { LONGEST_BEAT };
+            self.traffic = (0, now);
+        }
+    }
+
+    /// A pause of this member's own makes one sample far too long.
+    pub fn record_round(&mut self, sample: Duration) {
+        let most = 2 * self.round + SHORTEST_PATIENCE;
+        self.round = (7 * self.round.min(4 * sample) + sample.min(most)) / 8;
+    }
+
+    /// How long a member may take to answer a wave. Going around one costs frames, so this grows when
+    /// processors are short.
+    pub fn patience(&self, cx: &Context) -> Duration {
+        (3 * self.round).max(SHORTEST_PATIENCE) + (4 * cx.lateness()).min(cx.beat() / 2)
+    }
+}
