@@ -44,7 +44,8 @@ impl Cursor {
         let early = senders & Ranks::all(self.next_sender);
         for sender in (senders - early).iter().chain(early.iter()) {
             let (sent, last) = (&mut self.sent[sender], last[sender].min(streams.held(sender)));
-            *sent = if sender == self.to { last } else { streams.agreed(sender).stable.max(*sent) };
+            let had = if sender == self.to { last } else { streams.agreed(sender).stable };
+            *sent = had.max(Streams::VIEW_CHUNK).max(*sent);
             let before = *sent;
             while *sent < last && load.bytes < FRAME_BYTES {
                 *sent += 1;
