@@ -126,13 +126,15 @@ pub(crate) const POST_AHEAD: Duration = Duration::from_micros(1500);
 pub(crate) const ANSWER_HELD_FOR: Duration = Duration::from_millis(1);
 /// A member has at least this long to answer a wave.
 pub(crate) const SHORTEST_PATIENCE: Duration = Duration::from_micros(2500);
-/// The wait before another way to a silent member is tried doubles from twice the first of these to the second.
+/// The wait before another way to a silent member is tried grows from the first of these to the second.
 pub(crate) const SHORTEST_RETRY: Duration = Duration::from_millis(8);
 pub(crate) const LONGEST_RETRY: Duration = Duration::from_millis(500);
 /// How long a way that works is kept. By then the links have gone around a dead path.
 pub(crate) const DETOUR_LASTS: Duration = Duration::from_secs(1);
 /// For how long after a root was last found late it is given no chunks.
 pub(crate) const ROOT_SHUNNED_FOR: Duration = Duration::from_millis(50);
+/// How often a member of a small view with traffic sees whether its paths are due a test.
+pub(crate) const PATH_REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a shared root works out who is keeping it waiting.
 pub(crate) const AWAITED_REVIEW_INTERVAL: Duration = Duration::from_millis(3);
 /// How often a sender considers its share of the window.

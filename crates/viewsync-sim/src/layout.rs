@@ -44,8 +44,6 @@ pub struct Layout {
     pub wiring: Wiring,
     /// The longest that a process takes to get round to its input.
     pub turn_delay: Micros,
-    /// Whether drivers leave their connections unread for as long as the protocol allows.
-    pub naps: bool,
     /// Bytes added to every snapshot.
     pub snapshot_ballast: usize,
     /// How many records a learner may spill to disk, if it has one.
@@ -83,7 +81,6 @@ impl Layout {
             has_wrong_clocks: false,
             wiring: Wiring { latency: MS, jitter: 0, buffer_bytes: 256 << 10, backs_off: false },
             turn_delay: 0,
-            naps: false,
             snapshot_ballast: 0,
             spill_records: None,
             spills_fail: true,
@@ -182,8 +179,8 @@ impl Layout {
                 buffer_bytes: dice.pick(&[4 << 10, 64 << 10, 1 << 20]).max(latency as usize * 8),
                 backs_off: dice.one_in(2),
             },
-            turn_delay: dice.pick(&[0, 50, 500]),
-            naps: size >= LARGE_VIEW && dice.one_in(2),
+            // The second throw is unused. Without it, every recorded seed would play another run.
+            turn_delay: (dice.pick(&[0, 50, 500]), size >= LARGE_VIEW && dice.one_in(2)).0,
             snapshot_ballast: dice.weighted(&[(12, 0), (7, 3_000), (1, 70_000)]),
             spill_records: dice.pick(&[None, Some(4), Some(10_000)]),
             spills_fail: true,

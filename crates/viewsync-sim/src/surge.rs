@@ -1,4 +1,4 @@
-//! Heavy, uneven traffic with hiccups, so that sources move and shares are requested, filled and given
+//! Heavy, uneven traffic with hiccups, so that routes change and shares are requested, filled and given
 //! back. Ordinary loads and faults seldom do that.
 
 use viewsync_proto::Outcome;
@@ -19,7 +19,7 @@ const STEP: Micros = 4 * MS;
 const PROMPT_HOPS: u64 = 16;
 /// However short the hops are, a large view's passes are about this far apart.
 const SHORTEST_TICK: Micros = MS;
-/// With hops of a millisecond: time to leave the hubs, to raise an alarm, and to find another source.
+/// With hops of a millisecond: ample time to go around a relay, or to turn to another root.
 const WAY_AROUND: Micros = 180 * MS;
 
 /// Works on the first group, which must be at rest. It may leave a member dead.
@@ -103,10 +103,10 @@ impl Surge<'_> {
         Ok(last)
     }
 
-    /// Wherever the hiccups have left the sources, a sender's last message becomes stable without
+    /// Wherever the hiccups have left the routes, a sender's last message becomes stable without
     /// another, and while the others go on. Meanwhile passes come as close together as they can.
     fn demand_stability(&mut self, sender: usize, last: Option<MessageId>) -> Checked {
-        let (naps, began) = (self.world.layout().naps, self.world.now());
+        let began = self.world.now();
         let is_open = |world: &World| last.is_some_and(|it| world.outcome(0, it).is_none());
         while is_open(self.world) || self.world.now() < began + 100 * MS {
             require!(
@@ -114,7 +114,6 @@ impl Surge<'_> {
                 "no-lost-sends",
                 "{last:?} has no outcome, although nothing is wrong"
             );
-            self.world.set_naps(false);
             for member in self.dice.shuffled(self.members.clone()).into_iter().take(3) {
                 if member != sender {
                     self.world.send(member, 0, 0, false)?;
@@ -122,12 +121,11 @@ impl Surge<'_> {
             }
             self.world.run_for(STEP.max(self.world.layout().longest_hop()))?;
         }
-        self.world.set_naps(naps);
         Ok(())
     }
 
     /// A send is stable as soon as the last application has delivered it and word of that has gone
-    /// round. If a wake-up is lost, an alarm still comes to the rescue, so only a deadline shows it.
+    /// round. If a wake-up is lost, a retry still comes to the rescue, so only a deadline shows it.
     fn demand_promptness(&mut self) -> Checked {
         let layout = self.world.layout();
         let deadline =
@@ -166,8 +164,9 @@ impl Surge<'_> {
             self.world.send(sender, 0, 0, false)?;
             self.world.run_for(20 * MS)?;
         }
-        // Those of the lowest ranks are the hubs.
-        let paused = self.members[self.dice.below(4)];
+        // Its relays are the members just before it in rank.
+        let (size, rank) = (self.members.len(), self.members.iter().position(|&it| it == sender));
+        let paused = self.members[(rank.unwrap_or(0) + size - 1 - self.dice.below(4)) % size];
         self.world.pause(paused, false);
         let sent = self.world.send(sender, 0, 0, false)?;
         self.world.run_for(WAY_AROUND)?;

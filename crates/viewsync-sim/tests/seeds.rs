@@ -22,12 +22,12 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_branches() {
 fn large_groups_keep_every_promise() {
     let sixteen = campaign(40, Some(16), false);
     for branch in [
-        "turned to another source of a stream",
-        "went back to the usual source of a stream",
-        "raised an alarm, since none of its chunks had become stable",
-        "turned to the rows, since none of its chunks had become stable",
-        "turned to the rows, since the traffic is heavy",
-        "went back to the hubs",
+        "stopped waiting for a late member",
+        "tried another relay to a silent member",
+        "sent a member the chunks that it had missed",
+        "turned to another root, since none of its chunks was committed",
+        "took a short beat, since the traffic is heavy",
+        "went back to the long beat",
         "asked for another share of the window",
     ] {
         assert!(sixteen.reached.contains_key(branch), "never reached {branch:?}:\n{sixteen}");

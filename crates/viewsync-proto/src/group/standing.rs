@@ -237,11 +237,6 @@ impl Group {
         }
     }
 
-    /// When it next has a use for what has arrived, if it is writing in close passes.
-    pub fn next_read(&self, now: Time) -> Option<Time> {
-        self.membership()?.next_read(now)
-    }
-
     /// The chunks that it holds as a member, a joiner or a survivor.
     pub(super) fn chunk_bytes(&self) -> usize {
         let current = self.membership().map_or(0, |member| member.streams().bytes());

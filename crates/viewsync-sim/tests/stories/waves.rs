@@ -1,43 +1,141 @@
-//! The hubs wait for their columns, and the root for the hubs, but never for long.
-//!
-//! In a view of fourteen the root has ranks 4, 8 and 12 below it, and the hub of rank 1 has 5, 9 and 13.
+//! The time and the frames that waves take when nothing is wrong.
 
 use viewsync_proto::Delivery;
-use viewsync_sim::{MS, Micros};
+use viewsync_sim::{MS, Micros, NEVER, Path, SECOND};
 
-use crate::calls::{STALLED, patient};
+use crate::detours::repairs;
 use crate::stage::Stage;
 
-/// The longest that any of a run of sends takes to be committed and to reach all who are running.
-fn slowest_send(stage: &mut Stage, sender: usize) -> Micros {
-    let time = |_| {
-        let (sent_at, message) = (stage.now(), stage.send(sender));
-        stage.until(|stage| {
-            let has_it = |it| !stage.is_running(it) || stage.has(it, message);
-            stage.is_committed(0, message) && stage.servers().all(has_it)
-        });
-        stage.now() - sent_at
-    };
-    (0..20).map(time).max().unwrap()
+/// A chunk takes two or three hops, and so does its acknowledgement.
+const EIGHT_HOPS: Micros = 8 * MS;
+
+/// Sends 8 MB a second.
+pub fn load(stage: &mut Stage, sender: usize, span: Micros) {
+    for _ in 0..span / (5 * MS) {
+        stage.send_bytes(sender, 40_000, false).unwrap();
+        stage.wait(5 * MS);
+    }
 }
 
-fn goes_on_without(straggler: usize) {
-    for delivery in [Delivery::OnReceipt, Delivery::Safe] {
-        let (mut stage, ranks) = patient::<14>(delivery);
-        let (usual, stalls) = (slowest_send(&mut stage, ranks[13]), stage.count(STALLED));
-        stage.pause(ranks[straggler], false);
-        let slowest = slowest_send(&mut stage, ranks[13]);
-        assert!(slowest < usual + 20 * MS, "{slowest} µs, and {usual} before");
-        assert_eq!(stage.count(STALLED), stalls, "no hub is to blame");
+/// Fourteen members in branches of unequal size.
+pub fn after_load(delivery: Delivery) -> (Stage, [usize; 14]) {
+    let (mut stage, ranks) = Stage::with(delivery);
+    load(&mut stage, ranks[13], SECOND / 2);
+    (stage, ranks)
+}
+
+/// The longest that any of a burst of light sends takes to become stable.
+fn slowest_send(stage: &mut Stage, senders: &[usize]) -> Micros {
+    let (mut unstable, mut slowest) = (Vec::new(), 0);
+    stage.wait(100 * MS);
+    for _ in 0..100 {
+        unstable.extend(senders.iter().map(|&sender| (stage.now(), stage.send(sender))));
+        stage.wait(MS / 2);
+        unstable.retain(|&(_, message)| !stage.is_stable(message));
+        slowest = slowest.max(unstable.first().map_or(0, |&(sent_at, _)| stage.now() - sent_at));
+    }
+    slowest
+}
+
+#[test]
+fn a_large_view_waits_for_each_members_application_and_then_for_nothing_else() {
+    let (mut stage, ranks) = after_load(Delivery::OnReceipt);
+    for laggard in ranks {
+        load(&mut stage, ranks[13], 200 * MS);
+        stage.wait(40 * MS);
+        stage.set_pace(laggard, 0, NEVER);
+        let others = ranks.into_iter().filter(|&sender| sender != laggard);
+        let messages: Vec<_> = others.map(|sender| stage.send(sender)).collect();
+        // A different wait each time, so that no timer can always come to the rescue.
+        stage.wait((60 + 2 * laggard as u64) * MS);
+        assert!(!messages.iter().any(|&message| stage.is_stable(message)));
+        stage.set_pace(laggard, 0, 0);
+        stage.wait(2 * EIGHT_HOPS);
+        assert!(messages.iter().all(|&message| stage.is_stable(message)));
     }
 }
 
 #[test]
-fn a_hub_goes_on_without_a_straggler_in_its_column() {
-    goes_on_without(5);
+fn a_large_view_with_nothing_to_say_stops_its_waves() {
+    let (mut stage, ranks) = after_load(Delivery::OnReceipt);
+    let mut steps_with = |senders: &[usize]| {
+        let before = stage.steps();
+        stage.chatter(senders, 500 * MS);
+        stage.steps() - before
+    };
+    let (busy, idle) = (steps_with(&ranks[13..]), steps_with(&[]));
+    assert!(4 * idle < busy, "{idle} steps when idle, and {busy} when busy");
 }
 
 #[test]
-fn the_root_goes_on_without_a_straggler_in_its_column() {
-    goes_on_without(4);
+fn a_send_that_meets_a_late_word_about_an_earlier_one_goes_at_once() {
+    let (mut stage, ranks) = after_load(Delivery::OnReceipt);
+    for (&to, gap) in ranks[..13].iter().flat_map(|to| (4..28).map(move |gap| (to, gap * MS))) {
+        load(&mut stage, ranks[1], 20 * MS);
+        stage.wait(40 * MS);
+        stage.set_path(ranks[13], to, Path::Slow(5 * MS));
+        stage.send(ranks[13]);
+        stage.wait(gap);
+        let took = stage.time_to_stable(to);
+        assert!(took < 30 * MS, "{took} µs");
+        stage.heal();
+    }
+}
+
+#[test]
+fn a_lone_sender_of_any_rank_waits_for_no_beat_and_no_other_root() {
+    for (delivery, hops) in [(Delivery::OnReceipt, 4), (Delivery::Safe, 8)] {
+        let (mut stage, ranks) = after_load(delivery);
+        for sender in ranks {
+            stage.wait(100 * MS);
+            for _ in 0..5 {
+                let took = stage.time_to_stable(sender);
+                assert!(took < (hops + 1) * MS, "{took} µs for {delivery:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn senders_that_share_a_root_wait_for_one_beat_at_most() {
+    let (mut stage, ranks) = Stage::of::<14>();
+    stage.crash(ranks[0]);
+    stage.until_view_of(&ranks[1..]);
+    let slowest = slowest_send(&mut stage, &ranks[1..]);
+    assert!(slowest < 18 * MS, "{slowest} µs");
+}
+
+#[test]
+fn many_senders_cost_little_more_than_one() {
+    let (mut stage, ranks) = Stage::of::<14>();
+    let [one, all] = [&ranks[..1], &ranks].map(|senders| {
+        let before = stage.steps();
+        for _ in 0..100 {
+            stage.chatter(senders, MS);
+            stage.wait(7 * MS);
+        }
+        stage.steps() - before
+    });
+    assert!(all < 4 * one, "{all} steps for all, and {one} for one");
+}
+
+#[test]
+fn the_first_send_of_a_large_view_waits_for_no_beat() {
+    let (mut stage, ranks) = Stage::of::<15>();
+    stage.crash(ranks[14]);
+    stage.until_it(ranks[13], "installed a view");
+    // A post, a wave that commits everyone's barrier, one that opens the gates, and the outcome.
+    let took = stage.time_to_stable(ranks[13]);
+    assert!(took < 11 * MS, "{took} µs");
+}
+
+#[test]
+fn a_busy_view_with_nothing_wrong_repairs_nothing() {
+    for delivery in [Delivery::OnReceipt, Delivery::Safe] {
+        let (mut stage, ranks) = after_load(delivery);
+        let before = repairs(&stage);
+        stage.chatter(&ranks, 300 * MS);
+        stage.wait(300 * MS);
+        assert_eq!(repairs(&stage), before);
+    }
 }

@@ -11,7 +11,6 @@ use viewsync_proto::{Name, Pass, Relay};
 
 use super::link::Link;
 use super::lobby::Place;
-use super::nap::Socket;
 use super::{Network, socket};
 
 /// For each direction of a splice. A slow reader holds up the writer, and costs no more than this.
@@ -23,7 +22,7 @@ impl Network {
         link: &mut Link<'_>,
         server: &Name,
         via: Option<&Relay>,
-    ) -> io::Result<Socket> {
+    ) -> io::Result<TcpStream> {
         let first_hop = via.map_or(server, |relay| &relay.server);
         let (mut stream, address) = link.unless_closed(self.connect(first_hop)).await?;
         link.set_segment_bytes(socket::segment_bytes(&stream)?)?;
@@ -31,7 +30,7 @@ impl Network {
         if let Some(relay) = via {
             link.unless_closed(stream.write_all(&relay.pass.to_bytes())).await?;
         }
-        Ok(Socket::new(stream, self.naps.clone()))
+        Ok(stream)
     }
 
     /// Serves a caller that begins with a pass, until either end closes.

@@ -25,7 +25,9 @@ struct Route {
     owed_since: Time,
     /// How many ways have failed since it last answered.
     failures: u32,
-    /// Which relay is tried, as a count of the detours so far, and until when if it works.
+    /// How long its latest answer took. A way is given longer than that, or a slow member could never ask for a gap to be filled.
+    took: Duration,
+    /// Which way is tried, counting round through the relays and the direct path, and until when if it works.
     detours: usize,
     detour_until: Option<Time>,
 }
@@ -45,6 +47,7 @@ impl Routes {
             answered: 0,
             owed_since: Time::NEVER,
             failures: 0,
+            took: Duration::ZERO,
             detours: 0,
             detour_until: None,
         };
@@ -83,7 +86,7 @@ impl Routes {
     }
 
     pub fn handle_answer(&mut self, now: Time, members: Ranks, stamp: u64, patience: Duration) {
-        let is_in_time = now - Time::from_micros(stamp) < patience;
+        let took = now - Time::from_micros(stamp);
         for member in (members & self.owing).iter() {
             let route = &mut self.routes[member];
             if stamp <= route.answered || stamp > self.stamp {
@@ -94,7 +97,8 @@ impl Routes {
                 route.owed_since = Time::NEVER;
                 self.owing.remove(member);
             }
-            if is_in_time && route.detour_until.is_none() {
+            route.took = took;
+            if took < patience && route.detour_until.is_none() {
                 self.late.remove(member);
             }
             route.detour_until.take_if(|until| *until <= now);
@@ -106,12 +110,12 @@ impl Routes {
     }
 
     fn fails_at(&self, member: Rank, patience: Duration) -> Time {
-        let Route { owed_since, failures, .. } = self.routes[member];
+        let Route { owed_since, failures, took, .. } = self.routes[member];
         if !self.late.contains(member) {
             return owed_since + patience;
         }
-        let wait = patience.max(SHORTEST_RETRY) * (1 << failures.clamp(1, 8));
-        owed_since + wait.min(LONGEST_RETRY).max(patience)
+        let wait = patience.max(SHORTEST_RETRY) * (1 << (failures / 2).min(8));
+        owed_since + wait.min(LONGEST_RETRY).max(patience).max(3 * took)
     }
 
     pub fn next_failure(&self, patience: Duration) -> Time {
@@ -131,7 +135,8 @@ impl Routes {
             if !self.late.contains(member) {
                 debug!(member, "stopped waiting for a late member");
                 self.late.insert(member);
-            } else if route.detour_until.take().is_none() {
+                route.detours = 0;
+            } else {
                 debug!(member, "tried another relay to a silent member");
                 (route.detours, route.detour_until) = (route.detours + 1, Some(now + DETOUR_LASTS));
             }
@@ -158,7 +163,7 @@ impl Routes {
         }
         for member in (self.others() - prompt).iter() {
             let Route { detours, detour_until, .. } = self.routes[member];
-            match detour_until.and(detours.checked_rem(relays)) {
+            match detour_until.map(|_| detours % (relays + 1)).and_then(|it| it.checked_sub(1)) {
                 Some(relay) => plan[relay].1.late.insert(member),
                 None => plan.push((member, Branch::default())),
             }

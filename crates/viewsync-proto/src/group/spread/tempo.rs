@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use tracing::debug;
+
 use crate::group::context::Context;
 use crate::time::Time;
 use crate::timing::{
@@ -20,6 +22,7 @@ pub(super) struct Tempo {
     /// How long a majority takes to answer a wave, smoothed.
     pub round: Duration,
     pub beat: Duration,
+    is_heavy: bool,
     /// The bytes of all senders, and since when they have been counted.
     traffic: (usize, Time),
 }
@@ -30,17 +33,26 @@ impl Tempo {
         let size = distances.len();
         let round = *distances.select_nth_unstable(size / 2).1
             * if size > super::DIRECT_UP_TO { 2 } else { 1 };
-        Tempo { size, round, beat: Duration::ZERO, traffic: (0, cx.now) }
+        Tempo { size, round, beat: Duration::ZERO, is_heavy: false, traffic: (0, cx.now) }
     }
 
-    pub fn count_bytes(&mut self, now: Time, bytes: usize) {
+    pub fn count_bytes(&mut self, cx: &Context, bytes: usize) {
+        let now = cx.now;
         let (counted, since) = &mut self.traffic;
         *counted = counted.saturating_add(bytes);
         if now - *since >= TRAFFIC_PERIOD && bytes > 0 {
             let waves = *counted as f64 / (self.size * FULL_WAVE_BYTES_FOR_EACH_MEMBER) as f64;
             let beat = (now - *since).min(LONGEST_RETRY).div_f64(waves);
             // Posts cost as much at any beat, so one in between would save no frames.
-            self.beat = if beat <= LONGEST_CARRYING_BEAT { beat } else { LONGEST_BEAT };
+            let is_heavy = beat <= LONGEST_CARRYING_BEAT;
+            self.beat = if is_heavy { beat } else { LONGEST_BEAT };
+            match (std::mem::replace(&mut self.is_heavy, is_heavy), is_heavy) {
+                (false, true) => {
+                    debug!(group = %cx.group(), "took a short beat, since the traffic is heavy")
+                }
+                (true, false) => debug!(group = %cx.group(), "went back to the long beat"),
+                _ => {}
+            }
             self.traffic = (0, now);
         }
     }

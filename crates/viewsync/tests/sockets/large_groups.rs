@@ -1,4 +1,4 @@
-//! A busy group of ten or more, whose servers leave their sockets unread between passes.
+//! A busy group of ten or more, whose waves go through relays.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use crate::harness::*;
 
 const NAMES: [&str; 10] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"];
 
-/// Has every replica send these messages one after another, so that passes follow each other closely.
+/// Has every replica send these messages one after another, so that waves follow each other closely.
 async fn chatter(replicas: &[Replica], numbers: std::ops::Range<u64>) {
     let mut senders = JoinSet::new();
     for replica in replicas {
@@ -25,7 +25,7 @@ async fn chatter(replicas: &[Replica], numbers: std::ops::Range<u64>) {
 }
 
 #[tokio::test]
-async fn no_socket_is_left_unread_or_unwritten_as_naps_begin_and_end() {
+async fn no_socket_is_left_unread_or_unwritten_as_traffic_comes_and_goes() {
     for cluster in [Cluster::of(&NAMES), Cluster::of(&NAMES).with_tls()] {
         let mut cluster = cluster.with_settings(30_000, 64);
         let replicas: [Replica; 10] = cluster.form().await;
@@ -47,7 +47,7 @@ async fn no_socket_is_left_unread_or_unwritten_as_naps_begin_and_end() {
 }
 
 #[tokio::test]
-async fn a_socket_that_is_closed_during_naps_is_noticed() {
+async fn a_socket_that_is_closed_under_load_is_noticed() {
     for cluster in [Cluster::of(&NAMES), Cluster::of(&NAMES).with_tls()] {
         // Silence alone would take longer than the test may.
         let mut cluster = cluster.with_settings(600_000, 64);
