@@ -13,7 +13,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from . import plans, report
-from .judge import audit, paths, rows
+from .judge import audit, heavy, paths
 from .judge import folder as judges
 from .judge.verdict import Verdict
 
@@ -105,8 +105,8 @@ def _shortfalls(verdicts: dict[str, dict[str, Verdict]], run: dict, whole: bool)
         ]
         lasting = {w: v for w, v in verdicts["no-creep"].items() if not plans.find("full", w).spares_nobody}
         found += [f"no process of {w} lived long" for w, v in lasting.items() if not v.checked]
-        for where, verdict in verdicts["over-rows"].items():
-            found += [f"{where} met too few over rows: {kind}" for kind in rows.lacking(verdict)]
+        for where, verdict in verdicts["heavy-traffic"].items():
+            found += [f"{where} met too few in heavy traffic: {kind}" for kind in heavy.lacking(verdict)]
         found += [f"{name} left out too many" for name, t in totals.items() if paths.too_many_left_out(t)]
         if totals["probes"].figures["faults"] < FULL_FAULTS or run["seconds"] < SECONDS["full"]:
             found.append("it had too few faults, or ended early")

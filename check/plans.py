@@ -24,7 +24,7 @@ class Plan:
     groups: tuple[Group, ...]
     rate: float  # sends a second by each member, or requests a second to each cache server
     budget_mib: int = 8  # small, so that a flood reaches it
-    padding: int = 0  # bytes added to the average message, on narrow links, so that senders turn to the rows
+    padding: int = 0  # bytes added to the average message, on narrow links, so that the beat is short
     bouts: tuple[str, ...] = ()  # if any are named, only these are played
     without: tuple[str, ...] = ()  # bouts that are not played
     spares: tuple[str, ...] = ()  # servers that start on no roster

@@ -1,4 +1,4 @@
-"""Which route each sender of a large view took. Clients cannot tell, so this is the servers' word, from their logs."""
+"""Which beat each member of a large view kept. Clients cannot tell, so this is the servers' word, from their logs."""
 
 import json
 from collections import Counter, defaultdict
@@ -8,14 +8,13 @@ from pathlib import Path
 
 from .plans import Group
 
-LOGGING = "info,viewsync_proto::group::spread::router=debug"
+LOGGING = "info,viewsync_proto::group::spread=debug"
 MARKS = {
-    b"turned to the rows, since the traffic is heavy": "heavy",
-    b"turned to the rows, since none of its chunks had become stable": "stalled",
-    b"went back to the hubs": "hubs",
-    b"installed a view": "new view",  # which begins over the hubs, without a word
+    b"took a short beat, since the traffic is heavy": "heavy",
+    b"stopped waiting for a late member": "stalled",
+    b"went back to the long beat": "light",
+    b"installed a view": "new view",  # which begins as light, without a word
 }
-OVER_ROWS = ("heavy", "stalled")
 
 
 class Routes:
@@ -45,8 +44,8 @@ class Routes:
 
     def usual(self, group: Group) -> str:
         latest = (
-            next((change for _, change, named in reversed(own) if named in (None, group.name)), None)
-            for own in self._catch_up().values()
+            next((change for _, change in reversed(own) if change != "stalled"), None)
+            for own in self.changes(group.name).values()
         )
-        over_rows = sum(change in OVER_ROWS for change in latest)
-        return "rows" if 2 * over_rows > len(group.roster) else "hubs"
+        heavy = sum(change == "heavy" for change in latest)
+        return "heavy" if 2 * heavy > len(group.roster) else "light"

@@ -34,10 +34,10 @@ during = [
     line
     for log in kept.glob(f"s{cut['far'][0]}-*/log")
     for line in log.read_text().splitlines()
-    if "source of a stream" in line or "went around a dead or slow path" in line
+    if "tried another relay" in line or "went around a dead or slow path" in line
     if began <= datetime.fromisoformat(line.split()[0].replace("Z", "+00:00")).timestamp() <= ended
 ]
-stayed_away = during and "turned to another source" in during[-1]
+stayed_away = during and "tried another relay" in during[-1]
 assert stayed_away or any("went around" in line for line in during), "the far end did not miss the path"
 END
 

@@ -77,7 +77,7 @@ class Bouts:
         self._losses = Losses()
         self._before = dict(self.fleet.groups)
         if self.fleet.plan.padding:
-            self._await_route("rows")
+            self._await_route("heavy")
         self.record.write("bout", name=bout.__name__, group=self.group.name)
         bout()
         self._undo_all()
@@ -150,7 +150,7 @@ class Bouts:
         self.record.write("watch", id=fault.id, began=began, **notes)
 
     def _by_age(self) -> list[str]:
-        """The group's servers, as often in any order as oldest first. The oldest are its coordinator and hubs."""
+        """The group's servers, as often in any order as oldest first. The oldest are its coordinator and shared roots."""
         servers = self.pick(len(self.group.roster))
         if self.rng.random() < 0.5:
             with suppress(redis.RedisError):
@@ -353,12 +353,12 @@ class Bouts:
             self.record.write("probe", name="drains", ok=not waiting, detail=f"no answers at {waiting}")
 
     def change_route(self) -> None:
-        """A fault just as the senders go back to the hubs, or turn to the rows."""
+        """A fault just as the senders go back to the long beat, or take a short one."""
         self._pad(0)
-        self._await_route("hubs")
+        self._await_route("light")
         if self.rng.random() < 0.5:
             self._pad(self.fleet.plan.padding)
-            self._await_route("rows")
+            self._await_route("heavy")
         self.rng.choice((self.kill, self.pause, self.partial))()
         self._pad(self.fleet.plan.padding)
 

@@ -12,11 +12,11 @@ from . import (
     advice,
     commits,
     errors,
+    heavy,
     keys,
     messages,
     operations,
     paths,
-    rows,
     servers,
     slow_links,
     stops,
@@ -69,12 +69,12 @@ def judge_group(plan: Plan, group: Group, folder: Path) -> dict[str, Verdict]:
     verdicts |= rule(operations.GROUP_JUDGES + stops.GROUP_JUDGES, history)
     history.timeline.lines["path"] = list(_changes_of_path(folder, history.timeline))
     verdicts |= rule(slow_links.JUDGES, history)
-    if plan.padding and len(group.roster) >= rows.SMALLEST:
+    if plan.padding and len(group.roster) >= heavy.SMALLEST:
         changes = {
             server: [(history.timeline.at(wall), change) for wall, change in own]
             for server, own in Routes(folder).changes(group.name).items()
         }
-        verdicts["over-rows"] = rows.count(history, changes)
+        verdicts["heavy-traffic"] = heavy.count(history, changes)
     return verdicts
 
 

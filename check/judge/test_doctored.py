@@ -4,7 +4,7 @@ import unittest
 
 from ..plans import Group, Plan
 from ..record import SECOND
-from . import advice, audit, errors, keys, messages, rows, servers, slow_links, views
+from . import advice, audit, errors, heavy, keys, messages, servers, slow_links, views
 from .history import History
 from .requests import Requests
 from .timeline import Timeline
@@ -301,7 +301,7 @@ class Doctored(Trial):
     def test_group(self):
         self.hold(group_record, judge_group, GROUP_CASES)
 
-    def test_only_faults_that_met_the_rows_are_counted(self):
+    def test_only_faults_that_met_heavy_traffic_are_counted(self):
         def count(sizes, *changes, senders="abcdef"):
             servers = "abcdefghijk"
             files = {
@@ -309,15 +309,15 @@ class Doctored(Trial):
                 for s in senders
             }
             history = History(GROUP, Timeline([fault(10, 1, "kill", "b"), line(20, "end")]), files)
-            return rows.count(history, {s: [(t * SECOND, what) for t, what in changes] for s in senders})
+            return heavy.count(history, {s: [(t * SECOND, what) for t, what in changes] for s in senders})
 
         self.assertEqual(count([11, 10, 11], (1.5, "heavy")).checked, 1)
         self.assertEqual(count([11], (1.5, "heavy"), senders="abcde").checked, 0)
         self.assertEqual(count([11], (0.5, "heavy")).checked, 0)  # an earlier member's word
         self.assertEqual(count([11, 9], (1.5, "heavy")).checked, 0)
-        self.assertEqual(count([11], (1.5, "heavy"), (5, "hubs"), (11, "heavy")).checked, 0)
+        self.assertEqual(count([11], (1.5, "heavy"), (5, "light"), (11, "heavy")).checked, 0)
         self.assertEqual(count([11, 11], (1.5, "heavy"), (2, "new view")).checked, 0)
-        self.assertIn("faults", rows.lacking(count([11])))
+        self.assertIn("faults", heavy.lacking(count([11])))
 
     def test_a_group_that_is_wholly_on_one_side_of_a_cut_needs_no_view_and_must_keep_its_majority(self):
         def is_broken(cut: str, *lines: dict) -> bool:
