@@ -121,7 +121,7 @@ pub(crate) const LONGEST_CARRYING_BEAT: Duration = Duration::from_micros(2500);
 /// For how long traffic is counted before the beat is set by it.
 pub(crate) const TRAFFIC_PERIOD: Duration = Duration::from_millis(40);
 /// How long before the end of a beat a sender posts what it has saved up.
-pub(crate) const POST_AHEAD: Duration = Duration::from_micros(1500);
+pub(crate) const POST_AHEAD: Duration = Duration::from_millis(1);
 /// How long the answer to a wave waits for the application to deliver it.
 pub(crate) const ANSWER_HELD_FOR: Duration = Duration::from_millis(1);
 /// A member has at least this long to answer a wave.
@@ -133,8 +133,10 @@ pub(crate) const LONGEST_RETRY: Duration = Duration::from_millis(500);
 pub(crate) const DETOUR_LASTS: Duration = Duration::from_secs(1);
 /// For how long after a root was last found late it is given no chunks.
 pub(crate) const ROOT_SHUNNED_FOR: Duration = Duration::from_millis(50);
-/// How often a member of a small view with traffic sees whether its paths are due a test.
-pub(crate) const PATH_REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a sender that shares waves in a small view tests its other paths.
+pub(crate) const PATH_REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// A root that nobody has answered allows for paths as thin as 40 KB a second.
+pub(crate) const THIN_PATH_TAKES_FOR_A_BYTE: Duration = Duration::from_micros(25);
 /// How often a shared root works out who is keeping it waiting.
 pub(crate) const AWAITED_REVIEW_INTERVAL: Duration = Duration::from_millis(3);
 /// How often a sender considers its share of the window.

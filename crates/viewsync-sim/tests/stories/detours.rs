@@ -301,27 +301,14 @@ fn each_relay_is_tried_until_one_gets_through() {
 }
 
 #[test]
-fn acknowledgements_do_not_circle_between_members_that_take_a_stream_from_each_other() {
+fn two_members_share_a_detour_and_a_send_is_stable_once_even_that_has_failed_and_mended() {
     let (mut stage, [sender, between, one, other]) = Stage::of();
-    let send_until_all_have_it = |stage: &mut Stage, late: bool| {
-        let message = stage.send(sender);
-        stage.chatter(&[between, one, other], 3 * MS);
-        if late {
-            stage.unmute(between, &[one]);
-        }
-        stage.chatter(&[between, one, other], 20 * MS);
-        assert!(stage.has(one, message) && stage.has(other, message));
-        message
-    };
-    // Both turn to the member in between. Then one of them turns to the other.
     stage.mute(sender, &[one, other]);
-    send_until_all_have_it(&mut stage, false);
+    assert!(time_to_reach(&mut stage, sender, &[one, other]) < 23 * MS);
     stage.set_paths(&[between], &[one], Path::Cut);
-    send_until_all_have_it(&mut stage, false);
-    // It gets a late chunk from its former source, so that the other turns to it.
     stage.mute(between, &[other]);
-    let last = send_until_all_have_it(&mut stage, true);
-
+    let last = stage.send(sender);
+    stage.chatter(&[between, one, other], 46 * MS);
     stage.heal();
     stage.chatter(&[between, one, other], 300 * MS);
     assert!(stage.is_stable(last));

@@ -693,7 +693,7 @@ fn a_learner_turns_from_a_hung_donor_that_cannot_be_evicted() {
         stage.set_pace(ranks[1], 0, NEVER);
         stage.start(c, Disk::Kept);
         stage.until_it(ranks[1], "began to feed a learner");
-        stage.until(|stage| stage.views()[2..].iter().any(|view| view.contains(&c)));
+        stage.until(|stage| stage.number_at(c).is_some());
         stage.send(c);
         stage.until_view_of(&[ranks[0], c]);
     }

@@ -15,7 +15,7 @@ use crate::wire::{Data, InView, Message};
 
 /// This much fills a frame. Nothing can be taken back from one, so on a thin path a larger one would hold up
 /// acknowledgements with chunks that have gone another way.
-const FRAME_BYTES: usize = 64 << 10;
+pub(super) const FRAME_BYTES: usize = 64 << 10;
 
 pub(super) struct Cursor {
     pub to: Rank,

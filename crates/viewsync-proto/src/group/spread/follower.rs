@@ -124,14 +124,14 @@ impl Follower {
         })
     }
 
-    /// Whether to answer now. An answer waits a moment for an application that `is_busy`, so that one says both
+    /// Whether to answer now. An answer waits a moment for an application that is busy, so that one says both
     /// "held" and "delivered".
     pub fn is_answer_due(
         &mut self,
         cx: &mut Context,
         view: &View,
         streams: &Streams,
-        is_busy: bool,
+        busy_since: Option<Time>,
     ) -> bool {
         let answered = self.tree.answered_by(self.awaited);
         let is_first = answered > self.answered;
@@ -147,16 +147,17 @@ impl Follower {
         if !is_wanted {
             return false;
         }
-        let since = *self.held_since.get_or_insert(cx.now);
+        let since = *self.held_since.get_or_insert(busy_since.unwrap_or(cx.now));
         let wait = if is_first { ANSWER_HELD_FOR } else { LONGEST_BEAT };
-        (!is_busy && !self.tree.has_more || cx.has_come(since + wait))
+        (busy_since.is_none() && !self.tree.has_more || cx.has_come(since + wait))
             && cursor::has_room(cx, view, self.to_parent.to)
     }
 
     /// Whether to post a send now. The first in each beat goes at once, and the rest together just before its end.
     pub fn is_post_due(&mut self, cx: &mut Context) -> bool {
         let beat = Duration::from_micros(self.tree.header.beat_micros.into());
-        let last_call = (self.wave_at + beat - POST_AHEAD).max(self.posted_at + POST_AHEAD);
+        let round = Duration::from_micros(self.tree.header.round_micros.into());
+        let last_call = (self.wave_at + beat - round - POST_AHEAD).max(self.posted_at + POST_AHEAD);
         !self.tree.header.is_followed
             && (!self.tree.posters().contains(self.me) || cx.has_come(last_call))
     }

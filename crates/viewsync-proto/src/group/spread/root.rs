@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::cursor::{self, Load};
+use super::cursor::{self, FRAME_BYTES, Load};
 use super::routes::{DIRECT_UP_TO, Routes};
 use super::tempo::Tempo;
 use super::tree::Tree;
@@ -11,7 +11,7 @@ use crate::group::stream::{Streams, Tally};
 use crate::ranks::{Rank, Ranks};
 use crate::settings::Delivery;
 use crate::time::Time;
-use crate::timing::{LONGEST_BEAT, LONGEST_CARRYING_BEAT};
+use crate::timing::{LONGEST_BEAT, LONGEST_CARRYING_BEAT, THIN_PATH_TAKES_FOR_A_BYTE};
 use crate::view::View;
 use crate::wire::{Agreed, Answer, Data, Header, Progress};
 
@@ -23,6 +23,8 @@ pub(super) struct Root {
     is_pressed: bool,
     /// The wave whose round is being timed.
     timed: Option<u64>,
+    /// Since when nobody at all has answered.
+    unanswered_since: Option<Time>,
     /// Until when it keeps to the beat, since it has lately carried the chunks of others.
     shared_until: Time,
     /// For each stream, the last commit that a wave has told of.
@@ -40,6 +42,7 @@ impl Root {
             tally: Tally::new(size),
             is_pressed: false,
             timed: None,
+            unanswered_since: None,
             shared_until: Time::default(),
             announced: vec![Streams::VIEW_CHUNK; size],
             told: vec![Default::default(); size],
@@ -85,6 +88,7 @@ impl Root {
                 .all(|(sender, it)| it.held.max(it.delivered) <= self.tree.last[sender])
             {
                 self.tally.record(ack);
+                self.unanswered_since = None;
                 self.routes.handle_answer(cx.now, ack.members, ack.stamp, tempo.patience(cx));
             }
         }
@@ -145,7 +149,14 @@ impl Root {
         // A sender that has not answered a wave may not have had the outcome that went with it.
         if is_wanted || self.routes.is_any_owing(self.tree.senders) || self.has_unstable(streams) {
             let patience = tempo.patience(cx);
-            let fails_at = self.routes.next_failure(patience);
+            let mut fails_at = self.routes.next_failure(patience);
+            if streams.len() > DIRECT_UP_TO
+                && let Some(since) = self.unanswered_since
+            {
+                // Its own paths may be thin, and to write a large chunk to everyone would clog them all.
+                let bytes = streams.lead_bytes(self.tree.root).saturating_sub(FRAME_BYTES);
+                fails_at = fails_at.max(since + THIN_PATH_TAKES_FOR_A_BYTE * bytes as u32);
+            }
             if cx.now >= fails_at {
                 self.routes.reroute(cx.now, patience);
                 return true;
@@ -170,13 +181,18 @@ impl Root {
     pub fn begin_wave(&mut self, now: Time, streams: &Streams, tempo: &Tempo, absent: Ranks) {
         let (me, tree) = (self.tree.root, &mut self.tree);
         let (stamp, posters) = (now.as_micros().max(tree.header.stamp + 1), tree.posters());
+        let is_shared = !(posters - Ranks::only(me)).is_empty();
+        if is_shared && now >= self.shared_until {
+            // Senders come here only when those ahead in rank have failed them.
+            self.routes.mark_late(Ranks::all(me));
+        }
         tree.pass_to(self.routes.begin_wave(now, stamp, absent).into_iter());
         tree.senders = tree.senders | posters;
         for sender in posters.iter() {
             tree.last[sender] = tree.posted[sender];
             self.tally.record_one(sender, Ranks::only(me), streams.progress(sender));
         }
-        let is_shared = !(posters - Ranks::only(me)).is_empty();
+
         if is_shared {
             self.shared_until = now + 4 * LONGEST_BEAT;
         }
@@ -192,6 +208,7 @@ impl Root {
         };
         (self.is_pressed, self.untold) = (false, Ranks::NONE);
         self.timed.get_or_insert(stamp);
+        self.unanswered_since.get_or_insert(now);
         for sender in self.tree.senders.iter() {
             self.told[sender] = self.outcome(streams, sender);
             self.announced[sender] = self.told[sender].0.committed.max(Streams::VIEW_CHUNK);

@@ -67,6 +67,10 @@ impl Routes {
         if self.is_minority(self.late) { self.late } else { Ranks::NONE }
     }
 
+    pub fn mark_late(&mut self, members: Ranks) {
+        self.late = self.late | members;
+    }
+
     pub fn is_any_owing(&self, members: Ranks) -> bool {
         !(self.owing & members).is_empty()
     }

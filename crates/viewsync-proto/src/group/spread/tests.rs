@@ -23,7 +23,7 @@ impl Scene {
         streams.agree(me, Agreed { committed: 1, stable: 1 });
         let (shares, spread) =
             (Shares::new(rig.now, &streams, me), Spread::new(&rig.cx(), view, me));
-        let offer = Offer { has_sends: false, waiting_bytes: 0, is_busy: false };
+        let offer = Offer { has_sends: false, waiting_bytes: 0, busy_since: None };
         let mut scene = Scene { rig, streams, shares, spread, offer };
         (0..size).for_each(|from| scene.hear(from, Data::Greeted, &[]).unwrap());
         assert!(scene.poll().is_empty() && scene.rig.timer().is_none(), "an idle view is silent");
@@ -174,7 +174,7 @@ fn a_durable_relay_passes_a_wave_on_before_its_sync_and_answers_after_it() {
 #[test]
 fn an_answer_waits_for_a_busy_application_but_not_for_long() {
     let mut scene = Scene::of(3, B);
-    scene.offer.is_busy = true;
+    scene.offer.busy_since = Some(scene.rig.now);
     scene.hear(A, wave(2, &[], false), &[(A, 2)]).unwrap();
     assert_eq!([0, 1].map(|millis| scene.poll_after(millis).len()), [0, 1]);
 }
