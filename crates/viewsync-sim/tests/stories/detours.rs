@@ -304,7 +304,9 @@ fn each_relay_is_tried_until_one_gets_through() {
 fn two_members_share_a_detour_and_a_send_is_stable_once_even_that_has_failed_and_mended() {
     let (mut stage, [sender, between, one, other]) = Stage::of();
     stage.mute(sender, &[one, other]);
-    assert!(time_to_reach(&mut stage, sender, &[one, other]) < 23 * MS);
+    let first = stage.send(sender);
+    stage.chatter(&[between, one, other], 23 * MS);
+    assert!(stage.has(one, first) && stage.has(other, first));
     stage.set_paths(&[between], &[one], Path::Cut);
     stage.mute(between, &[other]);
     let last = stage.send(sender);

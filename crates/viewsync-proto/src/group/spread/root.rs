@@ -23,7 +23,7 @@ pub(super) struct Root {
     is_pressed: bool,
     /// The wave whose round is being timed.
     timed: Option<u64>,
-    /// Since when nobody at all has answered.
+    /// Since when nobody at all has been known to get one of its own chunks.
     unanswered_since: Option<Time>,
     /// Until when it keeps to the beat, since it has lately carried the chunks of others.
     shared_until: Time,
@@ -88,7 +88,9 @@ impl Root {
                 .all(|(sender, it)| it.held.max(it.delivered) <= self.tree.last[sender])
             {
                 self.tally.record(ack);
-                self.unanswered_since = None;
+                let (me, held) = (self.tree.root, self.held_by(from));
+                self.unanswered_since
+                    .take_if(|_| held > streams.agreed(me).committed || held == self.tree.last[me]);
                 self.routes.handle_answer(cx.now, ack.members, ack.stamp, tempo.patience(cx));
             }
         }
