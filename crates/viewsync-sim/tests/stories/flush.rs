@@ -221,7 +221,13 @@ fn of_two_accepted_values_the_one_with_the_higher_ballot_is_taken_up() {
 fn an_answer_to_an_earlier_barrier_does_not_confirm_a_later_one() {
     let (mut stage, [a, b, c]) = Stage::of();
 
-    // The quicker of the others answers the first barrier, and the asker is suspended before it hears that.
+    // A barrier asks whoever was quickest last time. That must not be the next coordinator.
+    stage.mute(b, &[a]);
+    stage.begin_barrier(a, 0).unwrap();
+    stage.until(|stage| stage.app(a, 0).unwrap().open_barriers() == 0);
+    stage.heal();
+
+    // The first barrier is answered, and the asker is suspended before it hears that.
     stage.begin_barrier(a, 0).unwrap();
     stage.wait(MS + MS / 2);
     stage.isolate(a);
@@ -232,7 +238,7 @@ fn an_answer_to_an_earlier_barrier_does_not_confirm_a_later_one() {
     stage.resume(a);
     stage.begin_barrier(a, 0).unwrap();
     assert_eq!(stage.app(a, 0).unwrap().open_barriers(), 2);
-    stage.unmute(b, &[a]);
+    stage.unmute(c, &[a]);
     stage.until(|stage| stage.app(a, 0).unwrap().open_barriers() < 2);
     assert_eq!(stage.app(a, 0).unwrap().open_barriers(), 1);
 }

@@ -25,6 +25,8 @@ pub(super) struct Root {
     timed: Option<u64>,
     /// Since when nobody at all has been known to get one of its own chunks.
     unanswered_since: Option<Time>,
+    /// When the chunk that last ended such a wait should have crossed another path like the first.
+    second_hop_by: Time,
     /// Until when it keeps to the beat, since it has lately carried the chunks of others.
     shared_until: Time,
     /// For each stream, the last commit that a wave has told of.
@@ -43,6 +45,7 @@ impl Root {
             is_pressed: false,
             timed: None,
             unanswered_since: None,
+            second_hop_by: Time::default(),
             shared_until: Time::default(),
             announced: vec![Streams::VIEW_CHUNK; size],
             told: vec![Default::default(); size],
@@ -89,8 +92,10 @@ impl Root {
             {
                 self.tally.record(ack);
                 let (me, held) = (self.tree.root, self.held_by(from));
-                self.unanswered_since
-                    .take_if(|_| held > streams.agreed(me).committed || held == self.tree.last[me]);
+                let has_crossed = held > streams.agreed(me).committed || held == self.tree.last[me];
+                if let Some(since) = self.unanswered_since.take_if(|_| has_crossed) {
+                    self.second_hop_by = cx.now + 2 * (cx.now - since);
+                }
                 self.routes.handle_answer(cx.now, ack.members, ack.stamp, tempo.patience(cx));
             }
         }
@@ -152,12 +157,12 @@ impl Root {
         if is_wanted || self.routes.is_any_owing(self.tree.senders) || self.has_unstable(streams) {
             let patience = tempo.patience(cx);
             let mut fails_at = self.routes.next_failure(patience);
-            if streams.len() > DIRECT_UP_TO
-                && let Some(since) = self.unanswered_since
-            {
+            if streams.len() > DIRECT_UP_TO && streams.lead_bytes(self.tree.root) > FRAME_BYTES {
                 // Its own paths may be thin, and to write a large chunk to everyone would clog them all.
-                let bytes = streams.lead_bytes(self.tree.root).saturating_sub(FRAME_BYTES);
-                fails_at = fails_at.max(since + THIN_PATH_TAKES_FOR_A_BYTE * bytes as u32);
+                let first_hop =
+                    THIN_PATH_TAKES_FOR_A_BYTE * streams.lead_bytes(self.tree.root) as u32;
+                fails_at = fails_at
+                    .max(self.unanswered_since.map_or(self.second_hop_by, |it| it + first_hop));
             }
             if cx.now >= fails_at {
                 self.routes.reroute(cx.now, patience);
