@@ -135,7 +135,7 @@ pub(crate) const DETOUR_LASTS: Duration = Duration::from_secs(1);
 pub(crate) const ROOT_SHUNNED_FOR: Duration = Duration::from_millis(50);
 /// How often a sender that shares waves in a small view tests its other paths.
 pub(crate) const PATH_REVIEW_INTERVAL: Duration = Duration::from_millis(500);
-/// A root that nobody has answered allows for paths as thin as 40 KB a second.
+/// A root whose large chunks have reached no majority allows for paths as thin as 40 KB a second.
 pub(crate) const THIN_PATH_TAKES_FOR_A_BYTE: Duration = Duration::from_micros(25);
 /// How often a shared root works out who is keeping it waiting.
 pub(crate) const AWAITED_REVIEW_INTERVAL: Duration = Duration::from_millis(3);

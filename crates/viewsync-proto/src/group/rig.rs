@@ -10,7 +10,7 @@ use crate::action::{Action, ConnectionId, GroupId};
 use crate::chunk::{Chunk, OpenChunk};
 use crate::link::Links;
 use crate::name::Name;
-use crate::ranks::{Rank, Ranks};
+use crate::ranks::Rank;
 use crate::settings::{Config, Settings};
 use crate::time::Time;
 use crate::timing::Timing;

@@ -5,7 +5,6 @@ use super::membership::Membership;
 use super::{Context, Group, Role, StartQuestion};
 use crate::name::Name;
 use crate::status::{GroupStatus, Need, Phase, Wait, Why};
-use crate::time::Time;
 use crate::timing::Timing;
 use crate::view::{Epoch, Member, View, ViewId};
 use crate::wire::{HeldState, Place, Reach, Stage, Standing, StateMark, Testimony};

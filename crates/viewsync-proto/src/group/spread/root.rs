@@ -23,10 +23,8 @@ pub(super) struct Root {
     is_pressed: bool,
     /// The wave whose round is being timed.
     timed: Option<u64>,
-    /// Since when nobody at all has been known to get one of its own chunks.
-    unanswered_since: Option<Time>,
-    /// When the chunk that last ended such a wait should have crossed another path like the first.
-    second_hop_by: Time,
+    /// The last of its own chunks that is committed, and since when the next has been in a wave.
+    uncommitted_since: Option<(u64, Time)>,
     /// Until when it keeps to the beat, since it has lately carried the chunks of others.
     shared_until: Time,
     /// For each stream, the last commit that a wave has told of.
@@ -44,8 +42,7 @@ impl Root {
             tally: Tally::new(size),
             is_pressed: false,
             timed: None,
-            unanswered_since: None,
-            second_hop_by: Time::default(),
+            uncommitted_since: None,
             shared_until: Time::default(),
             announced: vec![Streams::VIEW_CHUNK; size],
             told: vec![Default::default(); size],
@@ -91,11 +88,6 @@ impl Root {
                 .all(|(sender, it)| it.held.max(it.delivered) <= self.tree.last[sender])
             {
                 self.tally.record(ack);
-                let (me, held) = (self.tree.root, self.held_by(from));
-                let has_crossed = held > streams.agreed(me).committed || held == self.tree.last[me];
-                if let Some(since) = self.unanswered_since.take_if(|_| has_crossed) {
-                    self.second_hop_by = cx.now + 2 * (cx.now - since);
-                }
                 self.routes.handle_answer(cx.now, ack.members, ack.stamp, tempo.patience(cx));
             }
         }
@@ -156,14 +148,7 @@ impl Root {
         // A sender that has not answered a wave may not have had the outcome that went with it.
         if is_wanted || self.routes.is_any_owing(self.tree.senders) || self.has_unstable(streams) {
             let patience = tempo.patience(cx);
-            let mut fails_at = self.routes.next_failure(patience);
-            if streams.len() > DIRECT_UP_TO && streams.lead_bytes(self.tree.root) > FRAME_BYTES {
-                // Its own paths may be thin, and to write a large chunk to everyone would clog them all.
-                let first_hop =
-                    THIN_PATH_TAKES_FOR_A_BYTE * streams.lead_bytes(self.tree.root) as u32;
-                fails_at = fails_at
-                    .max(self.unanswered_since.map_or(self.second_hop_by, |it| it + first_hop));
-            }
+            let fails_at = self.routes.next_failure(patience).max(self.crossed_by(cx.now, streams));
             if cx.now >= fails_at {
                 self.routes.reroute(cx.now, patience);
                 return true;
@@ -182,6 +167,20 @@ impl Root {
             false => LONGEST_BEAT + cx.lateness().min(2 * LONGEST_BEAT),
         };
         is_wanted && (wait.is_zero() || cx.has_come(Time::from_micros(header.stamp) + wait))
+    }
+
+    /// When large chunks of its own should have reached a majority. No one relay can prevent that, so its own
+    /// paths may be thin, and to write the chunks to everyone would clog them all.
+    fn crossed_by(&mut self, now: Time, streams: &Streams) -> Time {
+        let (me, bytes) = (self.tree.root, streams.lead_bytes(self.tree.root));
+        let committed = streams.agreed(me).committed;
+        self.uncommitted_since.take_if(|it| it.0 != committed);
+        if streams.len() <= DIRECT_UP_TO || bytes <= FRAME_BYTES || committed >= self.tree.last[me]
+        {
+            return Time::default();
+        }
+        self.uncommitted_since.get_or_insert((committed, now)).1
+            + THIN_PATH_TAKES_FOR_A_BYTE * bytes as u32
     }
 
     /// The `absent` may not have installed the view.
@@ -215,7 +214,7 @@ impl Root {
         };
         (self.is_pressed, self.untold) = (false, Ranks::NONE);
         self.timed.get_or_insert(stamp);
-        self.unanswered_since.get_or_insert(now);
+
         for sender in self.tree.senders.iter() {
             self.told[sender] = self.outcome(streams, sender);
             self.announced[sender] = self.told[sender].0.committed.max(Streams::VIEW_CHUNK);
