@@ -54,3 +54,22 @@ A group of three, offered an open-loop load on 12 connections spread over its se
 
 600 servers with `--buyers any` at 10,000 a second, on the second build: one run had a steady p99 of 17 ms, 1,429 ms in its warm-up, and 396 ms during faults. **The other two had not finished after 110 s**, with every core busy.
 The machine's vCPUs waited 5 s for its host in the first, and 162 s and 199 s in those two. The changes to relays above came after this.
+
+Three runs of 48b911e0, which has those changes and others. Groups are durable unless it says otherwise, with their data directories in memory.
+
+| | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| three servers: p99 at 350,000 a second, in the last half second | 65 | 20 | 23 |
+| answered of 700,000 with no deadline | 412 | 476 | 449 |
+| answered in time of 1,500,000 with the deadline | 418 | 465 | 429 |
+| the same in memory | 536 | 565 | 471 |
+| 600 servers, `--buyers any`: p99 in the warm-up, steady, and during faults | **not finished in 80 s** | 331, 19, 168 | 328, 42, 235 |
+| most open files in the warm-up | | 229 | 227 |
+| vCPUs' wait for the host, in seconds | 39 | 4 | 55 |
+
+The group of three evicted nobody, and was answering all of 80,000 a second within a second. After the first half second its p99 was under 70 ms, well inside the deadline:
+a connection that stays behind has commands refused that have themselves waited less.
+
+**The fleet can still collapse when buyers ask any server.** It uses 25 of the 32 cores when it is well. In the run that failed, members logged 2,296 losses of touch, against 100 in the others.
+What began it was not traced. No deadline was set, and none would have helped if no connection had 16 KiB unanswered. Look first at the links between members: in a fleet of 100 that was overloaded on three cores,
+they went around "slow" paths 1,271 times, and each of those is another TLS handshake.
