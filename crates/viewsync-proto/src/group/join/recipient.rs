@@ -199,7 +199,7 @@ impl Recipient {
 impl Recipient {
     /// Goes only as fast as the learner receives, since each item is a copy.
     pub fn feed_earlier(&mut self) {
-        while self.feed.preamble_bytes() <= 2 * self.step_bytes + self.feed.largest_bytes()
+        while self.feed.preamble_bytes() <= 2 * self.step_bytes
             && let Some((sender, chunk)) = self.earlier.pop()
         {
             self.feed.push(Item::Earlier(sender, chunk).encode());
