@@ -50,6 +50,10 @@ impl Draft {
         Ok(())
     }
 
+    pub fn written_bytes(&self) -> u64 {
+        self.writer.get_ref().offset
+    }
+
     /// Syncs it, and renames it. The caller syncs the directory.
     pub fn finish_as(mut self, kind: &str) -> io::Result<()> {
         self.take_run()?.end(&mut self.writer)?;

@@ -124,6 +124,9 @@ fn a_group_with_no_room_refuses_writes_and_goes_on_once_there_is_room() {
         error.is_some_and(|it| it.contains("disk"))
     });
     eventually("a read", || client.say("EXISTS seat:0") == ":1");
+    eventually("status to say so", || {
+        sale.fleet.status().groups[0].health == viewsync_ops::Health::Failing
+    });
     // A new owner must take over with no room.
     sale.crash();
     (0..3).for_each(|server| sale.fleet.restart(server));

@@ -66,7 +66,7 @@ pub enum Health {
     NoPrimary,
     /// There is a primary, but a member's application refuses to serve.
     Halted,
-    /// There is a primary, but a member's application fails some of its requests.
+    /// There is a primary, but a member's application fails some of its requests, or full disks stop its sends.
     Failing,
     /// There is a primary, but something else may be serving the same data.
     Contested,
@@ -256,11 +256,19 @@ impl GroupOverview {
     /// What the application gives as the reason, if it is `halted` or `failing`.
     pub fn app_trouble(&self) -> Option<&str> {
         let mut members = self.servers.iter().filter(|server| server.in_view);
-        members.find_map(|server| match (self.health, &server.app) {
+        let of_apps = members.find_map(|server| match (self.health, &server.app) {
             (Health::Halted, AppState::Halted(reason))
             | (Health::Failing, AppState::Failing(reason)) => Some(reason.as_str()),
             _ => None,
-        })
+        });
+        let full = "it refuses sends, since its members' disks are full: make room on them";
+        of_apps.or(self.lacks_room().then_some(full))
+    }
+
+    /// Whether too few members have room for the rest to be left out.
+    fn lacks_room(&self) -> bool {
+        let is_full = |it: &&ServerInGroup| it.in_view && it.disk.is_some_and(|disk| disk.is_full);
+        self.has_primary && 2 * self.servers.iter().filter(is_full).count() >= self.members
     }
 
     fn judge(&self, primary: &[&GroupStatus]) -> Health {
@@ -275,7 +283,7 @@ impl GroupOverview {
             Health::NoPrimary
         } else if apps.iter().any(|app| matches!(app, AppState::Halted(_))) {
             Health::Halted
-        } else if apps.iter().any(|app| matches!(app, AppState::Failing(_))) {
+        } else if apps.iter().any(|app| matches!(app, AppState::Failing(_))) || self.lacks_room() {
             Health::Failing
         } else if !self.waiting_for.is_empty() {
             Health::HeldUp

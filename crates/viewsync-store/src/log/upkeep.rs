@@ -12,6 +12,8 @@ use crate::dir::File;
 use crate::files::Files;
 use crate::record_file::{Draft, Records};
 
+const FREED_AT_ONCE_BYTES: u64 = 8 << 20;
+
 /// What a log should have taken on the disk before it needs it.
 #[derive(Debug, Clone, Copy)]
 pub struct Room {
@@ -117,9 +119,13 @@ impl Upkeep {
         let (start, draft) = self.take_checkpoint()?;
         // They have not been needed since the last checkpoint.
         self.remove_spares()?;
+        let (files, is_large) = (&self.shared.files, draft.written_bytes() > FREED_AT_ONCE_BYTES);
+        let old = is_large.then(|| files.dir.edit(&files.name(CHECKPOINT)));
         draft.finish_as(CHECKPOINT)?;
         self.shared.or_fail(|| self.shared.files.dir.sync())?;
         self.start = start;
+        // After a failure, closing it frees the rest.
+        let _ = old.map(|file| free_by_steps(file?));
         Ok(())
     }
 
@@ -173,6 +179,12 @@ impl Upkeep {
         self.segments.insert(number);
         Ok(())
     }
+}
+
+/// To free a gibibyte at once holds up every sync on that disk.
+fn free_by_steps(mut file: Box<dyn File>) -> io::Result<()> {
+    let mut steps = (0..file.size()? / FREED_AT_ONCE_BYTES).rev();
+    steps.try_for_each(|it| file.truncate(it * FREED_AT_ONCE_BYTES).and_then(|()| file.sync()))
 }
 
 /// Zeros are written, and not just allocated, or each commit would have the file's metadata to sync too.

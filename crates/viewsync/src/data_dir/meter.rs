@@ -13,6 +13,8 @@ pub struct DiskStatus {
     pub used_bytes: u64,
     /// What is left on the whole disk.
     pub free_bytes: u64,
+    /// Whether the log lacks its reserve of room.
+    pub is_full: bool,
     /// How often the log has been synced.
     pub syncs: u64,
     /// How long all those syncs took.
@@ -71,7 +73,7 @@ impl Meter {
 
     pub fn status(&self) -> DiskStatus {
         let recent_sync_micros = self.totals.recent_sync_micros.max(self.present_sync_micros());
-        DiskStatus { recent_sync_micros, ..self.totals }
+        DiskStatus { recent_sync_micros, is_full: self.shortage.is_some(), ..self.totals }
     }
 
     pub fn problem(&self) -> Option<String> {

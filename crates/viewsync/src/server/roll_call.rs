@@ -24,7 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use viewsync_proto::{
     AreRivals, Configuration, Epoch, GroupId, MAX_MESSAGE_BYTES, Name, Node, Note, ResumeQuestion,
-    SavedNote, StartQuestion,
+    SavedNote, StartQuestion, Time,
 };
 
 use super::NotesAtStart;
@@ -49,6 +49,9 @@ const MOST_AT_ONCE: usize = 16;
 const ANSWER_WITHIN: Duration = Duration::from_secs(30);
 /// How long a server that gives no answer is left before it is asked again.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// A group with saved states nearly always resumes. Until it has had time to, its servers in a large fleet do not
+/// also ask to start it anew, which would take a roll for each change in who answers.
+const RESUMING_TAKES: Duration = Duration::from_secs(10);
 /// How long a server goes by a roll that it has been sent.
 const ROLL_LASTS: Duration = Duration::from_secs(15);
 
@@ -368,9 +371,10 @@ impl RollCall {
                 is_wanted.notify_one();
             }
             last = roll.clone();
-            // A server that has just stopped must not hold up the next roll.
             sending.shutdown().await;
             sending.spawn(roll.send_out(channel.clone()));
+            // A server that has just stopped must not hold up the next roll for long.
+            let _ = timeout(LONGEST_REST, sending.join_next()).await;
             sleep(SHORTEST_REST).await;
         }
     }
@@ -448,6 +452,11 @@ impl RollCall {
                 return Some(Candidate { id, group, question: Question::Resume(it) });
             }
             let question = state.node.start_question(self.hold.now(), id)?;
+            let is_young = self.hold.now() < Time::default() + RESUMING_TAKES;
+            if is_young && question.neighbours.len() > MOST_AT_ONCE && state.node.has_saved(&group)
+            {
+                return None;
+            }
             let noted = notes.get(&group).and_then(SavedNote::legible).cloned();
             Some(Candidate { id, group, question: Question::Start(question, noted) })
         });
