@@ -34,6 +34,11 @@ Redis with `WAIT` had a ceiling of 300,000 and a p50 of 0.37. The aims of twice 
 The yardstick's judge, three runs side by side on the second column's build (13 s of waiting for the host), held but for one limit. A frozen member at stable made the longest wait 254 to 318 ms, against 250.
 That is the eviction: the wait is the same whether or not the frozen member is the owner.
 
+## Checkpoints
+
+A snapshot's parts were at first made on the thread that serves requests, one between any two turns. In a durable group of a million keys that took about a quarter of all CPU time, nearly all of it waiting for memory. They are now made on another thread.
+Three servers and the generator shared three cores of a busy machine, at 30,000 requests a second. The p99 was 50 and 79 ms before, and 52 and 27 after, so the gain is not proven. It has not been timed with cores to spare.
+
 ## What the simulator found
 
 The replica rides on the simulated application, inside its messages and snapshots. That took a few hooks, where a second kind of application would have needed its own nemesis, operator and oracles.
