@@ -37,11 +37,11 @@ enum Test {
         #[arg(long, conflicts_with = "cold")]
         atomic: bool,
         // Gains: shows a replaced owner that answers reads, which a write ahead of them would hold up. Off
-        // because that owner then gets no writes. Turn it on after a change to reads. See
+        // because it tests few writes. Turn it on after a change to reads. See
         // journal/2027-01-08-the-cache-from-outside.md.
-        /// Send only reads to the server that is being harmed
+        /// Seldom write, so that an owner often has no write under way when it is harmed
         #[arg(long, conflicts_with_all = ["cold", "atomic"])]
-        read_victim: bool,
+        mostly_reads: bool,
         #[command(flatten)]
         args: Args,
     },
@@ -102,8 +102,8 @@ fn main() -> anyhow::Result<()> {
         Test::Sale(args) => (args, Clients::Sale),
         Test::Checkout(args) => (args, Clients::Checkout),
         Test::History { atomic: true, args, .. } => (args, Clients::History(Workload::Atomic)),
-        Test::History { read_victim: true, args, .. } => {
-            (args, Clients::History(Workload::ReadVictim))
+        Test::History { mostly_reads: true, args, .. } => {
+            (args, Clients::History(Workload::MostlyReads))
         }
         Test::History { args, .. } if args.cold => (args, Clients::History(Workload::Cold)),
         Test::History { args, .. } => (args, Clients::History(Workload::Plain)),
@@ -145,7 +145,7 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
         Clients::History(workload) => {
             let (load, path) =
                 (load(history::FRONT_ENDS, history::PATIENCE), args.dir.join("history.jsonl"));
-            history::run(&load, args.seed, workload, &victim, &path, faults).await?;
+            history::run(&load, args.seed, workload, &path, faults).await?;
         }
     }
     cluster.until_whole().await

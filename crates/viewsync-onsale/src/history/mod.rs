@@ -12,10 +12,8 @@ use redis::Value;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use crate::faults::Victim;
 use crate::front_end::{FrontEnd, Response};
 use crate::load::Load;
-use crate::network::HOSTS;
 
 /// Enough that a read is seldom kept from a stalled server by the writes ahead of it in a pipeline.
 pub const FRONT_ENDS: usize = 64;
@@ -23,6 +21,8 @@ pub const FRONT_ENDS: usize = 64;
 pub const PATIENCE: Duration = Duration::from_secs(15);
 
 const KEYS: usize = 1000;
+/// With mostly reads, only one operation in this many may write, and there are as few keys.
+const FEW: usize = 30;
 /// The search is exponential in how many operations on one key overlap, as they do in a stall. A
 /// key that reaches this many is retired, and a new one takes its place.
 const MAX_OVERLAP: usize = 16;
@@ -42,8 +42,7 @@ pub enum Workload {
     Plain,
     Cold,
     Atomic,
-    /// As `Plain`, but no write is sent to the server that is being harmed.
-    ReadVictim,
+    MostlyReads,
 }
 
 /// A key in use. Each operation in flight holds a clone of its name.
@@ -111,20 +110,17 @@ async fn perform(
     via: Arc<FrontEnd>,
     key: String,
     commands: Vec<Vec<String>>,
-    only_read: Option<Victim>,
     began: Instant,
 ) -> Option<Operation> {
     let call_ns = began.elapsed().as_nanos();
+    let (server, response) = via.route_by(&key, |host| send(&via, host, &commands)).await;
     let is_read = matches!(&*commands[0][0], "GET" | "MGET");
-    let shunned = only_read.filter(|_| !is_read).map(|victim| victim.get());
-    let divert = |host| if Some(host) == shunned { (host + 1) % HOSTS } else { host };
-    let (chosen, response) = via.route_by(&key, |host| send(&via, divert(host), &commands)).await;
     let (return_ns, replies) = match response {
         Ok(reply) => (Some(began.elapsed().as_nanos()), flatten(reply?)),
         Err(failure) if failure.is_definite() || is_read => return None,
         Err(_) => (None, Vec::new()),
     };
-    Some(Operation { server: divert(chosen), key, commands, call_ns, return_ns, replies })
+    Some(Operation { server, key, commands, call_ns, return_ns, replies })
 }
 
 /// `None` if a transaction was not run, since its watched key changed or could not be read.
@@ -153,17 +149,20 @@ pub async fn run(
     load: &Load,
     seed: u64,
     workload: Workload,
-    aim: &Victim,
     path: &Path,
     faults: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     let (mut random, began) = (fastrand::Rng::with_seed(seed), Instant::now());
     let mut results = Vec::new();
-    let mut keys = vec![Key::default(); KEYS];
+    let key_count = if matches!(workload, Workload::MostlyReads) { FEW } else { KEYS };
+    let mut keys = vec![Key::default(); key_count];
     let start = |via, number, _| {
-        let key = keys[random.usize(..KEYS)].take(number);
+        let key = keys[random.usize(..key_count)].take(number);
         let (name, commands) = match workload {
-            Workload::Plain | Workload::ReadVictim => {
+            Workload::MostlyReads if random.usize(..FEW) > 0 => {
+                (key.to_string(), vec![words(format!("GET {key}"))])
+            }
+            Workload::Plain | Workload::MostlyReads => {
                 (key.to_string(), vec![choose_command(&mut random, &key, number)])
             }
             Workload::Atomic => (key.to_string(), atomic::choose(&mut random, &key, number)),
@@ -172,10 +171,9 @@ pub async fn run(
                 (command[1].clone(), vec![command])
             }
         };
-        let only_read = matches!(workload, Workload::ReadVictim).then(|| aim.clone());
         async move {
             let _in_flight = key;
-            perform(via, name, commands, only_read, began).await
+            perform(via, name, commands, began).await
         }
     };
     // The history is kept even if the servers do not recover.
