@@ -42,7 +42,7 @@ Each speaks of the code as it was then. Lock-step trees, the grid's rounds, evic
 - **Towards durable groups:** [the model](2027-01-08-modelling-restarts.md), [the log](2027-01-08-the-log.md)
 - **Refusals and assumptions:** [orders, moves and readiness](2027-01-08-refusing-what-cannot-be-known.md), [refills](2027-01-08-every-refill-names-its-halt.md), [what has no cure](2027-01-08-assumptions-not-cures.md)
 - **The world around a server:** [wrong clocks](2027-01-08-the-groups-time.md), [logs and files that block](2027-01-08-nothing-blocks-a-server.md), [parsing](2027-01-08-parsing-as-redis-does.md), [rollouts](2027-01-08-rollouts.md), [CI](2027-01-08-ci-in-lanes.md)
-- **Redis's commands and scripts:** [the engine](2027-01-08-engine.md)
+- **Redis's commands and scripts:** [the engine](2027-01-08-engine.md), [the cache from outside](2027-01-08-the-cache-from-outside.md)
 
 ## Bugs
 

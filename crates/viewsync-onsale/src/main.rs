@@ -1,5 +1,5 @@
 //! Puts viewsync-cache, or Redis Cluster, through kills, pauses and network cuts under load, and
-//! checks what its clients were told. `docs/cache.md` has the results and how to repeat them.
+//! checks what its clients were told. `docs/cache-testing.md` has the results and how to repeat them.
 //!
 //! It knows the servers only as processes and Redis ports, and needs `unshare`, `ip` and `nft`.
 
