@@ -22,6 +22,8 @@ With buyers at the owner, 20,000, 40,000 and 80,000 a second took 20.5, 24.6 and
 At 80,000 the machine was 11% idle. The kernel had 33%, of which 12 was waking and switching, the protocol 12, tokio 8, the library 6, the allocator 5, TLS 5, the router 2.7, the cache's glue 2.5, the engine 2.4, the replica 2.0 and `owners` 1.3.
 During the faults, 87 attempts at unharmed servers took over a second with buyers at the owner, and 425 with buyers at the event's servers. That was not traced.
 
+**The overload runs and the figure on disk were not made on 32 cores.** On two cores shared with the buyers, a debug build of three servers with a deadline of 100 ms was offered 600,000 a second for 3 s. It answered 175,000 a second in time. With two other fault tests on those cores, and durable groups, it answered 3,000. Neither run misled a buyer or evicted a server.
+
 A lone group of three had a p99 of 1.1, 2.2, 3.7, 28 and 415 ms at 10,000, 200,000, 350,000, 500,000 and 700,000 a second.
 
 ## The checkout
@@ -31,6 +33,7 @@ I first had `buy` answer `lapsed` and write nothing. But a buyer who times out l
 **The first run of 100 faults at stable failed:** a buyer had no answer in a minute. It was a debug build on two cores, which it shared with a compiler. From about the 46th fault the servers were starved.
 On one core at twice the rate it happens within a minute, and a profile shows the buyers and the owners sharing the core, with nothing out of proportion. That is the known retry storm, and by default there is now no deadline to end it.
 That run ended before it judged the seats. The checkout now counts such buyers and goes on.
+The same run passed on a later build, with durable groups, while the whole of CI had just started on the machine. Nothing was done about the storm, so that is no cure. A killed server then took up to 9.8 s to be back in all its groups, which was not traced. The run at committed passed the first time, before groups were durable.
 
 ## Planted mistakes
 
@@ -54,4 +57,16 @@ Faults used to hit any server, since each owned keys. They now aim at owners. At
 
 ## Redis's own tests
 
-SUITE
+Sixteen files of Redis 8.8.0's suite were run against three cache servers, with `--singledb --ignore-encoding --durable`, and without the tests that need `DEBUG`, replication, saving or a memory limit by their tags. None of it is kept here.
+In a scratch copy, `CONFIG` was answered on the client's side (but for keyspace events), as were `FUNCTION FLUSH` and any `INFO` or `MEMORY` outside a test. Reads were given a timeout, and the half of the scripting tests that uses functions was left out.
+
+Redis itself passes 1,464. A test counts as one for our commands if, against Redis, it sent only commands that the cache has, or `CONFIG`. That leaves 1,218. The others mostly block, or expire single fields.
+
+| | of 1,218 | of all 1,464 |
+| --- | --- | --- |
+| at first | 1,006 | 1,014 |
+| with `DIGEST`, `IFDEQ`, `MSETEX`, bits, `HGETDEL` and `AGGREGATE COUNT` in the engine (83), and the router's changes to tracking (6) | 1,095 | 1,103 |
+
+Two more would pass if an error about a string's size had Redis's words, which would make 90% and help nobody. What would help is `NOLOOP`, and keyspace events for each command. Those need a decision to say which client and which command made an edit.
+
+The random commands found one mistake in the new commands: a `SETBIT` that changed nothing stopped a transaction that watched its key.
