@@ -33,11 +33,11 @@ Idle cost, with a fifth of `fleet-idle` on three cores of a busy machine, one ru
 
 | condition | values | a998bdcd | now |
 | --- | --- | --- | --- |
-| every round trip, ms | 2 / 300 / 500 / 600 / 750 / 1000 | 0.5 / 3.1 / 4.8 / 6.0 / 7.3 (2) / none | 0.8 / 2.7 / 4.0 / 4.5 / 7.3 / none |
-| one member's round trip, ms | 400 / 500 / 600 / 750 / 1000 | 2.7 / 3.6 (12) / 4.2 (12) / none (24) / none | 2.8 / 3.3 / 4.0 / 4.7 / none |
-| every path, KB a second | 100 / 50 / 30 / 20 / 10 | 0.9 / 1.2 / 1.7 / 3.2 / none (6) | 1.1 / 1.7 / 1.9 / 3.4 / none (8) |
-| 3 ms of CPU in every, ms | 100 / 300 / 400 / 500 / 1000 | 3.5 / 4.8 / 6.8 / 10.5 / 18.0 | 2.5 / 3.6 / 4.8 / 5.5 / 11.0 (3) |
-| a quota, percent | 20 / 5 / 1 | 1.5 / 1.6 / 3.9 | 1.4 / 2.0 / 3.0 |
+| every round trip, ms | 2 / 300 / 500 / 600 / 750 / 1000 | 0.5 / 3.1 / 4.8 / 6.0 / 7.3 (2) / none | 0.8 / 2.7 / 4.2 / 4.7 / 7.3 / none |
+| one member's round trip, ms | 400 / 500 / 600 / 750 / 1000 | 2.7 / 3.6 (12) / 4.2 (12) / none (24) / none | 2.8 / 3.4 / 3.9 / 4.8 / none |
+| every path, KB a second | 100 / 50 / 30 / 20 / 10 | 0.9 / 1.2 / 1.7 / 3.2 / none (6) | 1.1 / 1.6 / 2.4 / 5.0 / none (15) |
+| 3 ms of CPU in every, ms | 100 / 300 / 400 / 500 / 1000 | 3.5 / 4.8 / 6.8 / 10.5 / 18.0 | 2.5 / 3.6 / 4.4 / 5.5 / 11.0 (5) |
+| a quota, percent | 20 / 5 / 1 | 1.5 / 1.6 / 3.9 | 2.1 / 2.0 / 3.0 |
 
 ## What failed, and wrong guesses
 
@@ -53,6 +53,9 @@ Idle cost, with a fifth of `fleet-idle` on three cores of a busy machine, one ru
 - **[One-way heartbeats](2027-01-08-one-timeout-heartbeats.patch)** broke seven stories, among them those of idle distant and congested members, which then measured no round trips. A slower ring keeps question and answer.
   Its price is that a group which has long been idle drops a silent member in 1.1 s, not 0.5. A send still finds it in 225 ms.
 - **The group of 128 was not only redialling.** Each server that had promised a founder also asked all 127 others for a standing that names all 128, five times a second. It now asks the founder alone.
+  With 90 servers on three cores, which is as many pairs for each core, `init` then succeeded and the view still collapsed, with 3,162 detours. Questions that slow down with the view's size, and no early seeks while starved, made it whole, with 17.
+  With 128 on three cores, leaving connections alone while over 40 peers are late took 3,756 detours to 353 and let `init` succeed. That view still drops healthy members. Each figure is one run.
+- **Servers that are starved alike do not measure it alike.** The root has the most timers, said first that it hardly ran, and was evicted. A laggard whose lateness is like the judge's own now counts as overload.
 
 ## Stories that changed
 
