@@ -73,9 +73,11 @@ class Disks:
         if disk in ("old", "recent"):
             shutil.copytree(self._folder / disk / server, self.data_dir(server))
         self.data_dir(server).mkdir(exist_ok=True)
-        damage = self._damage.pop(server, None)
+        return self.places(server) if self._damage.pop(server, None) in (None, "old") else []
+
+    def places(self, server: str) -> list[str]:
         files = [*self.data_dir(server).glob("*.saved"), *self.data_dir(server).glob("*.checkpoint")]
-        return [file.stem for file in files if damage in (None, "old")]
+        return [file.stem for file in files]
 
     def damage_saves(self, server: str, how: str, rng: random.Random) -> int:
         """What it has saved is "deleted", "truncated", "flipped", or "old" as on the recent copy. Counts the files."""

@@ -97,6 +97,7 @@ class Injector:
                     fleet.tell(server, "delay 0")
                 case "leave" | "kill-client":
                     self.await_exit(fleet.clients[server], server, fault)
+                    places[server] = fleet.disks.places(server)
                     fleet.start_client(server)
         do = AS_RECORDED.get(fault.kind, fault.kind)
         self._record.write(
