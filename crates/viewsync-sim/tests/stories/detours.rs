@@ -451,3 +451,19 @@ fn nobody_is_late_for_long_in_a_view_that_is_slow_all_over() {
     stage.chatter(&ranks[9..], 2 * SECOND);
     assert_eq!(repairs(&stage), before);
 }
+
+#[test]
+fn a_greeting_is_answered_with_the_wave_that_came_too_early() {
+    let (mut stage, [a, b, c, d]) = Stage::of();
+    stage.crash(d);
+    stage.until_it(a, "decided");
+    stage.mute(a, &[c]);
+    stage.mute(c, &[b]);
+    stage.wait(2 * MS);
+    let message = stage.send(b);
+    // By now the sender's retries are far apart.
+    stage.wait(90 * MS);
+    stage.heal();
+    stage.wait(6 * MS);
+    assert!(stage.has(c, message));
+}

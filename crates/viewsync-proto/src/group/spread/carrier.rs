@@ -58,7 +58,15 @@ impl Carrier {
         self.size > UNSHARED_UP_TO && self.company_until > now + CROWD * LONGEST_BEAT
     }
 
-    pub fn shun(&mut self, now: Time, late: Ranks) {
+    /// Only a shared root's word on those ahead of it counts. Under load anyone is late to someone, and if all the
+    /// shared roots were shunned, every sender would add waves of its own to that load.
+    pub fn handle_late(&mut self, now: Time, root: Rank, late: Ranks) {
+        if root < SHARED_ROOTS {
+            self.shun(now, late & Ranks::all(root));
+        }
+    }
+
+    fn shun(&mut self, now: Time, late: Ranks) {
         for root in (late & Ranks::all(SHARED_ROOTS)).iter() {
             self.shunned_until[root] = now + ROOT_SHUNNED_FOR;
         }

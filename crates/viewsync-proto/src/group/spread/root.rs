@@ -69,6 +69,11 @@ impl Root {
         self.tree.senders.iter().any(|it| streams.agreed(it).stable < self.tree.last[it])
     }
 
+    /// An answer is not late before the next wave is due.
+    fn patience(&self, cx: &Context, tempo: &Tempo) -> Duration {
+        tempo.patience(cx).max(Duration::from_micros(self.tree.header.beat_micros.into()))
+    }
+
     pub fn handle_answer(
         &mut self,
         cx: &Context,
@@ -88,7 +93,7 @@ impl Root {
                 .all(|(sender, it)| it.held.max(it.delivered) <= self.tree.last[sender])
             {
                 self.tally.record(ack);
-                self.routes.handle_answer(cx.now, ack.members, ack.stamp, tempo.patience(cx));
+                self.routes.handle_answer(cx.now, ack.members, ack.stamp, self.patience(cx, tempo));
             }
         }
         if let Some(stamp) = self.timed.take_if(|it| self.routes.has_majority_seen(*it)) {
@@ -147,7 +152,7 @@ impl Root {
         let is_wanted = has_sends || self.is_pressed || header.is_followed || !posters.is_empty();
         // A sender that has not answered a wave may not have had the outcome that went with it.
         if is_wanted || self.routes.is_any_owing(self.tree.senders) || self.has_unstable(streams) {
-            let patience = tempo.patience(cx);
+            let patience = self.patience(cx, tempo);
             let fails_at = self.routes.next_failure(patience).max(self.crossed_by(cx.now, streams));
             if cx.now >= fails_at {
                 self.routes.reroute(cx.now, patience);

@@ -66,6 +66,6 @@ impl Tempo {
     /// How long a member may take to answer a wave. Going around one costs frames, so this grows when
     /// processors are short.
     pub fn patience(&self, cx: &Context) -> Duration {
-        (3 * self.round).max(SHORTEST_PATIENCE) + (4 * cx.lateness()).min(cx.beat() / 2)
+        (3 * self.round).max(SHORTEST_PATIENCE) + (10 * cx.lateness()).min(cx.beat() / 2)
     }
 }
