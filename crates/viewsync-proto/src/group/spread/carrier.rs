@@ -58,11 +58,11 @@ impl Carrier {
         self.size > UNSHARED_UP_TO && self.company_until > now + CROWD * LONGEST_BEAT
     }
 
-    /// Only a shared root's word on those ahead of it counts. Under load anyone is late to someone, and if all the
-    /// shared roots were shunned, every sender would add waves of its own to that load.
+    /// Only this member's own waves count, and a shared root's word on those ahead of it. Under load anyone is late to
+    /// someone, and if even the last shared root were shunned, every sender would add waves of its own to that load.
     pub fn handle_late(&mut self, now: Time, root: Rank, late: Ranks) {
-        if root < SHARED_ROOTS {
-            self.shun(now, late & Ranks::all(root));
+        if root < SHARED_ROOTS || root == self.me {
+            self.shun(now, late & Ranks::all(root.min(SHARED_ROOTS - 1)));
         }
     }
 
