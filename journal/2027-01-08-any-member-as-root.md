@@ -16,7 +16,7 @@ Acknowledgements were n² a wave, and a light group took three beats to be stabl
 ## Wrong guesses
 
 - **That any wave's word on a late root could be trusted.** Under load all three shared roots were soon shunned, and every sender made its own waves. In `sixth` (100 servers, 8 shared cores, no LTO, single runs) p99 was 64 to 79 ms, with 4,790 members found late in one run.
-  With only a deputy's word counted, patience of at least a beat, and ten times the lateness in place of four, it was 20 to 28 ms and 1,627. The three were not timed apart. A sender's own finding must count too, or senders settle on a distant root.
+  With only a deputy's word counted, patience of at least a beat, and ten times the lateness in place of four, it was 20 to 28 ms and 1,627. The three were not timed apart. A sender's own finding must count too, or senders settle on a distant root. With that, one run on a busy machine had 38 ms.
 - **That one retry interval suits all members.** On a path of 80 ms the route changed before a gap could be filled, for ever. Each member's last answer now sets its own.
 - **That going around late relays is always harmless.** On thin paths the root wrote 1 MiB to everyone, and was evicted as silent. Two rules based on first answers failed. It now waits by size while nothing is committed.
 - **That idle paths do not matter.** Shared waves left most paths of a small view untested, and flushes met dead ones. Senders there now ping twice a second.
