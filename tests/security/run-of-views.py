@@ -35,7 +35,7 @@ def case():
         for _ in range(200):
             within = number(GROUP, digest("g"), 0, *view["id"])
             for last in range(last + 1, last + 1 + CHUNKS):
-                peer.send(within + bytes(8) + struct.pack("<BQI", rank, last, len(chunk)) + chunk)
+                peer.send(within + BARE_DATA + struct.pack("<BQI", rank, last, len(chunk)) + chunk)
             if not CONTROL:
                 view["id"][2] += 1
                 cut = [last if it == rank else 1 for it in range(2)]
