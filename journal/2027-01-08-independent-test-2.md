@@ -73,3 +73,5 @@ e909fbe3 and 13db84f2 are before the waves. 2eeaf2b5 is the waves just before th
 | 2eeaf2b5 | lives | 53 | | clean. Four needed `force`, as above |
 | 2eeaf2b5 | directed: a damaged disk, failing and greedy scripts, a restore that is cut short three times | | | the finds above |
 | 7801b725 | directed: full disks | | | both cures work |
+| 7801b725 | the shared promise check, seed 221015944 | 196 faults | 3,672,514 | 113 held, O13 not seen, 0 broken |
+| 7801b725 | storm, seed 14 | 10 | | clean |
