@@ -49,3 +49,24 @@ and the cache's queue, contact and load. The planted mistakes' patches and the o
 - **`large_writes_for_a_stuck_group...`** still fills the shared memory. The other changes to the cache's tests follow the single owner and Redis's wording.
 - The tests of several owners racing for room went with those owners. The tests of `owners` moved with their assertions.
 - **`heavy-traffic`** keeps the thresholds of `over-rows`, but has no full run yet. The security scripts follow the new formats. No existing scenario in `bench/scenarios` changed.
+
+## What was restored
+
+These were run, and the product was not changed. Where it misses an original figure, the looser test stays, and the original is an expected failure.
+
+| | passes | expected failure |
+| --- | --- | --- |
+| 3 | The modest connection, for 60 s | |
+| 4 | | The donor's story, with its figures. The donor slows down |
+| 5 | Slow learners, at 1 to 40 ms an event, in the old scene and with its limit on the eighth second. The stuck learner's story is renamed | `...could_never_keep_up` at 40 ms. Over all 8 s, senders get 0.73, 0.72 and 0.92 of their rate at its three paces, against 0.95 |
+| 11 | `no_decision_of_a_correct_owner...`, for the single owner | |
+| 12 | All five cases, and the era, as `a_loaded_state_keeps_its_halt_and_its_era...` | |
+| 13 | A send past a stuck root becomes stable. A cut relay has 20 ms with all sending. A lone sender rests for 40 ms. The view that is slow all over has its five pauses | Under 12 ms after heavy traffic: it takes exactly 12. A commit in 5 ms past a stuck root. No more repairs once a cut relay has been passed: there are five waits in 20 ms. No root blamed in the slow view's first 5 s: there are seven turns |
+
+The last two are the nearest equivalents, since the originals counted alarms and calls, which are gone.
+The slow view's story passes with its original lone sender, but that is its own root and cannot turn, so the test has three.
+
+## Still open
+
+- 1, 2, 6 to 10, 14, 16 and 17, and the other three tests of 11, were not attempted here.
+- 15 was tried. At 250 ms one way the distant member is still dropped, so that cannot be an ordinary test, and the expected failure is unchanged.

@@ -75,7 +75,7 @@ fn an_overloaded_fleet_refuses_no_modest_connection() {
     eventually("every group to be served", || modest.pipeline(reads()) == ["nil"; 8]);
     modest.transcript("CLIENT DEADLINE 1 => OK");
     let began = Instant::now();
-    while began.elapsed() < GENEROUS / 3 {
+    while began.elapsed() < GENEROUS {
         fleet.relays.iter().for_each(|relay| relay.set(State::Slow));
         let is_refused = modest.pipeline(reads()).iter().any(|reply| reply.starts_with("BUSY"));
         assert!(!is_refused, "a modest connection was refused");

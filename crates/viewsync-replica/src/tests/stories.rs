@@ -99,6 +99,54 @@ fn a_loss_halts_the_group_ends_every_watch_and_leaves_a_resent_batch_in_doubt() 
     assert_eq!([group.resume(), group.ask(exec)], ["+OK", "*-1"]);
 }
 
+/// Every view of an epoch repeats how that began, so a group that has been resumed must remember its epoch.
+#[test]
+fn a_loaded_state_keeps_its_halt_and_its_era_unless_there_is_a_new_loss() {
+    for (was_halted, later, origin, halts) in [
+        (false, false, Origin::MayHaveLost, false),
+        (true, false, Origin::MayHaveLost, true),
+        (false, true, Origin::NothingLost, false),
+        (true, true, Origin::NothingLost, true),
+        (false, true, Origin::MayHaveLost, true),
+    ] {
+        let mut group = Group::new();
+        group.lose_data();
+        if !was_halted {
+            assert_eq!(group.resume(), "+OK");
+        }
+        let (saved, era) = (group.snapshot(0), group.replicas[0].state.era.id());
+        if later {
+            group.view.id.epoch = Epoch { round: 9, nonce: 0 };
+        }
+        group.view.origin = origin;
+        group.restart_from(&saved);
+        assert_eq!(group.halts(), [halts; 3]);
+        for replica in &group.replicas {
+            assert_eq!(replica.state.era.id() == era, halts == was_halted);
+        }
+    }
+}
+
+/// The others halt if it does.
+#[test]
+fn no_decision_of_a_correct_owner_takes_its_group_beyond_the_limit() {
+    let (mut group, mut dice) = (Group::new(), fastrand::Rng::with_seed(1));
+    group.agree_on("1");
+    let mut refusals = 0;
+    for _ in 0..300 {
+        let commands = [(); 3].map(|()| match (dice.usize(1..50), dice.u8(..3)) {
+            (key, 0) => format!("DEL {key}"),
+            (key, _) => format!("SET {key} {}", "v".repeat(dice.usize(1..100_000))),
+        });
+        let tokens = commands.map(|it| group.submit(&group.batch([run(&it)])));
+        group.run(ALL);
+        refusals += tokens.iter().filter(|&&it| group.answer(it).starts_with("-OOM")).count();
+        assert_eq!(group.halts(), [false; 3]);
+        assert!(group.replicas.iter().all(|it| it.summary().memory_bytes <= 1 << 20));
+    }
+    assert!((1..300).contains(&refusals), "{refusals} writes met the limit");
+}
+
 #[test]
 fn a_loaded_state_halts_for_a_new_loss_and_not_again_for_an_old_one() {
     let mut group = Group::new();

@@ -7,7 +7,7 @@ use viewsync_proto::Delivery;
 use viewsync_sim::{Disk, Layout, MS, Mark, Micros, NEVER, Path, SECOND};
 
 use crate::stage::Stage;
-use crate::waves::{after_load, load};
+use crate::waves::{after_heavy_traffic, after_load, load};
 
 const LATE: Mark = "stopped waiting for a late member";
 const DETOUR: Mark = "tried another relay to a silent member";
@@ -203,16 +203,30 @@ fn a_last_message_or_its_answer_that_is_stuck_at_a_relay_goes_directly() {
     }
 }
 
-#[test]
-fn a_last_message_that_is_stuck_at_a_shared_root_goes_by_the_next() {
+fn commits_past_a_stuck_root_within(limit: Micros) {
     let (mut stage, ranks @ [root, .., sender]) = Stage::of::<14>();
     crowd(&mut stage, &ranks);
     stage.pause(root, false);
     let message = stage.send(sender);
     stage.until_it(sender, TURNED);
     assert!(!stage.is_committed(0, message));
-    stage.wait(8 * MS);
-    assert!(stage.is_committed(0, message));
+    stage.wait(limit);
+    assert!(stage.is_committed(0, message), "the commit is late");
+
+    stage.resume(root);
+    stage.wait(16 * MS);
+    assert!(stage.is_stable(message));
+}
+
+#[test]
+fn a_last_message_that_is_stuck_at_a_shared_root_goes_by_the_next() {
+    commits_past_a_stuck_root_within(8 * MS);
+}
+
+#[test]
+#[should_panic(expected = "the commit is late")]
+fn known_issue_a_turn_from_a_stuck_root_commits_within_five_hops() {
+    commits_past_a_stuck_root_within(5 * MS);
 }
 
 #[test]
@@ -442,14 +456,67 @@ fn senders_keep_away_from_a_distant_root_and_need_no_repair_once_it_is_near_agai
     assert_eq!(repairs(&stage), before);
 }
 
+/// Three members send while their root pauses so many times, and then every path becomes long.
+fn slow_all_over(pauses: usize) -> (Stage, [usize; 12]) {
+    let (mut stage, ranks @ [root, ..]) = Stage::of::<12>();
+    for _ in 0..pauses {
+        stage.pause(root, false);
+        stage.chatter(&ranks[9..], 150 * MS);
+        stage.resume(root);
+        stage.chatter(&ranks[9..], SECOND);
+    }
+    stage.set_paths(&ranks, &ranks, Path::Slow(40 * MS));
+    (stage, ranks)
+}
+
 #[test]
 fn nobody_is_late_for_long_in_a_view_that_is_slow_all_over() {
-    let (mut stage, ranks) = Stage::of::<12>();
-    stage.set_paths(&ranks, &ranks, Path::Slow(40 * MS));
+    for pauses in [0, 5] {
+        let (mut stage, ranks) = slow_all_over(pauses);
+        stage.chatter(&ranks[9..], 5 * SECOND);
+        let before = repairs(&stage);
+        stage.chatter(&ranks[9..], 2 * SECOND);
+        assert_eq!(repairs(&stage), before);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a healthy root is blamed")]
+fn known_issue_no_root_is_blamed_as_a_view_becomes_slow_all_over() {
+    let (mut stage, ranks) = slow_all_over(5);
+    let before = stage.count(TURNED);
     stage.chatter(&ranks[9..], 5 * SECOND);
+    assert_eq!(stage.count(TURNED), before, "a healthy root is blamed");
+}
+
+/// Everyone posts to rank 0, whose first relay is the last in rank. Returns the repairs that a second send needs.
+fn cut_off_in_a_busy_view(member: usize) -> [u64; 3] {
+    let (mut stage, ranks @ [sender, .., relay]) = after_heavy_traffic::<16>(Delivery::OnReceipt);
+    stage.chatter(&ranks, 20 * MS);
+    stage.set_paths(&[relay], &[ranks[member]], Path::Cut);
+    let first = stage.send(sender);
+    stage.chatter(&ranks, 20 * MS);
+    assert!(stage.has(ranks[member], first), "the detour is late for rank {member}");
+
     let before = repairs(&stage);
-    stage.chatter(&ranks[9..], 2 * SECOND);
-    assert_eq!(repairs(&stage), before);
+    let second = stage.send(sender);
+    stage.chatter(&ranks, 20 * MS);
+    assert!(stage.is_stable(second), "acknowledgements take the new way too");
+    std::array::from_fn(|it| repairs(&stage)[it] - before[it])
+}
+
+#[test]
+fn a_member_of_a_busy_view_that_is_cut_off_from_its_relay_is_reached_within_twenty_hops() {
+    for member in 1..15 {
+        let [_, detours, turns] = cut_off_in_a_busy_view(member);
+        assert_eq!([detours, turns], [0, 0]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is waited for again")]
+fn known_issue_a_member_that_is_cut_off_from_its_relay_is_waited_for_only_once() {
+    assert_eq!(cut_off_in_a_busy_view(3), [0; 3], "it is waited for again");
 }
 
 #[test]

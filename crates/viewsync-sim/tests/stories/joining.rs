@@ -96,6 +96,14 @@ fn outrun_a_learner(joiners_path: Micros, steps: usize) -> (Stage, [usize; 20]) 
 }
 
 #[test]
+#[should_panic(expected = "the learner's path sets the pace")]
+fn known_issue_a_donor_does_not_slow_down_for_a_learner_that_carries_little_of_the_traffic() {
+    let (stage, _) = outrun_a_learner(60 * MS, 300);
+    assert_eq!(stage.count(SLOWED_DOWN), 0, "the learner's path sets the pace");
+    assert!(stage.count("gave up on a learner") > 0);
+}
+
+#[test]
 fn a_learner_that_sets_the_pace_and_then_pauses_holds_up_stability_no_longer_than_a_member() {
     let (mut stage, [senders @ .., joiner]) = outrun_a_learner(20 * MS, 300);
     assert_eq!(stage.count(SLOWED_DOWN), 1);
@@ -310,32 +318,38 @@ fn a_donor_slows_down_far_enough_for_a_learner_with_a_smaller_budget() {
     rejoins_from_afar([64, 64, 4], 5 * MS, 5_000, MS);
 }
 
-/// Two members each send so much every millisecond, beside a distant learner that will never be ready.
-fn senders_keep_their_rate_beside_a_stuck_learner(bytes: usize) {
+/// Two members each send so much every millisecond, beside a distant learner whose application has this pace.
+fn senders_keep_their_rate_beside_a_learner(bytes: usize, pace: Micros) {
     let mut layout = Layout::plain(3, Delivery::OnReceipt);
     layout.servers.iter_mut().for_each(|server| server.group_budget_bytes = 4 << 20);
     let (mut stage, everyone) = Stage::from::<3>(Layout { spill_records: Some(100_000), ..layout });
     stage.set_paths(&everyone, &[2], Path::Slow(40 * MS));
     stage.restart(2, Disk::Kept);
-    stage.set_pace(2, 0, NEVER);
+    stage.set_pace(2, 0, pace);
     let mut accepted = [0; 8];
     for millisecond in 0..8_000 {
         let sends = [0, 1].map(|sender| stage.send_bytes(sender, bytes, false));
         accepted[millisecond / 1_000] += sends.iter().flatten().count();
         stage.wait(MS);
     }
-    assert!(accepted[7] >= 1_900, "senders do not wait for a learner that is stuck: {accepted:?}");
+    assert!(accepted[7] >= 1_900, "the senders are slowed to {accepted:?} at {pace} µs");
 }
 
 #[test]
 fn a_learner_whose_application_is_stuck_does_not_slow_the_senders() {
-    senders_keep_their_rate_beside_a_stuck_learner(2_000);
+    senders_keep_their_rate_beside_a_learner(2_000, NEVER);
 }
 
-/// It must not, although its path carries less than the traffic.
 #[test]
-fn a_stuck_learner_slows_the_senders_to_what_its_path_carries() {
-    senders_keep_their_rate_beside_a_stuck_learner(4_000);
+fn a_stuck_learner_does_not_slow_the_senders_to_what_its_path_carries() {
+    senders_keep_their_rate_beside_a_learner(4_000, NEVER);
+}
+
+#[test]
+fn a_slow_learner_does_not_slow_the_senders_to_what_its_path_carries() {
+    for pace in [MS, 5 * MS, 10 * MS, 20 * MS, 40 * MS] {
+        senders_keep_their_rate_beside_a_learner(4_000, pace);
+    }
 }
 
 #[test]

@@ -84,14 +84,24 @@ fn senders_keep_their_rate_beside_a_joiner_whose_path_carries_next_to_nothing() 
     assert!(stage.count("gave up on a learner") > 0);
 }
 
-#[test]
-fn senders_keep_their_rate_beside_a_joiner_whose_application_could_never_keep_up() {
+fn senders_keep_their_rate_beside_a_slow_application(delay: Micros) {
     for pace in [20 * MS, 40 * MS, 200 * MS] {
-        let mut stage = begin::<3>(layout(3, 1, true), 0);
+        let mut stage = begin::<3>(layout(3, 1, true), delay);
         stage.set_pace(JOINER, 0, pace);
         let share = load(&mut stage, 4_000, 8 * SECOND);
-        assert!(share > 0.95, "{share} at {pace} µs");
+        assert!(share > 0.95, "the senders are slowed to {share} at {pace} µs");
     }
+}
+
+#[test]
+fn senders_keep_their_rate_beside_a_joiner_whose_application_could_never_keep_up() {
+    senders_keep_their_rate_beside_a_slow_application(0);
+}
+
+#[test]
+#[should_panic(expected = "the senders are slowed")]
+fn known_issue_senders_keep_their_rate_beside_a_distant_joiner_that_could_never_keep_up() {
+    senders_keep_their_rate_beside_a_slow_application(40 * MS);
 }
 
 #[test]

@@ -24,6 +24,17 @@ pub fn after_load(delivery: Delivery) -> (Stage, [usize; 14]) {
     (stage, ranks)
 }
 
+/// A group at rest, just after all of its members have sent 40 MB a second between them.
+pub fn after_heavy_traffic<const N: usize>(delivery: Delivery) -> (Stage, [usize; N]) {
+    let (mut stage, ranks) = Stage::with(delivery);
+    for turn in 0..300 {
+        stage.send_bytes(ranks[turn % N], 40_000, false).unwrap();
+        stage.wait(MS);
+    }
+    stage.wait(40 * MS);
+    (stage, ranks)
+}
+
 /// The longest that any of a burst of light sends takes to become stable.
 fn slowest_send(stage: &mut Stage, senders: &[usize]) -> Micros {
     let (mut unstable, mut slowest) = (Vec::new(), 0);
@@ -137,5 +148,26 @@ fn a_busy_view_with_nothing_wrong_repairs_nothing() {
         stage.chatter(&ranks, 300 * MS);
         stage.wait(300 * MS);
         assert_eq!(repairs(&stage), before);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the burst is late")]
+fn known_issue_a_burst_after_heavy_traffic_is_stable_within_twelve_hops() {
+    let (mut stage, ranks) = after_heavy_traffic::<14>(Delivery::OnReceipt);
+    let slowest = slowest_send(&mut stage, &ranks);
+    assert!(slowest < 12 * MS, "the burst is late: {slowest} µs");
+}
+
+#[test]
+fn a_large_view_that_has_only_just_come_to_rest_wakes_for_any_one_sender() {
+    for delivery in [Delivery::OnReceipt, Delivery::Safe] {
+        for (mut stage, ranks) in [after_load(delivery), after_heavy_traffic(delivery)] {
+            for sender in ranks {
+                stage.wait(40 * MS);
+                let took = stage.time_to_stable(sender);
+                assert!(took < 20 * MS, "it wakes late: {took} µs for {delivery:?}");
+            }
+        }
     }
 }
