@@ -133,6 +133,8 @@ pub(crate) const LONGEST_RETRY: Duration = Duration::from_millis(500);
 pub(crate) const DETOUR_LASTS: Duration = Duration::from_secs(1);
 /// For how long after a root was last found late it is given no chunks.
 pub(crate) const ROOT_SHUNNED_FOR: Duration = Duration::from_millis(50);
+/// How long a late member is silent before others are asked for what it carried. That doubles with each question.
+pub(crate) const SALVAGE_AFTER: Duration = Duration::from_millis(16);
 /// How often a sender that shares waves in a small view tests its other paths.
 pub(crate) const PATH_REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// A root whose large chunks have reached no majority allows for paths as thin as 40 KB a second.

@@ -51,6 +51,34 @@ fn a_paused_member_of_a_large_view_holds_up_only_stability() {
     pause_each::<40>();
 }
 
+/// The root stalls between two writes of a wave, so that one member lacks what the rest hold.
+fn pause_in_mid_wave<const N: usize>() {
+    for (root, missed) in [(0, 1), (1, 0), (1, 2), (2, 1)] {
+        let (mut stage, members) = crate::detours::patient::<N>(Delivery::OnReceipt);
+        let (root, missed, view) = (members[root], members[missed], stage.view());
+        stage.mute(root, &[missed]);
+        let messages = [(); 4].map(|()| stage.send_bytes(root, 40_000, false).unwrap());
+        stage.wait(2 * MS);
+        stage.pause(root, false);
+        stage.wait(PROMPTLY);
+        let is_anywhere =
+            |&message: &_| members.iter().any(|&it| it != root && stage.has(it, message));
+        let spread = Vec::from_iter(messages.into_iter().filter(is_anywhere));
+        assert!(spread.len() > 2 && !stage.has(missed, spread[0]));
+
+        stage.send(missed);
+        stage.wait(3 * PROMPTLY);
+        assert!(spread.iter().all(|&message| stage.has(missed, message)));
+        assert_eq!(stage.view(), view);
+    }
+}
+
+#[test]
+fn what_a_paused_root_left_half_spread_reaches_the_rest() {
+    pause_in_mid_wave::<3>();
+    pause_in_mid_wave::<7>();
+}
+
 fn patient<const N: usize>() -> (Stage, [usize; N]) {
     Stage::from(Layout { timeouts: vec![10 * SECOND], ..Layout::plain(N, Delivery::Safe) })
 }

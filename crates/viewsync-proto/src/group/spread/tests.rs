@@ -113,6 +113,9 @@ fn a_frame_about_no_member_is_malformed() {
         (Data::Outcome(News::new(12, 2, Agreed::default(), 0)), &[]),
         (Data::Wave(Wave { root: B as u8, ..Wave::default() }), &[]),
         (wave(1, &[12], false), &[]),
+        (Data::Salvage { roots: Ranks::only(12), held: vec![1; 12] }, &[]),
+        (Data::Salvage { roots: Ranks::only(C), held: vec![] }, &[]),
+        (Data::Salvaged { news: vec![], unfinished: Ranks::only(12) }, &[]),
         (Data::Greeted, &[(12, 2)]),
         (Data::Greeted, &[(B, 2)]),
     ] {
