@@ -45,3 +45,20 @@ Scenarios were cut to 2 to 18 s, builds had 16 codegen units, and the new build 
 `sixth` writes 51,000 frames a second, which is the bare program's count, with 56,000 context switches on 6.9 cores. That is 120 µs for a wake-up without LTO, where bare code takes 50, and no function has 2% of the user time.
 So the fleet's limit of 20 cores needs cheaper wake-ups, or fewer through a longer beat when CPU is short. The beat is fixed, so a full machine sheds no load.
 In `hot-400k` the root and its relays each copy all the traffic five or six times, which the rows shared out. That is the likely cause of its loss, and is not proved. Two or three shared roots at once, with different relays, would be the next trial.
+
+## The whole scenarios, beside the first release
+
+9cd1684 and ebc78296 ran in turn, as release builds on 32 cores. The latter also has the new failure detector and the quicker flush, so no gain here is the waves' alone.
+It lacks [the repair after a silent root](2027-01-08-what-a-silent-root-left.md). Times are in ms. No run broke a promise or evicted a healthy member.
+
+| build | host wait, s | `hot-churn` p50, p99, p99.9 | stall | cores | `fleet-peak` p50, p99, p99.9 | stall | cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9cd1684 | 166 | 3.6, 11.1, 18.9 | 35 | 8.9 | 12.9, 80, 162 | 352 | 30.1 |
+| ebc78296 | 29 | 2.5, 3.9, 6.9 | 19 | 9.0 | 8.6, 40, 91 | 183 | 27.8 |
+| 9cd1684 | 11 | 2.4, 5.1, 8.8 | 20 | 11.7 | 10.4, 68, 114 | 293 | 30.1 |
+| ebc78296 | 7 | 2.5, 3.7, 6.7 | 17 | 9.0 | 7.4, 26, 61 | 129 | 28.1 |
+| 9cd1684 | 1 | 2.3, 4.2, 5.4 | 18 | 9.1 | 8.4, 45, 94 | 156 | 30.5 |
+| ebc78296 | 4 | 2.4, 3.4, 5.6 | 13 | 8.7 | 7.4, 26, 68 | 167 | 28.9 |
+| the harder limits | | p99.9 of 4 | 10 | about 8 | p99 of 15, p99.9 of 30 | 60 | 20 |
+
+**The main job's p99.9 has not moved beyond the noise.** Only the fleet's p99 and its cores gain more than the old build's range. Every limit in the last row is missed.
