@@ -75,3 +75,17 @@ e909fbe3 and 13db84f2 are before the waves. 2eeaf2b5 is the waves just before th
 | 7801b725 | directed: full disks | | | both cures work |
 | 7801b725 | the shared promise check, seed 221015944 | 196 faults | 3,672,514 | 113 held, O13 not seen, 0 broken |
 | 7801b725 | storm, seed 14 | 10 | | clean |
+
+## On 200f0c4c, by an author of the code
+
+The tester's last build was 7801b725, so these runs are not independent.
+
+| run | result |
+| --- | --- |
+| the shared promise check, seed 37749967 | 108 of 114, from one `one-primary` break in a view of two that resumed |
+| the shared cases A, B and E | pass |
+| `judge works`, and `fleet-idle` | hold; 0.64 cores |
+| `hot-impatient` | **73 ms against 60**, with `vcpu_wait_s` 246 |
+| fresh seeds | 25,000 durable and 30,000 plain, clean |
+| planted mistakes, 6,000 seeds each | 89 ran, and **16, 133, 137, 139 and 155 were missed** |
+| CI | passed here, and **failed once elsewhere**, in `reload_fails_while_most_of_the_old_roster_has_notes_from_before_the_move` |

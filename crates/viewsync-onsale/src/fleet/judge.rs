@@ -8,6 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::buyers::{Answer, Record, Seat};
 use super::machine::Usage;
+use super::outages::{self, Start};
 use super::plan::{OVERLOAD, Plan};
 use crate::front_end::FrontEnd;
 use crate::sale::{Buyer, GIVE_UP_AFTER, RETRY_AFTER, Told, Verdict};
@@ -17,8 +18,12 @@ const READS_AT_ONCE: usize = 64;
 
 /// Prints a report, and fails if any buyer was misled or left without an answer.
 pub async fn run(plan: &Plan, dir: &Path, reader: &FrontEnd) -> anyhow::Result<()> {
-    let (mut record, usages) = gather(plan, dir)?;
+    let (mut record, usages, starts) = gather(plan, dir)?;
     print_phases(plan, &mut record, usages);
+    let mut sales_s = vec![Vec::new(); plan.rosters[0].len()];
+    record.sales.sort_by(|one, other| one.1.total_cmp(&other.1));
+    record.sales.iter().for_each(|&(event, at_s)| sales_s[event].push(at_s));
+    outages::print(plan, starts, &sales_s);
 
     record.answers.sort_unstable_by_key(|answer| answer.seat);
     record.turned_away.sort_unstable();
@@ -92,9 +97,9 @@ fn print_phases(plan: &Plan, record: &mut Record, usages: Vec<Usage>) {
 }
 
 /// Adds up the records of all the machines.
-fn gather(plan: &Plan, dir: &Path) -> anyhow::Result<(Record, Vec<Usage>)> {
+fn gather(plan: &Plan, dir: &Path) -> anyhow::Result<(Record, Vec<Usage>, Vec<Start>)> {
     let mut usages = Vec::from_iter(plan.phases.iter().map(|_| Usage::default()));
-    let mut all = Record::new(plan.phases.len());
+    let (mut all, mut starts) = (Record::new(plan.phases.len()), Vec::new());
     for file in std::fs::read_dir(dir.join("records"))? {
         let file = file?;
         let bytes = std::fs::read(file.path())?;
@@ -106,11 +111,15 @@ fn gather(plan: &Plan, dir: &Path) -> anyhow::Result<(Record, Vec<Usage>)> {
                 usages[phase].open_files.extend(usage.open_files);
                 usages[phase].resident_mib.extend(usage.resident_mib);
             }
+        } else if file.file_name().as_encoded_bytes().starts_with(b"starts-") {
+            for start in serde_json::Deserializer::from_slice(&bytes).into_iter() {
+                starts.push(start?);
+            }
         } else {
             all.add(postcard::from_bytes(&bytes)?);
         }
     }
-    Ok((all, usages))
+    Ok((all, usages, starts))
 }
 
 /// Who has each of some seats of one event.

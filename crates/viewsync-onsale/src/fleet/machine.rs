@@ -60,10 +60,14 @@ impl<'a> Machine<'a> {
     }
 
     fn spawn(&mut self, server: usize) -> anyhow::Result<()> {
-        let mut command = Command::new(program("viewsync-cache")?);
-        command.args(["serve", "--name", &format!("s{server}")]).current_dir(&self.dir);
+        let (name, words) = match self.plan.options.floor {
+            None => ("viewsync-cache", ["serve", "--name", &format!("s{server}")]),
+            Some(_) => ("viewsync-onsale", ["fleet", "floor", &server.to_string()]),
+        };
+        let mut command = Command::new(program(name)?);
+        command.args(words).current_dir(&self.dir);
         let child = command.stderr(self.append_to(&format!("logs/s{server}.log"))?).spawn();
-        self.processes[server] = Some(child.context("cannot run viewsync-cache")?);
+        self.processes[server] = Some(child.with_context(|| format!("cannot run {name}"))?);
         Ok(())
     }
 
@@ -74,6 +78,10 @@ impl<'a> Machine<'a> {
     /// Does this machine's part of the plan, leaving out what was due before it started.
     pub fn follow_plan(&mut self, clock: Clock) -> anyhow::Result<()> {
         let (began_s, mut reload) = (clock.now_s(), None);
+        if began_s > 0.0 {
+            let mut starts = self.append_to(&format!("records/starts-{}", self.index))?;
+            writeln!(starts, "{}", serde_json::to_string(&(self.index, began_s))?)?;
+        }
         clock.sleep_until(0.0);
         self.usage();
         for (at_s, step) in self.steps() {

@@ -5,8 +5,10 @@
 
 mod buyers;
 mod clock;
+mod floor;
 mod judge;
 mod machine;
+mod outages;
 mod plan;
 
 use std::fs;
@@ -86,6 +88,9 @@ pub enum Command {
     },
     /// Read every seat, and hold that against all the machines' records, gathered in DIR/records
     Judge { dir: PathBuf },
+    /// Be one bare server of the fleet in this directory
+    #[command(hide = true)]
+    Floor { server: usize },
 }
 
 impl Command {
@@ -93,6 +98,7 @@ impl Command {
         match self {
             Command::Run { dir, data, options } => {
                 ensure!(options.hosts == ["127.0.0.1"], "`run` is for one machine");
+                ensure!(options.floor.is_none(), "--floor is for `write`, `serve` and `buy`");
                 network::enter_namespaces()?;
                 run_here(&dir, data, options)
             }
@@ -111,6 +117,10 @@ impl Command {
                 buy(&dir, &plan, Clock::starting_at(start), (index, of))
             }
             Command::Judge { dir } => judge(&dir, &Plan::load(&dir)?, &threads()?),
+            Command::Floor { server } => {
+                let dir = Path::new(".");
+                Ok(floor::serve(&Plan::load(dir)?, dir, server)?)
+            }
         }
     }
 }
@@ -174,6 +184,9 @@ fn judge(dir: &Path, plan: &Plan, threads: &Runtime) -> anyhow::Result<()> {
 fn front_end(dir: &Path, plan: &Plan) -> anyhow::Result<FrontEnd> {
     let addresses = (0..plan.servers()).map(|server| plan.address(server));
     let addresses = addresses.map(|(host, port)| (host.to_owned(), port)).collect();
+    if plan.options.floor.is_some() {
+        return Ok(FrontEnd::plain(addresses, sale::PATIENCE));
+    }
     FrontEnd::secure(addresses, &Fleet::load(dir.join("fleet.toml"))?, sale::PATIENCE)
 }
 

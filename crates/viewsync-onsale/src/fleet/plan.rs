@@ -19,7 +19,6 @@ const OVERLOAD_FACTOR: u32 = 3;
 const OVERLOAD_ENDS_IN_S: f64 = 2.0;
 /// A smaller fleet than this is one group.
 const FEWEST_FOR_SHAPE: u32 = 12;
-const FAULT_EVERY_S: f64 = 1.0;
 const FAULT_LASTS_S: f64 = 2.0;
 /// A group gets this long to take a member back before it loses another.
 const RECOVERY_S: f64 = 5.0;
@@ -35,12 +34,27 @@ pub struct Options {
     /// Which servers a buyer asks
     #[arg(long, value_enum, default_value_t = Buyers::Event)]
     pub buyers: Buyers,
+    /// The share of requests that claim a seat. The rest read one
+    #[arg(long, default_value_t = 50, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..=100))]
+    pub claims: u8,
+    /// The share of requests that the busiest event gets [default: as Zipf's law says]
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..100))]
+    pub busiest: Option<u8>,
     /// How long each rate is held with no faults
     #[arg(long, default_value_t = 10, value_name = "SECONDS")]
     pub steady: u32,
     /// How long servers are killed and frozen for. With 0, there is no roster edit either
     #[arg(long, default_value_t = 15, value_name = "SECONDS")]
     pub faults: u32,
+    /// The time from one fault to the next
+    #[arg(long, default_value_t = 1, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub fault_every: u32,
+    /// The kinds of fault, which take turns
+    #[arg(long, value_enum, default_value = "kill,freeze", value_delimiter = ',')]
+    pub harms: Vec<Harm>,
+    /// Run bare servers in place of the cache, whose rounds begin at least this far apart for each member. Needs --faults 0
+    #[arg(long, value_name = "MICROSECONDS")]
+    pub floor: Option<u64>,
     /// End with three times this many requests a second, from buyers who ask once more after a second, and then the first rate again
     #[arg(long, value_name = "CEILING", value_parser = clap::value_parser!(u32).range(1..100_000_000))]
     pub overload: Option<u32>,
@@ -79,7 +93,7 @@ pub struct Phase {
     pub span: Range<f64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
 pub enum Harm {
     Kill,
     Freeze,
@@ -108,10 +122,16 @@ impl Plan {
         ensure!(usize::from(options.base_port) + ports <= 1 << 16, "too few ports");
         let mut random = Rng::with_seed(options.seed);
         let all = Vec::from_iter(0..options.servers as usize);
-        let rosters = if has_shape { deal(&options, &mut random) } else { vec![all] };
+        let mut rosters = if has_shape { deal(&options, &mut random) } else { vec![all] };
+        if options.floor.is_some() {
+            let is_plain = options.faults == 0 && options.buyers == Buyers::Event;
+            ensure!(is_plain, "--floor needs --faults 0, and no --buyers");
+            put_distinct_servers_first(&mut rosters)?;
+        }
         let phases = phases(&options);
         let faults = phases.iter().find(|phase| phase.name == "faults");
-        let faults = faults.map_or(Vec::new(), |it| choose_faults(&rosters, &it.span, &mut random));
+        let faults = faults
+            .map_or(Vec::new(), |it| choose_faults(&options, &rosters, &it.span, &mut random));
         let edited = match has_shape {
             true => edit(&rosters, options.servers as usize, &mut random),
             false => rosters.clone(),
@@ -151,6 +171,9 @@ impl Plan {
 
     /// Where a load balancer would send a group's buyers. It learns of the edit only when that is over.
     pub fn roster_at(&self, group: usize, at_s: f64) -> &[usize] {
+        if self.options.floor.is_some() {
+            return &self.rosters[0][group][..1];
+        }
         &self.rosters[usize::from(self.edit().is_some_and(|edit| at_s >= edit.end))][group]
     }
 
@@ -210,6 +233,16 @@ fn deal(options: &Options, random: &mut Rng) -> Vec<Vec<usize>> {
     sizes.map(&mut roster_of).collect()
 }
 
+/// A bare server answers for one group at most. The smallest groups choose first.
+fn put_distinct_servers_first(rosters: &mut [Vec<usize>]) -> anyhow::Result<()> {
+    let mut taken = std::collections::BTreeSet::new();
+    for roster in rosters.iter_mut().rev() {
+        let free = roster.iter().position(|server| taken.insert(*server));
+        roster.swap(0, free.context("too few servers for --floor")?);
+    }
+    Ok(())
+}
+
 /// The busiest group has one server replaced, and the busiest group of three moves to other servers.
 fn edit(rosters: &[Vec<usize>], servers: usize, random: &mut Rng) -> Vec<Vec<usize>> {
     let mut edited = rosters.to_vec();
@@ -243,7 +276,12 @@ fn phases(options: &Options) -> Vec<Phase> {
 }
 
 /// Each fault is aimed at the busiest group that can bear one, so no group is short of two members.
-fn choose_faults(rosters: &[Vec<usize>], span: &Range<f64>, random: &mut Rng) -> Vec<Fault> {
+fn choose_faults(
+    options: &Options,
+    rosters: &[Vec<usize>],
+    span: &Range<f64>,
+    random: &mut Rng,
+) -> Vec<Fault> {
     let mut faults: Vec<Fault> = Vec::new();
     let mut at_s = span.start;
     while at_s + FAULT_LASTS_S + RECOVERY_S / 2.0 < span.end {
@@ -258,10 +296,10 @@ fn choose_faults(rosters: &[Vec<usize>], span: &Range<f64>, random: &mut Rng) ->
             random.choice(Vec::from_iter(roster.iter().filter(|it| !spared.contains(it))))
         });
         if let Some(&server) = victim {
-            let harm = [Harm::Kill, Harm::Freeze][faults.len() % 2];
+            let harm = options.harms[faults.len() % options.harms.len()];
             faults.push(Fault { harm, server, span: at_s..at_s + FAULT_LASTS_S });
         }
-        at_s += FAULT_EVERY_S;
+        at_s += f64::from(options.fault_every);
     }
     faults
 }

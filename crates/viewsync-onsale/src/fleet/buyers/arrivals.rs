@@ -1,7 +1,7 @@
 //! The load: buyers arrive at random, whether or not earlier ones have been answered.
 //!
-//! Events are as popular as Zipf's law says, and the largest groups have the most popular. Half of
-//! the requests claim a seat, and half look at one that was lately on sale. A fifth go to eight hot
+//! Events are as popular as Zipf's law says, and the largest groups have the most popular. Some
+//! requests claim a seat, and the rest look at one that was lately on sale. A fifth go to eight hot
 //! seats in each event, which change ten times a second. Which seats are on sale depends only on the
 //! time, so buyers on different machines race for the same ones.
 
@@ -38,15 +38,24 @@ pub struct Request {
     pub random: Rng,
 }
 
+fn weights(plan: &Plan) -> Vec<f64> {
+    let mut weights = Vec::from_iter((1..=plan.rosters[0].len()).map(|rank| 1.0 / rank as f64));
+    if let Some(percent) = plan.options.busiest.filter(|_| weights.len() > 1).map(f64::from) {
+        weights[0] = weights[1..].iter().sum::<f64>() * percent / (100.0 - percent);
+    }
+    weights
+}
+
 /// One part of the load: this `index` `of` so many.
 pub fn arrivals(plan: &Plan, index: u64, of: u64) -> impl Iterator<Item = Request> {
     let mut random = Rng::with_seed(plan.options.seed ^ (index + 1) << 32);
-    let mut total = 0.0;
-    let mut add = |rank| {
-        total += 1.0 / rank as f64;
+    let (weights, mut total) = (weights(plan), 0.0);
+    let mut add = |weight| {
+        total += weight;
         total
     };
-    let popularity: Vec<f64> = (1..=plan.rosters[0].len()).map(&mut add).collect();
+    let popularity: Vec<f64> = weights.iter().copied().map(&mut add).collect();
+    let claims = f64::from(plan.options.claims) / 100.0;
     let (mut phase, mut due_s) = (0, 0.0);
     (0..).map_while(move |count: u64| {
         due_s -= (1.0 - random.f64()).ln() * of as f64 / f64::from(plan.phases[phase].rate);
@@ -55,9 +64,9 @@ pub fn arrivals(plan: &Plan, index: u64, of: u64) -> impl Iterator<Item = Reques
         }
         let draw = random.f64() * total;
         let event = popularity.partition_point(|sum| *sum < draw);
-        // A new seat goes on sale for every two of the event's requests.
-        let newest = plan.requests_by(due_s) / ((event + 1) as f64 * total) / 2.0;
-        let is_claim = random.bool();
+        // A new seat goes on sale for each of the event's claims.
+        let newest = plan.requests_by(due_s) * weights[event] / total * claims;
+        let is_claim = random.f64() < claims;
         let number = match random.u8(..5) {
             0 => FIRST_HOT + (due_s * 10.0) as u64 * HOT_SEATS + random.u64(..HOT_SEATS),
             _ if is_claim => newest as u64 + random.u64(..100),

@@ -60,6 +60,8 @@ struct Crowd<'a> {
     resting: BTreeMap<(u64, u64), Waiting>,
     waiting: usize,
     sold: Sold,
+    /// By event, the tenth of a second in which it last had a sale.
+    last_sale: Vec<u64>,
     record: Record,
 }
 
@@ -89,6 +91,7 @@ pub fn run(
         resting: BTreeMap::new(),
         waiting: 0,
         sold: Sold::new(groups),
+        last_sale: vec![u64::MAX; groups],
         record: Record::new(plan.phases.len()),
     };
 
@@ -189,6 +192,13 @@ impl Crowd<'_> {
         all.push(micros(at_s - due_s) as u32);
         if let Some(phase) = self.plan.phases.iter().position(|it| it.span.contains(&at_s)) {
             self.record.phases[phase].answered_in_time += 1;
+        }
+        let tenth = (at_s * 10.0) as u64;
+        if buyer.is_some()
+            && holder.is_none()
+            && std::mem::replace(&mut self.last_sale[seat.event], tenth) != tenth
+        {
+            self.record.sales.push((seat.event, at_s));
         }
         match holder.or(buyer) {
             None => self.record.stale_reads += u64::from(waiting.was_sold),

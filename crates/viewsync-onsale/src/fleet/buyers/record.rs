@@ -13,6 +13,8 @@ pub struct Record {
     /// Buyers who left after nothing but errors that promise no effect.
     pub turned_away: Vec<Buyer>,
     pub phases: Vec<Waits>,
+    /// An event, and when a sale was confirmed: its first in each tenth of a second.
+    pub sales: Vec<(usize, f64)>,
     /// Reads that found a seat free after its sale had been confirmed to this part of the load.
     pub stale_reads: u64,
     pub unanswered: u64,
@@ -50,6 +52,7 @@ impl Record {
     pub fn add(&mut self, other: Record) {
         self.answers.extend(other.answers);
         self.turned_away.extend(other.turned_away);
+        self.sales.extend(other.sales);
         self.stale_reads += other.stale_reads;
         self.unanswered += other.unanswered;
         for (all, waits) in self.phases.iter_mut().zip(other.phases) {
