@@ -391,8 +391,7 @@ impl Client {
     pub async fn connect(&self, address: &str) -> Result<Box<dyn Stream>, RequestError> {
         let stream = connect(address).await?;
         let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
-        let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
-        let host = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
+        let host = ServerName::try_from(viewsync::host_of(address).unwrap_or(address).to_owned());
         match tls.connect(host.map_err(unreachable)?, stream).await {
             Ok(stream) => Ok(Box::new(stream)),
             Err(error) if !met_plaintext(&error) => Err(unreachable(error)),

@@ -39,6 +39,7 @@ fn every_mistake_is_reported_with_its_line_and_key() {
         ("\"b\"]", "\"b\"]\ndelivery = \"fast\"", "line 8: groups.seats.delivery: unknown variant"),
         ("groups.seats", "groups.\"../x\"", "line 6: groups.../x: \"../x\" is not a name"),
         ("cluster = \"tidewell\"", "", "missing field `cluster`"),
+        ("[servers.b]", "rack = ' '\n[servers.b]", "line 4: servers.a.rack: must be one line"),
         ("[servers.b]", "[servers.b", "line 4: "),
     ] {
         let error = Fleet::from_toml(&SMALL.replace(from, to)).unwrap_err().to_string();
@@ -73,6 +74,7 @@ fn a_fleet_with_every_key_survives_being_written_and_read() {
         .listen("a.1", "0.0.0.0:7001")
         .client("a.1", "a.example:6379")
         .http("a.1", "[::1]:9100")
+        .rack("a.1", "Hall 2, row B")
         .group("seats", ["a.1"])
         .delivery("seats", Delivery::Safe)
         .group_app("seats", app.clone())

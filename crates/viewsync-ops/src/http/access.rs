@@ -42,7 +42,7 @@ pub(super) fn check(
 
 fn is_ours(host: &str, fleet: &Fleet) -> bool {
     host.parse::<Authority>().is_ok_and(|authority| {
-        let host = authority.host().trim_matches(['[', ']']);
+        let host = authority.host().trim_matches(['[', ']']).trim_end_matches('.');
         let mut names = fleet.servers().iter().flat_map(ServerSpec::hosts).chain(["localhost"]);
         host.parse::<IpAddr>().is_ok() || names.any(|name| name.eq_ignore_ascii_case(host))
     })

@@ -57,6 +57,12 @@ impl FleetBuilder {
         self
     }
 
+    /// Names what a server fails together with. See [`ServerSpec::rack`](super::ServerSpec::rack).
+    pub fn rack(mut self, server: impl AsRef<str>, rack: impl AsRef<str>) -> Self {
+        self.server_entry(server).rack = Some(rack.as_ref().into());
+        self
+    }
+
     /// Adds a group, and the servers that may be in it.
     pub fn group(
         mut self,

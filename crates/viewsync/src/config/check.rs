@@ -71,6 +71,12 @@ fn check_servers(file: &FleetFile) -> Result<(), ConfigError> {
             let problem = format!("server {owner} has it too: give each server its own");
             return Err(ConfigError::at(&["servers", name, "address"], problem));
         }
+        let is_bad =
+            |it: &str| !(1..=63).contains(&it.trim().len()) || it.contains(char::is_control);
+        if server.rack.as_deref().is_some_and(is_bad) {
+            let problem = "must be one line of 1 to 63 bytes: name the rack, or leave this out";
+            return Err(ConfigError::at(&["servers", name, "rack"], problem));
+        }
         if file.tls.is_some() && name.eq_ignore_ascii_case("ca") {
             let problem = "its certificate would be the authority's file: choose another name";
             return Err(ConfigError::at(&["servers", name], problem));

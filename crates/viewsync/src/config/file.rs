@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use viewsync_proto::{Delivery, Name};
@@ -57,6 +58,7 @@ pub(super) struct ServerEntry {
     pub listen: Option<String>,
     pub client: Option<String>,
     pub http: Option<String>,
+    pub rack: Option<Arc<str>>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -77,15 +79,15 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 
 impl ServerEntry {
     pub fn named(self, name: Name) -> ServerSpec {
-        let ServerEntry { address, listen, client, http } = self;
-        ServerSpec { name, address, listen, client, http }
+        let ServerEntry { address, listen, client, http, rack } = self;
+        ServerSpec { name, address, listen, client, http, rack }
     }
 }
 
 impl From<&ServerSpec> for ServerEntry {
     fn from(spec: &ServerSpec) -> ServerEntry {
-        let ServerSpec { name: _, address, listen, client, http } = spec.clone();
-        ServerEntry { address, listen, client, http }
+        let ServerSpec { name: _, address, listen, client, http, rack } = spec.clone();
+        ServerEntry { address, listen, client, http, rack }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The parts that a fleet is made of.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use viewsync_proto::{Delivery, Name};
@@ -86,6 +87,8 @@ pub struct ServerSpec {
     pub client: Option<String>,
     /// Where it serves status, metrics and operator commands.
     pub http: Option<String>,
+    /// What it fails together with: a rack, a power feed or a zone. Only warnings rest on it.
+    pub rack: Option<Arc<str>>,
 }
 
 impl ServerSpec {
@@ -94,7 +97,7 @@ impl ServerSpec {
         self.listen.as_deref().unwrap_or(&self.address)
     }
 
-    /// The hosts in its `address`, `client` and `http`, without ports or brackets.
+    /// The hosts in its `address`, `client` and `http`, without ports, brackets or a final dot.
     pub fn hosts(&self) -> impl Iterator<Item = &str> {
         let addresses = [Some(&self.address), self.client.as_ref(), self.http.as_ref()];
         addresses.into_iter().flatten().filter_map(|address| host_of(address))
@@ -131,12 +134,12 @@ impl GroupSpec {
     }
 }
 
-/// The host of a well-formed `host:port`.
-pub(super) fn host_of(address: &str) -> Option<&str> {
+/// The host of a well-formed `host:port`, as a certificate has it: with no brackets and no final dot.
+pub fn host_of(address: &str) -> Option<&str> {
     let (host, port) = address.rsplit_once(':')?;
     port.parse::<u16>().ok()?;
     if address.parse::<std::net::SocketAddr>().is_ok() {
         return Some(host.trim_matches(['[', ']']));
     }
-    rustls::pki_types::DnsName::try_from(host).is_ok().then_some(host)
+    rustls::pki_types::DnsName::try_from(host).is_ok().then(|| host.trim_end_matches('.'))
 }

@@ -5,6 +5,8 @@
 //! 2. **A group starts only if no other holds any of its keys.** An operator's command brings a
 //!    [`Census`] of the whole fleet to judge by. Under `auto_init` the servers ask each other instead.
 
+pub mod settings;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -13,11 +15,10 @@ use viewsync::{Configuration, Fleet, GroupSpec, Name, Order, toml};
 use viewsync_ops::{Application, Census};
 use viewsync_replica::{GroupSettings, Share};
 
-use crate::layout;
-
 /// A group, and what it has agreed on, when this server asks it for another share.
 pub type Correction = (Name, Arc<Configuration>);
 
+/// The cache's say in fleet files and in orders.
 pub struct Planner;
 
 impl Application for Planner {
@@ -54,7 +55,7 @@ impl Application for Planner {
     }
 
     fn conflicts(&self, census: &Census) -> BTreeMap<Name, String> {
-        let shares = census.started.iter().map(|(it, agreed)| (it, layout::agreed(agreed)));
+        let shares = census.started.iter().map(|(it, agreed)| (it, settings::agreed(agreed)));
         let shares: Vec<_> = shares.filter_map(|(it, read)| Some((it, read.ok()?.share))).collect();
         let conflict = |(group, share): &(&Name, Share)| {
             let other = overlapping(&shares, group, share)?;
@@ -69,7 +70,7 @@ impl Application for Planner {
 }
 
 fn share_of(configuration: &Configuration) -> Option<Share> {
-    layout::agreed(configuration).ok().map(|it| it.share)
+    settings::agreed(configuration).ok().map(|it| it.share)
 }
 
 /// A share that cannot be read may hold any key.
@@ -103,19 +104,19 @@ impl<'a> Plan<'a> {
     fn new(file: &'a Fleet, census: &'a Census) -> anyhow::Result<Plan<'a>> {
         let (mut prefixes, mut held, mut planned) = (BTreeMap::new(), Vec::new(), Vec::new());
         for group in file.groups() {
-            prefixes.insert(group.name.clone(), layout::wanted(group)?.prefix);
+            prefixes.insert(group.name.clone(), settings::wanted(group)?.prefix);
         }
         for (group, configuration) in &census.started {
             // A group whose settings cannot be read is halted, and is asked to take the file's.
             let by_file = || prefixes.contains_key(group).then(|| Share::of(group, &prefixes));
-            let agreed = layout::agreed(configuration).ok().map(|it| it.share);
+            let agreed = settings::agreed(configuration).ok().map(|it| it.share);
             held.extend(agreed.or_else(by_file).map(|share| (group, share)));
         }
         let by_file = prefixes.keys().map(|group| (group.clone(), Share::of(group, &prefixes)));
         let mut shares: BTreeMap<_, _> = by_file.collect();
         shares.extend(held.iter().map(|(group, share)| ((*group).clone(), share.clone())));
         for (group, configuration) in &census.planned {
-            let share = layout::agreed(configuration)?.share;
+            let share = settings::agreed(configuration)?.share;
             planned.push((group, share));
         }
         Ok(Plan { file, census, prefixes, held, planned, shares })
@@ -184,14 +185,14 @@ impl<'a> Plan<'a> {
                 && spec.roster.iter().any(|server| self.census.silent.contains(server))
         };
         let specs = self.file.groups().iter().chain(running.groups()).filter(is_silent);
-        specs.map(|spec| Ok((&spec.name, layout::wanted(spec)?.prefix))).collect()
+        specs.map(|spec| Ok((&spec.name, settings::wanted(spec)?.prefix))).collect()
     }
 
     /// The groups of this server's own file that another operator may be starting just now. Each of
     /// two such orders asks the other's servers, so at least the later one is refused.
     fn rivals(&self, running: &'a Fleet) -> anyhow::Result<Vec<(&'a Name, Share)>> {
         let specs = running.groups().iter().filter(|spec| !self.census.has_started(&spec.name));
-        specs.map(|spec| Ok((&spec.name, layout::wanted(spec)?.share))).collect()
+        specs.map(|spec| Ok((&spec.name, settings::wanted(spec)?.share))).collect()
     }
 
     fn unstarted(&self) -> impl Iterator<Item = &Name> {

@@ -1,0 +1,34 @@
+//! Reading a group's `app` table.
+
+use anyhow::Context;
+use viewsync::{Configuration, GroupSpec};
+use viewsync_replica::GroupSettings;
+
+/// What a fleet asks for.
+pub fn wanted(group: &GroupSpec) -> anyhow::Result<GroupSettings> {
+    group.app.clone().try_into().with_context(|| format!("in [groups.{}.app]", group.name))
+}
+
+/// What a group's members have agreed on.
+pub fn agreed(configuration: &Configuration) -> anyhow::Result<GroupSettings> {
+    from_agreed(&configuration.app).context("the agreed `app` table")
+}
+
+fn from_agreed(app: &[u8]) -> anyhow::Result<GroupSettings> {
+    Ok(viewsync::app_table(app)?.try_into()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Any admitted server can put such a table in its answer to a lookup.
+    #[test]
+    fn an_agreed_table_that_is_nested_too_deeply_for_the_stack_is_refused() {
+        let open = format!("{{y{}=", ".y".repeat(70)).repeat(28);
+        let app = format!("x={open}1{}", "}".repeat(28));
+        assert!(app.len() <= viewsync::MAX_APP_BYTES);
+        let error = from_agreed(app.as_bytes()).err().unwrap().to_string();
+        assert!(error.contains("nested more than"), "{error}");
+    }
+}
