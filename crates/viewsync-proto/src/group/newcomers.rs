@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use super::{Context, Group, Role};
 use crate::configuration::Configuration;
 use crate::name::Name;
+use crate::time::Time;
 use crate::view::View;
 
 /// The servers that the disk has, or `None` if the driver keeps no such record.
@@ -30,6 +31,11 @@ impl Group {
         if let Role::Member(member) = &mut self.role {
             member.set_wanted(cx, self.wanted.as_ref(), &self.newcomers);
         }
+    }
+
+    /// These servers invited this one, at these times, before it had joined.
+    pub fn recall_invitations(&mut self, invitations: Vec<(Name, Time)>) {
+        self.recovery.survey.recall_callers(invitations);
     }
 
     /// A wish counts only in a promise, and a member that has not wedged has given none in its view.

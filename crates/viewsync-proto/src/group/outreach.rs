@@ -18,6 +18,13 @@ use crate::time::Time;
 use crate::view::{Epoch, View};
 use crate::wire::{Claim, Recovery, Split};
 
+impl Claim {
+    /// Whether it is to a server that the member's file adds to the roster.
+    pub(super) fn is_invitation(&self) -> bool {
+        self.outlived.is_none() && self.misses_for.is_none()
+    }
+}
+
 struct Rival {
     epoch: Epoch,
     /// Begun when its claim was first heard.

@@ -299,6 +299,14 @@ fn reload_fails_if_the_only_server_that_remembers_a_group_missed_the_dry_run() {
 }
 
 #[test]
+fn a_group_moves_at_once_to_a_stranger_that_reloads_after_the_members() {
+    let cluster = Cluster::formed("abcd", &[TOLD_TO_START, NO_EVICTION, &channel("g", "abc")]);
+    cluster.write_fleet("abcd", &[TOLD_TO_START, NO_EVICTION, &channel("g", "d")]);
+    cluster.run("reload a b c --wait 1").expect(3, &["its move waits for d"]);
+    cluster.run("reload d").expect(0, &["now running as the file says: g"]);
+}
+
+#[test]
 fn reload_fails_while_most_of_the_old_roster_has_notes_from_before_the_move() {
     let mut cluster = Cluster::formed("abcd", &[NO_EVICTION, &channel("g", "abc")]);
     cluster.run("reload").expect(0, &[]);
@@ -310,6 +318,8 @@ fn reload_fails_while_most_of_the_old_roster_has_notes_from_before_the_move() {
     // They come back as if their disks had never had the move, and know of nobody who could tell them.
     cluster.kill_together("ab");
     notes.iter().zip(before).for_each(|(path, note)| fs::write(path, note).unwrap());
+    // These name d, and last a moment longer than the move.
+    "ab".chars().for_each(|it| _ = fs::remove_file(cluster.path(&format!("data-{it}/g.moving"))));
     cluster.write_fleet("ab", &[NO_EVICTION]);
     "ab".chars().for_each(|server| cluster.copy_fleet_to(server));
     cluster.write_fleet("abcd", &[NO_EVICTION, &channel("g", "d")]);
