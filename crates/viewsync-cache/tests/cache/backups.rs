@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use crate::fleet::*;
 
 const GROUPS: &str = "groups.g.roster = ['s0', 's1', 's2']\nauto_init = false\n\
-                      groups.h = { roster = ['s1'], app.prefix = 'h:' }\n# Both are durable.";
+                      groups.h = { roster = ['s1'], app.prefix = 'h:' }";
 const SECURED: &str = "tls.dir = 'certs'\nauth.operator_token_file = 'operator.token'";
 const SAMPLE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../viewsync-backup/samples/format-1.backup");

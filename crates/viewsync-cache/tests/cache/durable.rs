@@ -5,7 +5,6 @@ use std::ops::Range;
 use crate::fleet::*;
 
 const THREE: &str = "groups.g.roster = ['s0', 's1', 's2']\nauto_init = false";
-const DURABLE: &str = "# It is durable by default.";
 
 /// A group of three, and how many of its seats have been sold.
 struct Sale {
@@ -76,7 +75,7 @@ impl Sale {
 #[test]
 fn a_group_that_crashes_whole_comes_back_by_itself_from_its_checkpoints_and_logs() {
     at_each_stage(|stage| {
-        let mut sale = Sale::open(&format!("{stage}\n{DURABLE}"));
+        let mut sale = Sale::open(stage);
         for seats in [0, 600, 30] {
             sale.sell(1, seats);
             if seats > 500 {
@@ -93,7 +92,7 @@ fn a_group_that_crashes_whole_comes_back_by_itself_from_its_checkpoints_and_logs
 
 #[test]
 fn a_full_slow_or_broken_disk_costs_its_members_place_and_no_sale() {
-    let mut sale = Sale::open(DURABLE);
+    let mut sale = Sale::open("");
     for (server, fault) in ["full", "slow", "broken"].into_iter().enumerate() {
         let other = (server + 1) % 3;
         sale.set_disks(server..server + 1, fault);
@@ -116,7 +115,7 @@ fn a_full_slow_or_broken_disk_costs_its_members_place_and_no_sale() {
 
 #[test]
 fn a_group_with_no_room_refuses_writes_and_goes_on_once_there_is_room() {
-    let mut sale = Sale::open(DURABLE);
+    let mut sale = Sale::open("");
     sale.set_disks(0..3, "full");
     let mut client = sale.fleet.client(0);
     eventually("a clear refusal", || {
@@ -143,7 +142,7 @@ fn a_group_with_no_room_refuses_writes_and_goes_on_once_there_is_room() {
 
 #[test]
 fn a_damaged_log_is_set_aside_and_loses_no_sale() {
-    let mut sale = Sale::open(DURABLE);
+    let mut sale = Sale::open("");
     for (server, file) in ["g.log-0", "g.checkpoint"].into_iter().enumerate() {
         sale.crash();
         let path = sale.fleet.dir.path().join(format!("data/s{server}/{file}"));

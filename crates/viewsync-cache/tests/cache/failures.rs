@@ -141,6 +141,7 @@ fn a_write_whose_witnesses_are_all_gone_does_not_hold_up_the_next() {
     fleet.signal(0, "STOP");
     let lost = std::thread::spawn(move || outsider.say("SET seat bob"));
     std::thread::sleep(Duration::from_millis(200));
+    fleet.destroy_states(0..1);
     fleet.restart(0);
     fleet.until([0], "state=serving");
     let began = Instant::now();
@@ -161,7 +162,7 @@ fn a_group_that_may_have_lost_data_waits_for_an_operator() {
     fleet.client(0).transcript("SET seat ann NX => OK \n SET session:1 ann => OK");
     // A server notes the epoch on its disk in the background.
     std::thread::sleep(Duration::from_secs(1));
-    (0..3).for_each(|server| fleet.kill(server));
+    fleet.destroy_states(0..3);
     (0..3).for_each(|server| fleet.restart(server));
     let halted = "SET seat bob NX => HALTED... \n GET seat => HALTED... \n GET session:1 => nil";
     (0..3).for_each(|server| fleet.client(server).transcript(halted));
@@ -192,6 +193,8 @@ fn a_group_that_may_have_lost_data_waits_for_an_operator() {
 fn a_resume_that_may_yet_take_effect_is_answered_in_doubt() {
     let fleet = Fleet::start(3, &format!("{THREE}\nsettings.evict_after_ms = 4000"));
     fleet.until(0..3, ALL_THREE);
+    // A new owner takes nothing until it has heard from the others.
+    fleet.client(0).transcript("SET seat ann => OK");
     let (mut operator, resume) = (fleet.client(0), fleet.resume(0, "g"));
     // It waits in their connections, and they deliver it when they wake.
     [1, 2].into_iter().for_each(|server| fleet.signal(server, "STOP"));
@@ -224,6 +227,7 @@ fn two_primaries_stop_selling_when_they_meet_and_the_one_that_is_kept_halts() {
         }
     });
 
+    fleet.destroy_states(0..1);
     fleet.restart(0);
     fleet.until(0..3, "halted,");
     (0..3).for_each(|server| fleet.client(server).transcript("SET seat bob NX => HALTED..."));

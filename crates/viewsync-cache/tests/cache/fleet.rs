@@ -25,6 +25,17 @@ pub fn at_each_stage(test: impl Fn(&str)) {
     }
 }
 
+/// Groups are durable by default. A test that uses this line says why.
+pub const IN_MEMORY: &str = "groups.g.durable = false";
+
+/// Runs a test of what differs between the two, with a line of the fleet file for a durable `g` and for one in memory.
+pub fn of_each_kind(test: impl Fn(&str)) {
+    for kind in ["groups.g.durable = true", IN_MEMORY] {
+        eprintln!("with {kind}");
+        test(kind);
+    }
+}
+
 /// Servers `s0`, `s1` and so on.
 pub struct Fleet {
     pub dir: TempDir,
@@ -71,7 +82,6 @@ impl Fleet {
         fleet
     }
 
-    /// Most tests need a crash to lose a member's state. So groups are in memory unless `toml` has the word "durable".
     pub fn configure(&self, toml: &str) {
         let start = if toml.contains("auto_init") { "" } else { "auto_init = true\n" };
         let mut text =
@@ -84,18 +94,6 @@ impl Fleet {
             writeln!(text, "servers.s{server}.listen = '127.0.0.1:{peer_port}'").unwrap();
             writeln!(text, "servers.s{server}.http = '127.0.0.1:{}'", self.port(server) + 3)
                 .unwrap();
-        }
-        let groups = viewsync::Fleet::from_toml(&text).unwrap().groups().to_vec();
-        for key in groups
-            .iter()
-            .filter(|_| !toml.contains("durable"))
-            .map(|it| format!("groups.{}", it.name))
-        {
-            let inline = format!("{key} = {{");
-            text = match text.contains(&inline) {
-                true => text.replace(&inline, &format!("{inline} durable = false,")),
-                false => format!("{text}{key}.durable = false\n"),
-            };
         }
         let path = self.dir.path().join("fleet.toml");
         // A server that is starting must not read half a file.
@@ -146,6 +144,22 @@ impl Fleet {
         if let Some(mut process) = self.processes[server].take() {
             process.kill().unwrap();
             process.wait().unwrap();
+        }
+    }
+
+    /// Kills these servers at one moment, and deletes their states. They keep their notes.
+    pub fn destroy_states(&mut self, servers: std::ops::Range<usize>) {
+        let running = servers.clone().filter(|it| self.processes[*it].is_some());
+        running.for_each(|server| self.signal(server, "STOP"));
+        for server in servers {
+            self.kill(server);
+            for file in self.dir.path().join(format!("data/s{server}")).read_dir().unwrap() {
+                let path = file.unwrap().path();
+                let kind = path.extension().unwrap_or_default().to_string_lossy();
+                if ["checkpoint", "log", "sav"].iter().any(|it| kind.starts_with(it)) {
+                    std::fs::remove_file(&path).unwrap();
+                }
+            }
         }
     }
 

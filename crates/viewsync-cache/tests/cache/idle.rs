@@ -53,8 +53,7 @@ fn a_server_stops_asking_after_a_group_with_no_majority_when_its_clients_do() {
     fleet.client(0).transcript("SET 1:seat ann => OK");
     // Both stop first. If one outlived the other, they could leave s3 as half of a view of two, and
     // the group would come back with nothing lost.
-    (4..6).for_each(|server| fleet.signal(server, "STOP"));
-    (4..6).for_each(|server| fleet.kill(server));
+    fleet.destroy_states(4..6);
     fleet.client(0).transcript("GET 1:seat => CLUSTERDOWN no majority...");
     assert_stays_unconnected(&fleet, 0..4);
 

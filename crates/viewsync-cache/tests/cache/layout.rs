@@ -106,7 +106,7 @@ fn restarting_each_server_with_such_a_file_moves_no_key_even_on_empty_disks() {
         assert_vetoed(&fleet, "h", why);
 
         // The notes have the share that g started with, and so it has that after a loss too.
-        (0..3).for_each(|server| fleet.kill(server));
+        fleet.destroy_states(0..3);
         (0..3).for_each(|server| fleet.restart(server));
         fleet.until(0..3, "group_g:state=loading");
         fleet.force_as_advised("g");
@@ -243,6 +243,7 @@ fn a_group_that_has_served_needs_no_other_group_to_serve_again() {
     );
     fleet.client(0).transcript("SET cart:1 ann => OK");
     fleet.kill(1);
+    fleet.destroy_states(0..1);
     fleet.restart(0);
     fleet.force_as_advised_without("g", 1);
     fleet.client(0).transcript("SET cart:1 bob NX => OK");

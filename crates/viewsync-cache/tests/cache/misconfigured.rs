@@ -47,7 +47,7 @@ fn servers_that_differ_on_halting_do_not_start_a_group_and_halt_as_they_last_agr
     let group =
         |on_loss| format!("groups.g = {{ roster = ['s0', 's1'], app.on_loss = '{on_loss}' }}");
     let mut fleet = start_with_two_files(&group("halt"), &group("carry_on"));
-    (0..2).for_each(|server| fleet.kill(server));
+    fleet.destroy_states(0..2);
     fleet.configure(&group("carry_on"));
     (0..2).for_each(|server| fleet.restart(server));
     (0..2).for_each(|server| fleet.client(server).transcript("SET seat cy NX => HALTED..."));
@@ -65,7 +65,7 @@ fn a_note_that_says_to_carry_on_is_believed_only_if_the_files_say_so_too() {
             files.unwrap().flatten().any(|file| file.file_name() == "g.note")
         };
         eventually("the notes", || (0..2).all(has_note));
-        (0..2).for_each(|server| fleet.kill(server));
+        fleet.destroy_states(0..2);
         fleet.configure(&group(on_loss));
         (0..2).for_each(|server| fleet.restart(server));
         fleet.client(0).transcript(&format!("SET seat bob NX => {reply}"));

@@ -16,7 +16,7 @@ fn a_halted_group_is_not_ready_and_can_still_be_resumed() {
     let mut fleet = Fleet::start(3, "groups.g.roster = ['s0', 's1', 's2']");
     fleet.until(0..3, "members=3");
     fleet.client(0).transcript("SET seat ann => OK");
-    (0..3).for_each(|server| fleet.kill(server));
+    fleet.destroy_states(0..3);
     (0..3).for_each(|server| fleet.restart(server));
     fleet.until(0..3, "halted,");
     // This one learns of the halt from a snapshot.

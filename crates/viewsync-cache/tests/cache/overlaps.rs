@@ -143,7 +143,7 @@ fn force_of_a_group_that_nobody_remembers_needs_every_server_to_answer_or_be_nam
     // To be remembered is not enough, while half of the fleet could have given its keys away unseen.
     fleet.force("h", &[]);
     eventually("the note", || fleet.dir.path().join("data/s0/h.note").exists());
-    fleet.kill(0);
+    fleet.destroy_states(0..1);
     start(&mut fleet, 0, &format!("{TOLD}{}", group("h", 0, "x:")), "h");
     let command = fleet.status().groups.remove(0).remedy.unwrap().command;
     assert_eq!(command.as_deref(), Some("viewsync force h --absent s1"));
@@ -159,7 +159,7 @@ fn with_a_silent_successor() -> (Fleet, String) {
     start(&mut fleet, 0, &old, "g");
     fleet.force("g", &[]);
     eventually("the note", || fleet.dir.path().join("data/s0/g.note").exists());
-    fleet.kill(0);
+    fleet.destroy_states(0..1);
     let new = format!("{TOLD}{}", group("h", 1, "x:"));
     start(&mut fleet, 1, &new, "h");
     fleet.force("h", &[]);
@@ -509,6 +509,7 @@ fn a_note_does_not_hide_the_servers_that_an_earlier_file_gave_to_the_same_name()
     eventually("h to be joined", || has_joined(&fleet));
     fleet.force("h", &[]);
     eventually("the note", || fleet.dir.path().join("data/s0/h.note").exists());
+    fleet.destroy_states(0..1);
     fleet.restart(0);
     fleet.client(0);
     eventually("h to be joined again", || has_joined(&fleet));
@@ -523,7 +524,7 @@ fn force_waits_for_a_silent_roster_of_a_file_that_was_put_back() {
     start(&mut fleet, 0, &on(0), "g");
     fleet.force("g", &[]);
     eventually("the note", || fleet.dir.path().join("data/s0/g.note").exists());
-    fleet.kill(0);
+    fleet.destroy_states(0..1);
     fleet.restart(2);
     fleet.client(2);
     fleet.reload([2], &on(1));
@@ -542,7 +543,7 @@ fn force_doubts_a_file_that_was_put_back_at_servers_that_never_had_it() {
     start(&mut fleet, 0, &on(0), "g");
     fleet.force("g", &[]);
     eventually("the note", || fleet.dir.path().join("data/s0/g.note").exists());
-    fleet.kill(0);
+    fleet.destroy_states(0..1);
     fleet.configure(&on(1));
     fleet.restart(2);
     fleet.client(2);
@@ -675,12 +676,15 @@ fn a_group_is_given_keys_while_most_of_the_fleet_is_silent_only_if_all_of_those_
     assert_says(fleet.veto(&force(), &["g"]), "s0 did not answer");
 }
 
+fn alone_on_x(name: &str, server: usize, durable: bool) -> String {
+    TOLD.to_owned() + &group(name, server, "x:").replace(" }", &format!(", durable = {durable} }}"))
+}
+
 /// Stops g, on s0, and gives its keys to h on s2. The order is true, since s0 stays stopped until it has
 /// ended. Then s0 starts with its saved state and its old file, which has this many servers.
-fn assert_a_stopped_group_gives_way(servers_in_old_file: usize, kind: &str) {
+fn assert_a_stopped_group_gives_way(servers_in_old_file: usize, durable: bool) {
     let mut fleet = Fleet::stopped(3, 0, "");
-    let [old, new] =
-        [("g", 0), ("h", 2)].map(|(name, at)| format!("# {kind}\n{TOLD}{}", group(name, at, "x:")));
+    let [old, new] = [("g", 0), ("h", 2)].map(|(name, at)| alone_on_x(name, at, durable));
     start(&mut fleet, 0, &old, "g");
     fleet.init_group("g");
     fleet.until([0], "members=1");
@@ -705,19 +709,22 @@ fn assert_a_stopped_group_gives_way(servers_in_old_file: usize, kind: &str) {
 
 #[test]
 fn a_stopped_group_does_not_resume_with_keys_that_were_given_away() {
-    ["in memory", "durable"].iter().for_each(|it| assert_a_stopped_group_gives_way(3, it));
+    [false, true].into_iter().for_each(|it| assert_a_stopped_group_gives_way(3, it));
 }
 
 #[test]
 fn a_stopped_group_does_not_resume_with_keys_that_went_to_servers_which_its_file_lacks() {
-    ["in memory", "durable"].iter().for_each(|it| assert_a_stopped_group_gives_way(2, it));
+    [false, true].into_iter().for_each(|it| assert_a_stopped_group_gives_way(2, it));
 }
 
 #[test]
 fn a_stopped_group_resumes_beside_a_rival_that_has_never_run() {
+    [false, true].into_iter().for_each(resume_beside_a_rival_that_has_never_run);
+}
+
+fn resume_beside_a_rival_that_has_never_run(durable: bool) {
     let mut fleet = Fleet::stopped(2, 0, "");
-    let [old, new] =
-        [("g", 0), ("h", 1)].map(|(name, at)| format!("{TOLD}{}", group(name, at, "x:")));
+    let [old, new] = [("g", 0), ("h", 1)].map(|(name, at)| alone_on_x(name, at, durable));
     start(&mut fleet, 0, &old, "g");
     fleet.init_group("g");
     eventually("g to sell", || fleet.client(0).say("SET x:1 ann NX") == "OK");

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::failures::StopOnDrop;
-use crate::fleet::{Client, Fleet, eventually};
+use crate::fleet::{Client, Fleet, eventually, of_each_kind};
 use crate::stops::stop;
 
 pub const FLEET: &str = "auth.operator_token_file = 'operator.token'
@@ -14,13 +14,13 @@ pub const FLEET: &str = "auth.operator_token_file = 'operator.token'
                      groups.g.roster = ['s0', 's1', 's2']";
 const SOLD: usize = 5000;
 
+/// The disks lose their logs too, or a durable group would just go on.
 pub fn cut_power(fleet: &mut Fleet) {
     cut_power_and(fleet, |_| {});
 }
 
 fn cut_power_and(fleet: &mut Fleet, once_restarted: impl FnOnce(&Fleet)) {
-    (0..3).for_each(|server| fleet.signal(server, "STOP"));
-    (0..3).for_each(|server| fleet.kill(server));
+    fleet.destroy_states(0..3);
     (0..3).for_each(|server| fleet.restart(server));
     once_restarted(fleet);
     fleet.until(0..3, "halted,");
@@ -64,42 +64,45 @@ pub fn advised(fleet: &Fleet, start: &str) -> String {
 
 #[test]
 fn a_group_is_refilled_after_a_power_cut_while_buyers_retry_and_sells_no_seat_twice() {
-    let mut fleet = Fleet::start(4, FLEET);
-    fleet.until(0..3, "members=3");
-    let sales = || (0..SOLD).map(|seat| format!("SET seat:{seat} ann NX"));
-    assert!(fleet.client(0).pipeline(sales()).iter().all(|reply| reply == "OK"));
-    cut_power(&mut fleet);
+    of_each_kind(|kind| {
+        let mut fleet = Fleet::start(4, &format!("{FLEET}\n{kind}"));
+        fleet.until(0..3, "members=3");
+        let sales = || (0..SOLD).map(|seat| format!("SET seat:{seat} ann NX"));
+        assert!(fleet.client(0).pipeline(sales()).iter().all(|reply| reply == "OK"));
+        cut_power(&mut fleet);
 
-    let (stop, refused) = (&AtomicBool::new(false), &AtomicUsize::new(0));
-    std::thread::scope(|scope| {
-        let _stop = StopOnDrop(stop);
-        let buy = |server| {
-            let mut buyer = fleet.client(server);
-            // The end of the file is what a buyer could most easily get to first.
-            let claims = || (SOLD - 100..SOLD).map(|seat| format!("SET seat:{seat} bob NX GET"));
-            scope.spawn(move || {
-                while !stop.load(Relaxed) {
-                    let replies = buyer.pipeline(claims());
-                    assert!(!replies.contains(&"nil".into()), "a seat was sold twice");
-                    if replies.iter().all(|reply| reply == "ann") {
-                        return buyer.transcript(&format!("SET free:{server} bob NX => OK"));
+        let (stop, refused) = (&AtomicBool::new(false), &AtomicUsize::new(0));
+        std::thread::scope(|scope| {
+            let _stop = StopOnDrop(stop);
+            let buy = |server| {
+                let mut buyer = fleet.client(server);
+                // The end of the file is what a buyer could most easily get to first.
+                let claims =
+                    || (SOLD - 100..SOLD).map(|seat| format!("SET seat:{seat} bob NX GET"));
+                scope.spawn(move || {
+                    while !stop.load(Relaxed) {
+                        let replies = buyer.pipeline(claims());
+                        assert!(!replies.contains(&"nil".into()), "a seat was sold twice");
+                        if replies.iter().all(|reply| reply == "ann") {
+                            return buyer.transcript(&format!("SET free:{server} bob NX => OK"));
+                        }
+                        refused.fetch_add(usize::from(replies[0].starts_with("HALTED")), Relaxed);
                     }
-                    refused.fetch_add(usize::from(replies[0].starts_with("HALTED")), Relaxed);
-                }
-            })
-        };
-        let buyers = [0, 1, 2, 3].map(buy);
-        eventually("buyers to be refused", || refused.load(Relaxed) > 20);
+                })
+            };
+            let buyers = [0, 1, 2, 3].map(buy);
+            eventually("buyers to be refused", || refused.load(Relaxed) > 20);
 
-        // Through a server outside the group, and then with RESUME hard on the heels of the last sale.
-        let mut replies = refiller(&fleet, 3, "g").pipeline(sales().take(SOLD / 2));
-        let rest = sales().skip(SOLD / 2).chain([advised_resume(&fleet)]);
-        replies.extend(refiller(&fleet, 1, "g").pipeline(rest));
-        assert!(replies.iter().all(|reply| reply == "OK"));
-        buyers.into_iter().for_each(|buyer| buyer.join().unwrap());
+            // Through a server outside the group, and then with RESUME hard on the heels of the last sale.
+            let mut replies = refiller(&fleet, 3, "g").pipeline(sales().take(SOLD / 2));
+            let rest = sales().skip(SOLD / 2).chain([advised_resume(&fleet)]);
+            replies.extend(refiller(&fleet, 1, "g").pipeline(rest));
+            assert!(replies.iter().all(|reply| reply == "OK"));
+            buyers.into_iter().for_each(|buyer| buyer.join().unwrap());
+        });
+        let owners = fleet.client(2).pipeline((0..SOLD).map(|seat| format!("GET seat:{seat}")));
+        assert!(owners.iter().all(|owner| owner == "ann"));
     });
-    let owners = fleet.client(2).pipeline((0..SOLD).map(|seat| format!("GET seat:{seat}")));
-    assert!(owners.iter().all(|owner| owner == "ann"));
 }
 
 #[test]
@@ -319,21 +322,23 @@ fn a_resume_with_half_of_its_guard_opens_nothing() {
 
 #[test]
 fn a_stop_of_the_fleet_neither_ends_a_halt_nor_brings_one_back() {
-    let mut fleet = Fleet::start(3, FLEET);
-    let stop_and_start = |fleet: &mut Fleet| {
-        stop(fleet, 0..3);
-        (0..3).for_each(|server| fleet.restart(server));
+    of_each_kind(|kind| {
+        let mut fleet = Fleet::start(3, &format!("{FLEET}\n{kind}"));
+        let stop_and_start = |fleet: &mut Fleet| {
+            stop(fleet, 0..3);
+            (0..3).for_each(|server| fleet.restart(server));
+            fleet.until(0..3, "members=3");
+        };
         fleet.until(0..3, "members=3");
-    };
-    fleet.until(0..3, "members=3");
-    cut_power(&mut fleet);
-    refiller(&fleet, 0, "g").transcript("SET first ann => OK");
-    stop_and_start(&mut fleet);
-    (0..3).for_each(|server| fleet.client(server).transcript("SET second bob NX => HALTED..."));
-    refiller(&fleet, 1, "g").transcript("SET second ann => OK \n RESUME g => OK");
-    stop_and_start(&mut fleet);
-    fleet.client(2).transcript("MGET first second => ann,ann");
-    assert_eq!(fleet.sell(0, "bob"), ["nil"]);
+        cut_power(&mut fleet);
+        refiller(&fleet, 0, "g").transcript("SET first ann => OK");
+        stop_and_start(&mut fleet);
+        (0..3).for_each(|server| fleet.client(server).transcript("SET second bob NX => HALTED..."));
+        refiller(&fleet, 1, "g").transcript("SET second ann => OK \n RESUME g => OK");
+        stop_and_start(&mut fleet);
+        fleet.client(2).transcript("MGET first second => ann,ann");
+        assert_eq!(fleet.sell(0, "bob"), ["nil"]);
+    });
 }
 
 #[test]
@@ -399,8 +404,7 @@ fn start_siblings() -> Fleet {
 }
 
 fn halt_the_sibling(fleet: &mut Fleet) {
-    (3..6).for_each(|server| fleet.signal(server, "STOP"));
-    (3..6).for_each(|server| fleet.kill(server));
+    fleet.destroy_states(3..6);
     (3..6).for_each(|server| fleet.restart(server));
     fleet.until(3..6, "halted,");
     fleet.until(3..6, "members=3");
@@ -451,8 +455,7 @@ fn a_refill_overwrites_no_sale_of_an_open_group_with_the_same_prefix() {
 #[test]
 fn two_halted_groups_with_the_same_prefix_are_refilled_one_after_the_other() {
     let mut fleet = start_siblings();
-    (3..6).for_each(|server| fleet.signal(server, "STOP"));
-    (3..6).for_each(|server| fleet.kill(server));
+    fleet.destroy_states(3..6);
     (3..6).for_each(|server| fleet.restart(server));
     fleet.until(3..6, "halted,");
     cut_power(&mut fleet);
@@ -486,8 +489,7 @@ fn a_loss_with_no_halt_does_not_bring_back_the_era_of_an_abandoned_refill() {
     eventually("the outsider to serve", || abandoned.say("SET seat ann").starts_with("NOTHALTED"));
     fleet.client(3).transcript("SET seat ann => OK");
     operator(&fleet, 0).transcript(&format!("{} => OK", fleet.resume(0, "g")));
-    (0..3).for_each(|server| fleet.signal(server, "STOP"));
-    (0..3).for_each(|server| fleet.kill(server));
+    fleet.destroy_states(0..3);
     (0..3).for_each(|server| fleet.restart(server));
     let mut buyer = fleet.client(3);
     eventually("the seat to be free", || buyer.say("GET seat") == "nil");

@@ -139,12 +139,13 @@ fn wake_two_epochs_later(stage: &str, first: impl FnOnce(&Fleet)) {
     eventually("the writes to start", || fleet.get(3, "/metrics").contains(started));
     std::thread::sleep(Duration::from_millis(200));
     fleet.signal(3, "STOP");
-    (0..3).for_each(|server| fleet.kill(server));
+    fleet.destroy_states(0..3);
     (0..3).for_each(|server| fleet.restart(server));
     fleet.force_as_advised_without("g", 3);
     fleet.until(0..3, "members=3");
     fleet.kill(2);
     fleet.until([0], "members=2");
+    fleet.destroy_states(1..3);
     (1..3).for_each(|server| fleet.restart(server));
     fleet.until(0..3, "members=3");
 

@@ -1,4 +1,4 @@
-//! A stop loses no sale.
+//! A stop loses no sale. Only a group in memory writes a saved file, so the tests of that file use one.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
@@ -16,6 +16,10 @@ fn selling(toml: &str) -> Fleet {
     fleet.until(0..3, "members=3");
     assert_eq!(fleet.sell(0, "ann"), ["nil"]);
     fleet
+}
+
+fn in_each_mode(test: impl Fn(&str)) {
+    of_each_kind(|kind| at_each_stage(|stage| test(&format!("{kind}\n{stage}"))));
 }
 
 #[track_caller]
@@ -38,8 +42,8 @@ fn count(port: u16, key: usize) -> u64 {
 
 #[test]
 fn a_fleet_that_is_stopped_whole_under_load_comes_back_by_itself_with_every_write() {
-    at_each_stage(|stage| {
-        let mut fleet = selling(stage);
+    in_each_mode(|mode| {
+        let mut fleet = selling(mode);
         for _stop in 0..3 {
             let buyers = Vec::from_iter((0..9).map(|key| {
                 let port = fleet.port(key % 3);
@@ -70,7 +74,7 @@ fn a_fleet_that_is_stopped_whole_under_load_comes_back_by_itself_with_every_writ
 
 #[test]
 fn one_damaged_file_costs_no_sale_and_is_kept_where_only_its_owner_can_read_it() {
-    let mut fleet = selling("");
+    let mut fleet = selling(IN_MEMORY);
     stop(&mut fleet, 2..3);
     stop(&mut fleet, 0..2);
     let dir = fleet.dir.path().join("data/s2");
@@ -87,7 +91,7 @@ fn one_damaged_file_costs_no_sale_and_is_kept_where_only_its_owner_can_read_it()
 
 #[test]
 fn servers_whose_disks_are_full_at_the_stop_save_once_there_is_room() {
-    let mut fleet = selling("");
+    let mut fleet = selling(IN_MEMORY);
     stop(&mut fleet, 2..3);
     for server in 0..2 {
         // A failed save removes its draft, and so this link.
@@ -104,7 +108,7 @@ fn servers_whose_disks_are_full_at_the_stop_save_once_there_is_room() {
 
 #[test]
 fn a_server_that_cannot_save_exits_with_3_once_the_others_have_gone_on() {
-    let mut fleet = selling("");
+    let mut fleet = selling(IN_MEMORY);
     std::fs::create_dir(fleet.dir.path().join("data/s2/g.saving")).unwrap();
     fleet.signal(2, "TERM");
     assert_eq!(fleet.exit_status(2).code(), Some(3));
@@ -132,8 +136,8 @@ fn claim_around(fleet: &Fleet, server: usize, meanwhile: impl FnOnce()) -> Vec<u
 #[test]
 fn servers_that_are_stopped_beside_a_paused_member_come_back_with_all_that_they_sold() {
     for stopped in [0..1, 0..2] {
-        at_each_stage(|stage| {
-            let mut fleet = selling(&format!("{stage}\nsettings.evict_after_ms = 1500"));
+        in_each_mode(|mode| {
+            let mut fleet = selling(&format!("{mode}\nsettings.evict_after_ms = 1500"));
             fleet.signal(2, "STOP");
             let sold = claim_around(&fleet, 1, || {
                 std::thread::sleep(Duration::from_millis(200));
@@ -156,7 +160,8 @@ fn servers_that_are_stopped_beside_a_paused_member_come_back_with_all_that_they_
 
 #[test]
 fn a_server_saves_each_of_its_groups_although_each_has_lost_a_member() {
-    let mut fleet = Fleet::start(5, &format!("{THREE}\ngroups.h.roster = ['s0', 's3', 's4']"));
+    let h = "groups.h = { roster = ['s0', 's3', 's4'], durable = false }";
+    let mut fleet = Fleet::start(5, &format!("{THREE}\n{IN_MEMORY}\n{h}"));
     fleet.init();
     fleet.until_ready(0..5);
     assert_eq!(fleet.sell(0, "ann"), ["nil"]);

@@ -37,7 +37,7 @@ fn split() -> Fleet {
 
 fn discard_the_second_side(fleet: &mut Fleet) {
     for server in 3..6 {
-        fleet.kill(server);
+        fleet.destroy_states(server..server + 1);
         std::fs::remove_file(fleet.dir.path().join(format!("data/s{server}/g.note"))).unwrap();
         fleet.restart(server);
         fleet.client(server);
@@ -97,7 +97,7 @@ fn a_side_halts_when_a_server_of_a_forced_side_that_crashed_returns() {
     let epoch = fleet.status().groups.remove(0).view.unwrap().epoch;
     let round = epoch.split('-').next().unwrap();
     eventually("the note", || std::fs::read_to_string(&note).is_ok_and(|it| it.contains(round)));
-    fleet.kill(2);
+    fleet.destroy_states(2..3);
     (0..2).for_each(|server| fleet.signal(server, "CONT"));
     fleet.until(0..2, "members=2");
 
@@ -129,7 +129,7 @@ fn known_issue_a_note_from_another_cluster_halts_nothing() {
     fleets.sort_by_key(round_of);
     let [mut fleet, later] = fleets;
     assert_eq!(fleet.sell(0, "ann"), ["nil"]);
-    fleet.kill(2);
+    fleet.destroy_states(2..3);
     fleet.until(0..2, "members=2");
 
     let (note, round) = (|it: &Fleet| it.dir.path().join("data/s2/g.note"), round_of(&later));
