@@ -77,6 +77,7 @@ GROUP_CASES = [
     ("one-primary", change("faults", 7.1, places={"b": []})),
     ("one-primary", change("faults", 7.1, places={"b": ["another"]})),
     ("one-primary", drop("faults", 7.2)),
+    ("one-primary", change("faults", 5.1, do="kill")),
     ("one-primary", add("faults", start(7.5, 9, "b"))),
     ("resumed-views-lose-nothing", resume_with(**state(0, 0))),
     ("resumed-views-lose-nothing", resume_with(**state(1, 1))),

@@ -9,6 +9,7 @@ from .history import History, Stay, last_view, server_of
 from .verdict import Verdict
 
 DEADLINE = 5 * SECOND
+KILLS = ("kill", "vanish")
 
 
 def one_story(history: History, verdict: Verdict):
@@ -35,9 +36,16 @@ def resumed(history: History, before: Stay, after: Stay) -> set[str]:
         # It ended before it had read any view, so only the last start is certain to have come later.
         return [undo for undo in undos[-1:] if undo["t"] > before.t - DEADLINE]
 
+    def had_no_time_to_save(name: str) -> bool:
+        """Its file can then only be one that should have been spent, unless the driver put an old disk back."""
+        first = starts(name)[0]
+        is_old = first.get("disks", {}).get(server_of(name)) == "old"
+        was_killed = any(f["id"] == first["id"] and f["do"] in KILLS for f in history.timeline.faults)
+        return name in history.members and was_killed and not is_old and not history.group.durable
+
     def has_kept_its_place(name: str) -> bool:
         found = [history.group.name in undo["places"][server_of(name)] for undo in starts(name)]
-        return bool(found) and all(found)
+        return bool(found) and all(found) and not had_no_time_to_save(name)
 
     restarted = {name: starts(name) for name in before.members if has_kept_its_place(name)}
     first_start = min((undos[0]["began"] for undos in restarted.values()), default=NEVER)
@@ -252,7 +260,7 @@ def protocol(history: History, verdict: Verdict):
         verdict.expect(False, "%s: %s", name, line)
     for process in history.processes:
         server = process.name.partition(".")[0]
-        deaths = history.timeline.hits(server, process.first, NEVER, ("kill", "vanish", "stop"))
+        deaths = history.timeline.hits(server, process.first, NEVER, (*KILLS, "stop"))
         death = next((fault for fault in deaths if fault["t"] > process.first), None)
         if death is None:
             taken_off = process.left and history.timeline.edits(history.group)  # `leaves_only_when_told`

@@ -64,6 +64,9 @@ pub struct Options {
     /// The groups' `deadline_ms` [default: the cache's]
     #[arg(long, value_name = "MS")]
     pub deadline: Option<u32>,
+    /// The groups' `answer_at` [default: the cache's]
+    #[arg(long, value_parser = ["stable", "committed"])]
+    pub answer_at: Option<String>,
     /// Chooses the rosters, the faults and the requests
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -198,6 +201,9 @@ impl Plan {
             let names: Vec<_> = roster.iter().map(|server| format!("s{server}")).collect();
             let deadline = self.options.deadline.map(|ms| format!(", app.deadline_ms = {ms}"));
             let app = format!("app.prefix = 'e{group}:'{}", deadline.unwrap_or_default());
+            let answer =
+                self.options.answer_at.as_ref().map(|it| format!(", app.answer_at = '{it}'"));
+            let app = app + &answer.unwrap_or_default();
             writeln!(text, "groups.g{group} = {{ roster = {names:?}, {app} }}")?;
         }
         Ok(text)

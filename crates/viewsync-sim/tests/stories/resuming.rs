@@ -318,3 +318,18 @@ fn a_member_that_resumes_ranks_after_those_that_never_stopped() {
     stage.until(|stage| stage.views().len() > 1);
     assert_eq!((stage.epochs(), stage.servers_of(&stage.view())), (1, vec![b, a]));
 }
+
+#[test]
+fn two_resumed_members_of_three_propose_nothing_when_the_third_falls_silent_before_it_promises() {
+    let (mut stage, everyone, []) = Stage::with_spares::<3, 0>();
+    stage.shut_down_in_place(&everyone[1..]);
+    stage.start_all(&everyone);
+    let coordinator = stage.until_anyone("began a ballot");
+    stage.isolate(if coordinator == 2 { 1 } else { 2 });
+    stage.wait(5 * SECOND);
+    assert_eq!(stage.count("proposed"), 0);
+
+    stage.heal();
+    stage.until_view_of(&everyone);
+    assert_eq!(stage.epochs(), 1);
+}

@@ -1004,6 +1004,9 @@ fn the_learner_that_was_fed_the_most_may_lack_a_sale_that_another_has() {
     stage.wait(3 * MS);
     [third, donor].into_iter().for_each(|server| stage.mute(server, &[seller]));
     stage.chatter(&[third], 9 * MS);
+    // This is a chunk of its own, so the other learner has been fed more.
+    let last = stage.send_bytes(third, 70_000, false).unwrap();
+    stage.until(|stage| stage.has(other, last));
     stage.isolate(other);
     stage.set_paths(&[seller], &[donor], Path::Open);
     stage.until(|stage| stage.is_stable(sale));
@@ -1128,7 +1131,8 @@ fn two_learners_that_have_only_their_snapshots_keep_each_others_sales() {
     stage.wait(15 * MS);
     stage.set_paths(&members, &members, Path::Open);
     stage.until(|stage| sales.iter().all(|&sale| stage.is_stable(sale)));
-    stage.wait(10 * MS);
+    // Long enough for each donor to look at what it keeps.
+    stage.wait(110 * MS);
     stage.heal();
     stage.until(|stage| stage.has(0, sales[0]) && stage.has(1, sales[1]));
     learners.into_iter().for_each(|learner| stage.set_pace(learner, 0, NEVER));
@@ -1193,4 +1197,25 @@ fn a_founder_that_hangs_in_the_replay_of_a_second_view_keeps_what_it_has_applied
         stage.until_view_of(&everyone);
         assert!(sales.iter().all(|&sale| stage.has(slow, sale)), "{KEEPS_ITS_STATE}");
     }
+}
+
+#[test]
+fn a_survivor_whose_application_is_views_behind_either_keeps_their_sales_or_admits_a_loss() {
+    let (mut stage, everyone @ [a, b, c, survivor]) = Stage::of::<4>();
+    stage.set_pace(survivor, 0, NEVER);
+    let mut sales = vec![sell(&mut stage, a, a)];
+    for server in [b, c] {
+        stage.crash(server);
+        stage.until_it(survivor, "installed a view");
+        stage.wait(10 * MS);
+        sales.push(sell(&mut stage, a, a));
+    }
+    lose(&mut stage, &[a]);
+    stage.start_all(&[b, c]);
+    stage.until_it(survivor, "installed a view");
+
+    stage.set_pace(survivor, 0, 0);
+    stage.until_view_of(&everyone);
+    let has_all = sales.iter().all(|&sale| stage.has(a, sale));
+    assert!(has_all || stage.view().origin == Origin::MayHaveLost);
 }
