@@ -1,87 +1,207 @@
 //! Making frames that decode, and lie.
 //!
-//! A frame's head is a run of variable-length integers. Changing or inventing those one by one,
+//! A frame's head is CBOR or, if it is lean, a run of variable-length integers. Changing its values one by one,
 //! with real views and members pasted in, gets past the decoder without a copy of the wire's types.
 
+use std::ops::Range;
+
+use minicbor::data::Type;
+use minicbor::{Decoder, Encode};
 use viewsync_proto::{Name, Time, View};
 
 use crate::input::Input;
 
-fn encode(number: u64) -> Vec<u8> {
+/// The first bytes of lean heads.
+const DATA: u8 = 0;
+const DIRECT: u8 = 1;
+/// The place of a group's message among the tagged heads.
+const GROUP: u8 = 2;
+const PIECE_HEADER_BYTES: usize = 13;
+
+fn varint(number: u64) -> Vec<u8> {
     postcard::to_stdvec(&number).unwrap()
 }
 
-fn ends_integer(byte: &u8) -> bool {
-    byte & 0x80 == 0
+fn cbor(value: impl Encode<()>) -> Vec<u8> {
+    minicbor::to_vec(value).unwrap()
 }
 
 fn integers(body: &[u8]) -> Vec<Vec<u8>> {
-    body.split_inclusive(ends_integer).map(<[u8]>::to_vec).collect()
+    body.split_inclusive(|byte| byte & 0x80 == 0).map(<[u8]>::to_vec).collect()
 }
 
-/// Where a frame says what kind of message it is, after its own tag and its group.
-const FAMILY_AT: usize = 2;
+/// Where the first CBOR value is, and each one within it.
+fn values(bytes: &[u8]) -> Vec<Range<usize>> {
+    let (mut decoder, mut found) = (Decoder::new(bytes), Vec::<Range<usize>>::new());
+    while found.first().is_none_or(|whole| decoder.position() < whole.end) {
+        let mut past = decoder.clone();
+        let (Ok(kind), Ok(())) = (decoder.datatype(), past.skip()) else { break };
+        found.push(decoder.position()..past.position());
+        match kind {
+            Type::Array => _ = decoder.array(),
+            Type::Map => _ = decoder.map(),
+            _ => decoder = past,
+        }
+    }
+    found
+}
+
 /// How many values [`kind_of`] spreads over.
 pub const KINDS: usize = 32;
 
 /// Tells kinds of message apart, so that rare ones can be aimed at. Each family names its subject
 /// (a view, a transfer or nothing) and then its variant.
 pub fn kind_of(body: &[u8]) -> Option<usize> {
-    let mut tags = body.split_inclusive(ends_integer).map(|integer| usize::from(integer[0]));
-    let family = tags.nth(FAMILY_AT)?;
-    let (subject_integers, first_kind) = *[(3, 0), (1, 18), (0, 24)].get(family)?;
-    Some((first_kind + tags.nth(subject_integers)?) % KINDS)
+    if body.first() == Some(&DATA) {
+        return Some(0);
+    }
+    let mut decoder = Decoder::new(body);
+    // Reads a variant's number, and stops at its last field.
+    let mut variant = || {
+        let number = decoder.array().and_then(|_| decoder.u8()).ok()?;
+        (1..decoder.array().ok()??).try_for_each(|_| decoder.skip()).ok().map(|()| number)
+    };
+    variant().filter(|head| *head == GROUP)?;
+    let first_kind = [0, 18, 24].get(usize::from(variant()?))?;
+    Some((first_kind + usize::from(variant()?)) % KINDS)
 }
 
-/// Changes one integer of a real frame, or the length of one list of integers.
+/// Changes one value of a real frame, or the length of one list.
 pub fn alter(body: &mut Vec<u8>, input: &mut Input) {
+    if body.first() == Some(&DATA) {
+        return alter_integers(body, input);
+    }
+    let Some(head) = values(body).into_iter().next() else { return };
+    let (mut pieces, mut at) = (Vec::new(), head.end + PIECE_HEADER_BYTES);
+    while let Some(length) = body.get(at - 4..at) {
+        let end = body.len().min(at + u32::from_le_bytes(length.try_into().unwrap()) as usize);
+        pieces.push(at..end);
+        at = end + PIECE_HEADER_BYTES;
+    }
+    if pieces.is_empty() {
+        return alter_value(body, input);
+    }
+    let choice = input.below(3 * pieces.len());
+    let piece = pieces.swap_remove(choice / 3);
+    match choice % 3 {
+        0 => alter_value(body, input),
+        1 => body[piece.start - 1 - input.below(PIECE_HEADER_BYTES)] = input.number() as u8,
+        // The items of a feed are CBOR too.
+        _ => {
+            let mut bytes = body[piece.clone()].to_vec();
+            alter_value(&mut bytes, input);
+            let length = (bytes.len() as u32).to_le_bytes();
+            body.splice(piece.start - 4..piece.end, length.into_iter().chain(bytes));
+        }
+    }
+}
+
+fn near(old: u64, how: usize, input: &mut Input) -> u64 {
+    match how {
+        3 => old.wrapping_add(1),
+        4 => old.wrapping_sub(1),
+        _ => input.number(),
+    }
+}
+
+fn alter_value(bytes: &mut Vec<u8>, input: &mut Input) {
+    let how = input.below(8);
+    let mut places = values(bytes);
+    places.retain(|it| match bytes[it.start] {
+        0x81..=0x96 => how <= 2,
+        ..=0x1b | 0xf4 | 0xf5 => how > 2,
+        _ => false,
+    });
+    let Some(place) = places.get(input.below(places.len().max(1))) else { return };
+    let old = &bytes[place.clone()];
+    let new = match (how, minicbor::decode::<u64>(old)) {
+        (..=2, _) => {
+            let Some(first) = values(old).into_iter().nth(1) else { return };
+            let copies = if how == 2 { 2 } else { 0 };
+            let rest = &old[first.end..];
+            [&[old[0] - 1 + copies], &old[first].repeat(copies.into())[..], rest].concat()
+        }
+        (5, _) => vec![input.byte()],
+        (_, Ok(number)) => cbor(near(number, how, input)),
+        (_, Err(_)) => vec![old[0] ^ 1],
+    };
+    bytes.splice(place.clone(), new);
+}
+
+fn alter_integers(body: &mut Vec<u8>, input: &mut Input) {
     let mut integers = integers(body);
     let how = input.below(8);
     let could_be_length =
         |at: usize| matches!(integers[at][..], [1..=8]) && at + 2 < integers.len();
-    let places: Vec<usize> =
-        (FAMILY_AT..integers.len()).filter(|&at| how > 2 || could_be_length(at)).collect();
+    // The first two are its kind and its group.
+    let places = Vec::from_iter((2..integers.len()).filter(|&at| how > 2 || could_be_length(at)));
     let Some(&at) = places.get(input.below(places.len().max(1))) else { return };
     let old: u64 = postcard::from_bytes(&integers[at]).unwrap_or(0);
     integers[at] = match how {
         // The list loses an element and another is padded, so a piece around it keeps its length.
         0 | 1 => {
             integers[at + 1].iter_mut().for_each(|byte| *byte |= 0x80);
-            encode(old - 1)
+            varint(old - 1)
         }
-        2 => [encode(old + 1), encode(input.number())].concat(),
-        3 => encode(old.wrapping_add(1)),
-        4 => encode(old.wrapping_sub(1)),
+        2 => [varint(old + 1), varint(input.number())].concat(),
         5 => vec![input.byte()],
-        _ => encode(input.number()),
+        _ => varint(near(old, how, input)),
     };
     *body = integers.concat();
 }
 
-/// Keeps the start of a real frame, which names its group and perhaps its view or transfer, and
-/// invents the rest. `serial` differs between the copies of a flood.
+/// Keeps the shape of a real frame, and invents many of its values. `serial` differs between the copies of a flood.
 pub fn invent(real: &[u8], view: Option<&View>, serial: u64, input: &mut Input) -> Vec<u8> {
+    if real.first() == Some(&DATA) {
+        return invent_data(real, view, serial, input);
+    }
+    let mut body = real.to_vec();
+    for _ in 0..input.below(8) {
+        let new = match (input.below(10), view) {
+            (0, Some(view)) => cbor(view.id),
+            (1, Some(view)) => cbor(view.id.epoch),
+            (2, Some(view)) => cbor(&view.members[input.below(view.members.len())]),
+            (3, Some(view)) => cbor(relative_of(view, input)),
+            (4, Some(view)) => cbor(counters(view, input)),
+            (5, _) => {
+                body.extend(piece(input.number().wrapping_add(serial), input));
+                continue;
+            }
+            (6, _) => cbor(serial),
+            _ => cbor(input.number()),
+        };
+        let mut places = values(&body);
+        places.retain(|it| shape(&body[it.clone()]) == shape(&new));
+        if let Some(place) = places.get(input.below(places.len().max(1))) {
+            body.splice(place.clone(), new);
+        }
+    }
+    body
+}
+
+/// The major types with which a value begins.
+fn shape(value: &[u8]) -> Vec<u8> {
+    values(value).iter().take(5).map(|it| value[it.start] >> 5).collect()
+}
+
+fn counters(view: &View, input: &mut Input) -> Vec<u64> {
+    view.members.iter().map(|_| input.number()).collect()
+}
+
+fn invent_data(real: &[u8], view: Option<&View>, serial: u64, input: &mut Input) -> Vec<u8> {
     let kept = 2 + input.below(8);
     let mut body: Vec<u8> = integers(real).into_iter().take(kept).flatten().collect();
     for _ in 0..input.below(24) {
         body.extend(match (input.below(16), view) {
             (0, Some(view)) => postcard::to_stdvec(&view.id).unwrap(),
-            (1, Some(view)) => postcard::to_stdvec(&view.id.epoch).unwrap(),
-            (2, Some(view)) => {
-                postcard::to_stdvec(&view.members[input.below(view.members.len())]).unwrap()
-            }
-            (3, Some(view)) => postcard::to_stdvec(&relative_of(view, input)).unwrap(),
-            (4, Some(view)) => {
-                let counters: Vec<u64> = view.members.iter().map(|_| input.number()).collect();
-                postcard::to_stdvec(&counters).unwrap()
-            }
+            (4, Some(view)) => postcard::to_stdvec(&counters(view, input)).unwrap(),
             (5, _) => piece(input.number().wrapping_add(serial), input),
-            (6, _) => encode(serial),
-            _ => encode(input.number()),
+            (6, _) => varint(serial),
+            _ => varint(input.number()),
         });
     }
     // Zeros complete almost any head that was cut short. Thirteen of them are also an empty piece.
-    body.resize(body.len() + 13 * input.below(4), 0);
+    body.resize(body.len() + PIECE_HEADER_BYTES * input.below(4), 0);
     body
 }
 
@@ -90,16 +210,15 @@ pub const LINK_KINDS: usize = 11;
 
 /// A frame that belongs to no group: a ping, a pong, a seek, an offer, one of the six direct messages, or word of a frame.
 pub fn link_frame(about: &Name, now: Time, input: &mut Input) -> Vec<u8> {
-    let kind = input.below(LINK_KINDS) as u8;
-    let (about, number) = (postcard::to_stdvec(about).unwrap(), encode(input.number()));
-    let asked_at = encode(now.as_micros().wrapping_sub(input.number()));
+    let (kind, number) = (input.below(LINK_KINDS) as u8, input.number());
+    let asked_at = now.as_micros().wrapping_sub(input.number());
     match kind {
-        0 | 1 => [vec![kind], encode(u64::from(input.number() as u32))].concat(),
-        2 => [vec![3], about, asked_at].concat(),
-        3 => [vec![4], about, asked_at, number].concat(),
-        5 => [vec![5, 1], encode(1), number, piece(0, input)].concat(),
-        10 => vec![6],
-        _ => [vec![5, kind - 4], number, piece(0, input)].concat(),
+        0 | 1 => cbor((kind, (number as u32,))),
+        2 => cbor((3, (about, asked_at))),
+        3 => cbor((4, (about, asked_at, number))),
+        5 => [vec![DIRECT, 1], varint(1), varint(number), piece(0, input)].concat(),
+        10 => cbor((6, ())),
+        _ => [vec![DIRECT, kind - 4], varint(number), piece(0, input)].concat(),
     }
 }
 

@@ -16,10 +16,10 @@ def case():
 
     peer = Peer("x", "a")
     view = peer.view_of("seats")
-    view["configuration"]["app"] = b'[share]\nprefix = "other:"\nexcept = []\nbefore = %d\nafter = 0\n' % (0 if CONTROL else 2**64 - 1)
+    view[CONFIGURATION][APP] = b'[share]\nprefix = "other:"\nexcept = []\nbefore = %d\nafter = 0\n' % (0 if CONTROL else 2**64 - 1)
     client = fleet.client("a")
     client.send("GET", "other:1")
-    peer.answer_next(lambda _: number(LEAD) + blob("other") + number(PRIMARY) + encode_view(view) + number(0, 1, 0, 0, 0))
+    peer.answer_next(lambda _: variant(LEAD, fields("other", variant(PRIMARY, [view, 0, [0], 0]), [])))
     # That a asked shows that x is admitted.
     sleep(2)
     panics = [line.strip() for line in fleet.log("a").splitlines() if "panicked" in line]

@@ -7,7 +7,7 @@ new ones. CONTROL=1 names none.
 import contextlib, itertools
 from testbed import *
 
-NAMES, SECONDS, LONGEST_HARMLESS_S, LIMIT_MIB = 0 if CONTROL else 36_000, 8, 0.5, 64
+NAMES, SECONDS, LONGEST_HARMLESS_S, LIMIT_MIB = 0 if CONTROL else 31_500, 8, 0.5, 64
 
 
 def keep_misleading(lookups):
@@ -19,8 +19,8 @@ def keep_misleading(lookups):
 
 def mislead(peer, names, lookups):
     def lead(_):
-        servers = b"".join(blob(f"{next(names) % 16**5:x}") + blob("") for _ in range(NAMES))
-        return number(LEAD) + blob("other") + number(0, NAMES) + servers
+        servers = [(f"{next(names) % 16**5:x}", "") for _ in range(NAMES)]
+        return variant(LEAD, fields("other", variant(0), servers))
 
     while True:
         lookups += [time.time()] * (peer.answer_next(lead) == LOCATE_KEY)

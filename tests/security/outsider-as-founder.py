@@ -13,13 +13,12 @@ def case():
     assert fleet.ask("a", "SET", "seat:1", "ann", "NX") == "OK"
     fleet.stop("x")
 
-    ballot = number(2**64 - 1, 2**64 - 1)
+    ballot = fields(2**64 - 1, 2**64 - 1)
     peers = [Peer("x", name, timeout=2).admitted() for name in "abc"]
     try:
         promises = [peer.recovery("seats", PREPARE, ballot, answer=PROMISE) for peer in peers]
         for peer, promise in zip(peers, promises):
-            promise.numbers(2)
-            CONTROL or peer.recovery("seats", CONFIRM, ballot + encode_member(promise.member()) * 2)
+            CONTROL or peer.recovery("seats", CONFIRM, ballot, promise[1], promise[1])
         for peer in peers:
             peer.ping()
     except OSError as error:

@@ -20,14 +20,13 @@ def case():
     assert until(lambda: status()["phase"] == "minority", 20)
 
     peer = Peer("x", "a").admitted()
-    view, me = peer.view_of("seats"), ("x", peer.process, 1)
-    view.update(id=[view["id"][0] + 1, 1, 1], members=[me])
-    view["configuration"]["roster"].append("x")
-    place = number(1) + encode_view(view) + number(0, 1) + encode_member(me) + number(not CONTROL, 0)
+    view, me = peer.view_of("seats"), fields("x", peer.process, 1)
+    view.update({ID: fields(fields(view[ID][0][0] + 1, 1), 1), MEMBERS: [me]})
+    view[CONFIGURATION][ROSTER].append("x")
     seen, end = set(), time.time() + SECONDS
     while time.time() < end:
         peer.recovery("seats", INQUIRE)
-        peer.recovery("seats", STANDING, blob("x") + number(peer.process, 1) + place + bytes(9))
+        peer.recovery("seats", STANDING, standing(peer, True, view, me, not CONTROL))
         peer.admitted()
         seen.add((status()["phase"], status()["needs"]))
         sleep(0.02)

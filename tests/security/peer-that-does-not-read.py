@@ -20,12 +20,12 @@ def case():
     open("/proc/sys/net/ipv4/tcp_rmem", "w").write("4096 16384 16384")
     peer = Peer("x", "a")
     peer.ping()
-    peer.send(number(PING, 0))
+    peer.send(PING)
     pong_bytes = 4 + len(peer.frame())
     # The answers to one record of inquiries are more than the sockets hold, so a writes nothing after them.
-    peer.send(*[number(GROUP, digest("seats"), 2, INQUIRE)] * 900)
+    peer.send(*[to_group("seats", RECOVERY, variant(INQUIRE))] * 900)
     sleep(0.5)
-    peer.send(*[number(PING, 0)] * (QUEUE_BYTES // pong_bytes - 10 * CONTROL))
+    peer.send(*[PING] * (QUEUE_BYTES // pong_bytes - 10 * CONTROL))
     sleep(1)
     fleet.ask("a", "GET", "other:1", timeout=1)
 

@@ -35,15 +35,15 @@ def hang_on(trick, stop):
 
 def execute(thief, *words):
     """Carries out one command as a buyer, at the group's owner. Returns the last line of the reply."""
-    answer = thief.ask(route("seats"))
-    assert (answer.number(), answer.blob(), answer.number()) == (LEAD, b"seats", PRIMARY)
-    view, command = answer.view(), number(0, len(words)) + b"".join(map(blob, words))
-    for owner, *_ in view["members"]:
-        batch = number(time.time_ns(), 1, 0, *view["id"], 0, 0, 0, 1, 0, 0) + blob(command)
-        answer = thief.ask(pass_on(owner, number(EXECUTE) + blob("seats") + batch))
-        if answer.number() == ANSWER_AFTER and answer.number() == 0:
-            answer.numbers(4)
-            return answer.blob().decode().split()[-1]
+    kind, [lead] = thief.ask(route("seats"))
+    assert (kind, lead[0], lead[1][0]) == (LEAD, "seats", PRIMARY)
+    view, command = lead[1][1][0][0], number(0, len(words)) + b"".join(map(blob, words))
+    for member in view[MEMBERS]:
+        batch = [time.time_ns(), 1, 0, [view[ID], 0, 0], None, [[[False], command]]]
+        kind, answer = thief.ask(pass_on(member[0], cbor(variant(EXECUTE, "seats", batch))))
+        if kind == ANSWER_AFTER and answer[0][0] == 0:
+            replies = answer[0][1][0]
+            return replies[2].decode().split()[-1]
 
 
 def revoke_x(fleet):
@@ -99,8 +99,8 @@ def say_ok_to_everything(listener, context):
         try:
             thief = Peer("x", connection=context.wrap_socket(listener.accept()[0], server_side=True))
             while True:
-                ok = number(ANSWER, 0, 40, *[1] * 40, 40, *[5] * 40) + blob("+OK\r\n" * 40) + number(0, 0, 0, 0)
-                thief.answer_next(lambda kind: ok if kind == EXECUTE else number(SAME_TERM))
+                ok = variant(ANSWER, variant(0, fields([1] * 40, [5] * 40, b"+OK\r\n" * 40), fields({1: 0}, [0, 0])))
+                thief.answer_next(lambda kind: ok if kind == EXECUTE else variant(SAME_TERM))
         except OSError:
             pass
 

@@ -33,13 +33,13 @@ def case():
     view, chunk, last, most = peer.view_of("g"), struct.pack("<I", 250_000) + bytes(250_000), 1, 0
     try:
         for _ in range(200):
-            within = number(GROUP, digest("g"), 0, *view["id"])
+            within = dict(view[ID])
             for last in range(last + 1, last + 1 + CHUNKS):
-                peer.send(within + BARE_DATA + struct.pack("<BQI", rank, last, len(chunk)) + chunk)
+                peer.send(bare_data("g", within) + struct.pack("<BQI", rank, last, len(chunk)) + chunk)
             if not CONTROL:
-                view["id"][2] += 1
+                view[ID][1] += 1
                 cut = [last if it == rank else 1 for it in range(2)]
-                peer.send(within + number(10) + encode_view(view) + number(2, *cut, 2, 1, 1, 2, 0, 0, 0, 0))
+                peer.send(to_group("g", IN_VIEW, within, variant(DECIDED, fields(view, cut, [1, 1], [0, 0], [], False))))
                 last = 1
             peer.ping()
             most = max(most, status()["memory_bytes"] >> 20)

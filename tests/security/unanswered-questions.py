@@ -13,7 +13,7 @@ def case():
     fleet.start_and_init()
     fleet.stop("x")
     peer, before = Peer("x", "a").admitted(), fleet.resident_mib("a")
-    question = pass_on("x", number(LOCATE_KEY) + blob(bytes(250_000)))
+    question = pass_on("x", cbor(variant(LOCATE_KEY, bytes(250_000))))
     began, most, sent = time.time(), before, 0
     try:
         while time.time() - began < SECONDS and most - before < LIMIT_MIB:

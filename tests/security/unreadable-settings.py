@@ -13,15 +13,13 @@ def found_alone(liar, victim):
     peer = Peer(liar, victim, timeout=2)
     view = peer.view_of("seats")
     admitted.add((liar, victim))
-    ballot = [view["id"][0] + 1, time.time_ns()]
-    promise = peer.recovery("seats", PREPARE, number(*ballot), answer=PROMISE)
-    promise.numbers(2)
-    candidate = promise.member()
-    peer.recovery("seats", CONFIRM, number(*ballot) + encode_member(candidate) * 2, answer=CONFIRMED)
-    view.update(id=ballot + [1], members=[candidate], origin=1)
+    ballot = fields(view[ID][0][0] + 1, time.time_ns())
+    candidate = peer.recovery("seats", PREPARE, ballot, answer=PROMISE)[1]
+    peer.recovery("seats", CONFIRM, ballot, candidate, candidate, answer=CONFIRMED)
+    view.update({ID: fields(ballot, 1), MEMBERS: [candidate], ORIGIN: 1})
     if not CONTROL:
-        view["configuration"]["app"] = b"nonsense"
-    peer.recovery("seats", STANDING, blob(liar) + number(peer.process, 0, 1) + encode_view(view) + bytes(13))
+        view[CONFIGURATION][APP] = b"nonsense"
+    peer.recovery("seats", STANDING, standing(peer, False, view))
     peer.ping()
 
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use minicbor::{Decode, Encode};
+use minicbor::{Decode, Decoder, Encode};
 use serde::{Deserialize, Serialize};
-use viewsync_proto::{MAX_MEMBERS, Member, Name, View, ViewId};
+use viewsync_proto::{MAX_MEMBERS, Member, Name, View, ViewId, tagged};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// How a view's keys are owned. Every member must choose the same for the same view.
@@ -18,16 +18,19 @@ pub struct Policy {
 }
 
 /// How far a decision must have spread.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[serde(rename_all = "snake_case")]
+#[cbor(index_only)]
 pub enum Stage {
     // Gains: beside a member that pauses for 120 ms each second, the cache's p99 is 1.3 ms and not 117.
     // Off because it can confirm what a survivor lacks. See journal/2027-01-08-every-refill-names-its-halt.md.
     /// A majority holds it. No one slow member delays that, and a slow owner loses its keys. But a member
     /// that survives the crash of a majority may lack it, so choose this only for data that can be put back.
+    #[n(0)]
     Committed,
     /// Every member has it. A slow member then delays every decision, so keys move only with the view.
     #[default]
+    #[n(1)]
     Stable,
 }
 
@@ -47,18 +50,33 @@ pub struct Term {
 
 /// A view, and the present term of each of its partitions. It can be sent to a server outside the
 /// group, which can then find any key's owner. One that is out of date is harmless.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, Encode)]
 #[serde(try_from = "Unchecked")]
 pub struct Assignment {
+    #[cbor(n(0), with = "tagged::arc")]
     view: Arc<View>,
+    #[n(1)]
     settle_at: Stage,
+    #[n(2)]
     terms: Vec<u32>,
     /// The rank of the member that owns partition 0 when the view begins. The others follow it.
+    #[n(3)]
     first_home: u8,
 }
 
-#[derive(Deserialize)]
-struct Unchecked(Arc<View>, Stage, Vec<u32>, u8);
+#[derive(Deserialize, Decode)]
+struct Unchecked(
+    #[cbor(n(0), with = "tagged::arc")] Arc<View>,
+    #[n(1)] Stage,
+    #[n(2)] Vec<u32>,
+    #[n(3)] u8,
+);
+
+impl<C> Decode<'_, C> for Assignment {
+    fn decode(input: &mut Decoder, _: &mut C) -> Result<Assignment, minicbor::decode::Error> {
+        input.decode::<Unchecked>()?.try_into().map_err(minicbor::decode::Error::message)
+    }
+}
 
 impl TryFrom<Unchecked> for Assignment {
     type Error = &'static str;

@@ -5,7 +5,6 @@
 
 mod assignment;
 mod audit;
-pub mod cbor_bytes;
 mod decision;
 mod log;
 mod logs;

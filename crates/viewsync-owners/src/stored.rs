@@ -43,12 +43,12 @@ pub(super) struct Log {
 pub(super) struct Early(
     #[n(0)] pub u32,
     #[n(1)] pub Place,
-    #[cbor(n(2), with = "crate::cbor_bytes")] pub Bytes,
+    #[cbor(n(2), with = "viewsync_proto::tagged::bytes")] pub Bytes,
 );
 
 #[derive(Clone, Default, Encode, Decode)]
 pub(super) struct Entry {
-    #[cbor(n(0), with = "crate::cbor_bytes")]
+    #[cbor(n(0), with = "viewsync_proto::tagged::bytes")]
     pub payload: Bytes,
     /// As in its [`Place`].
     #[n(1)]

@@ -1,15 +1,14 @@
 //! What the members of a group say to each other about its partitions.
 //!
-//! Broadcasts reach the disk, from where a later build may load them, so they are CBOR with numbered fields, as
-//! [the logs](crate::stored) are. Notes do not.
+//! Broadcasts reach the disk, from where a later build may load them, so they have a version, as
+//! [the logs](crate::stored) have. Notes do not reach it.
 
 use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Decoder, Encode};
-use serde::{Deserialize, Serialize};
-use viewsync_proto::{MAX_MESSAGE_BYTES, SendError, View};
+use viewsync_proto::{MAX_MESSAGE_BYTES, SendError, View, tagged};
 
 use crate::assignment::Term;
 use crate::network::{Network, Receipt};
@@ -85,28 +84,35 @@ pub(super) enum Kind {
 }
 
 /// A direct message, about one term. Any may be lost.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Encode, Decode)]
 pub(super) enum Note {
     /// The author's log is this long, and it has not been fenced.
-    Confirm(u64),
+    #[n(0)]
+    Confirm(#[n(0)] u64),
+    #[n(1)]
     Ping,
+    #[n(2)]
     Pong,
     /// In place of a pong, from an owner whose application has long had a backlog.
+    #[n(3)]
     Behind,
     /// From an owner that has read, to its deputies.
-    Check(u64),
+    #[n(4)]
+    Check(#[n(0)] u64),
     /// The reply, from one that has not been fenced.
-    Checked(u64),
+    #[n(5)]
+    Checked(#[n(0)] u64),
 }
 
 impl Note {
     pub fn encode(self, term: Term) -> Bytes {
-        let note = postcard::to_extend(&(NOTE_TAG, term, self), Vec::with_capacity(HEADER_BYTES));
-        note.expect("writing to a Vec cannot fail").into()
+        let mut note = Vec::with_capacity(HEADER_BYTES);
+        note.push(NOTE_TAG);
+        tagged::append(note, &(term, self)).into()
     }
 
     pub fn decode(note: &[u8]) -> Option<(Term, Note)> {
-        postcard::from_bytes(note.strip_prefix(&[NOTE_TAG])?).ok()
+        minicbor::decode(note.strip_prefix(&[NOTE_TAG])?).ok()
     }
 }
 

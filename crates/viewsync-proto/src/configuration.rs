@@ -109,13 +109,17 @@ impl fmt::Debug for Identity {
 ///
 /// A note may be lost or out of date, so it never counts as a vote. It rules out a first start, an
 /// older roster, and a claim that an earlier epoch was the last.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub struct Note {
     /// Which group this is.
+    #[n(0)]
     pub identity: Identity,
     /// A view that is known to have been decided.
+    #[n(1)]
     pub as_of: ViewId,
     /// That view's configuration.
+    #[cbor(n(2), with = "crate::tagged::arc")]
     pub configuration: Arc<Configuration>,
 }
 
@@ -132,22 +136,28 @@ impl Note {
 }
 
 /// What a server's disk holds of a group.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[serde(rename_all = "snake_case")]
 pub enum SavedNote {
     /// Nothing. The server is *blank*.
     #[default]
+    #[n(0)]
     Blank,
     /// Something that cannot be read. It says only that the group has run.
+    #[n(1)]
     Illegible,
     /// A note.
-    Legible(Note),
+    #[n(2)]
+    Legible(#[n(0)] Note),
     /// A note, beside the record of a move that this server had asked for before it restarted. The move may
     /// have happened, and the power have failed before a later note reached the disk.
+    #[n(3)]
     Moving {
         /// The latest that it has.
+        #[n(0)]
         note: Note,
         /// The servers that it had asked to add. Until it has been a member again, it names them too.
+        #[n(1)]
         newcomers: Vec<Name>,
     },
 }

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::{BitAnd, BitOr, Sub};
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::view::MAX_MEMBERS;
@@ -12,8 +13,9 @@ pub(crate) type Rank = usize;
 
 const _: () = assert!(MAX_MEMBERS <= u128::BITS as usize);
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Ranks(u128);
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub(crate) struct Ranks(#[n(0)] u128);
 
 impl Ranks {
     pub const NONE: Ranks = Ranks(0);

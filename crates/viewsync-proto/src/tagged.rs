@@ -1,7 +1,7 @@
-//! Adapters for the types that `minicbor` does not know.
+//! The tagged codec: CBOR with numbered fields, for control messages and for whatever is stored.
 //!
-//! Whatever is stored has numbered fields. A number is never reused, and a new field is optional, so
-//! that a build reads what the builds before it wrote.
+//! A number is never reused, and a new field is optional, so that builds read each other's bytes. Any other change
+//! needs a new format, as `docs/upgrades.md` says. The modules here are for `#[cbor(with = ...)]`.
 
 use std::sync::Arc;
 
@@ -13,6 +13,12 @@ use crate::chunk::Chunk;
 use crate::name::Name;
 
 type Written<W> = Result<(), minicbor::encode::Error<<W as Write>::Error>>;
+
+/// The value's bytes, after those of `out`.
+pub fn append(mut out: Vec<u8>, value: &impl Encode<()>) -> Vec<u8> {
+    minicbor::encode(value, &mut out).expect("a vector takes any write");
+    out
+}
 
 impl<C> Encode<C> for Name {
     fn encode<W: Write>(&self, out: &mut Encoder<W>, _: &mut C) -> Written<W> {
@@ -39,23 +45,28 @@ impl<'b, C> Decode<'b, C> for Chunk {
     }
 }
 
-pub(crate) mod bytes {
+/// [`Bytes`](::bytes::Bytes) as a byte string.
+pub mod bytes {
     use ::bytes::Bytes;
 
     use super::{Decoder, Encoder, Error, Write, Written};
 
+    /// Writes it.
     pub fn encode<C, W: Write>(it: &Bytes, out: &mut Encoder<W>, _: &mut C) -> Written<W> {
         out.bytes(it)?.ok()
     }
 
+    /// Reads it.
     pub fn decode<C>(input: &mut Decoder, _: &mut C) -> Result<Bytes, Error> {
         input.bytes().map(Bytes::copy_from_slice)
     }
 }
 
-pub(crate) mod arc {
+/// An [`Arc`] as its contents.
+pub mod arc {
     use super::*;
 
+    /// Writes it.
     pub fn encode<C, T: Encode<C>, W: Write>(
         it: &Arc<T>,
         out: &mut Encoder<W>,
@@ -64,6 +75,7 @@ pub(crate) mod arc {
         T::encode(it, out, context)
     }
 
+    /// Reads it.
     pub fn decode<'b, C, T: Decode<'b, C>>(
         input: &mut Decoder<'b>,
         context: &mut C,
@@ -72,9 +84,11 @@ pub(crate) mod arc {
     }
 }
 
-pub(crate) mod optional_arc {
+/// Likewise, if there is one.
+pub mod optional_arc {
     use super::*;
 
+    /// Writes it.
     pub fn encode<C, T: Encode<C>, W: Write>(
         it: &Option<Arc<T>>,
         out: &mut Encoder<W>,
@@ -83,6 +97,7 @@ pub(crate) mod optional_arc {
         it.as_deref().encode(out, context)
     }
 
+    /// Reads it.
     pub fn decode<'b, C, T: Decode<'b, C>>(
         input: &mut Decoder<'b>,
         context: &mut C,

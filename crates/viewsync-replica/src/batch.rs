@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use serde::{Deserialize, Serialize};
 use viewsync_owners::Term;
 use viewsync_proto::{Epoch, ViewId};
 
@@ -18,19 +17,25 @@ use crate::era::{EraAge, EraId};
 /// 3. Only the answer to the latest attempt counts.
 ///
 /// A router may give up on a batch. Once a later one of its session has been answered, it can no longer happen.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Encode, Decode)]
 pub struct Batch {
     /// Random, and never used by another process.
+    #[n(0)]
     pub session: u64,
     /// Higher for each batch of the session, from 1.
+    #[n(1)]
     pub number: u64,
     /// How often it has been sent before.
+    #[n(2)]
     pub attempt: u32,
     /// This attempt is carried out in this term or not at all.
+    #[n(3)]
     pub term: Term,
     /// The view of the earliest attempt that may have been carried out, other than this one.
+    #[n(4)]
     pub in_doubt_since: Option<ViewId>,
     /// At most one for each connection.
+    #[n(5)]
     pub runs: Vec<Run>,
 }
 
@@ -52,47 +57,59 @@ impl Batch {
 }
 
 /// Consecutive requests of one connection. They take effect in order.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Encode, Decode)]
 pub struct Run {
     /// Who sent them.
+    #[n(0)]
     pub caller: Caller,
     /// As [`request`](crate::request) encodes them.
+    #[cbor(n(1), with = "viewsync_proto::tagged::bytes")]
     pub requests: Bytes,
 }
 
 /// What an owner needs to know of a connection.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Encode, Decode)]
 pub struct Caller {
     /// Otherwise it speaks RESP2.
+    #[n(0)]
     pub speaks_resp3: bool,
     /// For the user `operator`, from [`KnownEra::operator`](crate::KnownEra::operator).
+    #[n(1)]
     pub operator: Option<Operator>,
 }
 
 /// Which halt an operator's writes are meant for.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Encode, Decode)]
+#[cbor(map)]
 pub struct Operator {
+    #[n(0)]
     pub(crate) refill: Option<Epoch>,
+    #[n(1)]
     pub(crate) era: EraId,
     /// The connection was opened before that era began.
+    #[n(2)]
     pub(crate) is_outdated: bool,
 }
 
 /// What became of one attempt at a batch.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Encode, Decode)]
 pub enum Answer {
     /// These may go to the clients. The era is for [`KnownEra::hear`](crate::KnownEra::hear).
-    Replies(Replies, EraAge),
+    #[n(0)]
+    Replies(#[n(0)] Replies, #[n(1)] EraAge),
     /// This attempt did nothing and never will, since this server does not own the group in that term.
+    #[n(1)]
     NotOwner,
     /// The owner lost its term or its majority too soon to know. The next attempt finds out.
+    #[n(2)]
     InDoubt,
     /// Nobody will ever know whether an earlier attempt happened, or what its replies were. This one did nothing.
+    #[n(3)]
     Forgotten,
 }
 
 /// The replies to the first so many requests of each run. The rest did not happen, and belong in a new batch.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Debug, Clone, Default, PartialEq, Encode, Decode)]
 #[cbor(map)]
 pub struct Replies {
     /// For each run. Those at the end that have no replies may be left out.
@@ -101,7 +118,7 @@ pub struct Replies {
     /// For each reply.
     #[n(1)]
     pub(crate) lengths: Vec<u32>,
-    #[cbor(n(2), with = "viewsync_owners::cbor_bytes")]
+    #[cbor(n(2), with = "viewsync_proto::tagged::bytes")]
     pub(crate) bytes: Bytes,
 }
 

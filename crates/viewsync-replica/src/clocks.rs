@@ -1,8 +1,8 @@
 //! Asks other servers what their wall clocks say, and answers them, for the [group's time](crate::group_time).
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use viewsync_owners::{NOTE_TAG, Network};
-use viewsync_proto::{Name, View};
+use viewsync_proto::{Name, View, tagged};
 
 use crate::group_time::{GroupTime, Moment};
 
@@ -12,14 +12,19 @@ const TAG: u8 = NOTE_TAG + 1;
 /// answered by then is taken to be down.
 const REPEAT_AFTER_US: i64 = 200_000;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 enum Note {
     /// It is named by the asker's steady clock.
+    #[n(0)]
     Question {
+        #[n(0)]
         asked_us: i64,
     },
+    #[n(1)]
     Answer {
+        #[n(0)]
         asked_us: i64,
+        #[n(1)]
         wall_us: i64,
     },
 }
@@ -66,7 +71,7 @@ impl Clocks {
         note: &[u8],
     ) -> bool {
         let Some(note) = note.strip_prefix(&[TAG]) else { return false };
-        match postcard::from_bytes(note) {
+        match minicbor::decode(note) {
             Ok(Note::Question { asked_us }) => {
                 tell(network, from, Note::Answer { asked_us, wall_us: now.wall_us });
             }
@@ -104,6 +109,5 @@ impl Clocks {
 }
 
 fn tell(network: &mut dyn Network, peer: &Name, note: Note) {
-    let note = postcard::to_stdvec(&(TAG, note)).expect("writing to a Vec cannot fail");
-    network.tell(peer, note.into());
+    network.tell(peer, tagged::append(vec![TAG], &note).into());
 }

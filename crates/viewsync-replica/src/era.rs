@@ -10,12 +10,11 @@
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use serde::{Deserialize, Serialize};
 use viewsync_proto::{Epoch, Time};
 
 use crate::batch::Operator;
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Encode, Decode)]
 #[cbor(map)]
 pub(crate) struct EraId {
     /// The latest epoch that may have lost data.
@@ -27,7 +26,7 @@ pub(crate) struct EraId {
 
 /// An era as one server tells it to another. The age leaves out the time in transit or on disk, so the era
 /// seems to have begun later than it did, which is the safe side.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize, Encode, Decode)]
+#[derive(Debug, Clone, Copy, Default, Encode, Decode)]
 #[cbor(map)]
 pub struct EraAge {
     #[n(0)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use viewsync_proto::{Configuration, Epoch, Name};
 
 use crate::{Answer, GroupSettings, Route};
@@ -47,7 +47,7 @@ pub enum Output {
 
 /// One decision's edits. They can be passed on to a server outside the group, which has missed nothing for as long
 /// as each `from` is the last `to`, whichever members they came by.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone)]
 pub struct Changes {
     /// Where the group was before them.
     pub from: Position,
@@ -58,11 +58,13 @@ pub struct Changes {
 }
 
 /// A point in a group's history.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Position {
     /// Positions of different epochs cannot be compared.
+    #[n(0)]
     pub epoch: Epoch,
     /// How many edits the group has made.
+    #[n(1)]
     pub edits: u64,
 }
 

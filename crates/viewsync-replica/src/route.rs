@@ -2,25 +2,31 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use viewsync_owners::{Assignment, Term};
 use viewsync_proto::{Name, View};
 
 /// Where a group's requests should go, as far as one of its replicas knows.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Encode, Decode)]
 pub enum Route {
     /// This server is in no view of the group.
     #[default]
+    #[n(0)]
     Loading,
     /// It is in one, and cannot reach a majority.
+    #[n(1)]
     Minority,
     /// To this owner.
-    Primary(Placement),
+    #[n(2)]
+    Primary(#[n(0)] Placement),
 }
 
 /// A view, and its owner. It can be sent to a server outside the group. One that is out of date is harmless.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Placement(pub(crate) Arc<Assignment>);
+#[derive(Debug, Clone, PartialEq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Placement(
+    #[cbor(n(0), with = "viewsync_proto::tagged::arc")] pub(crate) Arc<Assignment>,
+);
 
 impl Placement {
     /// The view.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use viewsync_proto::{Configuration, Name};
 use viewsync_replica::{Batch, GroupSettings, Term};
 
@@ -51,11 +51,14 @@ pub struct FiledGroup {
 }
 
 /// Why a question to another server has no reply.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
 pub enum AskFailure {
     /// The other router has not seen it, and never will.
+    #[n(0)]
     NotDelivered,
     /// It may have, or may yet.
+    #[n(1)]
     NoReply,
 }
 

@@ -202,7 +202,7 @@ impl Router {
     /// Another router's question. One [`Action::Reply`] with this ticket follows.
     pub fn handle_question(&mut self, now: Time, ticket: u64, question: &[u8]) {
         self.net.clock.set(now);
-        match postcard::from_bytes(question) {
+        match minicbor::decode(question) {
             Ok(question) => self.answer(Asker::Remote(ticket), question),
             Err(_) => self.net.reply(Asker::Remote(ticket), Reply::Declined),
         }
@@ -219,8 +219,7 @@ impl Router {
                 self.net.reply(asker, Reply::Failed(reply.err().unwrap_or(AskFailure::NoReply)))
             }
             (None, reply) => {
-                let decode =
-                    |reply: Bytes| postcard::from_bytes(&reply).or(Err(AskFailure::NoReply));
+                let decode = |reply: Bytes| minicbor::decode(&reply).or(Err(AskFailure::NoReply));
                 self.take_reply(ticket, reply.and_then(decode));
             }
         }
@@ -271,7 +270,7 @@ impl Router {
 
     /// A question goes through one relay at most.
     fn relay(&mut self, asker: Asker, server: Name, question: Bytes) {
-        if let Ok(Question::Relay(..)) | Err(_) = postcard::from_bytes(&question) {
+        if let Ok(Question::Relay(..)) | Err(_) = minicbor::decode(&question) {
             self.net.reply(asker, Reply::Declined);
         } else if let Some(ticket) = self.take_in_hand(asker, None, question.len()) {
             self.net.actions.push_back(Action::Ask(ticket, server, question));

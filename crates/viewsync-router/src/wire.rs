@@ -1,106 +1,200 @@
 //! What one router can ask another, or itself.
+//!
+//! These are [tagged], and a question that this build lacks is [declined](Reply::Declined).
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use viewsync_proto::Name;
+use minicbor::bytes::ByteSlice;
+use minicbor::encode::Write;
+use minicbor::{Decode, Decoder, Encode, Encoder};
+use viewsync_proto::{Name, tagged};
 use viewsync_replica::{Answer, Batch, Position, Route, Term};
 
 use crate::AskFailure;
 
 /// Each names its group.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub enum Question {
-    Execute(Name, Batch),
+    #[n(0)]
+    Execute(#[n(0)] Name, #[n(1)] Batch),
     /// Say who owns the group, unless it is still this term's owner.
+    #[n(1)]
     Locate {
+        #[n(0)]
         group: Name,
+        #[n(1)]
         known: Option<Term>,
+        #[n(2)]
         is_overdue: bool,
     },
     /// Say who owns the group that holds this key.
-    LocateKey(Bytes),
+    #[n(2)]
+    LocateKey(#[cbor(n(0), with = "tagged::bytes")] Bytes),
     /// The second name is the follower, since it may come through a relay.
-    Follow(Name, Name, Follow),
+    #[n(3)]
+    Follow(#[n(0)] Name, #[n(1)] Name, #[n(2)] Follow),
     /// Ask that server this encoded question, and pass its reply back as it is.
-    Relay(Name, Bytes),
+    #[n(4)]
+    Relay(#[n(0)] Name, #[cbor(n(1), with = "tagged::bytes")] Bytes),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub enum Reply {
-    Answer(Answer),
-    Lead(Lead),
+    #[n(0)]
+    Answer(#[n(0)] Answer),
+    #[n(1)]
+    Lead(#[n(0)] Lead),
+    #[n(2)]
     SameTerm,
-    News(News),
+    #[n(3)]
+    News(#[n(0)] News),
     /// Nothing was done, and nothing will be.
+    #[n(4)]
     Declined,
     /// From a relay, or from the asker's own driver.
-    Failed(AskFailure),
+    #[n(5)]
+    Failed(#[n(0)] AskFailure),
     /// To a batch's first attempt, whose requests have seen every change up to there.
-    AnswerAfter(Answer, Position),
+    #[n(6)]
+    AnswerAfter(#[n(0)] Answer, #[n(1)] Position),
 }
 
 /// What one server knows of where a group is.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
+#[cbor(map)]
 pub struct Lead {
+    #[n(0)]
     pub group: Name,
     /// Only a member gives a view, so that an old one is not passed from server to server.
+    #[n(1)]
     pub route: Route,
     /// Those that it would ask itself, with their addresses.
+    #[n(2)]
     pub servers: Vec<(Name, String)>,
 }
 
 /// Asks an owner for the next changes that are of interest. It is held until there are some.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
+#[cbor(map)]
 pub struct Follow {
     /// `None` to begin with the next change.
+    #[n(0)]
     pub from: Option<Position>,
+    #[n(1)]
     pub version: u64,
     /// Left out once this owner has answered for this version.
+    #[n(2)]
     pub interest: Option<Interest>,
 }
 
 /// What one server's clients want to hear of one group. Each topic has its number of subscribers.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Encode, Decode)]
+#[cbor(map)]
 pub struct Interest {
+    #[cbor(n(0), with = "topics")]
     pub channels: BTreeMap<Bytes, u32>,
+    #[cbor(n(1), with = "topics")]
     pub shard_channels: BTreeMap<Bytes, u32>,
+    #[cbor(n(2), with = "topics")]
     pub patterns: BTreeMap<Bytes, u32>,
     /// A script or a transaction can publish to another group's channel.
+    #[n(3)]
     pub foreign_channels: bool,
     /// Every key that is deleted or expires.
+    #[n(4)]
     pub removals: bool,
     /// Every change to a key with one of these.
+    #[cbor(n(5), with = "byte_strings")]
     pub prefixes: Vec<Bytes>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
+#[cbor(map)]
 pub struct News {
     /// The owner no longer has the changes that came next.
+    #[n(0)]
     pub has_gap: bool,
+    #[n(1)]
     pub events: Vec<Event>,
+    #[n(2)]
     pub to: Position,
 }
 
 /// A [`viewsync_engine::Effect`].
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub enum Event {
     /// Those that follow are of the decision that ends here.
-    Decision(Position),
-    Changed(Bytes),
-    Deleted(Bytes),
-    Expired(Bytes),
+    #[n(0)]
+    Decision(#[n(0)] Position),
+    #[n(1)]
+    Changed(#[cbor(n(0), with = "tagged::bytes")] Bytes),
+    #[n(2)]
+    Deleted(#[cbor(n(0), with = "tagged::bytes")] Bytes),
+    #[n(3)]
+    Expired(#[cbor(n(0), with = "tagged::bytes")] Bytes),
+    #[n(4)]
     Flushed,
+    #[n(5)]
     Published {
+        #[cbor(n(0), with = "tagged::bytes")]
         channel: Bytes,
+        #[cbor(n(1), with = "tagged::bytes")]
         message: Bytes,
+        #[n(2)]
         is_sharded: bool,
     },
 }
 
-pub fn encode(message: &impl Serialize) -> Bytes {
-    let size = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
-    let encoded = size.and_then(|size| postcard::to_extend(message, Vec::with_capacity(size)));
-    encoded.expect("writing to a Vec cannot fail").into()
+/// It is measured first, so that a large batch is copied once.
+pub fn encode(message: &impl Encode<()>) -> Bytes {
+    let mut size = Size(0);
+    minicbor::encode(message, &mut size).expect("counting cannot fail");
+    tagged::append(Vec::with_capacity(size.0), message).into()
+}
+
+struct Size(usize);
+
+impl Write for Size {
+    type Error = std::convert::Infallible;
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> Result<(), Self::Error> {
+        self.0 += bytes.len();
+        Ok(())
+    }
+}
+
+type Written<W> = Result<(), minicbor::encode::Error<<W as Write>::Error>>;
+type Read<T> = Result<T, minicbor::decode::Error>;
+
+mod topics {
+    use super::*;
+
+    pub fn encode<C, W: Write>(
+        it: &BTreeMap<Bytes, u32>,
+        out: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Written<W> {
+        out.map(it.len() as u64)?;
+        it.iter().try_for_each(|(topic, count)| out.bytes(topic)?.u32(*count)?.ok())
+    }
+
+    pub fn decode<C>(input: &mut Decoder, _: &mut C) -> Read<BTreeMap<Bytes, u32>> {
+        let copy = |(topic, count): (&ByteSlice, u32)| (Bytes::copy_from_slice(topic), count);
+        input.map_iter()?.map(|it| it.map(copy)).collect()
+    }
+}
+
+mod byte_strings {
+    use super::*;
+
+    pub fn encode<C, W: Write>(all: &[Bytes], out: &mut Encoder<W>, _: &mut C) -> Written<W> {
+        out.array(all.len() as u64)?;
+        all.iter().try_for_each(|it| out.bytes(it)?.ok())
+    }
+
+    pub fn decode<C>(input: &mut Decoder, _: &mut C) -> Read<Vec<Bytes>> {
+        input.array_iter::<&ByteSlice>()?.map(|it| Ok(Bytes::copy_from_slice(it?))).collect()
+    }
 }

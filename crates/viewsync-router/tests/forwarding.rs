@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use bytes::Bytes;
 use viewsync::owners::{Owners, Update};
 use viewsync::{Fleet, Server, View};
 use viewsync_replica::{Answer, Batch, EraAge, Placement, Route};
@@ -18,16 +17,16 @@ static PLACEMENT: LazyLock<Placement> = LazyLock::new(|| {
         let fleet = fleet.server("a", "127.0.0.1:1").listen("a", "127.0.0.1:0").build().unwrap();
         let mut owners = Owners::join(&Server::start(fleet, "a").await.unwrap(), "g").unwrap();
         while !matches!(owners.next().await, Some(Update::View(_))) {}
-        postcard::from_bytes(&encode(owners.assignment().unwrap())).unwrap()
+        minicbor::decode(&encode(owners.assignment().unwrap())).unwrap()
     })
 });
 
-/// An assignment is encoded with its view first.
+/// An assignment is encoded as an array, with its view first.
 fn placement_after(change: impl FnOnce(&mut View)) -> Placement {
     let (whole, mut view) = (encode(&*PLACEMENT), View::clone(PLACEMENT.view()));
-    let rest = whole.slice(encode(&view).len()..);
+    let rest = whole.slice(1 + encode(&view).len()..);
     change(&mut view);
-    postcard::from_bytes(&[encode(&view), rest].concat()).unwrap()
+    minicbor::decode(&[whole.slice(..1), encode(&view), rest].concat()).unwrap()
 }
 
 struct Outsider {
@@ -60,7 +59,7 @@ impl Outsider {
         self.router.poll(self.now);
         while let Some(action) = self.router.poll_action() {
             let Action::Ask(ticket, _, question) = action else { continue };
-            match (postcard::from_bytes(&question).unwrap(), self.placement.clone()) {
+            match (minicbor::decode(&question).unwrap(), self.placement.clone()) {
                 (Question::Execute(_, batch), _) => self.batches.push_back((ticket, batch)),
                 (Question::Locate { known, .. }, Some(it)) if known == Some(it.term()) => {
                     self.reply(ticket, Reply::SameTerm)
@@ -104,8 +103,7 @@ impl Outsider {
 
     /// Answers the next batch, and its first request with `OK`.
     fn serve(&mut self) -> Batch {
-        let replies =
-            postcard::from_bytes(&encode(&(vec![1_u32], vec![5_u32], Bytes::from("+OK\r\n"))));
+        let replies = minicbor::decode(b"\xa3\x00\x81\x01\x01\x81\x05\x02\x45+OK\r\n");
         self.end(Reply::Answer(Answer::Replies(replies.unwrap(), EraAge::default())))
     }
 

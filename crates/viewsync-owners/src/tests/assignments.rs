@@ -72,6 +72,8 @@ fn an_assignment_from_another_server_has_some_members_and_some_partitions() {
             postcard::from_bytes::<Assignment>(&postcard::to_stdvec(&sent).unwrap()).is_ok(),
             is_possible
         );
+        let tagged = minicbor::to_vec((&*sent.0, sent.1, sent.2, sent.3)).unwrap();
+        assert_eq!(minicbor::decode::<Assignment>(&tagged).is_ok(), is_possible);
     }
 }
 

@@ -13,12 +13,16 @@ use crate::view::{Epoch, MAX_MEMBERS, View};
 const MOST_BACKINGS: usize = 4;
 
 /// The newest view that a server holds chunks of.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
 pub(crate) struct Reach {
+    #[cbor(n(0), with = "crate::tagged::arc")]
     pub view: Arc<View>,
     /// For each sender.
+    #[n(1)]
     pub spans: Vec<Span>,
     /// Whether they follow on from its application's state without a gap.
+    #[n(2)]
     pub is_reached: bool,
 }
 

@@ -5,7 +5,6 @@
 use std::sync::Arc;
 
 use minicbor::{Decode, Encode};
-use serde::{Deserialize, Serialize};
 
 use super::data::{Data, ShareRequest};
 use super::recovery::Recovery;
@@ -15,48 +14,72 @@ use crate::ranks::{Rank, Ranks};
 use crate::status::Change;
 use crate::view::{Member, View, ViewId};
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Encode, Decode)]
 pub(crate) enum Message {
-    InView(ViewId, InView),
+    #[n(0)]
+    InView(#[n(0)] ViewId, #[n(1)] InView),
     /// About one state transfer, which goes by a number that the learner draws.
-    Transfer(u64, Transfer),
+    #[n(1)]
+    Transfer(#[n(0)] u64, #[n(1)] Transfer),
     /// With the group's identity, if the author knows it, to show that it is no stranger.
-    Recovery(Recovery),
+    #[n(2)]
+    Recovery(#[n(0)] Recovery),
 }
 
 /// Between the members of one view.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Encode, Decode)]
 pub(crate) enum InView {
-    Data(Data),
-    ShareRequest(ShareRequest),
-    Opinion(Opinion, Tone),
+    #[n(0)]
+    Data(#[cbor(n(0), with = "super::frame::lean")] Data),
+    #[n(1)]
+    ShareRequest(#[n(0)] ShareRequest),
+    #[n(2)]
+    Opinion(#[n(0)] Opinion, #[n(1)] Tone),
     /// "Are you still in this view, and not wedged?"
-    Check(u64),
-    Checked(u64),
-    Prepare(Ballot),
-    Promise(Ballot, Box<Promise>),
-    Accept(Ballot, Box<Proposal>),
+    #[n(3)]
+    Check(#[n(0)] u64),
+    #[n(4)]
+    Checked(#[n(0)] u64),
+    #[n(5)]
+    Prepare(#[n(0)] Ballot),
+    #[n(6)]
+    Promise(#[n(0)] Ballot, #[n(1)] Box<Promise>),
+    #[n(7)]
+    Accept(#[n(0)] Ballot, #[n(1)] Box<Proposal>),
+    #[n(8)]
     Accepted {
+        #[n(0)]
         ballot: Ballot,
+        #[n(1)]
         has_resumed: bool,
     },
     /// "I have promised this higher ballot."
-    Outbid(Ballot),
-    Decided(Box<Proposal>),
+    #[n(9)]
+    Outbid(#[n(0)] Ballot),
+    #[n(10)]
+    Decided(#[n(0)] Box<Proposal>),
     /// "I am still in this view. Is it over?"
+    #[n(11)]
     Behind,
     /// "The view after this one is over too", so whoever is still in this one is out.
+    #[n(12)]
     Superseded,
     /// "I am not the member that this view lists." Only one that resumes from a file takes that back.
+    #[n(13)]
     Gone,
-    Fetch(Vec<Want>),
+    #[n(14)]
+    Fetch(#[n(0)] Vec<Want>),
     /// Answers `Fetch`, or forestalls it, with chunks as the frame's pieces.
+    #[n(15)]
     Repair,
     /// Answers the [`ShareRequest`] of this number, with the bytes that are granted.
-    ShareGranted(u64, u64),
+    #[n(16)]
+    ShareGranted(#[n(0)] u64, #[n(1)] u64),
     /// What the author's file asks for, if that is not the view's own configuration.
-    Wish(Option<Arc<Configuration>>),
+    #[n(17)]
+    Wish(#[cbor(n(0), with = "crate::tagged::optional_arc")] Option<Arc<Configuration>>),
     /// "My disk is full."
+    #[n(18)]
     DiskFull,
 }
 
@@ -83,54 +106,72 @@ impl InView {
 }
 
 /// What one member thinks of the others and of itself.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
 pub(crate) struct Opinion {
+    #[n(0)]
     pub crashed: Ranks,
+    #[n(1)]
     pub silent: Ranks,
     /// Those whom the author reaches only through a relay.
+    #[n(2)]
     pub relayed: Ranks,
     /// Those of them whose relay is not on the roster. It was chosen for the sake of another group.
+    #[n(3)]
     pub bridged: Ranks,
     /// Those who for ten seconds have acknowledged none of the author's chunks, while a majority has.
+    #[n(4)]
     pub unreached: Ranks,
+    #[n(5)]
     pub pace: Pace,
+    #[n(6)]
     pub wedged: bool,
     /// It wants to leave, or has a learner to bring in.
+    #[n(7)]
     pub wants_change: bool,
     /// It has come back from a file, perhaps in another process than the view lists.
+    #[n(8)]
     pub has_resumed: bool,
 }
 
 /// How the author's application is doing.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
 pub(crate) enum Pace {
     #[default]
+    #[n(0)]
     KeepingUp,
     /// Not behind, but lately too close to it to show that the load is bearable.
+    #[n(1)]
     Strained,
+    #[n(2)]
     Behind,
     /// Behind for so long that it should go, unless most others are behind too.
+    #[n(3)]
     Lagging,
     /// Lagging, and in all that time it has acknowledged nothing.
+    #[n(4)]
     Hung,
 }
 
 /// What an opinion asks of its recipient. The number is the time on the clock of whoever asked.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Encode, Decode)]
 pub(crate) enum Tone {
     /// Nothing.
+    #[n(0)]
     Telling,
     /// To answer with its own.
-    Asking(u64),
+    #[n(1)]
+    Asking(#[n(0)] u64),
     /// To answer, and to ask these members, whose answers are overdue.
-    Alarmed(u64, Ranks),
+    #[n(2)]
+    Alarmed(#[n(0)] u64, #[n(1)] Ranks),
     /// Nothing: it answers a question.
-    Answering(u64),
+    #[n(3)]
+    Answering(#[n(0)] u64),
 }
 
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
-)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 #[cbor(map)]
 pub(crate) struct Ballot {
     #[n(0)]
@@ -142,21 +183,31 @@ pub(crate) struct Ballot {
     pub incarnation: u64,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Encode, Decode)]
+#[cbor(map)]
 pub(crate) struct Promise {
     /// For each sender, the last chunk that the author holds.
+    #[n(0)]
     pub held: Vec<u64>,
     /// For each sender, the last chunk that the author no longer keeps.
+    #[n(1)]
     pub discarded: Vec<u64>,
+    #[n(2)]
     pub accepted: Option<(Ballot, Proposal)>,
+    #[n(3)]
     pub learners: Vec<Sponsored>,
+    #[n(4)]
     pub leaving: bool,
     /// Whether the author's application has taken this view.
+    #[n(5)]
     pub has_taken_view: bool,
     /// What the author's file asks for, if that is not the view's own configuration.
+    #[cbor(n(6), with = "crate::tagged::optional_arc")]
     pub wish: Option<Arc<Configuration>>,
+    #[n(7)]
     pub window_bytes: u64,
     /// If the author has come back from a file, its name in the next view.
+    #[n(8)]
     pub resumed_as: Option<Member>,
 }
 
@@ -173,16 +224,20 @@ impl Promise {
 }
 
 /// A learner that its donor puts forward.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Encode, Decode)]
+#[cbor(map)]
 pub(crate) struct Sponsored {
+    #[n(0)]
     pub member: Member,
     /// For each sender, the last chunk that it has.
+    #[n(1)]
     pub position: Vec<u64>,
+    #[n(2)]
     pub window_bytes: u64,
 }
 
 /// The value that a view change decides.
-#[derive(Debug, Clone, Serialize, Deserialize, Encode, Decode)]
+#[derive(Debug, Clone, Encode, Decode)]
 #[cbor(map)]
 pub(crate) struct Proposal {
     #[cbor(n(0), with = "crate::tagged::arc")]
@@ -226,10 +281,14 @@ impl Proposal {
     }
 }
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Encode, Decode)]
+#[cbor(map)]
 pub(crate) struct Want {
+    #[n(0)]
     pub sender: Rank,
+    #[n(1)]
     pub first: u64,
+    #[n(2)]
     pub last: u64,
 }
 
@@ -242,46 +301,65 @@ impl Want {
 }
 
 /// Between a learner and its donor.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Encode, Decode)]
 pub(crate) enum Transfer {
-    Learn(Learn),
+    #[n(0)]
+    Learn(#[n(0)] Learn),
     /// The feed's items are the frame's pieces.
+    #[n(1)]
     Feed,
-    Report(Report),
+    #[n(2)]
+    Report(#[n(0)] Report),
+    #[n(3)]
     Withdraw,
     /// "I am not feeding you." If a view is named, also: "and I will not sponsor you in it."
-    Decline(Option<ViewId>),
+    #[n(4)]
+    Decline(#[n(0)] Option<ViewId>),
     /// "The group has left you too far behind." A `Decline` follows, if it is needed.
+    #[n(5)]
     Outrun,
 }
 
 /// A view, and the last chunk of each sender there that a state has.
 pub(crate) type Position = (ViewId, Vec<u64>);
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Encode, Decode)]
+#[cbor(map)]
 pub(crate) struct Learn {
+    #[n(0)]
     pub member: Member,
+    #[n(1)]
     pub window_bytes: u64,
     /// Where its application stands, if that can go on without a snapshot.
+    #[n(2)]
     pub position: Option<Position>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
 pub(crate) struct Report {
     /// Items of the feed that have arrived.
+    #[n(0)]
     pub received: u64,
     /// Parts of the snapshot that the application has applied.
+    #[n(1)]
     pub applied_parts: u64,
     /// The cost of those that its application has been through, which may be long after they were stored.
+    #[n(2)]
     pub loaded_bytes: u64,
     /// Of the items that follow the snapshot: the cost of all that it has ever had room for, and of those
     /// that it has queued for its application.
+    #[n(3)]
     pub granted_bytes: u64,
+    #[n(4)]
     pub replayed_bytes: u64,
     /// Whether it would be ready if it were level.
+    #[n(5)]
     pub is_eligible: bool,
     /// Whether its application is slow to take what it is given.
+    #[n(6)]
     pub strained: bool,
     /// If it is ready to be admitted: in which view, and its last chunk of each sender there.
+    #[n(7)]
     pub ready: Option<Position>,
 }

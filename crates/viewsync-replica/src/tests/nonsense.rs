@@ -108,28 +108,27 @@ fn known_issue_a_donor_that_lies_sends_a_snapshot_beyond_the_limit() {
 }
 
 /// Replaces a few of its bytes with integers that are small, or at the edge of their types.
-fn alter(dice: &mut fastrand::Rng, bytes: &[u8], encode: fn(u64) -> Vec<u8>) -> Vec<u8> {
+fn alter(dice: &mut fastrand::Rng, bytes: &[u8]) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
     for _ in 0..dice.usize(..3).min(bytes.len()) {
         let numbers = [dice.u64(..8), dice.u64(..8), 1 << 32, 1 << 63, u64::MAX - 1, u64::MAX];
         let (at, number) = (dice.usize(..bytes.len()), dice.choice(numbers).unwrap());
-        bytes.splice(at..=at, encode(number));
+        bytes.splice(at..=at, minicbor::to_vec(number).unwrap());
     }
     bytes
 }
 
-fn alter_value<T: serde::Serialize + serde::de::DeserializeOwned>(
+fn alter_value<T: minicbor::Encode<()> + for<'a> minicbor::Decode<'a, ()>>(
     dice: &mut fastrand::Rng,
     value: &T,
 ) -> Option<T> {
-    let bytes = postcard::to_stdvec(value).unwrap();
-    postcard::from_bytes(&alter(dice, &bytes, |it| postcard::to_stdvec(&it).unwrap())).ok()
+    minicbor::decode(&alter(dice, &minicbor::to_vec(value).unwrap())).ok()
 }
 
 #[test]
 fn no_altered_message_snapshot_or_question_panics_a_replica() {
     let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
-    let (first, cbor) = (setting("NONSENSE_FROM", 0), |it| minicbor::to_vec(it).unwrap());
+    let first = setting("NONSENSE_FROM", 0);
     for seed in first..first + setting("NONSENSE_SEEDS", 20_000) {
         let (dice, mut group) = (&mut fastrand::Rng::with_seed(seed), Group::new());
         let commands = "SET k 1 PX 1000 GET; INCR k; RPUSH l 1; PTTL k";
@@ -137,14 +136,14 @@ fn no_altered_message_snapshot_or_question_panics_a_replica() {
             group.ask(run(commands));
             let mut parts = group.snapshot(0);
             let at = dice.usize(..parts.len());
-            parts[at] = alter(dice, &parts[at], cbor).into();
+            parts[at] = alter(dice, &parts[at]).into();
             group.restart_from(&parts);
         }
         if let Some(batch) = alter_value(dice, &group.batch([run(commands), run("DEL k")])) {
             group.submit(&batch);
         }
         group.poll(group.owner());
-        group.wire.broadcasts.iter_mut().for_each(|it| it.1 = alter(dice, &it.1, cbor));
+        group.wire.broadcasts.iter_mut().for_each(|it| it.1 = alter(dice, &it.1));
         group.wait_ms(dice.i64(0..2000));
         group.run(ALL);
         for answer in group.answers.values() {

@@ -18,7 +18,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -61,31 +61,43 @@ type Trace = (Name, Option<Configuration>);
 /// The last roll that this server has been sent, and when.
 type Latest = Option<(Instant, Roll)>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 enum Message {
     /// To the first server.
+    #[n(0)]
     CallTheRoll,
     /// From it.
+    #[n(1)]
     YourGroups,
-    Roll(Roll),
+    #[n(2)]
+    Roll(#[n(0)] Roll),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
+#[cbor(map)]
 struct Answer {
     /// See [`Stamp`].
+    #[n(0)]
     stamp: u64,
+    #[n(1)]
     traces: Vec<Trace>,
     /// A server takes a roll only from the first server of its own file.
+    #[n(2)]
     wants_the_roll: bool,
     /// A number that is drawn once for each process.
+    #[n(3)]
     process: u64,
+    #[n(4)]
     file: File,
 }
 
 /// What a roll says of a server's fleet file.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Encode, Decode)]
+#[cbor(map)]
 struct File {
+    #[n(0)]
     auto_init: bool,
+    #[n(1)]
     layout_digest: u32,
 }
 
@@ -166,16 +178,21 @@ impl Question {
 }
 
 /// What the servers answered.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Encode, Decode)]
+#[cbor(map)]
 struct Roll {
+    #[n(0)]
     asked: BTreeSet<Name>,
     /// With their stamps.
+    #[n(1)]
     present: BTreeMap<Name, (u64, File)>,
+    #[n(2)]
     waiting: Vec<Name>,
     /// With the servers that have each.
+    #[n(3)]
     traces: Vec<(Trace, Vec<Name>)>,
     /// Of those who have answered this server itself.
-    #[serde(skip)]
+    #[cbor(skip)]
     processes: BTreeMap<Name, u64>,
 }
 
@@ -187,7 +204,7 @@ impl Roll {
         for (server, answer) in
             ask_each(channel, servers, &Message::YourGroups, ANSWER_WITHIN).await
         {
-            postcard::from_bytes(&answer).into_iter().for_each(|it| self.add(server.clone(), it));
+            minicbor::decode(&answer).into_iter().for_each(|it| self.add(server.clone(), it));
         }
         self
     }
@@ -321,7 +338,7 @@ impl RollCall {
         while let Some(request) = inbox.next().await {
             let fleet = self.fleet();
             let is_from_first = request.from == fleet.servers()[0].name;
-            match postcard::from_bytes(&request.payload) {
+            match minicbor::decode(&request.payload) {
                 Ok(Message::CallTheRoll) => {
                     is_wanted.notify_one();
                     request.reply(Bytes::new());
@@ -556,6 +573,6 @@ async fn insist(
     }
 }
 
-fn encode(answer: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(answer).expect("names and configurations can be encoded").into()
+fn encode(answer: &impl Encode<()>) -> Bytes {
+    viewsync_proto::tagged::append(Vec::new(), answer).into()
 }

@@ -18,7 +18,10 @@ pub fn frame(body: &[u8]) -> Vec<u8> {
 /// The first frame of a connection, from a server that speaks only `version`.
 pub fn hello(version: u8, server: &str) -> Vec<u8> {
     let (process, generation) = (7u64, 1u64);
-    let fields = postcard::to_stdvec(&("test", server, process, generation, None::<&str>)).unwrap();
+    let mut fields = minicbor::Encoder::new(Vec::new());
+    let names = fields.map(4).and_then(|it| it.u8(0)?.str("test")?.u8(1)?.str(server));
+    names.and_then(|it| it.u8(2)?.u64(process)?.u8(3)?.u64(generation)).unwrap();
+    let fields = fields.into_writer();
     frame(&[b"VSYN", &[version, 0, version, 0][..], &fields].concat())
 }
 

@@ -11,9 +11,9 @@ use viewsync_proto::Envelope;
 use crate::bad_input::{VERSION, frame, hello};
 use crate::harness::*;
 
-/// The place of a direct message among the heads of frames.
-const DIRECT: u8 = 5;
-const PONG: [u8; 2] = [1, 0];
+/// The first byte of a direct message.
+const DIRECT: u8 = 1;
+const PONG: [u8; 4] = [0x82, 1, 0x81, 0];
 
 fn direct(envelope: Envelope, payload: &[u8]) -> Vec<u8> {
     let head = postcard::to_stdvec(&(DIRECT, envelope)).unwrap();

@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::Serialize;
+use minicbor::Encode;
 
 use crate::chunk::Chunk;
 use crate::ranks::Rank;
 use crate::settings::MAX_MESSAGE_BYTES;
+use crate::tagged;
 use crate::view::{MAX_MEMBERS, View};
 use crate::wire::{Malformed, Proposal};
 
@@ -55,11 +56,11 @@ impl Item {
     }
 
     pub fn encode(&self) -> Encoded {
-        fn encoded(value: &impl Serialize) -> Bytes {
-            postcard::to_stdvec(value).expect("an item always encodes").into()
+        fn encoded(value: &impl Encode<()>) -> Bytes {
+            tagged::append(Vec::new(), value).into()
         }
         match self {
-            Item::Start(view, position) => (START, encoded(&(view, position))),
+            Item::Start(view, position) => (START, encoded(&(&**view, position))),
             Item::Part(part) => (PART, part.clone()),
             Item::Return => (RETURN, Bytes::new()),
             Item::End => (END, Bytes::new()),
@@ -76,22 +77,22 @@ impl Item {
         let item = match tag {
             ..START => Chunk::parse(bytes, Bytes::copy_from_slice)
                 .map(|chunk| Item::Chunk(tag.into(), chunk)),
-            START => postcard::from_bytes::<(Arc<View>, Vec<u64>)>(bytes)
+            START => minicbor::decode::<(View, Vec<u64>)>(bytes)
                 .ok()
                 .filter(|(view, position)| {
                     view.is_well_formed() && position.len() == view.members.len()
                 })
-                .map(|(view, position)| Item::Start(view, position)),
+                .map(|(view, position)| Item::Start(view.into(), position)),
             PART if bytes.len() <= MAX_MESSAGE_BYTES => {
                 Some(Item::Part(Bytes::copy_from_slice(bytes)))
             }
             RETURN => Some(Item::Return),
             END => Some(Item::End),
-            DECIDED => postcard::from_bytes(bytes).ok().map(Item::Decided),
+            DECIDED => minicbor::decode(bytes).ok().map(Item::Decided),
             EARLIER => bytes.split_first().and_then(|(&sender, chunk)| {
                 Some(Item::Earlier(sender.into(), Chunk::parse(chunk, Bytes::copy_from_slice)?))
             }),
-            STABLE => postcard::from_bytes(bytes).ok().map(Item::Stable),
+            STABLE => minicbor::decode(bytes).ok().map(Item::Stable),
             _ => None,
         };
         item.ok_or(Malformed("an item of a feed does not decode"))

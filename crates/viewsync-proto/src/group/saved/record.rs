@@ -9,7 +9,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use minicbor::{Decode, Encode};
+use minicbor::encode::Write;
+use minicbor::{Decode, Encode, Encoder};
 
 use crate::chunk::{Chunk, cost_of};
 use crate::event::Messages;
@@ -103,7 +104,7 @@ pub(crate) struct Head {
     pub view: Arc<View>,
     #[n(2)]
     pub is_hearsay: bool,
-    #[n(3)]
+    #[cbor(n(3), encode_with = "as_stored")]
     pub state: HeldState,
     /// By the wall clock, in milliseconds since the Unix epoch.
     #[n(4)]
@@ -121,6 +122,15 @@ pub(crate) struct Head {
     /// Whether it has followed a [`Record::Break`].
     #[cbor(skip)]
     pub is_broken_off: bool,
+}
+
+/// How far a process has come with loading it is not stored.
+fn as_stored<C, W: Write>(
+    state: &HeldState,
+    out: &mut Encoder<W>,
+    context: &mut C,
+) -> Result<(), minicbor::encode::Error<W::Error>> {
+    HeldState { saved: None, ..state.clone() }.encode(out, context)
 }
 
 impl Head {
