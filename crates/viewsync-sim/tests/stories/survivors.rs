@@ -1154,8 +1154,13 @@ fn a_request_to_learn_that_outlasts_its_epoch_does_not_make_two_histories() {
     let sale = stage.send_until_stable(1);
     stage.start(learner, Disk::Kept);
     stage.until_it(learner, "began to learn");
+    // The donor is drawn at random, and of two equal survivors the founder is the first by name.
+    while donor_of(&mut stage, learner) == 4 {
+        stage.restart(learner, Disk::Kept);
+        stage.until_it(learner, "began to learn");
+    }
     let donor = donor_of(&mut stage, learner);
-    let others: Vec<_> = (1..5).filter(|&it| it != donor).collect();
+    let others: Vec<_> = (1..5).rev().filter(|&it| it != donor).collect();
     let (survivor, lost) = (others[0], &others[1..]);
     stage.isolate(learner);
     lose(&mut stage, lost);
