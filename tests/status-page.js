@@ -8,10 +8,12 @@ const path = require("node:path");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { chromium } = require(process.env.PLAYWRIGHT);
 
-const VIEWSYNC = path.resolve("target/release/viewsync");
+const VIEWSYNC = path.resolve(process.env.BIN ?? "target/release", "viewsync");
 const SHOTS = "target/status-page";
 const [SERVERS, GROUPS] = [24, 150];
 const HELD = "seats-arena";
+// On a crowded machine the page rightly says that servers are stalling, too.
+const WHOLE = /All is well|Every group is whole/;
 
 const dir = fs.mkdtempSync(path.join(os.tmpdir(), "status-page-"));
 process.on("exit", () => fs.rmSync(dir, { recursive: true, force: true }));
@@ -55,8 +57,8 @@ function writeFleet() {
 }
 
 // With --supervised a server ends when this script does, however that happens.
-function start(index) {
-  running.set(index, spawn(VIEWSYNC, ["serve", "--supervised", "--name", name(index)], { cwd: dir, stdio: ["pipe", "ignore", "ignore"] }));
+function start(index, program = VIEWSYNC) {
+  running.set(index, spawn(program, ["serve", "--supervised", "--name", name(index)], { cwd: dir, stdio: ["pipe", "ignore", "ignore"] }));
 }
 
 const stop = (index, signal) => new Promise((ended) => running.get(index).on("exit", ended).kill(signal));
@@ -81,10 +83,59 @@ async function application(index) {
   return app;
 }
 
+// Four caches take the place of the sidecars, with the same ports and token.
+async function caches({ page, origin, sees, shot, fitsItsWidth }) {
+  const markup = "<img src=x onerror=alert(1)> & co";
+  let text = `cluster = "tidewell"\nauto_init = true\nsettings.evict_after_ms = 5000\ntls.dir = "certs"\nauth.operator_token_file = "token"\n`;
+  ["hall-1", markup, "hall-3", markup].forEach((rack, index) => {
+    const [address, client, http] = range(3).map((offset) => `"127.0.0.1:${ports[3 * index + offset]}"`);
+    text += `servers.${name(index)} = { address = ${address}, client = ${client}, http = ${http}, rack = "${rack}" }\n`;
+  });
+  for (const [group, roster] of Object.entries({ arena: [0, 1, 2], opera: [0, 2, 3], sessions: [0, 1, 3] })) {
+    text += `groups.${group} = { roster = ${JSON.stringify(roster.map(name))}, durable = false, app.prefix = "${group}:" }\n`;
+  }
+  fs.writeFileSync(path.join(dir, "fleet.toml"), text);
+  execFileSync(VIEWSYNC, ["certs", "--renew", name(3), "--days", "10"], { cwd: dir });
+  range(4).forEach((index) => start(index, `${VIEWSYNC}-cache`));
+  const buyer = await connect(0);
+  let seat = 0;
+  const buy = () => buyer.write(`SET ${["arena", "arena", "opera", "sessions"][seat % 4]}:${seat++ % 40} ann\r\n`);
+  buyer.on("data", () => setTimeout(buy, 5));
+  buy();
+
+  console.log("for caches it shows rates, latency, sizes, owners, builds and certificates");
+  await page.goto(origin);
+  await sees("#data", "40 keys");
+  await sees("#requests b", /^[1-9]/);
+  await sees("#latency b", /^≤ [\d.]+ m?s$/);
+  await sees("#rows tr", /^arenaok3\/3tw-0[123][\d.,]+≤ [\d.]+ m?s\d+ KiB$/);
+  await sees("#certificates", new RegExp(`9 days.*${name(3)}`));
+  await sees("#verdict li", `${name(3)} (its certificate expires in 9 days)`);
+
+  console.log("a rack's name stays text");
+  await sees("#verdict li", `sessions (rack "${markup}" has 2 of its 3 members)`);
+
+  console.log("it names a member that is throttled");
+  let tick = 0;
+  const quota = setInterval(() => running.get(2).kill(tick++ % 5 ? "SIGSTOP" : "SIGCONT"), 20);
+  await sees("#verdict h2", "stalling");
+  await sees("#verdict li", /^hurting clients.*\(stalled for \d+%/);
+  await shot("cache");
+  await page.click("#show-servers");
+  await sees(`#rows tr:has-text("${name(2)}") .blamed`, /^\d+%$/);
+  await sees("#rows tr", `${name(1)} ${markup}`);
+  assert.equal(await page.locator("img").count(), 0);
+  await shot("cache-servers");
+  clearInterval(quota);
+  await page.setViewportSize({ width: 390, height: 1400 });
+  assert(await fitsItsWidth());
+  await Promise.all(range(4).map((index) => stop(index, "SIGKILL")));
+}
+
 async function main() {
   ports = await freePorts(3 * SERVERS);
   writeFleet();
-  range(SERVERS).forEach(start);
+  range(SERVERS).forEach((index) => start(index));
   const apps = await Promise.all(heldRoster.map(application));
 
   const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
@@ -111,7 +162,7 @@ async function main() {
   await page.keyboard.press("Enter");
 
   console.log("it shows every group");
-  await sees("#verdict h2", "All is well");
+  await sees("#verdict h2", WHOLE);
   assert.equal(await page.locator("#rows tr").count(), GROUPS);
   assert.equal(await page.locator("#map a.ok").count(), GROUPS);
   assert(await fitsItsWidth());
@@ -123,7 +174,7 @@ async function main() {
   await sees("#verdict h2", "short of members");
   start(4);
   await application(4);
-  await sees("#verdict h2", "All is well");
+  await sees("#verdict h2", WHOLE);
 
   console.log("it opens on the group that is held up, and names the member");
   const sender = (await connect(3)).resume();
@@ -138,7 +189,7 @@ async function main() {
   await shot("held-up");
   clearInterval(sending);
   apps[3].stalled = false;
-  await sees("#verdict h2", "All is well");
+  await sees("#verdict h2", WHOLE);
 
   console.log("it shows a group that its application has halted or is failing, and why");
   sender.write(`REPORT ${HELD} HALTED out-of-seats\r\n`);
@@ -150,7 +201,7 @@ async function main() {
   await sees("#verdict h2", "1 group failing requests");
   await sees("#verdict li", `${HELD} is failing: full`);
   sender.write(`REPORT ${HELD} SERVING\r\n`);
-  await sees("#verdict h2", "All is well");
+  await sees("#verdict h2", WHOLE);
 
   console.log("groups can be filtered and chosen");
   await page.fill("#filter", "sessions-01");
@@ -175,6 +226,11 @@ async function main() {
   console.log("it says so when its own server has gone");
   await stop(0, "SIGKILL");
   await sees("body.stale #freshness", "No answer since");
+
+  await Promise.all([...running].filter(([, it]) => it.signalCode === null).map(([index]) => stop(index, "SIGKILL")));
+  await page.emulateMedia({ colorScheme: "light" });
+  await page.setViewportSize({ width: 1440, height: 860 });
+  await caches({ page, origin, sees, shot, fitsItsWidth });
 
   assert.deepEqual(problems, []);
   await browser.close();

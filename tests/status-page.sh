@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Drives the status page in Chromium, against real servers with 150 groups.
-# Screenshots are left in target/status-page/; docs/images/status-page.png is a copy of held-up.png.
+# Drives the status page in Chromium, against real sidecars with 150 groups, and then against caches.
+# Screenshots are left in target/status-page/; docs/images/status-page.png is a copy of cache.png.
 # needs: chromium fonts-inter iproute2 python3-venv util-linux
 set -euo pipefail
 
@@ -13,4 +13,4 @@ if [ "${1:-}" != --prepared ]; then
 fi
 driver=$(echo "$venv"/lib/python*/site-packages/playwright/driver)
 
-PLAYWRIGHT=$driver/package CHROMIUM=$(command -v chromium) timeout 110 "$driver/node" tests/status-page.js
+PLAYWRIGHT=$driver/package CHROMIUM=$(command -v chromium) timeout 170 "$driver/node" tests/status-page.js

@@ -13,11 +13,13 @@ use viewsync_ops::prometheus_client::registry::Registry;
 use viewsync_replica::Summary;
 
 use crate::clients::SharedRouter;
+use crate::usage::{Meter, Published};
 
 type Label = [(&'static str, String); 1];
 
 #[derive(Clone, Default)]
 pub struct Metrics {
+    pub usage: Published,
     keys: Family<Label, Gauge>,
     memory: Family<Label, Gauge>,
     memory_limit: Family<Label, Gauge>,
@@ -26,6 +28,7 @@ pub struct Metrics {
 
 /// The gauges of one group that this server is a member of. They go when this is dropped.
 pub struct GroupGauges {
+    pub meter: Meter,
     metrics: Metrics,
     label: Label,
 }
@@ -58,12 +61,17 @@ impl Metrics {
     }
 
     pub fn group(&self, name: &Name) -> GroupGauges {
-        GroupGauges { metrics: self.clone(), label: [("group", name.to_string())] }
+        GroupGauges {
+            meter: self.usage.meter(name),
+            metrics: self.clone(),
+            label: [("group", name.to_string())],
+        }
     }
 }
 
 impl GroupGauges {
     pub fn measure(&self, summary: &Summary) {
+        self.meter.publish(summary);
         let limit = summary.max_memory_bytes.try_into().unwrap_or(i64::MAX);
         self.metrics.memory_limit.get_or_create(&self.label).set(limit);
         self.metrics.keys.get_or_create(&self.label).set(summary.keys as i64);

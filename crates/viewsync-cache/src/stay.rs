@@ -15,6 +15,7 @@ use viewsync::{AppState, Error, JoinError, Name, Server, SnapshotWriter};
 use viewsync_replica::{Config, Moment, Replica, Surroundings, Trouble};
 
 use crate::metrics::GroupGauges;
+use crate::usage::Meter;
 use crate::{clock, layout};
 
 const PARTS_AT_ONCE: usize = 8;
@@ -76,6 +77,10 @@ impl Stay {
     /// Poll after giving it anything.
     pub fn replica(&mut self) -> &mut Replica {
         self.parts().1
+    }
+
+    pub fn meter(&mut self) -> &mut Meter {
+        &mut self.gauges.meter
     }
 
     pub fn begin_backup(&mut self) -> Option<Decision> {

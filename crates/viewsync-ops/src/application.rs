@@ -15,6 +15,7 @@ use crate::census::Census;
 ///
 /// `file` is a fleet file as it was written, and `running` is the fleet that this server has now. In
 /// a dry run the [`Census`] is of the whole fleet. Otherwise it has only this server's own groups.
+/// The answers must rest on those alone, since in a dry run eight servers judge for all that have the same program and fleet.
 pub trait Application: Send + Sync + 'static {
     /// Turns a fleet file into the fleet that the server is given. It must give the same fleet at
     /// every server, and must accept its own result in place of a file.
@@ -31,7 +32,7 @@ pub trait Application: Send + Sync + 'static {
     }
 
     /// The groups that an operator may not start, each with the reason. `viewsync init` and
-    /// `viewsync force` ask every server, on the group's roster or not, and one veto is enough.
+    /// `viewsync force` ask on behalf of every server, on the group's roster or not, and one veto is enough.
     fn start_vetoes(
         &self,
         file: &Fleet,

@@ -1,5 +1,7 @@
 //! The other end of the operator port: asking many servers at once.
 
+mod dry_run;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,19 +20,19 @@ use tokio::task::JoinSet;
 use viewsync::tls::rustls::pki_types::ServerName;
 use viewsync::tls::tokio_rustls::TlsConnector;
 use viewsync::tls::tokio_rustls::rustls::ClientConfig;
-use viewsync::tls::{HOW_TO_TURN_ON, answered_in_plaintext, met_plaintext};
-use viewsync::{Fleet, Name, Plaintext, Plan, Server, ServerStatus, Standing, Token};
+use viewsync::tls::{HOW_TO_TURN_ON, answered_in_plaintext, explain_handshake, met_plaintext};
+use viewsync::{Fleet, Name, Plaintext, Plan, Server, Standing, Token};
 
 use crate::census::Census;
 use crate::error::Error;
-use crate::reload::{Preview, Reloaded};
-use crate::requests::{DryRun, Founding, Inquiry, Layout, Own, Removal, Sought};
+use crate::reload::Reloaded;
+use crate::requests::{Founding, Inquiry, Layout, Own, Removal, Report, Sought};
 use crate::start_vetoes::foreseen_vetoes;
 use crate::survey::Survey;
 
-/// Few enough to fit a limit of 1,024 open files, and enough that 600 dead servers take five
-/// timeouts.
-const AT_ONCE: usize = 128;
+/// Few enough to fit a limit of 1,024 open files. Within that, a twelfth of a fleet can be dead for the
+/// price of one timeout.
+const AT_ONCE: (usize, usize) = (128, 512);
 /// Room for the status of a server in hundreds of the largest groups.
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 /// Orders for different groups may all go to one server, which takes only so many connections.
@@ -90,6 +92,10 @@ impl Client {
         &self.fleet
     }
 
+    fn at_once(&self) -> usize {
+        (self.fleet.servers().len() / 12).clamp(AT_ONCE.0, AT_ONCE.1)
+    }
+
     /// Asks every server of the fleet for its status, and then where it stands in the groups that
     /// are not running. A group may have run on any of them, whatever this fleet says of its roster.
     pub async fn survey(&self) -> Survey {
@@ -102,9 +108,14 @@ impl Client {
     }
 
     /// As [`Client::survey`], for a server that need not ask itself.
-    pub(crate) async fn survey_knowing(&self, own: Option<Own<'_>>, also: Option<&Name>) -> Survey {
+    pub(crate) async fn survey_knowing(
+        &self,
+        own: Option<(Own<'_>, Report)>,
+        also: Option<&Name>,
+    ) -> Survey {
+        let (own, report) = own.unzip();
         let me = own.map(|it| it.server);
-        let mut survey = self.statuses(me.map(Server::status)).await;
+        let mut survey = self.statuses(report).await;
         survey.conflicts = self.conflicts(&survey).await;
         let mut groups = survey.groups();
         groups.extend(self.fleet.groups().iter().map(|spec| &spec.name).chain(also));
@@ -116,11 +127,11 @@ impl Client {
             Inquiry { groups: groups.into_iter().cloned().collect(), only_with_trace: true };
         self.ask_for_other_layouts(&mut survey).await;
         self.ask_for_past_rosters(&mut survey, &first.groups, own).await;
-        let mut inquiries: BTreeMap<_, _> =
-            survey.answers.keys().map(|server| (server.clone(), first.clone())).collect();
+        let mut inquiries = vec![(survey.answers.keys().cloned().collect(), first.clone())];
         let mut asked = BTreeSet::new();
         while !inquiries.is_empty() {
-            self.inquire(&mut survey, std::mem::take(&mut inquiries), me).await;
+            self.inquire(&mut survey, inquiries, me).await;
+            let mut next = BTreeMap::<Name, Inquiry>::new();
             // A server with no trace of a group still has a say, if an answer names it.
             for group in &first.groups {
                 let participants = survey.participants(group);
@@ -129,10 +140,11 @@ impl Client {
                         && survey.answers.contains_key(server)
                         && asked.insert((server.clone(), group))
                     {
-                        inquiries.entry(server.clone()).or_default().groups.push(group.clone());
+                        next.entry(server.clone()).or_default().groups.push(group.clone());
                     }
                 }
             }
+            inquiries = next.into_iter().map(|(server, it)| (vec![server], it)).collect();
         }
         survey.vetoed = foreseen_vetoes(self, &survey, &first.groups).await;
         survey
@@ -141,17 +153,26 @@ impl Client {
     /// This fleet's file, and those of a group's participants, may all be from before a move.
     async fn ask_for_other_layouts(&self, survey: &mut Survey) {
         let ours = self.fleet.layout_digest();
-        let differing = survey.answers.values().filter(|status| status.layout_digest != ours);
-        let differing = differing.map(|status| &status.server);
-        for (server, reply) in self.ask_each(differing, Method::GET, "/layout", Bytes::new()).await
-        {
-            let Layout { servers, .. } =
-                reply.unwrap_or_else(|why| survey.lose(server.clone(), &why));
-            let listed: BTreeSet<_> = servers.iter().collect();
-            let lacking = survey.answers.keys().filter(|it| !listed.contains(it)).cloned();
-            survey.lacking.insert(server.clone(), lacking.collect());
-            let unlisted = servers.into_iter().filter(|it| self.fleet.server(it).is_none());
-            survey.unlisted.extend(unlisted.map(|it| (it, server.clone())));
+        let mut unknown = BTreeMap::<u32, Vec<Name>>::new();
+        for status in survey.answers.values().filter(|it| it.layout_digest != ours) {
+            unknown.entry(status.layout_digest).or_default().push(status.server.clone());
+        }
+        // A layout is long, so one server speaks for all that have the same.
+        while !unknown.is_empty() {
+            let asked = Vec::from_iter(unknown.values_mut().filter_map(Vec::pop));
+            for (server, reply) in self.ask_each(&asked, Method::GET, "/layout", Bytes::new()).await
+            {
+                let Layout { servers, digest, .. } =
+                    reply.unwrap_or_else(|why| survey.lose(server.clone(), &why));
+                let listed: BTreeSet<_> = servers.iter().collect();
+                let lacking = survey.answers.keys().filter(|it| !listed.contains(it)).cloned();
+                let lacking = Arc::new(BTreeSet::from_iter(lacking));
+                let alike = [unknown.remove(&digest).unwrap_or_default(), vec![server]].concat();
+                let unlisted = servers.into_iter().filter(|it| self.fleet.server(it).is_none());
+                survey.unlisted.extend(unlisted.map(|it| (it, alike[0].clone())));
+                survey.lacking.extend(alike.into_iter().map(|it| (it, lacking.clone())));
+            }
+            unknown.retain(|_, servers| !servers.is_empty());
         }
     }
 
@@ -174,12 +195,20 @@ impl Client {
             .answers
             .values()
             .filter(|it| own.is_none_or(|me| *me.server.name() != it.server));
-        let requests = Vec::from_iter(others.map(|it| {
+        let (mut by_layout, mut replies) = (BTreeMap::<u32, Vec<_>>::new(), BTreeMap::new());
+        for it in others {
             let body = if digests.insert(it.past_digest) { &described } else { &named };
-            (it.server.clone(), it.server.clone(), body.clone())
-        }));
-        let mut replies = self.ask_all(AT_ONCE, Method::POST, "/rosters", requests).await;
-        replies.extend(own.map(|me| (me.server.name().clone(), Ok(me.past_rosters(&sought)))));
+            let request = (it.server.clone(), it.server.clone(), body.clone());
+            by_layout.entry(it.layout_digest).or_default().push(request);
+        }
+        // Each server of a present file has been asked, or is among the unlisted.
+        for (layout, requests) in by_layout {
+            let path = format!("/rosters?layout={layout}");
+            replies.extend(self.ask_all(self.at_once(), Method::POST, &path, requests).await);
+        }
+        let ours = Some(self.fleet.layout_digest());
+        replies
+            .extend(own.map(|me| (me.server.name().clone(), Ok(me.past_rosters(&sought, ours)))));
         for (server, reply) in replies {
             let by_group = match reply {
                 Ok(by_group) => by_group,
@@ -209,14 +238,21 @@ impl Client {
     async fn inquire(
         &self,
         survey: &mut Survey,
-        mut inquiries: BTreeMap<Name, Inquiry>,
+        inquiries: Vec<(Vec<Name>, Inquiry)>,
         me: Option<&Server>,
     ) {
-        let own =
-            me.and_then(|me| Some((me.name().clone(), inquiries.remove(me.name())?.put_to(me))));
-        let requests = inquiries.into_iter().map(|(at, it)| (at.clone(), at, to_body(&it)));
+        let (mut own, mut requests) = (None, Vec::new());
+        for (servers, inquiry) in inquiries {
+            let body = to_body(&inquiry);
+            for server in servers {
+                match me.filter(|me| *me.name() == server) {
+                    Some(me) => own = Some((server, inquiry.put_to(me))),
+                    None => requests.push((server.clone(), server, body.clone())),
+                }
+            }
+        }
         let mut replies: BTreeMap<Name, Result<BTreeMap<Name, Standing>, _>> =
-            self.ask_all(AT_ONCE, Method::POST, "/standings", requests).await;
+            self.ask_all(self.at_once(), Method::POST, "/standings", requests).await;
         replies.extend(own.map(|(me, reply)| (me, reply.map_err(unreachable))));
         for (server, reply) in replies {
             for (group, standing) in reply.unwrap_or_else(|error| survey.lose(server, &error)) {
@@ -225,18 +261,21 @@ impl Client {
         }
     }
 
-    async fn statuses(&self, own: Option<ServerStatus>) -> Survey {
+    async fn statuses(&self, own: Option<Report>) -> Survey {
         let servers = self.fleet.servers().iter().map(|spec| &spec.name);
-        let others = servers.filter(|it| own.as_ref().is_none_or(|own| own.server != **it));
+        let others = servers.filter(|it| own.as_ref().is_none_or(|own| own.status.server != **it));
         let mut replies = self.ask_each(others, Method::GET, "/status", Bytes::new()).await;
-        replies.extend(own.map(|own| (own.server.clone(), Ok(own))));
+        replies.extend(own.map(|own| (own.status.server.clone(), Ok(own))));
 
         let mut survey = Survey::default();
         for (server, reply) in replies {
-            match reply
-                .and_then(|it| self.check_sender(&server, &it.server, &it.cluster).and(Ok(it)))
-            {
-                Ok(status) => _ = survey.answers.insert(server, status),
+            match reply.and_then(|it| {
+                self.check_sender(&server, &it.status.server, &it.status.cluster).and(Ok(it))
+            }) {
+                Ok(Report { status, vitals }) => {
+                    survey.vitals.insert(server.clone(), vitals);
+                    survey.answers.insert(server, status);
+                }
                 Err(error) => _ = survey.unreachable.insert(server, error.to_string()),
             }
         }
@@ -282,21 +321,12 @@ impl Client {
             are_content.then(|| (group.clone(), &view.configuration.roster))
         };
         let running: BTreeMap<_, _> = groups.iter().filter_map(settled).collect();
-        if !running.is_empty() {
-            let body = to_body(&running);
-            self.ask_each::<()>(survey.answers.keys(), Method::POST, "/settled", body).await;
-        }
-    }
-
-    /// Asks each of these servers what it would make of this client's fleet. Nothing changes. A
-    /// refusal is its application's.
-    pub async fn preview(
-        &self,
-        servers: impl IntoIterator<Item = &Name>,
-        census: &Census,
-    ) -> BTreeMap<Name, Result<Preview, RequestError>> {
-        let body = to_body(&DryRun { fleet: self.fleet.to_toml(), census: Some(census.clone()) });
-        self.ask_each(servers, Method::POST, "/check", body).await
+        let requests = Vec::from_iter(survey.vitals.iter().filter_map(|(server, vitals)| {
+            let news = vitals.unsettled.iter().filter_map(|group| running.get_key_value(group));
+            let news = BTreeMap::from_iter(news);
+            (!news.is_empty()).then(|| (server.clone(), server.clone(), to_body(&news)))
+        }));
+        self.ask_all::<()>(self.at_once(), Method::POST, "/settled", requests).await;
     }
 
     /// Gives each group's plan to its founder, which answers once it is in the new primary or has
@@ -305,11 +335,15 @@ impl Client {
         &self,
         plans: impl IntoIterator<Item = (Name, Plan)>,
     ) -> BTreeMap<Name, Result<(), RequestError>> {
-        let requests = plans.into_iter().map(|(group, plan)| {
+        let mut orders = BTreeMap::<Name, usize>::new();
+        let requests = Vec::from_iter(plans.into_iter().map(|(group, plan)| {
+            *orders.entry(plan.founder.clone()).or_default() += 1;
             (group.clone(), plan.founder.clone(), to_body(&Founding { group, plan }))
-        });
+        }));
+        let are_spread = orders.values().all(|it| *it <= ORDERS_AT_ONCE);
+        let at_once = if are_spread { self.at_once() / 4 } else { ORDERS_AT_ONCE };
         let patient = Client { timeout: self.timeout + FORMING_TAKES, ..self.clone() };
-        patient.ask_all(ORDERS_AT_ONCE, Method::POST, "/found", requests).await
+        patient.ask_all(at_once, Method::POST, "/found", requests).await
     }
 
     /// Tells each of these servers to drop a group and forget it.
@@ -326,14 +360,14 @@ impl Client {
         &self,
         servers: impl IntoIterator<Item = &Name>,
         method: Method,
-        path: &'static str,
+        path: &str,
         body: Bytes,
     ) -> BTreeMap<Name, Result<T, RequestError>> {
         let requests: Vec<_> = servers
             .into_iter()
             .map(|server| (server.clone(), server.clone(), body.clone()))
             .collect();
-        self.ask_all(AT_ONCE, method, path, requests).await
+        self.ask_all(self.at_once(), method, path, requests).await
     }
 
     /// Each request is the name to file its answer under, a server, and a body.
@@ -341,16 +375,17 @@ impl Client {
         &self,
         at_once: usize,
         method: Method,
-        path: &'static str,
+        path: &str,
         requests: impl IntoIterator<Item = (Name, Name, Bytes)>,
     ) -> BTreeMap<Name, Result<T, RequestError>> {
         let turns = Arc::new(Semaphore::new(at_once));
         let mut asking = JoinSet::new();
         for (key, server, body) in requests {
             let (client, turns, method) = (self.clone(), turns.clone(), method.clone());
+            let path = path.to_owned();
             asking.spawn(async move {
                 let _turn = turns.acquire().await;
-                (key, within(client.timeout, client.ask(&server, method, path, body)).await)
+                (key, within(client.timeout, client.ask(&server, method, &path, body)).await)
             });
         }
         asking.join_all().await.into_iter().collect()
@@ -394,7 +429,9 @@ impl Client {
         let host = ServerName::try_from(viewsync::host_of(address).unwrap_or(address).to_owned());
         match tls.connect(host.map_err(unreachable)?, stream).await {
             Ok(stream) => Ok(Box::new(stream)),
-            Err(error) if !met_plaintext(&error) => Err(unreachable(error)),
+            Err(error) if !met_plaintext(&error) => {
+                Err(unreachable(explain_handshake(&error, &error)))
+            }
             Err(_) if self.fleet.allow_plaintext() == Plaintext::Everyone => {
                 Ok(Box::new(connect(address).await?))
             }

@@ -33,14 +33,19 @@ mod overview;
 mod owned;
 mod part;
 mod ports;
+mod racks;
 mod readiness;
 mod reload;
+mod renewal;
 mod requests;
 mod runtime;
 mod service;
 mod signals;
 mod start_vetoes;
+mod statuses;
 mod survey;
+mod usage;
+mod vitals;
 mod words;
 
 pub use application::Application;
@@ -55,16 +60,20 @@ pub use open_files::room_for_clients;
 pub use operations::{Operations, OperationsBuilder};
 pub use output::{flush_output, print_error, print_line};
 pub use overview::{
-    GroupOverview, Health, Move, Overview, Remedy, Role, ServerInGroup, Side, ViewSummary,
-    differences,
+    Concern, GroupFigures, GroupOverview, Health, Move, Overview, RENEW_WITHIN_DAYS, Remedy, Role,
+    ServerFigures, ServerInGroup, Side, Traffic, ViewSummary, differences,
 };
 pub use owned::OwnedGroups;
 pub use ports::free_ports;
 pub use prometheus_client;
+pub use racks::critical_rack;
 pub use reload::{Preview, Reloaded};
 pub use runtime::run_to_exit;
 pub use service::{ServeArgs, Service};
 pub use signals::Termination;
 pub use start_vetoes::{SECOND_LOOK_AFTER, start_vetoes, veto_for_silence, vetoes_of_plans};
+pub use statuses::Statuses;
 pub use survey::Survey;
+pub use usage::{GroupUsage, Requests, Usage};
+pub use vitals::{Clients, Vitals};
 pub use words::{duration, few, size, word};

@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 use viewsync::{AppState, DiskStatus, GroupStatus, Name, Need, Origin, ServerStatus, Wait};
 
 use crate::part::Part;
+use crate::vitals::Clients;
 use crate::words::word;
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -42,6 +43,8 @@ pub(crate) struct Scrape {
     pub(crate) parts: Vec<Part>,
     pub(crate) waited: Waited,
     pub(crate) reload_refused: bool,
+    pub(crate) stalled: Duration,
+    pub(crate) clients: Option<Clients>,
     pub(crate) lost_log_lines: usize,
     pub(crate) certificate_expires: Option<SystemTime>,
 }
@@ -198,6 +201,10 @@ impl Collector for Scrape {
         let help = "1 if the application's messages to this peer do not get through";
         family(out, "peer_undeliverable", Gauge, help, rows)?;
 
+        let peers = self.status.peers.iter().filter(|it| it.connected);
+        let rows = peers.map(|it| ([("peer", &*it.server)], it.round_trip_ms as f64 / 1e3));
+        family(out, "peer_round_trip_seconds", Gauge, "The quicker of the last two pings", rows)?;
+
         let (cluster, server) = (&*self.status.cluster, &*self.status.server);
         let labels =
             [("cluster", cluster), ("server", server), ("version", env!("CARGO_PKG_VERSION"))];
@@ -207,6 +214,22 @@ impl Collector for Scrape {
             let seconds = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
             out.encode_descriptor("certificate_expiry_timestamp_seconds", help, None, Gauge)?
                 .encode_gauge(&seconds)?;
+        }
+        let help = "Time in which this server was not getting to its tasks, sampled.";
+        out.encode_descriptor("stalled_seconds", help, None, Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&self.stalled.as_secs_f64(), None)?;
+        if let Some(Clients { connected, limit, refused }) = self.clients {
+            out.encode_descriptor("clients", "Clients that have a place.", None, Gauge)?
+                .encode_gauge(&(connected as i64))?;
+            out.encode_descriptor("clients_limit", "Places for clients.", None, Gauge)?
+                .encode_gauge(&(limit as i64))?;
+            out.encode_descriptor(
+                "clients_refused",
+                "Clients that found no place.",
+                None,
+                Counter,
+            )?
+            .encode_counter::<NoLabelSet, _, u64>(&refused, None)?;
         }
         let help = "Log lines that were dropped because standard error did not take them.";
         out.encode_descriptor("log_lines_dropped", help, None, Counter)?

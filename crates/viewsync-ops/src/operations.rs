@@ -8,17 +8,21 @@ use std::time::Duration;
 use prometheus_client::registry::Registry;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{oneshot, watch};
-use tokio::time::MissedTickBehavior;
+use tokio::time::Instant;
 use viewsync::{Configuration, Name, Server};
 
 use crate::application::Application;
 use crate::error::Error;
 use crate::files::Secrets;
 use crate::http::{self, Answerer, Port};
-use crate::reload::Reloader;
+use crate::reload::{Reloader, is_guarded};
+use crate::usage::Usage;
+use crate::vitals::Clients;
 
-/// How often waits are sampled: well inside the default `evict_after`.
-const TICK: Duration = Duration::from_millis(200);
+/// The mean time between samples of waits and stalls. At 200 ms they took 30% of an idle fleet's CPU.
+const TICK: Duration = Duration::from_millis(500);
+/// A server that is this late to run a task counts as stalled.
+const STALLED_AFTER: Duration = Duration::from_millis(15);
 
 /// Describes [`Operations`] before they start.
 #[derive(Debug)]
@@ -64,7 +68,7 @@ impl OperationsBuilder {
         let fleet = server.fleet();
         let configured = fleet.server(server.name()).and_then(|spec| spec.http.as_ref());
         let bind = |address: &String| {
-            TcpListener::bind(address)
+            TcpListener::bind(viewsync::address_to_bind(address, is_guarded(&fleet)))
                 .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
                 .and_then(|listener| Ok((listener.local_addr()?, listener)))
                 .map_err(Error::io(format!("listen for operators on {address}")))
@@ -99,7 +103,9 @@ impl OperationsBuilder {
                     tokio::spawn(served.clone().look_around());
                 }
                 let _ = report.send(());
-                keep_house(&served, stopped).await;
+                tokio::spawn(keep_renewing(served.clone()));
+                tokio::spawn(keep_sampling(served));
+                let _ = stopped.await;
                 Ok(())
             })
         };
@@ -142,6 +148,25 @@ impl Operations {
     /// Adds the application's own metrics to `/metrics`. They are read on the operator thread.
     pub fn register_metrics<T>(&self, register: impl FnOnce(&mut Registry) -> T) -> T {
         register(&mut self.port.app_metrics())
+    }
+
+    /// Tells operators of the program's client port, which takes `limit` clients. `count` gives how many are
+    /// connected, and how many have been refused so far. Only the first call counts.
+    pub fn watch_clients(
+        &self,
+        limit: usize,
+        count: impl Fn() -> (usize, u64) + Send + Sync + 'static,
+    ) {
+        let _ = self.port.monitor.clients.set(Box::new(move || {
+            let (connected, refused) = count();
+            Clients { connected, limit, refused }
+        }));
+    }
+
+    /// Shows the program's requests and sizes in `status` and on the page. They are read on the operator
+    /// thread, every two seconds and for each caller. Only the first call counts.
+    pub fn watch_usage(&self, read: impl Fn() -> Usage + Send + Sync + 'static) {
+        let _ = self.port.monitor.usage.set(Box::new(read));
     }
 
     /// Has the program answer `POST /app`, on the operator thread. Only the first call counts.
@@ -188,13 +213,23 @@ async fn reload_at_each(mut hangup: Signal, port: Arc<Port>) {
     }
 }
 
-async fn keep_house(port: &Port, mut stopped: oneshot::Receiver<()>) {
-    let mut ticks = tokio::time::interval(TICK);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+async fn keep_renewing(port: Arc<Port>) {
+    if let Some(renewal) = &port.renewal {
+        renewal.keep_looking().await;
+    }
+}
+
+/// The moments are random, since regular ones fall into step with a CPU quota, and then never meet a stall.
+/// So do the protocol's own timers. No timeout rests on what is found here.
+async fn keep_sampling(port: Arc<Port>) {
+    port.sample(Duration::ZERO, false);
+    let mut since = Instant::now();
     loop {
-        tokio::select! {
-            _ = &mut stopped => return,
-            _ = ticks.tick() => port.tick(TICK),
-        }
+        let due = Instant::now() + TICK.mul_f64(0.5 + fastrand::f64());
+        tokio::time::sleep_until(due).await;
+        let _ = port.home.spawn(async {}).await;
+        let now = Instant::now();
+        port.sample(now - since, now - due >= STALLED_AFTER);
+        since = now;
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! The fleet file says only whom to ask. A group's roster is the one that it has agreed on.
 
+mod concerns;
+mod figures;
 mod group;
 mod moves;
 mod remedy;
@@ -12,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use viewsync::{Fleet, Name, Plaintext, ServerStatus};
 
+pub use self::concerns::{Concern, RENEW_WITHIN_DAYS};
+pub use self::figures::{GroupFigures, ServerFigures, Traffic};
 pub use self::group::{GroupOverview, Health, Role, ServerInGroup, ViewSummary};
 pub use self::moves::{Move, differences};
 pub use self::remedy::Remedy;
@@ -39,6 +43,15 @@ pub struct Overview {
     pub duplicated: BTreeSet<Name>,
     /// The groups, worst first and then by name.
     pub groups: Vec<GroupOverview>,
+    /// What else is hurting clients, or soon will. It has no bearing on [`Overview::is_well`].
+    #[serde(default)]
+    pub concerns: Vec<Concern>,
+    /// What clients have lately asked of all servers, if their program counts that.
+    #[serde(default)]
+    pub traffic: Option<Traffic>,
+    /// Each server of the file or, if only some groups were asked about, of those.
+    #[serde(default)]
+    pub by_server: Vec<ServerFigures>,
 }
 
 impl Overview {
@@ -46,7 +59,7 @@ impl Overview {
     pub fn of(fleet: &Fleet, survey: &Survey) -> Overview {
         let mut names = survey.groups();
         names.extend(fleet.groups().iter().map(|spec| &spec.name));
-        Overview::of_groups(fleet, survey, names)
+        Overview::merge(fleet, survey, names).with_servers(fleet, survey, |_| true)
     }
 
     /// Whether every group serves, and every path that is needed works. If not, `viewsync status` fails.
@@ -64,6 +77,32 @@ impl Overview {
 
     /// Of these groups alone.
     pub fn of_groups<'a>(
+        fleet: &Fleet,
+        survey: &Survey,
+        names: impl IntoIterator<Item = &'a Name>,
+    ) -> Overview {
+        let overview = Overview::merge(fleet, survey, names);
+        let servers = overview.groups.iter().flat_map(|it| &it.servers);
+        let servers: BTreeSet<_> = servers.map(|it| it.server.clone()).collect();
+        overview.with_servers(fleet, survey, |it| servers.contains(it))
+    }
+
+    fn with_servers(
+        self,
+        fleet: &Fleet,
+        survey: &Survey,
+        is_wanted: impl Fn(&Name) -> bool,
+    ) -> Overview {
+        let specs = || fleet.servers().iter().filter(|it| is_wanted(&it.name));
+        let names = Vec::from_iter(specs().map(|it| &it.name));
+        Overview {
+            concerns: Concern::all(fleet, survey, &self.groups, &names),
+            by_server: specs().map(|it| ServerFigures::of(it, survey)).collect(),
+            ..self
+        }
+    }
+
+    fn merge<'a>(
         fleet: &Fleet,
         survey: &Survey,
         names: impl IntoIterator<Item = &'a Name>,
@@ -105,6 +144,9 @@ impl Overview {
             warnings,
             duplicated: peers.filter(|it| it.duplicated).map(|it| it.server.clone()).collect(),
             groups,
+            concerns: Vec::new(),
+            traffic: Traffic::at(survey.vitals.values()),
+            by_server: Vec::new(),
         }
     }
 }

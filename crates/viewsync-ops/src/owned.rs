@@ -18,6 +18,10 @@ impl OwnedGroups {
         };
     }
 
+    pub(crate) fn all(&self) -> BTreeSet<Name> {
+        self.lock().clone()
+    }
+
     pub(crate) fn contains(&self, group: &str) -> bool {
         self.lock().contains(group)
     }

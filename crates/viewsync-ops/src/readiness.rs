@@ -1,5 +1,6 @@
 //! Whether a server is ready: whether it serves, and whether a rolling restart may go on to the next.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,7 @@ const WATCH_EVERY: Duration = Duration::from_millis(200);
 /// The longest wait between two looks at the fleet.
 const LONGEST_REST: Duration = Duration::from_secs(4);
 const STARTING: &str = "starting";
+const SHUTTING_DOWN: &str = "shutting down";
 
 #[derive(Debug)]
 pub(crate) struct Readiness {
@@ -51,11 +53,7 @@ impl Readiness {
     /// Why it is not ready. Empty if it is.
     pub fn problems(&self) -> Vec<String> {
         let status = self.server.status();
-        let problem = |part: Part| match status.app_states.get(&part.group) {
-            _ if !part.in_primary => Some(format!("{}: {}", part.group, part.phase)),
-            Some(AppState::Halted(why)) => Some(format!("{}: halted: {why}", part.group)),
-            _ => None,
-        };
+        let problem = |part| problem_with(&part, &status);
         let mut problems: Vec<_> = self.duties(&status).into_iter().filter_map(problem).collect();
         // One caller's word holds up a rolling restart, but takes no running server out of service.
         let missed_by = match self.has_been_ready.load(Ordering::Relaxed) {
@@ -69,13 +67,23 @@ impl Readiness {
             ));
         }
         if self.leaving.load(Ordering::Relaxed) {
-            problems.push("shutting down".into());
+            problems.push(SHUTTING_DOWN.into());
         } else if problems.is_empty() {
             let is_listening = self.started_at.elapsed() < time_to_listen(&self.server.fleet());
             problems.extend(is_listening.then(|| STARTING.into()).or(self.doubt.borrow().clone()));
         }
         self.has_been_ready.fetch_or(problems.is_empty(), Ordering::Relaxed);
         problems
+    }
+
+    /// For each group that it has a part in, why it does not serve that one, whatever becomes of the rest.
+    pub fn by_group(&self) -> BTreeMap<Name, Option<String>> {
+        let (status, is_leaving) = (self.server.status(), self.leaving.load(Ordering::Relaxed));
+        let judge = |part: Part| {
+            let problem = problem_with(&part, &status);
+            (part.group, is_leaving.then(|| SHUTTING_DOWN.into()).or(problem))
+        };
+        Part::all(&self.server, &status).into_iter().map(judge).collect()
     }
 
     /// The groups that it must serve to be ready.
@@ -137,6 +145,14 @@ impl Readiness {
                  by a group with no primary ({stopped})"
             )
         })
+    }
+}
+
+fn problem_with(part: &Part, status: &ServerStatus) -> Option<String> {
+    match status.app_states.get(&part.group) {
+        _ if !part.in_primary => Some(format!("{}: {}", part.group, part.phase)),
+        Some(AppState::Halted(why)) => Some(format!("{}: halted: {why}", part.group)),
+        _ => None,
     }
 }
 

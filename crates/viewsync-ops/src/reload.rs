@@ -17,6 +17,7 @@ use crate::application::Application;
 use crate::census::Census;
 use crate::error::Error;
 use crate::files::{self, Secrets};
+use crate::requests::Verdict;
 
 /// What came of a reload that was not refused.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +37,13 @@ impl Reloaded {
     /// Whether the file that the server read has the same servers, groups and settings as this fleet. If
     /// not, the usual reason is that the new file has not reached its machine.
     pub fn agrees_with(&self, fleet: &Fleet) -> bool {
-        self.fingerprint == fingerprint(fleet)
+        Reloaded::agreement_with(fleet)(self)
+    }
+
+    /// The same test, for many servers' answers. It goes through the fleet only once.
+    pub fn agreement_with(fleet: &Fleet) -> impl Fn(&Reloaded) -> bool + Copy + use<> {
+        let ours = fingerprint(fleet);
+        move |it| it.fingerprint == ours
     }
 }
 
@@ -48,7 +55,8 @@ pub struct Preview {
     /// What it would ask of each group that it knows or would be in, with whatever its
     /// application adds.
     pub configurations: BTreeMap<Name, Configuration>,
-    /// The groups that its application would not let an operator start, and why.
+    /// The groups that its application would not let an operator start, and why. Of many servers with the
+    /// same program and file, only the first few say.
     pub start_vetoes: BTreeMap<Name, String>,
 }
 
@@ -187,22 +195,39 @@ impl Reloader {
     }
 
     /// A dry run. The file comes from another machine, so none of the paths in it is opened.
-    pub(crate) fn preview(&self, text: &str, census: Option<Census>) -> Result<Preview, Error> {
+    pub(crate) fn preview(&self, text: &str, census: Option<Census>) -> Result<Verdict, Error> {
+        let running = self.server.fleet();
         let (file, census) = (Fleet::from_toml(text)?, census.unwrap_or_else(|| self.own_census()));
         let fleet = match census.is_for_force() {
             true => self.application.prepare(&file, &census).map_err(Error::Vetoed)?,
             false => self.accept(&file, &census)?,
         };
+        let vetoes = self.application.start_vetoes(&file, &running, &census);
+        let groups = fleet.groups().iter().map(|spec| &spec.name);
+        let mut verdict = self.own_verdict(&fleet, &running);
+        verdict.preview.configurations =
+            groups.filter_map(|it| Some((it.clone(), fleet.configuration(it)?))).collect();
+        verdict.preview.start_vetoes = vetoes.map_err(Error::Vetoed)?;
+        Ok(verdict)
+    }
+
+    /// A dry run on the part of a file that concerns this server. Its application is not asked.
+    pub(crate) fn preview_own(&self, excerpt: &str) -> Result<Verdict, Error> {
+        Ok(self.own_verdict(&Fleet::from_toml(excerpt)?, &self.server.fleet()))
+    }
+
+    fn own_verdict(&self, fleet: &Fleet, running: &Fleet) -> Verdict {
         let ServerStatus { groups, notes, .. } = self.server.status();
         let known = groups.into_iter().map(|status| status.group).chain(notes.into_keys());
         let listed = fleet.groups_of(self.server.name()).map(|spec| spec.name.clone());
-        let configuration = |group: Name| Some((group.clone(), fleet.configuration(&group)?));
-        let vetoes = self.application.start_vetoes(&file, &self.server.fleet(), &census);
-        Ok(Preview {
-            refusal: self.check(&fleet).err().map(|error| error.to_string()),
-            configurations: known.chain(listed).filter_map(configuration).collect(),
-            start_vetoes: vetoes.map_err(Error::Vetoed)?,
-        })
+        let refusal = self.check(fleet).err().map(|error| error.to_string());
+        let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+        let program = program.file_name().unwrap_or_default();
+        Verdict {
+            preview: Preview { refusal, configurations: [].into(), start_vetoes: [].into() },
+            kind: format!("{program:?} {} {}", running.layout_digest(), fingerprint(running)),
+            own_groups: known.chain(listed).collect(),
+        }
     }
 
     pub(crate) fn application(&self) -> &dyn Application {
@@ -257,9 +282,13 @@ fn operator_token(secrets: &Secrets, port: Option<SocketAddr>) -> Result<Option<
     Ok(if port.is_some() { secrets.operator_token()? } else { None })
 }
 
+/// Whether the operator port may be open to the network.
+pub(crate) fn is_guarded(fleet: &Fleet) -> bool {
+    fleet.auth().operator_token_file.is_some() && fleet.tls_dir().is_some()
+}
+
 fn check_guarded(fleet: &Fleet, port: SocketAddr) -> Result<(), Error> {
-    let guarded = fleet.auth().operator_token_file.is_some() && fleet.tls_dir().is_some();
-    if guarded || fleet.insecure() || port.ip().to_canonical().is_loopback() {
+    if is_guarded(fleet) || fleet.insecure() || port.ip().to_canonical().is_loopback() {
         Ok(())
     } else {
         Err(Error::Exposed(port))

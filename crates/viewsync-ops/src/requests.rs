@@ -1,13 +1,35 @@
-//! The bodies of requests to the operator port, and of one answer.
+//! The bodies of requests to the operator port, and of its answers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use viewsync::{Configuration, Fleet, Name, PastRosters, Plan, Server, Standing};
+use viewsync::{Configuration, Fleet, Name, PastRosters, Plan, Server, ServerStatus, Standing};
 
 use crate::application::Application;
 use crate::census::Census;
+use crate::reload::Preview;
+use crate::vitals::Vitals;
+
+/// The answer to `GET /status`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    #[serde(flatten)]
+    pub status: ServerStatus,
+    #[serde(default)]
+    pub vitals: Vitals,
+}
+
+/// The answer to a [`DryRun`]. That of a whole file has the configuration of every group in it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    #[serde(flatten)]
+    pub preview: Preview,
+    /// It is the same for servers that run one program with one fleet, whose applications judge alike.
+    pub kind: String,
+    /// The groups that this server knows, or would be in.
+    pub own_groups: Vec<Name>,
+}
 
 /// A plan for a new epoch, on its way to its founder.
 #[derive(Debug, Serialize, Deserialize)]
@@ -57,9 +79,18 @@ pub(crate) struct Own<'a> {
 }
 
 impl Own<'_> {
-    pub fn past_rosters(self, sought: &[Sought]) -> BTreeMap<Name, PastRosters> {
+    /// What its present file says is left out, if the caller knows the servers of the layout with this digest.
+    pub fn past_rosters(
+        self,
+        sought: &[Sought],
+        known: Option<u32>,
+    ) -> BTreeMap<Name, PastRosters> {
         let names = sought.iter().map(|(Sought::Named(it) | Sought::Described(it, _))| it.clone());
         let mut found = self.server.past_rosters(&Vec::from_iter(names));
+        let fleet = self.server.fleet();
+        if known == Some(fleet.layout_digest()) {
+            found.retain(|group, rosters| rosters.tell_more_than(&fleet, group));
+        }
         let described = sought.iter().filter_map(|it| match it {
             Sought::Named(_) => None,
             Sought::Described(group, configuration) => Some((group, &**configuration)),
@@ -76,6 +107,8 @@ impl Own<'_> {
 /// The servers in a server's file, and each group's roster there.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Layout {
+    #[serde(default)]
+    pub digest: u32,
     pub servers: Vec<Name>,
     pub rosters: BTreeMap<Name, Vec<Name>>,
 }
@@ -83,6 +116,7 @@ pub(crate) struct Layout {
 impl Layout {
     pub fn of(fleet: &Fleet) -> Layout {
         Layout {
+            digest: fleet.layout_digest(),
             servers: fleet.servers().iter().map(|spec| spec.name.clone()).collect(),
             rosters: fleet.groups().iter().map(|it| (it.name.clone(), it.roster.clone())).collect(),
         }

@@ -67,6 +67,7 @@ impl ServeArgs {
 
         let file = files::read_fleet(self.fleet.clone()).await?;
         let fleet = application.prepare(&file, &Census::default()).map_err(Error::Vetoed)?;
+        drop(file);
         let mut server = Server::builder(fleet.clone(), &self.name);
         let secrets = files::read(Secrets::FILES, move || Secrets::load(&fleet)).await?;
         let judge = application.clone();
@@ -111,6 +112,13 @@ impl Service {
     /// The operator port, to which the application can add its own metrics.
     pub fn operations(&self) -> &Operations {
         &self.operations
+    }
+
+    /// [`viewsync::address_to_bind`], for the client port. It blocks on DNS, so call it before joining any group.
+    pub fn client_address_to_bind(&self, address: &str) -> String {
+        let fleet = self.server.fleet();
+        let has_token = fleet.auth().client_token_file.is_some();
+        viewsync::address_to_bind(address, has_token && fleet.tls_dir().is_some())
     }
 
     /// Runs until SIGTERM or SIGINT, and then [shuts down](Service::shutdown).

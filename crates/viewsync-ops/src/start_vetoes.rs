@@ -48,13 +48,16 @@ pub async fn vetoes_of_plans(
         ..Census::of(survey)
     };
     let previews = client.preview(&census.answered, &census).await;
+    let is_content =
+        |it: &Result<Preview, _>| it.as_ref().is_ok_and(|it| it.start_vetoes.is_empty());
+    let objectors = Vec::from_iter(previews.iter().filter(|(_, it)| !is_content(it)));
     let veto = |group: &Name| {
         let is_new = !census.has_started(group) && !census.is_for_force();
-        let other_files = previews.iter().filter(|_| is_new).filter_map(|(server, preview)| {
-            other_file_at(server, preview.as_ref().ok()?, group, survey)
+        let other_files = survey.statuses(group).filter(|_| is_new).filter_map(|(server, _)| {
+            other_file_at(server, previews.get(server)?.as_ref().ok()?, group, survey)
         });
         let vetoes =
-            previews.iter().filter_map(|(at, preview)| veto_at(at, preview.as_ref(), group));
+            objectors.iter().filter_map(|(at, preview)| veto_at(at, preview.as_ref(), group));
         let of_plan = || {
             let plan = plan(group)?;
             veto_for_silence(survey, group, &plan, absent)

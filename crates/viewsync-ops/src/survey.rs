@@ -8,13 +8,17 @@ use viewsync::{
     ServerStatus, Standing, View, Wait, Why,
 };
 
+use crate::statuses::Statuses;
+use crate::vitals::Vitals;
 use crate::words::few;
 
 /// The answers of a fleet's servers to a request for their status.
 #[derive(Debug, Clone, Default)]
 pub struct Survey {
     /// Those that answered.
-    pub answers: BTreeMap<Name, ServerStatus>,
+    pub answers: Statuses,
+    /// How each of those has lately fared.
+    pub vitals: BTreeMap<Name, Vitals>,
     /// Those that did not, and why.
     pub unreachable: BTreeMap<Name, String>,
     /// For each group that is not running, where each server stands in it.
@@ -27,8 +31,9 @@ pub struct Survey {
     /// Each is given with a server that has such a file.
     pub unlisted: BTreeMap<Name, Name>,
     /// Likewise, for each server with another file, the servers that answer and that its file lacks.
-    pub lacking: BTreeMap<Name, BTreeSet<Name>>,
-    /// Likewise, for each group, the servers to which earlier files gave it, or some of its data.
+    pub lacking: BTreeMap<Name, Arc<BTreeSet<Name>>>,
+    /// Likewise, for each group, the servers to which earlier files gave it, or some of its data. Those
+    /// that only a present file gives it are left out.
     pub past_servers: BTreeMap<Name, BTreeSet<Name>>,
 }
 
@@ -36,6 +41,7 @@ impl Survey {
     /// A server has failed to answer a later question. Returns an empty answer in its place.
     pub(crate) fn lose<T: Default>(&mut self, server: Name, why: &impl ToString) -> T {
         self.answers.remove(&server);
+        self.vitals.remove(&server);
         self.unreachable.insert(server, why.to_string());
         T::default()
     }
@@ -47,7 +53,9 @@ impl Survey {
 
     /// A group as it is seen by each server that has joined it.
     pub fn statuses(&self, group: &Name) -> impl Iterator<Item = (&Name, &GroupStatus)> {
-        self.answers.keys().filter_map(|server| Some((server, self.status(server, group)?)))
+        self.answers.about(group).filter_map(move |(server, status)| {
+            Some((server, status.groups.iter().find(|it| it.group == *group)?))
+        })
     }
 
     /// Its peers see only that a server takes no part. Its own status may say why.
@@ -75,7 +83,7 @@ impl Survey {
             self.answers[*server].notes.contains_key(group)
                 || self.status(server, group).is_some_and(|status| status.identity.is_some())
         };
-        self.answers.keys().filter(remembers).collect()
+        self.answers.about(group).map(|(server, _)| server).filter(remembers).collect()
     }
 
     /// Every group that some server has joined, or remembers being on the roster of.
@@ -170,7 +178,7 @@ impl Survey {
     pub(crate) fn descriptions(&self, group: &Name) -> Vec<Arc<Configuration>> {
         let joined =
             self.statuses(group).flat_map(|(_, it)| it.wanted.iter().chain(&it.configuration));
-        let notes = self.answers.values().filter_map(|it| it.notes.get(group)?.legible());
+        let notes = self.answers.about(group).filter_map(|(_, it)| it.notes.get(group)?.legible());
         let all = joined.chain(notes.map(|note| &note.configuration));
         BTreeMap::from_iter(all.map(|it| (&it.app, it))).into_values().cloned().collect()
     }

@@ -7,10 +7,10 @@
 
 pub mod settings;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use viewsync::{Configuration, Fleet, GroupSpec, Name, Order, toml};
 use viewsync_ops::{Application, Census};
 use viewsync_replica::{GroupSettings, Share};
@@ -106,14 +106,13 @@ impl<'a> Plan<'a> {
         for group in file.groups() {
             prefixes.insert(group.name.clone(), settings::wanted(group)?.prefix);
         }
+        let mut shares = Share::of_all(&prefixes);
         for (group, configuration) in &census.started {
             // A group whose settings cannot be read is halted, and is asked to take the file's.
-            let by_file = || prefixes.contains_key(group).then(|| Share::of(group, &prefixes));
+            let by_file = || shares.get(group).cloned();
             let agreed = settings::agreed(configuration).ok().map(|it| it.share);
             held.extend(agreed.or_else(by_file).map(|share| (group, share)));
         }
-        let by_file = prefixes.keys().map(|group| (group.clone(), Share::of(group, &prefixes)));
-        let mut shares: BTreeMap<_, _> = by_file.collect();
         shares.extend(held.iter().map(|(group, share)| ((*group).clone(), share.clone())));
         for (group, configuration) in &census.planned {
             let share = settings::agreed(configuration)?.share;
@@ -131,7 +130,10 @@ impl<'a> Plan<'a> {
             let share = &self.shares[group];
             app.insert("prefix".into(), share.prefix.clone().into());
             app.insert("share".into(), toml::Value::try_from(share).expect("a share fits TOML"));
-        })?;
+        });
+        let fleet = fleet.context(
+            "a group's settings list every longer prefix that begins with its own, so give it one that fewer do",
+        )?;
         // Under `auto_init` no operator's command stands between such a group and its start.
         let intruders =
             self.unstarted().filter(|it| self.file.auto_init() && self.overlap(it).is_some());
@@ -196,7 +198,8 @@ impl<'a> Plan<'a> {
     }
 
     fn unstarted(&self) -> impl Iterator<Item = &Name> {
-        self.prefixes.keys().filter(|group| !self.census.has_started(group))
+        let started = BTreeSet::from_iter(self.census.started.iter().map(|(group, _)| group));
+        self.prefixes.keys().filter(move |group| !started.contains(group))
     }
 
     fn overlap(&self, group: &Name) -> Option<String> {

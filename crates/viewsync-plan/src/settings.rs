@@ -4,6 +4,9 @@ use anyhow::Context;
 use viewsync::{Configuration, GroupSpec};
 use viewsync_replica::GroupSettings;
 
+/// The keys that an operator may set.
+pub const KEYS: [&str; 5] = ["prefix", "max_memory_mib", "on_loss", "answer_at", "deadline_ms"];
+
 /// What a fleet asks for.
 pub fn wanted(group: &GroupSpec) -> anyhow::Result<GroupSettings> {
     group.app.clone().try_into().with_context(|| format!("in [groups.{}.app]", group.name))

@@ -247,6 +247,9 @@ pub struct PeerStatus {
     /// Why it is so slow to answer that a view may take over five seconds, if it is.
     #[serde(default)]
     pub slow: Option<Slow>,
+    /// How long both of its latest two pings took.
+    #[serde(default)]
+    pub round_trip_ms: u64,
     /// What went wrong last, if it is not connected.
     pub problem: Option<String>,
     /// Whether the application has messages for it now, and they have not got through for a second.

@@ -143,6 +143,11 @@ impl Replies {
         runs.chain(std::iter::repeat(RunReplies::default()))
     }
 
+    /// How many there are, in all runs.
+    pub fn count(&self) -> u32 {
+        self.lengths.len() as u32
+    }
+
     /// Every reply, for [`Bytes::slice_ref`].
     pub fn bytes(&self) -> &Bytes {
         &self.bytes

@@ -41,15 +41,25 @@ fn count_of_groups<'de, D: Deserializer<'de>>(deserializer: D) -> Result<usize, 
 impl Share {
     /// The share of one of these groups, which are given with their prefixes.
     pub fn of(group: &Name, prefixes: &BTreeMap<Name, String>) -> Share {
-        let prefix = prefixes[group].clone();
-        let alike = prefixes.iter().filter(|(_, other)| **other == prefix).map(|(name, _)| name);
-        let longer = prefixes.values().filter(|it| it.starts_with(&prefix) && **it != prefix);
-        let mut except: Vec<String> = longer.cloned().collect();
-        except.sort();
-        except.dedup_by(|next, kept| next.starts_with(kept.as_str()));
-        let before = alike.clone().filter(|name| *name < group).count();
-        let after = alike.filter(|name| *name > group).count();
-        Share { prefix, except, before, after }
+        Share::of_all(prefixes).remove(group).expect("it is one of them")
+    }
+
+    /// The share of each of them.
+    pub fn of_all(prefixes: &BTreeMap<Name, String>) -> BTreeMap<Name, Share> {
+        let (mut by_prefix, mut shares) = (BTreeMap::<&str, Vec<&Name>>::new(), BTreeMap::new());
+        prefixes.iter().for_each(|(group, it)| by_prefix.entry(it).or_default().push(group));
+        for (&prefix, alike) in &by_prefix {
+            let later = by_prefix.range(prefix..).skip(1).map(|(it, _)| *it);
+            let longer = later.take_while(|it| it.starts_with(prefix));
+            let mut except = Vec::from_iter(longer.map(String::from));
+            except.dedup_by(|next, kept| next.starts_with(kept.as_str()));
+            for (before, &group) in alike.iter().enumerate() {
+                let (except, after) = (except.clone(), alike.len() - 1 - before);
+                shares
+                    .insert(group.clone(), Share { prefix: prefix.into(), except, before, after });
+            }
+        }
+        shares
     }
 
     pub(crate) fn is_possible(&self) -> bool {

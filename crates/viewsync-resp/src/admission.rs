@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -147,6 +148,8 @@ pub(crate) struct Admission {
     pub gate: Gate,
     /// A permit for each authenticated client.
     pub places: Arc<Semaphore>,
+    /// How many clients have found no place.
+    pub refused: AtomicU64,
     /// A permit for each byte of [`Limits::shared_bytes`].
     pub client_memory: Arc<Semaphore>,
     /// What small commands may have of that. They can wait long for their answers, and a large one has
@@ -168,6 +171,7 @@ impl Admission {
     pub fn new(limits: Limits, gate: Gate) -> Admission {
         Admission {
             places: Arc::new(Semaphore::new(limits.clients)),
+            refused: AtomicU64::new(0),
             client_memory: Arc::new(Semaphore::new(limits.shared_bytes)),
             small_commands: Arc::new(Semaphore::new(limits.shared_bytes / 2)),
             handshakes: Semaphore::new(HANDSHAKES_PER_TURN),

@@ -1,6 +1,7 @@
 //! The commands that concern only the connection, which stock clients send as they connect.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -170,6 +171,7 @@ impl Handshake {
     fn admit(&mut self) -> Result<(), Value> {
         if !self.is_admitted() {
             let place = self.admission.places.clone().try_acquire_owned();
+            self.admission.refused.fetch_add(place.is_err().into(), Relaxed);
             let _place = place.or(Err(Value::error("ERR max number of clients reached")))?;
             self.standing = Standing::Client { _place };
             self.on_admitted.take().map(|admitted| admitted.send(()));

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -68,6 +69,15 @@ impl Listener {
     /// A handle for changing the token or the certificates later.
     pub fn gate(&self) -> Gate {
         self.admission.gate.clone()
+    }
+
+    /// Tells at any later time how many clients have a place, and how many have been refused one so far.
+    pub fn head_count(&self) -> impl Fn() -> (usize, u64) + Send + Sync + use<> {
+        let admission = self.admission.clone();
+        move || {
+            let connected = admission.limits.clients - admission.places.available_permits();
+            (connected, admission.refused.load(Relaxed))
+        }
     }
 
     /// Listens on the first address of `host:port` that can be bound, and says which that was.

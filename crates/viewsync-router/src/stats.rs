@@ -8,12 +8,13 @@ use viewsync_engine::{COMMANDS, Command};
 const BUCKETS: usize = 19;
 const FIRST_BUCKET_US: u64 = 125;
 /// A script can make up any code, so one that is not listed counts as the last.
-const ERRORS: [&str; 17] = [
+const ERRORS: [&str; 18] = [
     "BUSY",
     "CLUSTERDOWN",
     "HALTED",
     "INDOUBT",
     "LOADING",
+    "MISCONF",
     "OOM",
     "CROSSSLOT",
     "EXECABORT",
@@ -88,9 +89,15 @@ impl CommandStats {
     }
 
     pub(crate) fn observe(&mut self, took: Duration) {
+        self.observe_many(1, took);
+    }
+
+    /// So many have been answered, and each took this long.
+    #[inline]
+    pub fn observe_many(&mut self, count: u32, took: Duration) {
         let bucket =
             (took.as_micros() as u64).div_ceil(FIRST_BUCKET_US).next_power_of_two().ilog2();
-        self.buckets[(bucket as usize).min(BUCKETS - 1)] += 1;
-        self.total += took;
+        self.buckets[(bucket as usize).min(BUCKETS - 1)] += u64::from(count);
+        self.total += took * count;
     }
 }

@@ -143,3 +143,13 @@ fn a_comma_after_a_key_does_not_hide_how_deeply_a_file_is_nested() {
     let error = std::thread::Builder::new().stack_size(128 << 10).spawn(parse).unwrap().join();
     assert_eq!(error.unwrap().line(), Some(3));
 }
+
+#[test]
+fn a_file_as_an_editor_saves_it_reads_like_a_clean_one() {
+    let clean = Fleet::from_toml(SMALL).unwrap();
+    for saved in
+        [format!("\u{feff}{SMALL}"), SMALL.replace('\n', " \t\r\n\r\n"), SMALL.trim().into()]
+    {
+        assert_eq!(Fleet::from_toml(&saved).unwrap(), clean);
+    }
+}

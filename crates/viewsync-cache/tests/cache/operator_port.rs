@@ -116,3 +116,47 @@ fn metrics_count_keys_memory_commands_and_errors() {
         until_it_says(&fleet, 0, "/metrics", &format!("\nviewsync_cache_{line}\n"));
     }
 }
+
+fn concern(fleet: &Fleet, kind: &str) -> String {
+    let found = fleet.status().concerns.into_iter().find(|it| it.kind == kind);
+    found.map(|it| it.cases[0].1.clone()).unwrap_or_default()
+}
+
+#[test]
+fn status_names_a_server_that_turns_clients_away() {
+    let mut fleet = Fleet::stopped(1, 0, "groups.g.roster = ['s0']");
+    fleet.ulimit = Some("-n 256");
+    fleet.restart(0);
+    let mut held = vec![fleet.client(0)];
+    held.extend((0..256).map_while(|_| fleet.try_client(0).ok()));
+    eventually("status to say so", || {
+        fleet.try_client(0).is_err()
+            && concern(&fleet, "refusing_clients").ends_with("limit of 32 clients")
+    });
+    let metrics = fleet.get(0, "/metrics");
+    assert!(
+        metrics.contains("\nviewsync_clients 32\n")
+            && metrics.contains("\nviewsync_clients_refused_total ")
+    );
+    assert!(!metrics.contains("\nviewsync_clients_refused_total 0\n"));
+}
+
+#[test]
+fn status_has_a_groups_owner_size_and_traffic_and_the_errors_that_buyers_get() {
+    let fleet =
+        Fleet::start(3, "groups.g = { roster = ['s0', 's1', 's2'], app.max_memory_mib = 1 }");
+    fleet.until(0..3, "members=3");
+    let (mut client, value) = (fleet.client(0), "v".repeat(110_000));
+    eventually("the figures", || {
+        client.pipeline((0..10).map(|key| format!("SET {key} {value}")));
+        let status = fleet.status();
+        let (figures, all) = (&status.groups[0].figures, status.traffic.unwrap_or_default());
+        figures.owner.as_deref() == Some(&format!("s{}", fleet.owner(0..3, "g")))
+            && (figures.keys, figures.limit_bytes) == (Some(9), Some(1 << 20))
+            && figures.traffic.is_some_and(|it| it.per_s > 0.0 && it.p99_ms.is_some())
+            && all.per_s > 0.0
+            && all.failed_per_s > 0.0
+            && concern(&fleet, "failing_requests").contains(" OOM")
+            && concern(&fleet, "nearly_full").ends_with("of 1.0MiB")
+    });
+}

@@ -9,20 +9,20 @@ const REST: Duration = Duration::from_millis(20);
 
 /// The latest answer, and when the look for it began and ended.
 #[derive(Debug, Default)]
-pub(super) struct Glance(Mutex<Option<(bool, Instant, Instant)>>);
+pub(super) struct Glance<T>(Mutex<Option<(T, Instant, Instant)>>);
 
-impl Glance {
+impl<T: Clone> Glance<T> {
     /// The answer of a look that began after this call. Callers that come together share one.
-    pub async fn take(&self, look: impl FnOnce() -> bool) -> bool {
+    pub async fn take(&self, look: impl FnOnce() -> T) -> T {
         let asked = Instant::now();
         let mut latest = self.0.lock().await;
-        match *latest {
-            Some((answer, began, _)) if began > asked => return answer,
-            Some((.., ended)) => sleep_until(ended + REST).await,
+        match &*latest {
+            Some((answer, began, _)) if *began > asked => return answer.clone(),
+            Some((.., ended)) => sleep_until(*ended + REST).await,
             None => {}
         }
         let began = Instant::now();
-        latest.insert((look(), began, Instant::now())).0
+        latest.insert((look(), began, Instant::now())).0.clone()
     }
 }
 
@@ -35,8 +35,8 @@ mod tests {
 
     #[tokio::test]
     async fn looks_are_far_apart_and_no_answer_is_older_than_its_question() {
-        let (shared, began) = (Arc::<(Glance, AtomicUsize)>::default(), Instant::now());
-        let ask = |shared: Arc<(Glance, AtomicUsize)>| async move {
+        let (shared, began) = (Arc::<(Glance<bool>, AtomicUsize)>::default(), Instant::now());
+        let ask = |shared: Arc<(Glance<bool>, AtomicUsize)>| async move {
             let (glance, looks) = &*shared;
             glance.take(|| looks.fetch_add(1, Relaxed) < usize::MAX).await
         };

@@ -59,6 +59,9 @@ async fn greet(
     let stream = tokio::io::join(Rationed(input, caller.clone()), output);
     match tls {
         Some(tls) if first == [TLS_HANDSHAKE] => {
+            if let Some(renewal) = &port.renewal {
+                renewal.before_handshake().await;
+            }
             if let Ok(Ok(stream)) = tokio::time::timeout_at(deadline, tls.accept(stream)).await {
                 answer(stream, true, deadline, port, caller).await;
             }

@@ -27,17 +27,21 @@ use crate::owned::OwnedGroups;
 use crate::part::Part;
 use crate::readiness::Readiness;
 use crate::reload::Reloader;
-use crate::requests::{DryRun, Founding, Inquiry, Layout, Own, Removal};
+use crate::renewal::Renewal;
+use crate::requests::{DryRun, Founding, Inquiry, Layout, Own, Removal, Report};
+use crate::vitals::{Monitor, Vitals};
 
 const JSON: &str = "application/json";
 const TEXT: &str = "text/plain; charset=utf-8";
+const NOT_READY: &str = "not ready";
 const OWNER: &str = "/owner/";
 const POLICY: &str =
     "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'";
-/// Room for the largest fleet file.
-const MAX_BODY_BYTES: usize = 4 << 20;
+/// Room for the file of some 20,000 servers, with its census.
+const MAX_BODY_BYTES: usize = 16 << 20;
 /// How long the server's runtime may take to run a task before it counts as stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
+const LONGEST_WAIT_SAMPLED: Duration = Duration::from_millis(750);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// However many pages are open, a server makes no more than 200 requests a second for them.
 const SURVEY_REST_PER_SERVER: Duration = Duration::from_millis(5);
@@ -61,7 +65,9 @@ impl fmt::Debug for Answerer {
 pub(crate) struct Port {
     server: Server,
     /// The runtime that the server runs on.
-    home: Handle,
+    pub home: Handle,
+    pub monitor: Monitor,
+    pub renewal: Option<Renewal>,
     reloader: Reloader,
     waited: Mutex<Waited>,
     app_metrics: Mutex<Registry>,
@@ -69,7 +75,9 @@ pub(crate) struct Port {
     readiness: Readiness,
     pub(crate) owned: OwnedGroups,
     /// Whether the server is ready. Finding out takes the lock that the groups work under.
-    glance: Glance,
+    glance: Glance<bool>,
+    /// The same for each of its groups.
+    glance_at_groups: Glance<Arc<BTreeMap<Name, Option<String>>>>,
     /// The latest overview as JSON, and when it goes stale. Locked while a new one is gathered.
     survey: tokio::sync::Mutex<Option<(Bytes, Instant)>>,
 }
@@ -78,6 +86,8 @@ impl Port {
     pub(crate) fn new(server: Server, home: Handle, reloader: Reloader) -> Port {
         Port {
             readiness: Readiness::new(&server),
+            monitor: Monitor::default(),
+            renewal: server.credentials().cloned().map(Renewal::new),
             server,
             home,
             reloader,
@@ -86,6 +96,7 @@ impl Port {
             owned: OwnedGroups::default(),
             answerer: OnceLock::new(),
             glance: Glance::default(),
+            glance_at_groups: Glance::default(),
             survey: tokio::sync::Mutex::default(),
         }
     }
@@ -115,13 +126,15 @@ impl Port {
         let fleet = self.server.fleet();
         let (token, authority) = (self.reloader.token(), self.reloader.authority());
         let client = Client::with_secrets(fleet.clone(), token, authority, SURVEY_TIMEOUT);
-        Overview::of(&fleet, &client.survey_knowing(Some(self.own()), None).await)
+        Overview::of(&fleet, &client.survey_knowing(Some((self.own(), self.report())), None).await)
     }
 
-    /// To be called once every `period`.
-    pub(crate) fn tick(&self, period: Duration) {
+    /// Takes the present moment to stand for the `period` since the last call.
+    pub(crate) fn sample(&self, period: Duration, is_stalled: bool) {
         let groups = self.server.status().groups;
-        lock(&self.waited).sample(&groups, period);
+        // After a pause of its own, a server seems for a moment to have been waiting for all the others.
+        lock(&self.waited).sample(&groups, period.min(LONGEST_WAIT_SAMPLED));
+        self.monitor.sample(&groups, if is_stalled { period } else { Duration::ZERO });
     }
 
     pub(super) async fn respond(
@@ -142,16 +155,24 @@ impl Port {
             caller.trust();
         }
         let file = |kind, text: &'static str| reply(StatusCode::OK, kind, text);
+        let query = request.uri.query().unwrap_or_default();
         match (route, access) {
             (("GET", "/healthz"), _) => self.health().await,
-            (("GET", "/readyz"), access) => self.readiness(access.is_ok()).await,
+            (("GET", "/readyz"), access) => match &Vec::from_iter(values_of("group", query))[..] {
+                [] => self.readiness(access.is_ok()).await,
+                groups => self.readiness_of(groups, access.is_ok()).await,
+            },
             (("GET", path), _) if path.starts_with(OWNER) => self.owner(&path[OWNER.len()..]).await,
             (("GET", "/"), _) => file("text/html", include_str!("../page/index.html")),
             (("GET", "/page.css"), _) => file("text/css", include_str!("../page/page.css")),
             (("GET", "/page.js"), _) => file("text/javascript", include_str!("../page/page.js")),
+            (("GET", "/text.js"), _) => file("text/javascript", include_str!("../page/text.js")),
+            (("GET", "/figures.js"), _) => {
+                file("text/javascript", include_str!("../page/figures.js"))
+            }
             (_, Err((status, why))) => say(status, why),
             (("GET", "/metrics"), _) => self.metrics(),
-            (("GET", "/status"), _) => json(&self.server.status()),
+            (("GET", "/status"), _) => json(&self.report()),
             (("GET", "/layout"), _) => json(&Layout::of(&self.server.fleet())),
             (("GET", "/fleet"), _) => self.overview().await,
             (("POST", "/reload"), _) => match self.reloader.reload().await {
@@ -159,12 +180,14 @@ impl Port {
                 Err(error) => say(StatusCode::CONFLICT, error),
             },
             (("POST", "/check"), _) => with_body(body, async |it| self.check(it)).await,
+            (("POST", "/check-own"), _) => with_body(body, async |it| self.check_own(it)).await,
             (("POST", "/conflicts"), _) => {
                 with_body(body, async |it| json(&self.reloader.application().conflicts(&it))).await
             }
             (("POST", "/standings"), _) => with_body(body, async |it| self.standings(&it)).await,
             (("POST", "/rosters"), _) => {
-                with_body(body, async |it: Vec<_>| json(&self.own().past_rosters(&it))).await
+                let known = values_of("layout", query).find_map(|it| it.parse().ok());
+                with_body(body, async |it: Vec<_>| json(&self.own().past_rosters(&it, known))).await
             }
             (("POST", "/app"), _) => with_body(body, |it| self.ask_application(it)).await,
             (("POST", "/settled"), _) => with_body(body, async |it| self.settled(&it)).await,
@@ -173,7 +196,7 @@ impl Port {
             _ => say(
                 StatusCode::NOT_FOUND,
                 "GET /, /healthz, /readyz, /metrics, /status, /layout or /fleet; \
-                 POST /app, /check, /conflicts, /reload, /standings, /rosters, /settled, /found or /remove",
+                 POST /app, /check, /check-own, /conflicts, /reload, /standings, /rosters, /settled, /found or /remove",
             ),
         }
     }
@@ -200,12 +223,35 @@ impl Port {
         let problems = match may_see_why {
             true => self.readiness.problems(),
             false if self.glance.take(|| self.readiness.problems().is_empty()).await => Vec::new(),
-            false => vec!["not ready".to_owned()],
+            false => vec![NOT_READY.into()],
         };
-        match problems.is_empty() {
-            true => say(StatusCode::OK, "ready"),
-            false => say(StatusCode::SERVICE_UNAVAILABLE, problems.join("\n")),
+        ready_unless(&problems)
+    }
+
+    /// A stranger cannot tell a group that has stopped from one that does not exist.
+    async fn readiness_of(&self, groups: &[String], may_see_why: bool) -> Response {
+        let all = self.glance_at_groups.take(|| Arc::new(self.readiness.by_group())).await;
+        let problem = |group: &String| match all.get(&**group) {
+            Some(problem) => problem.clone(),
+            None => Some(format!("{group:?}: this server has no part in such a group")),
+        };
+        match Vec::from_iter(groups.iter().filter_map(problem)) {
+            problems if may_see_why || problems.is_empty() => ready_unless(&problems),
+            _ => ready_unless(&[NOT_READY.into()]),
         }
+    }
+
+    fn report(&self) -> Report {
+        let status = self.server.status();
+        let vitals = Vitals {
+            owns: self.owned.all(),
+            certificate_lasts_s: self.renewal.as_ref().map(Renewal::lasts_s),
+            renewal_problem: self.renewal.as_ref().and_then(Renewal::problem),
+            reload_refused: self.reloader.refused(),
+            unsettled: self.server.unsettled_groups(),
+            ..self.monitor.vitals(&status.groups)
+        };
+        Report { status, vitals }
     }
 
     fn metrics(&self) -> Response {
@@ -215,6 +261,8 @@ impl Port {
             status,
             waited: lock(&self.waited).clone(),
             reload_refused: self.reloader.refused(),
+            stalled: self.monitor.stalled(),
+            clients: self.monitor.clients.get().map(|read| read()),
             lost_log_lines: lost_log_lines(),
             certificate_expires: self.server.credentials().map(|ours| ours.expires()),
         };
@@ -241,6 +289,13 @@ impl Port {
 
     fn check(&self, DryRun { fleet, census }: DryRun) -> Response {
         match self.reloader.preview(&fleet, census) {
+            Ok(preview) => json(&preview),
+            Err(error) => say(StatusCode::CONFLICT, error),
+        }
+    }
+
+    fn check_own(&self, DryRun { fleet, .. }: DryRun) -> Response {
+        match self.reloader.preview_own(&fleet) {
             Ok(preview) => json(&preview),
             Err(error) => say(StatusCode::CONFLICT, error),
         }
@@ -303,6 +358,18 @@ async fn with_body<T: DeserializeOwned, F: Future<Output = Response>>(
     match serde_json::from_slice(&body) {
         Ok(request) => answer(request).await,
         Err(error) => say(StatusCode::BAD_REQUEST, error),
+    }
+}
+
+fn values_of(key: &str, query: &str) -> impl Iterator<Item = String> {
+    let pairs = form_urlencoded::parse(query.as_bytes());
+    pairs.filter(move |(it, _)| it == key).map(|(_, value)| value.into_owned())
+}
+
+fn ready_unless(problems: &[String]) -> Response {
+    match problems {
+        [] => say(StatusCode::OK, "ready"),
+        _ => say(StatusCode::SERVICE_UNAVAILABLE, problems.join("\n")),
     }
 }
 

@@ -10,6 +10,7 @@ use viewsync::{
     Origin, Phase, View, ViewChange, Wait, Why,
 };
 
+use super::figures::GroupFigures;
 use super::moves::Move;
 use super::remedy::Remedy;
 use super::sides::Side;
@@ -54,6 +55,9 @@ pub struct GroupOverview {
     pub servers: Vec<ServerInGroup>,
     /// The latest views, oldest first.
     pub recent_views: Vec<ViewChange>,
+    /// Its owner, load and size.
+    #[serde(default)]
+    pub figures: GroupFigures,
 }
 
 /// How a group is doing. Ordered from worst to best.
@@ -225,6 +229,7 @@ impl GroupOverview {
             oldest_unstable_ms: witnesses.iter().map(|s| s.oldest_unstable_ms).max().unwrap_or(0),
             servers,
             recent_views: history(&all),
+            figures: GroupFigures::of(group, &members, survey),
         };
         survey.clarify(group, &mut overview.waiting_for);
         overview.servers.iter_mut().for_each(|it| survey.clarify(group, &mut it.waiting_for));

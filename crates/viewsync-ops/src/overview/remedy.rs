@@ -133,10 +133,10 @@ impl Remedy {
         view: Option<&View>,
         survey: &Survey,
     ) -> Option<Remedy> {
-        let callers: BTreeSet<&Name> =
-            survey.answers.values().flat_map(|it| &it.turned_away).collect();
+        let has_called =
+            |server: &&Name| survey.answers.values().any(|it| it.turned_away.contains(server));
         let gone = view.into_iter().flat_map(View::called_gone);
-        let back: BTreeSet<&Name> = gone.filter(|server| callers.contains(server)).collect();
+        let back: BTreeSet<&Name> = gone.filter(has_called).collect();
         let advice = match few(back, 8) {
             back if back.is_empty() => survey.conflicts.get(group)?.clone(),
             back => format!(

@@ -345,3 +345,32 @@ fn a_caller_that_force_called_gone_is_trouble_although_no_file_has_it() {
         assert_eq!((overview.groups[0].health, overview.is_well()), (health, health == Health::Ok));
     }
 }
+
+#[test]
+fn a_slow_disk_a_far_member_and_a_wrong_clock_are_each_named() {
+    let mut survey = survey(&[("abc", status(Phase::Primary, 2, "abc", &[]))]);
+    for (at, trips) in [("a", [0, 90]), ("b", [0, 90]), ("c", [90, 90])] {
+        let peers =
+            trips.map(|ms| json!({ "server": "x", "connected": true, "round_trip_ms": ms }));
+        survey.answers.get_mut(at).unwrap().peers = serde_json::from_value(json!(peers)).unwrap();
+        survey.vitals.insert(name(at), Default::default());
+    }
+    let disks =
+        json!({ "g": { "used_bytes": 1, "free_bytes": 1 << 20, "recent_sync_micros": 80_000 } });
+    survey.answers.get_mut("a").unwrap().disks = serde_json::from_value(disks).unwrap();
+    let skewed = AppState::Degraded("its clock is +60 s".into());
+    survey.answers.get_mut("b").unwrap().app_states.insert(name("g"), skewed);
+
+    let fleet =
+        "abc".chars().fold(Fleet::builder("c"), |it, at| it.server(name(at), format!("{at}:1")));
+    let concerns = Overview::of(&fleet.build().unwrap(), &survey).concerns;
+    let found =
+        concerns.iter().flat_map(|it| it.cases.iter().map(|(at, _)| (&*it.kind, &**at, it.hurts)));
+    let expected = [
+        ("slow_disk", "a", true),
+        ("distant", "c", true),
+        ("degraded", "b", false),
+        ("disk_nearly_full", "a", false),
+    ];
+    assert_eq!(Vec::from_iter(found), expected);
+}

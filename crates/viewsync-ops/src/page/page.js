@@ -1,6 +1,11 @@
 // The status page. It draws the `Overview` that /fleet returns, and asks again every second.
 
+import { describeFigures, groupFigures, serverColumns, tiles } from "./figures.js";
+import { badge, byId, cell, count, duration, el, few, headingRow, quiet, size, spaced, table } from "./text.js";
+
 const POLL_MS = 1000;
+// Every row is drawn anew each second.
+const MOST_ROWS = 300;
 const TIMELINE_MS = 3600e3;
 
 const WHY = {
@@ -15,7 +20,17 @@ const WHY = {
   holds_state: "has the best state, but is off the roster or stopping",
   knows_rival: "knows of a group with the same keys",
   donating: "is sending its state",
-  broken_disk: "cannot change its saved file",
+  broken_disk: "cannot write to its disk",
+  stopping: "is stopping",
+  loading: "is loading its state",
+};
+const HURT = {
+  stalled: "stalling",
+  slow_disk: "with a slow disk",
+  distant: "slow to reach",
+  refusing_clients: "turning clients away",
+  failing_requests: "answering with errors",
+  slow_requests: "answering slowly",
 };
 const ADVICE = {
   no_primary: "Sends are refused.",
@@ -29,39 +44,9 @@ const ADVICE = {
 
 let overview = null;
 let heardAt = null;
+let showsServers = false;
 
-const byId = (id) => document.getElementById(id);
-const spaced = (word) => word.replaceAll("_", " ");
-const count = (n, noun) => `${n} ${noun}${n === 1 ? "" : "s"}`;
 const link = (group) => `#${group.group}`;
-
-// Text only ever goes in as text nodes, so nothing that a server says can become markup.
-function el(tag, properties, ...children) {
-  const node = Object.assign(document.createElement(tag), properties);
-  node.append(...children.flat(2).filter((child) => child || child === 0));
-  return node;
-}
-const cell = (className, ...children) => el("td", { className }, ...children);
-const quiet = (...children) => el("span", { className: "quiet" }, ...children);
-const badge = (word) => el("span", { className: `badge ${word}` }, spaced(word));
-
-function table(id, headings, rows) {
-  const heading = ([text, className = ""]) => el("th", { className }, text);
-  return el("table", { id }, el("thead", {}, el("tr", {}, headings.map(heading))), el("tbody", {}, rows));
-}
-
-function duration(ms) {
-  if (ms < 1000) return `${ms < 10 ? +ms.toFixed(1) : Math.round(ms)} ms`;
-  if (ms < 90e3) return `${(ms / 1000).toFixed(ms < 10e3 ? 1 : 0)} s`;
-  return ms < 5400e3 ? `${Math.round(ms / 60e3)} min` : `${Math.round(ms / 3600e3)} h`;
-}
-
-const size = (bytes) => (bytes < 2 ** 20 ? `${Math.ceil(bytes / 1024)} KiB` : `${(bytes / 2 ** 20).toFixed(1)} MiB`);
-
-function few(items, limit) {
-  const shown = items.slice(0, limit).flatMap((item, index) => (index ? [", ", item] : [item]));
-  return items.length > limit ? [...shown, ` and ${items.length - limit} more`] : shown;
-}
 
 function cause(view) {
   if (view.id.number === 1) return "formed";
@@ -113,6 +98,12 @@ function advice({ health, remedy }) {
     remedy.risk && el("p", {}, el("b", {}, "Risk: "), remedy.risk));
 }
 
+function concernLine({ hurts, is_of_groups, cases, advice }) {
+  const named = ([name]) => (is_of_groups ? el("a", { href: link({ group: name }) }, name) : el("b", {}, name));
+  const alike = [...Map.groupBy(cases, ([, what]) => what)].map(([what, those]) => el("span", {}, few(those.map(named), 6), ` (${what})`));
+  return [el("span", { className: `badge ${hurts ? "failing" : "degraded"}` }, hurts ? "hurting clients" : "warning"), " ", few(alike, 3), ". ", quiet(advice)];
+}
+
 function drawVerdict() {
   const { groups } = overview;
   const headline = [
@@ -132,15 +123,19 @@ function drawVerdict() {
   const failingPaths = Object.entries(overview.failing_paths ?? {});
   headline.push(...failingPaths.slice(0, 2).map(([server, peers]) => `${server} cannot get requests to ${peers.join(", ")}`));
   headline.unshift(...overview.duplicated.map((server) => `Two processes are running as ${server}`));
+  const hurts = overview.concerns.filter((concern) => concern.hurts);
+  const pains = hurts.map(({ kind, cases, is_of_groups }) => `${count(cases.length, is_of_groups ? "group" : "server")} ${HURT[kind] ?? spaced(kind)}`);
+  const calm = overview.concerns.length || Object.keys(overview.warnings).length ? "Every group is whole" : "All is well";
   const blamed = culprits();
   const lines = blamed.slice(0, 4).map(({ server, why, groups }) => [
     el("b", {}, server),
-    ` ${WHY[why] ?? why}, holding up `,
+    ` ${WHY[why] ?? spaced(why)}, holding up `,
     few(groups.map((group) => el("a", { href: link(group) }, group.group)), 6),
   ]);
   if (blamed.length > 4) lines.push(["Also waiting for ", few(blamed.slice(4).map(({ server }) => server), 10)]);
   const refusing = groups.filter(({ health }) => health === "halted" || health === "failing").slice(0, 4);
-  lines.unshift(...refusing.map((group) => [el("a", { href: link(group) }, group.group), ` is ${group.health}: ${appIn(group, group.health).reason}`]));
+  lines.unshift(...refusing.map((group) => [el("a", { href: link(group) }, group.group), ` is ${group.health}: ${appIn(group, group.health)?.reason ?? "its disks are full"}`]));
+  lines.push(...overview.concerns.map(concernLine));
   for (const [label, test] of [
     ["Changing roster or settings: ", (group) => group.moving],
     ["Not in this server's fleet file, but not removed: ", (group) => !group.in_file],
@@ -156,29 +151,47 @@ function drawVerdict() {
     lines.push([el("b", {}, "Warning"), " at ", few(servers, 10), `: ${warning}`]);
   }
 
-  byId("verdict").className = `card ${groups[0]?.health ?? "ok"}`;
+  byId("verdict").className = `card ${pains.length && !headline.length ? "held_up" : groups[0]?.health ?? "ok"}`;
   byId("verdict").replaceChildren(
-    el("h2", {}, headline.join(", ") || "All is well"),
+    el("h2", {}, [pains.join(", "), headline.join(", ") || calm].filter(Boolean).join(" · ")),
     el("ul", {}, lines.map((line) => el("li", {}, [line].flat(2)))),
   );
-  document.title = `${headline[0] ?? "All is well"} · ${overview.cluster}`;
+  document.title = `${headline[0] ?? pains[0] ?? calm} · ${overview.cluster}`;
 }
 
 const blameOf = (group, server) => group.waiting_for.find((blame) => blame.server === server.server);
 
-function groupRow(group, chosen) {
+function members(group) {
   const dots = group.servers.map((server) =>
     el("i", { className: blameOf(group, server) && server.role === "primary" ? "held_up" : server.role, title: `${server.server}: ${spaced(server.role)}` }));
-  const blames = group.waiting_for.map(waited);
-  const lag = Math.max(0, ...group.servers.map((server) => server.lag_ms));
-  return el("tr", { className: group === chosen ? "chosen" : "", onclick: () => (location.hash = link(group)) },
-    cell("", el("a", { href: link(group) }, group.group)),
-    cell("", badge(group.health)),
-    cell("number", group.view?.number ?? "–"),
-    cell("", el("span", { className: "count" }, `${group.members}/${group.roster.length}`), el("span", { className: "dots" }, dots)),
-    cell("blamed wrap", few(blames, 2)),
-    cell(lag ? "number" : "number quiet", duration(lag)),
-    cell("", timeline(group.recent_views)));
+  return [el("span", { className: "count" }, `${group.members}/${group.roster.length}`), el("span", { className: "dots" }, dots)];
+}
+
+// A cache's p99 says more than its lag, and there is not room for both.
+const groupColumns = () => [
+  ["Group", "", (group) => el("a", { href: link(group) }, group.group)],
+  ["State", "", (group) => badge(group.health)],
+  ["Members", "", members],
+  ["Waiting for", "wrap", (group) => el("span", { className: "blamed" }, few(group.waiting_for.map(waited), 2))],
+  ...groupFigures(overview),
+  ...(overview.traffic ? [] : [["Worst lag", "number", (group) => duration(Math.max(0, ...group.servers.map((server) => server.lag_ms)))]]),
+  ["Recent views", "", (group) => timeline(group.recent_views)],
+];
+
+function drawRows(columns, items, properties = () => ({})) {
+  const row = (item) => el("tr", properties(item), columns.map(([, className, read]) => cell(className, read(item))));
+  byId("headings").replaceChildren(headingRow(columns));
+  byId("rows").replaceChildren(...items.slice(0, MOST_ROWS).map(row));
+  byId("left-out").textContent = items.length > MOST_ROWS ? `Filter to see the other ${items.length - MOST_ROWS}.` : items.length ? "" : "Nothing matches.";
+}
+
+// Those in trouble come first.
+function drawServers(matches, ofGroups) {
+  const cases = (hurts) => overview.concerns.filter((it) => !it.is_of_groups && it.hurts === hurts).flatMap((it) => it.cases.map(([name]) => name));
+  const tiers = [cases(false), Object.keys(overview.unreachable), cases(true)].map((names) => new Set(names));
+  const trouble = ({ server }) => tiers.findLastIndex((names) => names.has(server));
+  const shown = overview.by_server.filter(({ server, rack }) => matches(server) || matches(rack ?? "") || ofGroups.has(server));
+  drawRows(serverColumns(overview), shown.sort((a, b) => trouble(b) - trouble(a)));
 }
 
 function serverRow(group, server) {
@@ -221,7 +234,9 @@ function drawDetail(group) {
     el("div", { className: "heading" }, el("h2", {}, group.group), badge(group.health)),
     el("p", { className: "quiet" },
       view ? `View ${view.number} of epoch ${view.epoch}` : "No server is in a view",
+      group.agreed?.format && ` · format ${group.agreed.format}`,
       group.oldest_unstable_ms > 0 && ` · oldest unstable send ${duration(group.oldest_unstable_ms)}`),
+    el("p", {}, describeFigures(group.figures)),
     view?.origin === "may_have_lost" && el("p", { className: "loss" }, "Data may have been lost when this epoch began."),
     advice(group),
     group.moving && el("p", { className: "advice flushing" }, describeMove(group.moving)),
@@ -246,11 +261,16 @@ function draw() {
   byId("cluster").textContent = overview.cluster;
   byId("tally").textContent = `${count(overview.groups.length, "group")} · ${answering} of ${count(overview.servers, "server")} answering`;
   drawVerdict();
+  byId("tiles").replaceChildren(...tiles(overview));
   // The map stays in name order, so that a group keeps its place while the table is re-sorted.
   byId("map").replaceChildren(...shown.toSorted((a, b) => a.group.localeCompare(b.group)).map((group) =>
     el("a", { href: link(group), tabIndex: -1, title: `${group.group}: ${spaced(group.health)}`, className: group.health + (group === chosen ? " chosen" : "") })));
-  byId("rows").replaceChildren(...shown.map((group) => groupRow(group, chosen)));
-  byId("no-match").hidden = shown.length > 0;
+  if (showsServers) {
+    const ofGroups = overview.groups.filter((group) => matches(group.group)).flatMap((group) => group.roster);
+    drawServers(matches, new Set(ofGroups));
+  } else {
+    drawRows(groupColumns(), shown, (group) => ({ className: group === chosen ? "chosen" : "", onclick: () => (location.hash = link(group)) }));
+  }
   drawDetail(chosen);
   if (focused) byId("rows").querySelector(`a[href="${focused}"]`)?.focus({ preventScroll: true });
 }
@@ -289,6 +309,13 @@ byId("login").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", byId("token").value.trim());
 };
+for (const tab of document.querySelectorAll(".tab")) {
+  tab.onclick = () => {
+    for (const other of document.querySelectorAll(".tab")) other.ariaPressed = other === tab;
+    showsServers = tab.id === "show-servers";
+    draw();
+  };
+}
 byId("filter").oninput = draw;
 onhashchange = draw;
 poll();

@@ -44,10 +44,11 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let replies = client.reload(&servers).await;
     let (mut refused, mut unreachable, mut differing) = (Vec::new(), Vec::new(), Vec::new());
     let (tokens, mut other_tokens) = (expected_tokens(client.fleet(), &replies), Vec::new());
+    let agrees = Reloaded::agreement_with(client.fleet());
     let mut other_authorities = Vec::new();
     for (server, reply) in &replies {
         match reply {
-            Ok(reloaded) if !reloaded.agrees_with(client.fleet()) => differing.push(server),
+            Ok(reloaded) if !agrees(reloaded) => differing.push(server),
             Ok(reloaded) if reloaded.token_checksums != tokens => other_tokens.push(server),
             Ok(reloaded) if reloaded.authorities != authorities => other_authorities.push(server),
             Ok(_) => {}
@@ -82,7 +83,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         ));
     }
     let mut targets = plan.targets;
-    targets.retain(|_, target| target.concerns.iter().any(|server| servers.contains(server)));
+    targets.retain(|_, target| target.concerns.iter().any(|server| replies.contains_key(server)));
     let is_finished =
         args.no_wait || follow(&client, targets, Duration::from_secs(args.wait.into())).await;
     Ok(if failed > 0 {
@@ -107,14 +108,17 @@ fn expected_tokens(
     fleet: &Fleet,
     replies: &BTreeMap<Name, Result<Reloaded, RequestError>>,
 ) -> [Option<String>; 2] {
-    let agreeing = replies.values().flatten().filter(|it| it.agrees_with(fleet));
+    let agrees = Reloaded::agreement_with(fleet);
+    let agreeing = replies.values().flatten().filter(|it| agrees(it));
     let own = [fleet.auth().client_token(), fleet.auth().operator_token()];
     std::array::from_fn(|which| match &own[which] {
         Ok(token) => token.as_ref().map(|it| it.checksum(fleet.cluster())),
         Err(_) => {
-            let theirs: Vec<_> = agreeing.clone().map(|it| &it.token_checksums[which]).collect();
-            let share = |one: &&Option<String>| theirs.iter().filter(|it| *it == one).count();
-            theirs.iter().copied().max_by_key(share)?.clone()
+            let mut theirs = BTreeMap::<_, usize>::new();
+            agreeing
+                .clone()
+                .for_each(|it| *theirs.entry(&it.token_checksums[which]).or_default() += 1);
+            theirs.into_iter().max_by_key(|(_, servers)| *servers)?.0.clone()
         }
     })
 }
@@ -248,7 +252,7 @@ fn have_saved(keepers: &BTreeSet<Name>, group: &Name, survey: &Survey) -> bool {
 /// A power loss now would bring back whatever the disks say, so a move is done only when they say it.
 /// That goes for the servers that have left too: their notes are what keeps them from forming the group anew.
 fn saving(group: &GroupOverview, keepers: &BTreeSet<Name>, survey: &Survey) -> Progress {
-    let failing = survey.answers.iter();
+    let failing = survey.answers.about(&group.group);
     let failing =
         failing.filter_map(|(server, it)| Some((server, it.disk_problems.get(&group.group)?)));
     let failing = few(failing.map(|(server, problem)| format!("{server} ({problem})")), 8);
@@ -262,10 +266,13 @@ fn saving(group: &GroupOverview, keepers: &BTreeSet<Name>, survey: &Survey) -> P
     let (asked, mut silent): (BTreeSet<_>, BTreeSet<_>) =
         members.partition(|it| survey.answers.contains_key(*it));
     silent.extend(keepers.iter().filter(|it| !survey.answers.contains_key(*it)));
-    let unsaved = survey.answers.iter().filter(|(server, it)| {
-        it.unwritten_notes.contains(&group.group) || asked.contains(server) && !has_heard(server)
-    });
-    let unsaved: Vec<Name> = unsaved.map(|(server, _)| server.clone()).collect();
+    let unwritten = survey
+        .answers
+        .about(&group.group)
+        .filter(|(_, it)| it.unwritten_notes.contains(&group.group));
+    let unaware = asked.into_iter().filter(|it| !has_heard(it));
+    let unsaved = BTreeSet::from_iter(unwritten.map(|(server, _)| server).chain(unaware));
+    let unsaved: Vec<Name> = unsaved.into_iter().cloned().collect();
     let outdated = outdated_majorities(group, survey);
     let has_view =
         |it: &&&Name| survey.status(it, &group.group).is_some_and(|it| it.view.is_some());
@@ -296,7 +303,7 @@ fn saving(group: &GroupOverview, keepers: &BTreeSet<Name>, survey: &Survey) -> P
 /// One that lost power before its disk had the move comes back with nothing left to write.
 fn outdated_majorities<'a>(group: &GroupOverview, survey: &'a Survey) -> Vec<&'a Name> {
     let mut believers = BTreeMap::<&[Name], Vec<&Name>>::new();
-    for (server, answer) in &survey.answers {
+    for (server, answer) in survey.answers.about(&group.group) {
         let note = answer.notes.get(&group.group).and_then(|it| it.legible());
         // A server that has a view shows no note.
         let joined = || survey.status(server, &group.group)?.configuration.as_ref();

@@ -5,7 +5,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use viewsync::{AppState, Name, Origin, Phase};
-use viewsync_ops::{GroupOverview, Health, Move, Overview, Role, ServerInGroup, size, word};
+use viewsync_ops::{
+    Concern, GroupOverview, Health, Move, Overview, Role, ServerInGroup, size, word,
+};
 
 use super::target::{self, FleetFile, RunningFleet, TROUBLE};
 use super::text::{Table, count, duration, few, say, say_problems, waits};
@@ -13,6 +15,7 @@ use super::text::{Table, count, duration, few, say, say_problems, waits};
 /// With no more groups than this, there is room for every member.
 const FEW_GROUPS: usize = 3;
 const FEW_REMEDIES: usize = 5;
+const FEW_CASES: usize = 4;
 
 /// A path that has just been mended goes on failing until it is next dialled, so it gets a second look.
 const REDIALLED_WITHIN: Duration = Duration::from_secs(2);
@@ -96,7 +99,37 @@ pub fn say_servers(overview: &Overview, group: &GroupOverview) {
     };
     let headings = ["SERVER", "ROLE", "IN VIEW", "LAG", "MEMORY", "NOTES"];
     let table = Table::new(headings, group.servers.iter().map(row));
-    say(format_args!("\n{}: {place}\n{table}", group.group));
+    say(format_args!("\n{}: {place}{}\n{table}", group.group, figures(group)));
+}
+
+fn figures(GroupOverview { figures, .. }: &GroupOverview) -> String {
+    let mut parts = Vec::from_iter(figures.owner.iter().map(|it| format!("owner {it}")));
+    if let (Some(keys), Some(bytes), Some(limit)) =
+        (figures.keys, figures.bytes, figures.limit_bytes)
+    {
+        parts.push(format!(
+            "{} in {} of {}",
+            count(keys as usize, "key"),
+            size(bytes),
+            size(limit)
+        ));
+    }
+    if let Some(traffic) = figures.traffic {
+        parts.push(format!("{:.0} requests/s", traffic.per_s));
+        parts.extend(traffic.p99_ms.map(|ms| format!("p99 within {ms}ms")));
+    }
+    if parts.is_empty() { String::new() } else { format!("\n{}", parts.join(", ")) }
+}
+
+fn say_concern(Concern { hurts, cases, advice, .. }: &Concern) {
+    let mut alike = BTreeMap::<_, Vec<_>>::new();
+    cases.iter().for_each(|(name, what)| alike.entry(what).or_default().push(name));
+    let shown = alike.iter().take(FEW_CASES).map(|(what, at)| format!("{} ({what})", few(at, 8)));
+    let mut cases = Vec::from_iter(shown);
+    let rest = few(alike.values().skip(FEW_CASES).flatten(), 8);
+    cases.extend((!rest.is_empty()).then(|| format!("also {rest}")));
+    let label = if *hurts { "hurting clients" } else { "warning" };
+    say(format_args!("{label}: {}. {advice}", cases.join("; ")));
 }
 
 fn notes(overview: &Overview, group: &GroupOverview, server: &ServerInGroup) -> String {
@@ -205,6 +238,7 @@ fn say_app_troubles(overview: &Overview) {
 fn say_summary(overview: &Overview) {
     say("");
     say_problems("no status from", &overview.unreachable);
+    overview.concerns.iter().rev().for_each(say_concern);
     say_problems("warning at", &overview.warnings);
     let paths = overview.failing_paths.iter();
     say_problems(

@@ -71,11 +71,13 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<ExitCode> {
     limits.clients = viewsync_ops::room_for_clients(&server.fleet(), limits.clients);
     let secrets = service.operations().watch_secrets();
     let mut listener = Listener::new(limits.clone(), security(&server, &secrets.borrow())?);
+    service.operations().watch_clients(limits.clients, listener.head_count());
     if let Some(path) = &args.socket {
         listener.bind_unix(path)?;
     }
     if let Some(address) = &address {
-        service.operations().guard_client_port(listener.bind_tcp(address).await?);
+        let address = service.client_address_to_bind(address);
+        service.operations().guard_client_port(listener.bind_tcp(&address).await?);
     }
 
     let seats = Arc::new(Seats::new(server.clone(), limits));

@@ -47,3 +47,52 @@ fn certs_makes_what_is_missing_and_keeps_what_is_there() {
     cluster.run("check --strict").expect(0, &[]);
     assert_eq!(kept(), before);
 }
+
+#[test]
+fn check_refuses_a_file_with_which_no_cache_starts() {
+    let cluster = Cluster::new("abc", &[]);
+    let check = |app: &str, flags: &str| {
+        cluster.write_fleet("abc", &[&group("g", "abc"), &format!("groups.g.app = {{ {app} }}\n")]);
+        cluster.run(&format!("check --offline --strict{flags}"))
+    };
+    check("prefix = 'seat:', max_memory_mib = 2048", "").expect(0, &[]);
+    check("channel = true, colour = 'red'", "").expect(0, &[]);
+    check("max_memory_mb = 2048", "").expect(1, &["[groups.g.app]", "`max_memory_mib`"]);
+    check("on_loss = 'carry-on'", "").expect(1, &["`carry_on`"]);
+    check("max_memory_mib = '2G'", "").expect(1, &["no cache would start"]);
+    check("eviction = 'lru'", "").expect(3, &["warning: no cache would start"]);
+    check("eviction = 'lru'", " --for cache").expect(1, &["error: no cache would start"]);
+    check("prefix = 7", " --for other").expect(0, &[]);
+
+    let event = |it| {
+        group(&format!("e{it}"), "abc") + &format!("groups.e{it}.app.prefix = 'event:{it}:'\n")
+    };
+    cluster.write_fleet("abc", &[&group("rest", "abc"), &String::from_iter((0..400).map(event))]);
+    cluster.run("check --offline").expect(1, &["groups.rest.app", "every longer prefix"]);
+}
+
+#[test]
+fn check_finds_addresses_that_cannot_be_bound_or_reached() {
+    let rest = [SECURED, "insecure = true\n", &group("g", "abc")];
+    let cluster = Cluster::new("abc", &rest);
+    let check = |from: &str, to: &str| {
+        cluster.write_fleet("abc", &rest);
+        cluster.edit_fleet(from, to);
+        cluster.run("check --offline --strict")
+    };
+    check(&format!(":{}", cluster.http_port('b')), &format!(":{}", cluster.client_port('a')))
+        .expect(1, &["the client port of a and the operator port of b are both"]);
+    check("a.address = '127.0.0.1", "a.address = '0.0.0.0")
+        .expect(3, &["cannot dial the `address` of a"]);
+    check("c.http = '127.0.0.1", "c.http = 'moved.example").expect(3, &["certificates of c lack"]);
+}
+
+#[test]
+fn a_host_with_a_final_dot_gets_a_certificate_that_callers_accept() {
+    let cluster = Cluster::new("a", &[SECURED]);
+    cluster.edit_fleet("127.0.0.1", "a.example.");
+    cluster.run("certs --renew").expect(0, &[]);
+    let [name, server] = ["test", "a"].map(|it| it.parse().unwrap());
+    let issued = viewsync::tls::Credentials::load(&cluster.path("certs"), &name, &server).unwrap();
+    assert!(issued.is_for_host("a.example") && !issued.is_for_host("b.example"));
+}

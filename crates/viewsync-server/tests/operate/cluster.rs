@@ -261,6 +261,12 @@ impl Cluster {
         serde_json::from_str(&text).unwrap_or_else(|_| panic!("{text}"))
     }
 
+    /// What `status` says of this server or group, under this kind of concern.
+    pub fn concern(&self, kind: &str, name: &str) -> Option<String> {
+        let concern = self.overview().concerns.into_iter().find(|it| it.kind == kind)?;
+        concern.cases.into_iter().find(|(it, _)| &**it == name).map(|(_, what)| what)
+    }
+
     #[track_caller]
     pub fn wait_for(&self, name: &str, test: impl Fn(&GroupOverview) -> bool) -> GroupOverview {
         eventually(&format!("{name} is as expected"), || {

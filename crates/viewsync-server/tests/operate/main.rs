@@ -2,11 +2,13 @@
 
 mod after_a_stop;
 mod application;
+mod certificates;
 mod check;
 mod cluster;
 mod dev;
 mod force;
 mod init;
+mod large_fleet;
 mod leftovers;
 mod load;
 mod moves;

@@ -1,11 +1,12 @@
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
 use rustix::process::Signal;
 use viewsync::Why;
 use viewsync_ops::Health;
 
-use crate::cluster::{Cluster, NO_EVICTION, channel, eventually, group, members};
+use crate::cluster::{Cluster, NO_EVICTION, SECURED, channel, eventually, group, http, members};
 use crate::load::listener;
 
 #[test]
@@ -165,4 +166,61 @@ fn a_note_that_cannot_be_written_shows_until_it_has_been() {
     std::fs::remove_file(cluster.path("data-b")).unwrap();
     cluster.wait_until_whole();
     assert!(cluster.has_metric('b', &format!("{metric} 0")));
+}
+
+#[test]
+fn a_member_that_runs_only_a_fifth_of_the_time_is_named() {
+    let cluster = Cluster::formed("abc", &[NO_EVICTION, &channel("g", "abc")]);
+    std::thread::scope(|scope| {
+        let (_until_named, named) = std::sync::mpsc::channel::<()>();
+        let cluster = &cluster;
+        scope.spawn(move || {
+            while named.recv_timeout(Duration::from_millis(20)) == Err(RecvTimeoutError::Timeout) {
+                cluster.signal('c', Signal::STOP);
+                std::thread::sleep(Duration::from_millis(80));
+                cluster.signal('c', Signal::CONT);
+            }
+        });
+        eventually("c is named", || cluster.concern("stalled", "c"));
+        eventually("that is printed", || cluster.run("status").text.find("(stalled for"));
+    });
+    assert!(cluster.has_metric('c', "viewsync_stalled_seconds_total "));
+    assert!(!cluster.has_metric('c', "viewsync_stalled_seconds_total 0.0"));
+}
+
+#[test]
+fn check_and_status_warn_of_a_group_that_one_rack_can_stop() {
+    let racks = "abcde".chars().zip(["r1", "R1 ", "r2", "r2", "r3"]);
+    let racks = String::from_iter(racks.map(|(at, it)| format!("servers.{at}.rack = '{it}'\n")));
+    let groups = channel("narrow", "abc") + &channel("wide", "abcde");
+    let mut cluster = Cluster::formed("abcde", &[NO_EVICTION, &racks, &groups]);
+    let warning = "one rack can stop group narrow: 2 of its 3 servers are in \"r1\"";
+    cluster.run("check --strict").expect(3, &[warning, "1 warning"]);
+    cluster
+        .run("status")
+        .expect(0, &["warning: narrow (rack", "has 2 of its 3 members). One rack"]);
+
+    // The roster is as well spread as before, but a majority is of the view.
+    cluster.stop('e', Signal::KILL);
+    let why = eventually("the view is at risk", || cluster.concern("one_rack", "wide"));
+    assert!(why.ends_with("has 2 of its 4 members"), "{why}");
+}
+
+#[test]
+fn a_server_is_ready_for_one_group_while_another_has_stopped() {
+    let groups = channel("g", "ab") + &channel("h", "ac");
+    let mut cluster = Cluster::formed("abc", &[NO_EVICTION, SECURED, &groups]);
+    cluster.stop('c', Signal::KILL);
+    cluster.wait_for("h", |it| !it.has_primary);
+    let ask = |query: &str| cluster.get('a', &format!("/readyz{query}")).unwrap();
+    for query in ["?group=g", "?group=%67&other=h"] {
+        assert_eq!(ask(query).0, 200, "{query}");
+    }
+    for query in ["", "?group=h", "?group=g&group=h", "?group=nonesuch", "?group="] {
+        assert_eq!(ask(query), (503, "not ready\n".into()), "{query}");
+    }
+    let token = std::fs::read_to_string(cluster.path("operator.token")).unwrap();
+    let header = format!("Authorization: Bearer {}\r\n", token.trim());
+    let answer = http(cluster.http_port('a'), "GET /readyz?group=h", &header);
+    assert_eq!(answer, Some((503, "h: minority\n".into())));
 }

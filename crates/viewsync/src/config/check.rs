@@ -90,11 +90,6 @@ fn check_groups(file: &FleetFile) -> Result<(), ConfigError> {
         if let Some(evict_after_ms) = group.evict_after_ms {
             check_range(&["groups", name, "evict_after_ms"], evict_after_ms, EVICT_AFTER_MS)?;
         }
-        if group.app.to_string().len() > MAX_APP_BYTES {
-            let problem =
-                format!("travels with every view, so keep it under {MAX_APP_BYTES} bytes");
-            return Err(ConfigError::at(&["groups", name, "app"], problem));
-        }
         let bad_roster = |problem| Err(ConfigError::at(&["groups", name, "roster"], problem));
         let size = group.roster.len();
         if !(1..=MAX_MEMBERS).contains(&size) {
@@ -111,6 +106,14 @@ fn check_groups(file: &FleetFile) -> Result<(), ConfigError> {
                 return bad_roster(format!("lists {server} twice: remove one"));
             }
         }
+    }
+    Ok(())
+}
+
+pub(super) fn check_app(group: &str, text: &[u8]) -> Result<(), ConfigError> {
+    if text.len() > MAX_APP_BYTES {
+        let problem = format!("travels with every view, so keep it under {MAX_APP_BYTES} bytes");
+        return Err(ConfigError::at(&["groups", group, "app"], problem));
     }
     Ok(())
 }

@@ -77,6 +77,20 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
+impl FleetFile {
+    /// Keeps one copy of each server's name and each rack's, however often the file repeats them.
+    pub fn share_names(&mut self) {
+        for group in self.groups.values_mut() {
+            let own = |name| self.servers.get_key_value(name).map_or(name, |it| it.0).clone();
+            group.roster = group.roster.iter().map(own).collect();
+        }
+        let mut racks = BTreeMap::new();
+        for rack in self.servers.values_mut().filter_map(|it| it.rack.as_mut()) {
+            *rack = racks.entry(rack.clone()).or_insert_with(|| rack.clone()).clone();
+        }
+    }
+}
+
 impl ServerEntry {
     pub fn named(self, name: Name) -> ServerSpec {
         let ServerEntry { address, listen, client, http, rack } = self;

@@ -32,7 +32,10 @@ impl Problems {
         // Our own errors are of the first kind, and rustls's of the second.
         let problem = match error.kind() {
             ErrorKind::Other => error.to_string(),
-            ErrorKind::InvalidData => format!("TLS failed, so check both certificates: {error}"),
+            ErrorKind::InvalidData => crate::tls::explain_handshake(
+                error,
+                format_args!("TLS failed, so check both certificates: {error}"),
+            ),
             _ => return self.clear(server),
         };
         let mut inner = self.lock();

@@ -93,9 +93,17 @@ impl PastFiles {
 /// Returns whether that has told anything new.
 fn merge(known: &mut Vec<Configuration>, new: &Configuration) -> bool {
     match known.iter_mut().find(|it| it.app == new.app) {
+        // What was read from the disk has a copy of each name to itself.
+        Some(same) if same == new => {
+            *same = new.clone();
+            return false;
+        }
         Some(same) if new.roster.iter().all(|server| same.lists(server)) => return false,
         Some(same) => *same = new.with_roster(same.roster.iter().chain(&new.roster).cloned()),
-        None => known.push(new.clone()),
+        None => {
+            known.reserve_exact(1);
+            known.push(new.clone());
+        }
     }
     true
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use viewsync_proto::{Configuration, Name};
 
 use super::Server;
+use crate::config::Fleet;
 
 /// The rosters that one server's files have given a group since it was last seen to run as they said. The
 /// latest is last. Their order rules none out: to a server that missed a file, putting it back looks like a move.
@@ -24,11 +25,15 @@ impl PastRosters {
     /// Makes this the latest roster. Returns whether that has changed anything.
     pub fn add(&mut self, roster: &[Name]) -> bool {
         let has_news = !self.ends_with(roster);
-        if has_news {
-            self.0.retain(|it| it != roster);
-            self.0.push(roster.to_vec());
-        }
+        self.0.retain(|it| it != roster);
+        self.0.reserve_exact(1);
+        self.0.push(roster.to_vec());
         has_news
+    }
+
+    /// Whether there is more to them than the roster that this fleet gives the group.
+    pub fn tell_more_than(&self, fleet: &Fleet, group: &Name) -> bool {
+        self.0.len() > 1 || fleet.group(group).is_none_or(|it| !self.servers().all(|s| it.lists(s)))
     }
 
     /// Returns whether that has changed anything.
@@ -57,6 +62,12 @@ impl Server {
     /// the servers that were ever on its roster. They are kept in the data directory.
     pub fn groups_on_deleted_servers(&self) -> Vec<Configuration> {
         self.0.past_files.summary().on_deleted_servers.clone()
+    }
+
+    /// The groups for which [`Server::settle_rosters`] has anything to forget.
+    pub fn unsettled_groups(&self) -> Vec<Name> {
+        let all = self.0.past_files.rosters.list();
+        all.iter().filter(|(_, it)| it.0.len() > 1).map(|(group, _)| group.clone()).collect()
     }
 
     /// Says that each of these groups has just been seen to run with this roster, and no member to want

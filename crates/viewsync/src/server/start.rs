@@ -15,7 +15,7 @@ use super::roll_call::{self, RollCall};
 use super::{Inner, Server};
 use crate::alarm::Alarm;
 use crate::answer::Answer;
-use crate::config::{Fleet, Settings};
+use crate::config::{Fleet, Settings, address_to_bind};
 use crate::data_dir::DataDir;
 use crate::driver::Driver;
 use crate::error::Error;
@@ -114,7 +114,11 @@ impl ServerBuilder {
         let cannot_listen = |error| Error::Listen { address: address.to_owned(), error };
         let listener = match listener {
             Some(listener) => net::adopt(listener),
-            None => net::bind(address).await,
+            None => {
+                let (address, has_tls) = (address.to_owned(), credentials.is_some());
+                let found = tokio::task::spawn_blocking(move || address_to_bind(&address, has_tls));
+                net::bind(&found.await.map_err(|_| Error::Stopped)?).await
+            }
         };
         let listener = listener.map_err(cannot_listen)?;
         let alarm = Alarm::new().map_err(cannot_listen)?;

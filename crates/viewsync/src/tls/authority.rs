@@ -166,6 +166,7 @@ mod tests {
     use x509_parser::extensions::ParsedExtension;
 
     use super::*;
+    use crate::tls::Credentials;
 
     /// The key that a certificate says that it is for, and the one that it says has signed it.
     fn key_identifiers(pem: &str) -> [Option<Vec<u8>>; 2] {
@@ -200,5 +201,47 @@ mod tests {
         std::fs::write(&path, &old.certificate_pem).unwrap();
         let error = Authority::load(dir.path()).err().unwrap().to_string();
         assert!(error.contains("no certificate for the key"), "{error}");
+    }
+
+    /// Saves an authority, and server a's certificate, which are valid from and until so many days from now.
+    fn load_with_days(authority: [f64; 2], own: [f64; 2]) -> Result<Credentials, TlsError> {
+        let dated = |name, days: [f64; 2]| {
+            let [from, until] =
+                days.map(|it| SystemTime::now() - 10 * DAY + DAY.mul_f64(10.0 + it));
+            let mut params = params(Vec::new(), name, until).unwrap();
+            params.not_before = from.into();
+            params
+        };
+        let (dir, cluster) = (tempfile::tempdir().unwrap(), "c".parse().unwrap());
+        let (mut signer, mut leaf) = (dated("viewsync c", authority), dated("a", own));
+        signer.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        leaf.subject_alt_names.push(SanType::URI("viewsync://c/a".try_into().unwrap()));
+        let [signer_key, key] = [(); 2].map(|()| generate_key().unwrap());
+        // One that lasts is trusted too, as when the authority is being changed.
+        let trusted = Authority::generate(&cluster).unwrap().certificate_pem
+            + &signer.self_signed(&signer_key).unwrap().pem();
+        let leaf = leaf.signed_by(&key, &Issuer::new(signer, signer_key)).unwrap();
+        files::write_pair(dir.path(), AUTHORITY, &trusted, "").unwrap();
+        files::write_pair(dir.path(), "a", &leaf.pem(), &key.serialize_pem()).unwrap();
+        Credentials::load(dir.path(), &cluster, &"a".parse().unwrap())
+    }
+
+    #[test]
+    fn a_certificate_lasts_only_as_long_as_the_authority_that_signed_it() {
+        for (authority, own) in [(5.0, 365.0), (365.0, 5.0)] {
+            let expires = load_with_days([-1.0, authority], [-1.0, own]).unwrap().expires();
+            assert_eq!(
+                expires.duration_since(SystemTime::now()).unwrap().div_duration_f64(DAY).round(),
+                5.0
+            );
+        }
+    }
+
+    #[test]
+    fn a_clock_that_is_behind_is_not_told_to_issue_a_certificate() {
+        let early = load_with_days([-1.0, 9.0], [2.0, 9.0]).unwrap_err().to_string();
+        assert!(early.ends_with("clock is probably behind: put it right"), "{early}");
+        let late = load_with_days([-3.0, 9.0], [-2.0, -1.0]).unwrap_err().to_string();
+        assert!(late.contains("expired") && late.contains("certs --renew"), "{late}");
     }
 }

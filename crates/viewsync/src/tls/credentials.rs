@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, PoisonError, RwLock};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_cert_signed_by_trust_anchor};
@@ -23,6 +23,7 @@ use viewsync_proto::Name;
 use super::files::{self, AUTHORITY, TlsError};
 use super::short_chains::ShortChains;
 use super::turns::in_turns;
+use super::validity::{end_of, wrong_dates};
 
 /// *ring* builds quickly and anywhere. It has no post-quantum key exchange: see docs/security.md.
 #[allow(deprecated)]
@@ -47,6 +48,8 @@ struct Loaded {
     key: Arc<CertifiedKey>,
     expires: SystemTime,
     authorities: String,
+    dir: PathBuf,
+    trusted: Vec<CertificateDer<'static>>,
     accepting: Arc<ServerConfig>,
     dialing: Arc<ClientConfig>,
 }
@@ -54,7 +57,8 @@ struct Loaded {
 impl Credentials {
     /// Reads a server's files, and checks that its peers would accept them.
     pub fn load(dir: &Path, cluster: &Name, server: &Name) -> Result<Credentials, TlsError> {
-        let current = Arc::new(RwLock::new(Arc::new(Loaded::read(dir, cluster, server)?)));
+        let loaded = Loaded::read(dir, read_authorities(dir)?, cluster, server)?;
+        let current = Arc::new(RwLock::new(Arc::new(loaded)));
         Ok(Credentials { cluster: cluster.clone(), server: server.clone(), current })
     }
 
@@ -69,7 +73,34 @@ impl Credentials {
         Arc::new(config)
     }
 
-    /// When the current certificate runs out.
+    /// Takes up the certificate that is now in the directory, if that is another, and returns whether it is.
+    /// The authorities stay those that were last loaded, and must accept it. It blocks on the disk.
+    pub fn renew(&self) -> Result<bool, TlsError> {
+        let old = self.current();
+        let path = files::certificate_path(&old.dir, &self.server);
+        // A pipe would give this what is meant for a reload.
+        if !path.is_file() || files::read_certificates(&path)? == old.key.cert {
+            return Ok(false);
+        }
+        let new = Loaded::read(&old.dir, old.trusted.clone(), &self.cluster, &self.server)?;
+        let mut current = self.current.write().unwrap_or_else(PoisonError::into_inner);
+        // A reload may have changed the authorities meanwhile.
+        let is_unchanged = Arc::ptr_eq(&current, &old);
+        if is_unchanged {
+            *current = Arc::new(new);
+        }
+        Ok(is_unchanged)
+    }
+
+    /// Whether a client that dials this host would accept the current certificate's names.
+    pub fn is_for_host(&self, host: &str) -> bool {
+        let current = self.current();
+        let leaf = ParsedCertificate::try_from(&current.key.cert[0]).ok();
+        let both = leaf.zip(ServerName::try_from(host).ok());
+        both.is_some_and(|(leaf, host)| rustls::client::verify_server_name(&leaf, &host).is_ok())
+    }
+
+    /// When the current certificate runs out, or an intermediate or its authority does, if that is sooner.
     pub fn expires(&self) -> SystemTime {
         self.current().expires
     }
@@ -130,8 +161,13 @@ impl ResolvesServerCert for Credentials {
 }
 
 impl Loaded {
-    fn read(dir: &Path, cluster: &Name, server: &Name) -> Result<Loaded, TlsError> {
-        let roots = Arc::new(read_roots(dir)?);
+    fn read(
+        dir: &Path,
+        trusted: Vec<CertificateDer<'static>>,
+        cluster: &Name,
+        server: &Name,
+    ) -> Result<Loaded, TlsError> {
+        let roots = Arc::new(roots_of(dir, &trusted)?);
         let authorities = digest_of(&roots);
         let (path, key_path) = (files::certificate_path(dir, server), files::key_path(dir, server));
         let chain = files::read_certificates(&path)?;
@@ -152,11 +188,19 @@ impl Loaded {
         let chain_verifier = Arc::new(ChainVerifier(roots));
         (verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()))
             .and_then(|_| chain_verifier.verify(&chain[0], &chain[1..], UnixTime::now()))
-            .map_err(|error| unusable(&error))?;
-        let (_, parsed) =
-            x509_parser::parse_x509_certificate(&chain[0]).map_err(|error| unusable(&error))?;
-        let expires = SystemTime::UNIX_EPOCH
-            + Duration::from_secs(parsed.validity().not_after.timestamp().unsigned_abs());
+            .map_err(|error| match wrong_dates(&error) {
+                Some(why) => TlsError::about(&path, why),
+                None => unusable(&error),
+            })?;
+        // Servers never look at an authority's dates, but most clients do.
+        let has_signed = |authority: &&CertificateDer<'static>| {
+            roots_of(dir, std::slice::from_ref(authority)).is_ok_and(|alone| {
+                ChainVerifier(alone.into()).verify(&chain[0], &chain[1..], UnixTime::now()).is_ok()
+            })
+        };
+        let signers = trusted.iter().filter(|it| trusted.len() == 1 || has_signed(it));
+        let ends = chain.iter().filter_map(end_of).chain(signers.filter_map(end_of).max());
+        let expires = ends.min().ok_or_else(|| unusable(&"its dates cannot be read"))?;
         let key = Arc::new(
             CertifiedKey::from_der(chain, key, &PROVIDER).map_err(|error| unusable(&error))?,
         );
@@ -182,6 +226,8 @@ impl Loaded {
             key,
             expires,
             authorities,
+            dir: dir.to_owned(),
+            trusted,
             accepting: Arc::new(accepting),
             dialing: Arc::new(dialing),
         })
@@ -217,10 +263,18 @@ fn digest_of(store: &RootCertStore) -> String {
 }
 
 fn read_roots(dir: &Path) -> Result<RootCertStore, TlsError> {
+    roots_of(dir, &read_authorities(dir)?)
+}
+
+fn read_authorities(dir: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
+    files::read_certificates(&files::certificate_path(dir, AUTHORITY))
+}
+
+fn roots_of(dir: &Path, trusted: &[CertificateDer<'static>]) -> Result<RootCertStore, TlsError> {
     let path = files::certificate_path(dir, AUTHORITY);
     let mut roots = RootCertStore::empty();
-    for certificate in files::read_certificates(&path)? {
-        roots.add(certificate).map_err(|error| TlsError::about(&path, error))?;
+    for certificate in trusted {
+        roots.add(certificate.clone()).map_err(|error| TlsError::about(&path, error))?;
     }
     Ok(roots)
 }
@@ -289,7 +343,7 @@ mod tests {
 
     /// The same certificate, shown with needless intermediates.
     fn padded(ours: &Credentials, intermediates: usize) -> Credentials {
-        let Loaded { key, expires, accepting, dialing, .. } = &*ours.current();
+        let Loaded { key, expires, accepting, dialing, dir, trusted, .. } = &*ours.current();
         let chain = vec![key.cert[0].clone(); 1 + intermediates];
         let key = Arc::new(CertifiedKey::new(chain, key.key.clone()));
         let resolver = Arc::new(SingleCertAndKey::from(key.clone()));
@@ -299,6 +353,8 @@ mod tests {
             key,
             expires: *expires,
             authorities: ours.authorities_digest(),
+            dir: dir.clone(),
+            trusted: trusted.clone(),
             accepting: accepting.into(),
             dialing: dialing.into(),
         };

@@ -11,9 +11,11 @@ mod files;
 mod plaintext;
 mod short_chains;
 mod turns;
+mod validity;
 
 pub use authority::{Authority, Certificate, DEFAULT_VALIDITY, issue_missing};
 pub use credentials::{Credentials, authorities_digest, client_config};
 pub use files::TlsError;
 pub use plaintext::{HOW_TO_TURN_ON, answered_in_plaintext, met_plaintext};
+pub use validity::explain_handshake;
 pub use {rustls, tokio_rustls};

@@ -1,0 +1,15 @@
+//! Whether one rack can stop a group.
+
+use std::collections::BTreeMap;
+
+use viewsync::{Fleet, Name};
+
+/// The rack without which these servers have no majority, if there is one, and how many of them it has.
+/// Case and surrounding spaces do not tell racks apart.
+pub fn critical_rack<'a>(fleet: &'a Fleet, servers: &[Name]) -> Option<(&'a str, usize)> {
+    let mut racks = BTreeMap::new();
+    for rack in servers.iter().filter_map(|it| fleet.server(it)?.rack.as_deref()).map(str::trim) {
+        racks.entry(rack.to_lowercase()).or_insert((rack, 0)).1 += 1;
+    }
+    racks.into_values().find(|(_, there)| 2 * there >= servers.len())
+}
