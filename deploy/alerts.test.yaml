@@ -150,3 +150,40 @@ tests:
           - { labels: '{alertname="ViewsyncFileDiffers"}', value: 1 }
           - { labels: '{alertname="ViewsyncNoteUnwritten"}', value: 1 }
           - { labels: '{alertname="ViewsyncFounderHung"}', value: 1 }
+
+  - name: a group whose servers all go down pages for as long as that lasts; one that was removed before does not
+    interval: 1m
+    input_series:
+      - { series: 'viewsync_group_primary{instance="a", group="g"}', values: 1x9 stale _x110 1x9 }
+      - { series: 'viewsync_group_primary{instance="a", group="removed"}', values: 1x2 stale }
+      - { series: 'viewsync_group_primary{instance="b", group="g"}', values: 1x4 stale }
+      - { series: 'up{job="viewsync", instance="a"}', values: 1x9 stale _x110 1x9 }
+      - { series: 'up{job="viewsync", instance="b"}', values: 1x4 0x125 }
+    alert_rule_test:
+      - { alertname: ViewsyncGroupUnseen, eval_time: 9m }
+      - alertname: ViewsyncGroupUnseen
+        eval_time: 12m
+        exp_alerts: &unseen
+          - exp_labels: { severity: page, group: g }
+            exp_annotations: { summary: "No server of g can be scraped. Run: viewsync status g" }
+      - { alertname: ViewsyncGroupUnseen, eval_time: 119m, exp_alerts: *unseen }
+      - { alertname: ViewsyncGroupUnseen, eval_time: 125m }
+
+  - name: a moment's trouble is no news, but a quota, a slow disk, a full port and errors that last are
+    interval: 1m
+    input_series:
+      - { series: 'viewsync_stalled_seconds_total{instance="a"}', values: 0x2 5x6 5+40x10 }
+      - { series: 'viewsync_clients_refused_total{instance="a"}', values: 0x2 5x6 5+40x10 }
+      - { series: 'viewsync_cache_errors_total{instance="a", code="BUSY"}', values: 0x2 900x6 900+900x10 }
+      - { series: 'viewsync_cache_errors_total{instance="a", code="WRONGTYPE"}', values: 0+900x20 }
+      - { series: 'viewsync_disk_syncs_total{instance="a", group="g"}', values: 0+100x20 }
+      - { series: 'viewsync_disk_sync_seconds_total{instance="a", group="g"}', values: 0+0.1x9 1+9x10 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 5m }
+      - expr: *firing
+        eval_time: 19m
+        exp_samples:
+          - { labels: '{alertname="ViewsyncStalling"}', value: 1 }
+          - { labels: '{alertname="ViewsyncRefusingClients"}', value: 1 }
+          - { labels: '{alertname="ViewsyncCacheErrors"}', value: 1 }
+          - { labels: '{alertname="ViewsyncSlowDisk"}', value: 1 }

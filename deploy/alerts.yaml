@@ -10,6 +10,24 @@ groups:
         annotations:
           summary: "{{ $labels.group }} refuses sends. Run: viewsync status {{ $labels.group }}"
 
+      - record: viewsync:group_seen:timestamp
+        expr: max by (instance, group) (timestamp(viewsync_group_primary))
+      - record: viewsync:server_seen:timestamp
+        expr: max by (instance) (timestamp(up{job="viewsync"}) and up == 1)
+
+      - alert: ViewsyncGroupUnseen
+        # A failed scrape ends all of a server's series, so the rule above is blind once all of a group's are down.
+        # The gauge counts only if it was in its server's last scrape: otherwise the group had moved, or been removed.
+        expr: |
+          count by (group) (
+            last_over_time(viewsync:group_seen:timestamp[1d])
+            == on (instance) group_left last_over_time(viewsync:server_seen:timestamp[1d])
+          ) unless count by (group) (viewsync_group_primary)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No server of {{ $labels.group }} can be scraped. Run: viewsync status {{ $labels.group }}"
+
       - alert: ViewsyncTwoPrimaries
         # They have met and stopped, or two epochs are still serving out of each other's reach.
         expr: |
@@ -55,6 +73,35 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.group }} keeps waiting for {{ $labels.peer }} ({{ $labels.why }})"
+
+      - alert: ViewsyncStalling
+        expr: rate(viewsync_stalled_seconds_total[2m]) > 0.2
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} keeps stalling, and its groups wait for it. Look for a CPU quota or swap"
+
+      - alert: ViewsyncSlowDisk
+        expr: max by (instance) (rate(viewsync_disk_sync_seconds_total[2m]) / rate(viewsync_disk_syncs_total[2m]) > 0.025)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is slow to sync, and its groups wait for it"
+
+      - alert: ViewsyncRefusingClients
+        expr: increase(viewsync_clients_refused_total[2m]) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has no place for new clients"
+
+      - alert: ViewsyncCacheErrors
+        expr: |
+          sum(rate(viewsync_cache_errors_total{code=~"BUSY|CLUSTERDOWN|HALTED|INDOUBT|LOADING|MISCONF|OOM|TRYAGAIN"}[2m])) > 1
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "The cache keeps failing requests. Run: viewsync status"
 
       - alert: ViewsyncFormedAnewWithLoss
         # Fires for a while after each such epoch begins, though the gauge stays up throughout it.

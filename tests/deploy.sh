@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Checks what is in deploy/ as far as is possible without systemd as PID 1 or a Kubernetes cluster.
-# needs: prometheus systemd python3-venv curl
+# needs: prometheus systemd python3-venv curl iproute2 util-linux
 set -euo pipefail
 
-viewsync=$PWD/target/release/viewsync
+viewsync=$PWD/${BIN:-target/release}/viewsync
 venv=$PWD/target/deploy-venv
 work=$(mktemp -d)
 trap 'kill ${server:-} ${cache:-} 2>/dev/null || true; rm -rf "$work"' EXIT
@@ -13,22 +13,32 @@ fail() { echo "FAILED: $*" >&2; exit 1; }
 "$venv/bin/pip" install --quiet --disable-pip-version-check \
     kubernetes-validate==1.37.0 'prometheus-client>=0.20,<1'
 
-echo "== systemd unit"
-sed "s|/usr/local/bin/viewsync|$viewsync|" deploy/viewsync.service >"$work/viewsync.service"
-# It only warns of a misspelt setting, so any output about the unit is a failure.
-complaints=$(systemd-analyze verify "$work/viewsync.service" 2>&1) || fail "$complaints"
-! grep viewsync <<<"$complaints" || fail "systemd-analyze has complaints"
+echo "== systemd units"
+for unit in viewsync viewsync-cache; do
+    sed "s|/usr/local/bin/viewsync|$viewsync|" "deploy/$unit.service" >"$work/$unit.service"
+    # It only warns of a misspelt setting, so any output about the unit is a failure.
+    complaints=$(systemd-analyze verify "$work/$unit.service" 2>&1) || fail "$complaints"
+    ! grep viewsync <<<"$complaints" || fail "systemd-analyze has complaints"
+done
 
-echo "== Kubernetes manifest, and the fleet file in it"
-"$venv/bin/kubernetes-validate" --strict deploy/kubernetes.yaml
-mkdir "$work/fleet"
-export VIEWSYNC_FLEET=$work/fleet/fleet.toml
-"$venv/bin/python" -c 'import sys, yaml; print(next(yaml.safe_load_all(sys.stdin))["data"]["fleet.toml"])' \
-    <deploy/kubernetes.yaml >"$VIEWSYNC_FLEET"
-"$viewsync" certs
-"$viewsync" check --strict --offline
+echo "== Kubernetes manifests, and the fleet files in them"
+# check_manifest FILE DIRECTORY
+check_manifest() {
+    "$venv/bin/kubernetes-validate" --strict "$1"
+    mkdir -p "$2/fleet"
+    export VIEWSYNC_FLEET=$2/fleet/fleet.toml
+    "$venv/bin/python" -c 'import sys, yaml; print(next(yaml.safe_load_all(sys.stdin))["data"]["fleet.toml"])' \
+        <"$1" >"$VIEWSYNC_FLEET"
+    "$viewsync" certs
+    "$viewsync" check --strict --offline
+}
+check_manifest deploy/kubernetes-cache.yaml "$work/cache"
+check_manifest deploy/kubernetes.yaml "$work"
 
-echo "== neither can stop a group's last copies"
+echo "== a cache whose name has a final dot, and is 127.0.1.1 on its own machine, is reached from outside"
+tests/lib/private-network unshare --mount tests/lib/debian-host "$viewsync" "$work/debian" >"$work/durable.metrics"
+
+echo "== none can stop a group's last copies"
 "$venv/bin/python" tests/deploy-rules.py
 
 echo "== alert rules"
