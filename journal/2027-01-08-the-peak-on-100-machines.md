@@ -15,3 +15,25 @@ At 9cd1684, with half of the requests claims and no faults, p99 was 14.6 s.
 
 No smaller cluster answers it, since six servers to a machine is the density asked for, and a group of 40 needs 40 machines.
 The buyers get eight more machines of four cores. The bare floor (`--floor`) runs between the cache's runs, under the same buyers.
+
+## First: 200f0c4c, which failed
+
+The machines were 2 ms apart, and their network runs through tunnels on their own cores. Their speeds differ by up to two times, and the worst lost 46% of its time to its host. The cluster was held for ten minutes. Times are in ms.
+
+| run | p50 | p99 | p99.9 | servers' cores | |
+| --- | --- | --- | --- | --- | --- |
+| steady, 30 s | 55 | 238 | 402 | 35 | |
+| then a kill every 20 s, 85 s | 64 | 506 | 802 | 35 | **one healthy member was evicted**, for 270 ms |
+| then a roster edit | 68 | 1,495 | 2,112 | 39 | |
+| the floor, 40 s | 22 | 128 | 219 | 11 | so the target is beyond these machines, for any design that waits for every member |
+| another seed, steady | 39 | 894 | 1,939 | 36 | **the busiest event was overloaded from the start** |
+
+The second run then had its power cuts. **No sale was lost or made twice in either run** (1,337,843 and 753,719 sales), and no operator was needed.
+After 5 machines, their 33 events sold within 0.2 s of the start. After all 100, the median event sold in 1.6 s, but **the busiest gave no answer in time for the 74 s that were left**, and 1,196,737 requests were given up.
+
+The overloaded owner used 16% of a core. It made 142 rounds in 9 s, of only 1,580 requests each, and a request spent 500 ms inside it.
+
+- **A group's ceiling depended on its round trip.** A server has two batches under way, a batch was cut after 5 ms by the wall clock, and what was cut off waited for a whole round. On loopback a round takes 2 ms, and that never showed. Here it took 63.
+- **The two batches ran out of step.** At the end of a round the owner sealed the next, with the other batch, before the router had come back with the first one's connections. So a request waited three rounds on average, where the floor's waits one and a half. That is by reading, and it fits the p50.
+
+Two guesses were wrong. I expected the machines to be short of processor, and the median one was half idle. I also expected the syncs to matter, and they took about 2 ms.
