@@ -112,7 +112,7 @@ spec:
             matchLabels: { app: cache }
       containers:
         - name: viewsync
-          image: viewsync:0.1.0 # from deploy/Dockerfile
+          image: viewsync:0.2.0 # from deploy/Dockerfile
           command: [viewsync-cache]
           args:
             - serve
@@ -208,7 +208,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: init
-          image: viewsync:0.1.0
+          image: viewsync:0.2.0
           # It waits for names to resolve, and for the application to join in every pod.
           args: [init, --wait=600]
           env:

@@ -1,0 +1,1 @@
+../../../examples/seats.rs

@@ -1,0 +1,26 @@
+#!/usr/bin/env bash
+# Every public crate can be packed, and the cache from the Debian package sells a seat once, outside the checkout.
+# needs: dpkg-dev iproute2 redis-tools util-linux
+# cores: 1
+set -euo pipefail
+
+cargo package --workspace --no-verify --allow-dirty --quiet --target-dir target/packages \
+  --exclude viewsync-lab --exclude viewsync-onsale --exclude viewsync-restarts --exclude viewsync-sim
+
+elsewhere=$(mktemp -d)
+trap 'rm -rf "$elsewhere"' EXIT
+package=$(deploy/build-deb)
+dpkg-deb --extract "$package" "$elsewhere"
+cd "$elsewhere"
+for unit in usr/lib/systemd/system/viewsync{,-cache}.service; do
+  program=$(sed -n 's/^ExecStart=\([^ ]*\).*/\1/p' "$unit")
+  ".$program" --version
+done
+unshare --map-root-user --net --pid --fork --mount-proc timeout 60 bash -euc '
+  ip link set lo up
+  usr/bin/viewsync-cache dev --servers 3 --port 7100 &
+  for port in 7100 7101; do
+    until [ "$(redis-cli -p $port EXISTS seat:A1 2>&1)" = 0 ]; do sleep 0.1; done
+  done
+  [ "$(redis-cli -p 7100 SET seat:A1 ann NX)" = OK ]
+  [ "$(redis-cli -p 7101 SET seat:A1 bob NX GET)" = ann ]'
