@@ -1,20 +1,30 @@
-//! Reading the cache's settings from a fleet, and from what a group has agreed on.
+//! What the router is told of the fleet.
 
-use viewsync::{Fleet, GroupSpec, ServerSpec};
+use viewsync::{Fleet, GroupSpec, Name};
 pub use viewsync_plan::settings::{agreed, wanted};
-use viewsync_router::{FiledGroup, FiledServer, Layout};
+use viewsync_router::{FiledGroup, FiledServer, FiledServers, Layout};
 
 /// The fleet as the router needs it.
 pub fn of_fleet(fleet: &Fleet) -> anyhow::Result<Layout> {
-    let server = |spec: &ServerSpec| {
-        let filed = FiledServer { address: spec.address.clone(), client: spec.client.clone() };
-        (spec.name.clone(), filed)
-    };
     let group = |spec: &GroupSpec| {
-        let mut filed = FiledGroup { roster: spec.roster.clone(), settings: wanted(spec)? };
+        let mut filed = FiledGroup { roster: spec.roster.clone(), settings: wanted(fleet, spec)? };
         filed.roster.sort();
         anyhow::Ok((spec.name.clone(), filed))
     };
     let groups = fleet.groups().iter().map(group).collect::<Result<_, _>>()?;
-    Ok(Layout { servers: fleet.servers().iter().map(server).collect(), groups })
+    Ok(Layout { servers: Box::new(ServersOf(fleet.clone())), groups })
+}
+
+#[derive(Debug)]
+struct ServersOf(Fleet);
+
+impl FiledServers for ServersOf {
+    fn names(&self) -> Vec<&Name> {
+        self.0.servers().iter().map(|spec| &spec.name).collect()
+    }
+
+    fn get(&self, server: &Name) -> Option<FiledServer<'_>> {
+        let spec = self.0.server(server)?;
+        Some(FiledServer { address: &spec.address, client: spec.client.as_deref() })
+    }
 }

@@ -104,7 +104,7 @@ impl<'a> Plan<'a> {
     fn new(file: &'a Fleet, census: &'a Census) -> anyhow::Result<Plan<'a>> {
         let (mut prefixes, mut held, mut planned) = (BTreeMap::new(), Vec::new(), Vec::new());
         for group in file.groups() {
-            prefixes.insert(group.name.clone(), settings::wanted(group)?.prefix);
+            prefixes.insert(group.name.clone(), settings::wanted(file, group)?.prefix);
         }
         let mut shares = Share::of_all(&prefixes);
         for (group, configuration) in &census.started {
@@ -137,7 +137,7 @@ impl<'a> Plan<'a> {
         // Under `auto_init` no operator's command stands between such a group and its start.
         let intruders =
             self.unstarted().filter(|it| self.file.auto_init() && self.overlap(it).is_some());
-        Ok(fleet.without_groups(&Vec::from_iter(intruders.cloned())))
+        Ok(fleet.packed().without_groups(&Vec::from_iter(intruders.cloned())))
     }
 
     /// A group that the running fleet has already is left to [`Plan::start_vetoes`]. It may well have
@@ -186,15 +186,18 @@ impl<'a> Plan<'a> {
                 && (is_force || !self.census.starting.contains(&spec.name))
                 && spec.roster.iter().any(|server| self.census.silent.contains(server))
         };
-        let specs = self.file.groups().iter().chain(running.groups()).filter(is_silent);
-        specs.map(|spec| Ok((&spec.name, settings::wanted(spec)?.prefix))).collect()
+        let of_fleet = |fleet: &'a Fleet| {
+            let specs = fleet.groups().iter().filter(is_silent);
+            specs.map(move |spec| Ok((&spec.name, settings::wanted(fleet, spec)?.prefix)))
+        };
+        [self.file, running].into_iter().flat_map(of_fleet).collect()
     }
 
     /// The groups of this server's own file that another operator may be starting just now. Each of
     /// two such orders asks the other's servers, so at least the later one is refused.
     fn rivals(&self, running: &'a Fleet) -> anyhow::Result<Vec<(&'a Name, Share)>> {
         let specs = running.groups().iter().filter(|spec| !self.census.has_started(&spec.name));
-        specs.map(|spec| Ok((&spec.name, settings::wanted(spec)?.share))).collect()
+        specs.map(|spec| Ok((&spec.name, settings::wanted(running, spec)?.share))).collect()
     }
 
     fn unstarted(&self) -> impl Iterator<Item = &Name> {

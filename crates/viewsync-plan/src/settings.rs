@@ -1,15 +1,16 @@
 //! Reading a group's `app` table.
 
 use anyhow::Context;
-use viewsync::{Configuration, GroupSpec};
+use viewsync::{Configuration, Fleet, GroupSpec};
 use viewsync_replica::GroupSettings;
 
 /// The keys that an operator may set.
 pub const KEYS: [&str; 5] = ["prefix", "max_memory_mib", "on_loss", "answer_at", "deadline_ms"];
 
-/// What a fleet asks for.
-pub fn wanted(group: &GroupSpec) -> anyhow::Result<GroupSettings> {
-    group.app.clone().try_into().with_context(|| format!("in [groups.{}.app]", group.name))
+/// What a fleet asks of one of its groups.
+pub fn wanted(fleet: &Fleet, group: &GroupSpec) -> anyhow::Result<GroupSettings> {
+    let app = fleet.configuration(&group.name).expect("the group is this fleet's").app;
+    from_agreed(&app).with_context(|| format!("in [groups.{}.app]", group.name))
 }
 
 /// What a group's members have agreed on.

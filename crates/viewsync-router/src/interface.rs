@@ -1,6 +1,7 @@
 //! What a router is told, and what it asks its driver to do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -24,21 +25,47 @@ pub struct Config {
 }
 
 /// What the fleet file says. It may be old or wrong.
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Default)]
 pub struct Layout {
     /// Every server.
-    pub servers: BTreeMap<Name, FiledServer>,
+    pub servers: Box<dyn FiledServers>,
     /// Every group.
     pub groups: BTreeMap<Name, FiledGroup>,
 }
 
+/// The file's servers. There may be thousands, so a router looks them up, and keeps no copy.
+pub trait FiledServers: Debug + Send {
+    /// Their names, sorted.
+    fn names(&self) -> Vec<&Name>;
+
+    /// The one of this name.
+    fn get(&self, server: &Name) -> Option<FiledServer<'_>>;
+}
+
+/// Names alone, for a network that has no addresses.
+impl FiledServers for BTreeSet<Name> {
+    fn names(&self) -> Vec<&Name> {
+        self.iter().collect()
+    }
+
+    fn get(&self, server: &Name) -> Option<FiledServer<'_>> {
+        self.contains(server).then(FiledServer::default)
+    }
+}
+
+impl Default for Box<dyn FiledServers> {
+    fn default() -> Self {
+        Box::new(BTreeSet::new())
+    }
+}
+
 /// A server, as the file has it.
-#[derive(Debug, Clone, Default)]
-pub struct FiledServer {
+#[derive(Debug, Clone, Copy, Default)]
+pub struct FiledServer<'a> {
     /// Where other servers call it.
-    pub address: String,
+    pub address: &'a str,
     /// Where clients do.
-    pub client: Option<String>,
+    pub client: Option<&'a str>,
 }
 
 /// A group, as the file has it.

@@ -24,7 +24,9 @@ mod timing;
 pub mod wire;
 
 pub use feed::Audience;
-pub use interface::{Action, AskFailure, ClientId, Config, FiledGroup, FiledServer, Layout};
+pub use interface::{
+    Action, AskFailure, ClientId, Config, FiledGroup, FiledServer, FiledServers, Layout,
+};
 pub use limits::MAX_PEER_MESSAGE_BYTES;
 pub use router::Router;
 pub use stats::{CommandStats, Stats};

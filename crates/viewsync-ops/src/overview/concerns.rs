@@ -210,5 +210,5 @@ fn nearly_full(group: &GroupOverview, _: &Fleet) -> Option<String> {
 fn one_rack(group: &GroupOverview, fleet: &Fleet) -> Option<String> {
     let members = &group.view.as_ref().filter(|_| group.has_primary)?.members;
     let (rack, there) = critical_rack(fleet, members)?;
-    Some(format!("rack {rack:?} has {there} of its {} members", members.len()))
+    Some(format!("rack \"{rack}\" has {there} of its {} members", members.len()))
 }

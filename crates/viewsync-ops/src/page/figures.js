@@ -24,7 +24,7 @@ export function tiles(overview) {
   const load = traffic ? [
     tile("requests", "Requests a second", amount(traffic.per_s), "over the last 10 s"),
     tile("latency", "Latency, p99", within(traffic.p99_ms), `median ${within(traffic.p50_ms)}`, has(overview, "slow_requests", "stalled", "slow_disk", "distant") && "held_up"),
-    tile("failures", "Failures a second", amount(traffic.failed_per_s), "not counting clients' mistakes", traffic.failed_per_s && "failing"),
+    tile("failures", "Failures a second", amount(traffic.failed_per_s), "such as BUSY or OOM", traffic.failed_per_s && "failing"),
     tile("data", "Data", size(total("bytes")), `${count(total("keys"), "key")}, one copy of each`, has(overview, "nearly_full") && "degraded"),
   ] : [tile("sends", "Sends a second", amount(total("sends_per_s")), "over the last 10 s")];
   return [

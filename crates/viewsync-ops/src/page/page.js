@@ -161,6 +161,12 @@ function drawVerdict() {
 
 const blameOf = (group, server) => group.waiting_for.find((blame) => blame.server === server.server);
 
+// What makes every group of a server wait for it, though the protocol does not call it overdue.
+function drags(server) {
+  const slow = overview.concerns.filter(({ kind }) => ["stalled", "slow_disk", "distant"].includes(kind));
+  return slow.filter(({ cases }) => cases.some(([name]) => name === server)).map(({ kind }) => ({ server, why: kind }));
+}
+
 function members(group) {
   const dots = group.servers.map((server) =>
     el("i", { className: blameOf(group, server) && server.role === "primary" ? "held_up" : server.role, title: `${server.server}: ${spaced(server.role)}` }));
@@ -172,7 +178,7 @@ const groupColumns = () => [
   ["Group", "", (group) => el("a", { href: link(group) }, group.group)],
   ["State", "", (group) => badge(group.health)],
   ["Members", "", members],
-  ["Waiting for", "wrap", (group) => el("span", { className: "blamed" }, few(group.waiting_for.map(waited), 2))],
+  ["Waiting for", "wrap", (group) => el("span", { className: "blamed" }, few([...group.waiting_for, ...(group.view?.members ?? []).flatMap(drags)].map(waited), 2))],
   ...groupFigures(overview),
   ...(overview.traffic ? [] : [["Worst lag", "number", (group) => duration(Math.max(0, ...group.servers.map((server) => server.lag_ms)))]]),
   ["Recent views", "", (group) => timeline(group.recent_views)],
@@ -200,7 +206,8 @@ function serverRow(group, server) {
     .filter(([peer]) => group.servers.some((other) => other.server === peer) && !(peer in overview.unreachable));
   const waits = server.role === "primary" ? [] : server.waiting_for.map((wait) => wait.server);
   const notes = [
-    overview.unreachable[server.server],
+    server.role === "unreachable" && overview.unreachable[server.server],
+    ...drags(server.server).map(({ why }) => spaced(why)),
     server.app.state !== "serving" && `${server.app.state}: ${server.app.reason}`,
     waits.length && `waiting for ${few(waits, 3).join("")}`,
     server.saved_age_ms != null && `saved its state ${duration(server.saved_age_ms)} ago`,

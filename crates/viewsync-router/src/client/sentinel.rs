@@ -67,7 +67,7 @@ impl Connection {
 /// A host and a port. A server that takes clients on every interface is given by the host that its peers call.
 fn client_address(net: &Net, server: &Name) -> Option<[String; 2]> {
     let filed = net.servers.get(server)?;
-    let (mut host, port) = filed.client.as_ref()?.rsplit_once(':')?;
+    let (mut host, port) = filed.client?.rsplit_once(':')?;
     if matches!(host, "0.0.0.0" | "[::]") {
         host = filed.address.rsplit_once(':')?.0;
     }

@@ -132,7 +132,10 @@ impl Directory {
         self.holders = claims.iter().filter(|it| !is_overruled(it)).map(|it| it.1.group).collect();
         self.by_prefix.clear();
         for claim in claims {
-            self.by_prefix.entry(claim.0.prefix.clone().into()).or_default().push(claim);
+            self.by_prefix
+                .entry(claim.0.prefix.clone().into())
+                .or_insert_with(|| Vec::with_capacity(1))
+                .push(claim);
         }
         self.prefix_lengths = self.by_prefix.keys().map(Vec::len).collect();
         self.prefix_lengths.sort_unstable();

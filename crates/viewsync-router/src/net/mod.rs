@@ -19,7 +19,7 @@ use viewsync_replica::{Answer, Placement, Route, Term};
 
 use crate::timing::{ASK_AGAIN, Clock, DETOUR_LASTS, NEWS_LASTS};
 use crate::wire::{Question, Reply, encode};
-use crate::{Action, AskFailure, Config, FiledServer, Layout};
+use crate::{Action, AskFailure, Config, FiledServers, Layout};
 
 /// What a question was asked for.
 #[derive(Clone, Copy)]
@@ -54,7 +54,7 @@ pub struct Net {
     pub clock: Clock,
     pub random: fastrand::Rng,
     pub groups: Directory,
-    pub servers: BTreeMap<Name, FiledServer>,
+    pub servers: Box<dyn FiledServers>,
     /// The addresses of servers that the file lacks.
     introduced: BTreeMap<Name, String>,
     paths: Paths,

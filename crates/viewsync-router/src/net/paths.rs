@@ -45,7 +45,7 @@ struct Contact {
 
 impl Paths {
     pub fn file(&mut self, me: &Name, layout: &Layout) {
-        let servers = layout.servers.keys();
+        let servers = layout.servers.names().into_iter();
         let rank = servers.clone().take_while(|it| *it < me).count();
         let firsts = servers.clone().step_by(ROW_SERVERS);
         let rows =
@@ -111,7 +111,7 @@ mod tests {
     }
 
     fn paths_of(server: usize, servers: usize) -> Paths {
-        let servers = (0..servers).map(|it| (name(it), Default::default())).collect();
+        let servers = Box::new(std::collections::BTreeSet::from_iter((0..servers).map(name)));
         let mut paths = Paths::default();
         paths.file(&name(server), &Layout { servers, ..Layout::default() });
         paths

@@ -308,7 +308,7 @@ impl Net {
         (candidate.is_being_asked, candidate.said) = (false, said);
         if candidate.said.is_some() {
             // Made-up servers fail at once, and each that has lately been called slows every turn of the links.
-            if search.untried().is_some() && self.servers.contains_key(&candidate.server) {
+            if search.untried().is_some() && self.servers.get(&candidate.server).is_some() {
                 (search.next_at, search.asked_at) = (self.clock.running, Time::default());
             }
             search.candidates.push_back(candidate);
@@ -331,7 +331,7 @@ impl Net {
     ) -> Vec<Name> {
         let mut referrals = Vec::new();
         for (server, address) in servers.into_iter().take(MOST_REFERRALS) {
-            if !self.servers.contains_key(&server) {
+            if self.servers.get(&server).is_none() {
                 if self.introduced.len() >= UNFILED_NAMES {
                     self.introduced.pop_first();
                 }
@@ -356,8 +356,8 @@ impl Net {
             return Reply::SameTerm;
         }
         let with_address = |server: Name| {
-            let filed = self.servers.get(&server).map(|it| &it.address);
-            let address = filed.or(self.introduced.get(&server))?.clone();
+            let filed = self.servers.get(&server).map(|it| it.address.to_owned());
+            let address = filed.or_else(|| self.introduced.get(&server).cloned())?;
             Some((server, address))
         };
         Reply::Lead(Lead {

@@ -99,7 +99,7 @@ impl CacheServer {
         let filed =
             file.map(|it| FiledGroup { roster: it.roster.clone(), ..FiledGroup::default() });
         self.router.set_layout(viewsync_router::Layout {
-            servers: servers.into_iter().map(|name| (name, Default::default())).collect(),
+            servers: Box::new(std::collections::BTreeSet::from_iter(servers)),
             groups: filed.map(|it| (self.group.clone(), it)).into_iter().collect(),
         });
     }

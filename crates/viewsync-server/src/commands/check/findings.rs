@@ -126,7 +126,7 @@ fn fragility(fleet: &Fleet, group: &GroupSpec) -> Option<String> {
     }
     if let Some((rack, there)) = critical_rack(fleet, &group.roster) {
         return Some(format!(
-            "one rack can stop group {name}: {there} of its {size} servers are in {rack:?}"
+            "one rack can stop group {name}: {there} of its {size} servers are in \"{rack}\""
         ));
     }
     let mut hosts = BTreeMap::<_, usize>::new();
