@@ -250,6 +250,11 @@ impl Engine {
     pub fn memory_bytes(&self) -> usize {
         self.call.keys.bytes()
     }
+
+    /// About how large a [snapshot](Engine::snapshot) would be.
+    pub fn snapshot_bytes(&self) -> usize {
+        self.call.keys.stored_bytes()
+    }
 }
 
 fn run(call: &mut Call, words: &[impl AsRef<[u8]>]) -> Result<(), Error> {

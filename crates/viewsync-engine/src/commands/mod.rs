@@ -29,8 +29,6 @@ use crate::error::{Error, Result, quoted};
 use crate::limits::{KEY_TOO_LARGE, MAX_KEY_BYTES, MAX_VALUE_BYTES, VALUE_TOO_LARGE};
 use crate::text::number::integer;
 
-const MAX_NAME_BYTES: usize = 24;
-
 /// A command's name, and then its arguments.
 pub type Words<'a> = [&'a [u8]];
 
@@ -78,16 +76,18 @@ pub enum Route {
     Connection,
 }
 
+/// A name in lower case, as one number, which is quicker to hash and compare. No command's is too long for that.
+fn packed(name: &[u8]) -> u128 {
+    let bytes = name.iter().take(size_of::<u128>());
+    bytes.fold(0, |all, byte| all << 8 | u128::from(byte.to_ascii_lowercase()))
+}
+
 impl Command {
     /// The command with this name, in any case.
     pub fn named(name: &[u8]) -> Option<&'static Command> {
-        static BY_NAME: LazyLock<HashMap<&[u8], &Command>> =
-            LazyLock::new(|| COMMANDS.iter().map(|it| (it.name.as_bytes(), it)).collect());
-        let mut buffer = [0; MAX_NAME_BYTES];
-        let lower = buffer.get_mut(..name.len())?;
-        lower.copy_from_slice(name);
-        lower.make_ascii_lowercase();
-        BY_NAME.get(&*lower).copied()
+        static BY_NAME: LazyLock<HashMap<u128, &Command>> =
+            LazyLock::new(|| COMMANDS.iter().map(|it| (packed(it.name.as_bytes()), it)).collect());
+        BY_NAME.get(&packed(name)).copied().filter(|it| it.name.len() == name.len())
     }
 
     /// Finds the command for a name and its arguments, with every check that needs no data.
@@ -147,4 +147,9 @@ impl Command {
             (false, true) => &["readonly", "movablekeys"],
         }
     }
+}
+
+#[test]
+fn every_name_is_packed_whole() {
+    assert!(COMMANDS.iter().all(|it| it.name.len() <= size_of::<u128>()));
 }

@@ -82,6 +82,11 @@ impl Collection {
         self.cost
     }
 
+    /// The sum of its names and values.
+    pub fn member_bytes(&self) -> usize {
+        self.cost - self.len() * MEMBER_OVERHEAD_BYTES
+    }
+
     pub fn len(&self) -> usize {
         self.ranked().len()
     }

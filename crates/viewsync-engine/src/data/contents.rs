@@ -1,11 +1,9 @@
 //! The entries, with the index of their deadlines and the count of their memory, which are kept in step.
 
-use std::hint::black_box;
-
 use smallvec::SmallVec;
 
 use super::entry::Change;
-use super::{Entry, PREFETCH_BATCH, Tree, order_of_name};
+use super::{Entry, PREFETCH_BATCH, Tree, fetch, order_of_name};
 
 /// So few keys are probably in the processor's cache already.
 const KEYS_IN_CACHE: usize = 2000;
@@ -17,6 +15,7 @@ pub struct Contents {
     /// Ordered by deadline, and then by item. An item is the order of an entry that has that deadline.
     deadlines: Tree<u64>,
     bytes: usize,
+    stored_bytes: usize,
 }
 
 /// Where a key is, or would be, until another is added or removed. Undoing those brings the place back.
@@ -35,6 +34,10 @@ impl Contents {
         self.bytes
     }
 
+    pub fn stored_bytes(&self) -> usize {
+        self.stored_bytes
+    }
+
     pub fn find(&self, key: &[u8]) -> (Place, Option<&Entry>) {
         let order = order_of_name(key);
         match self.entries.find(order, |it| it.key().cmp(key)) {
@@ -46,9 +49,7 @@ impl Contents {
     pub fn prefetch(&self, orders: impl Iterator<Item = u64>) {
         if self.entries.len() > KEYS_IN_CACHE {
             let found = SmallVec::<[_; PREFETCH_BATCH]>::from_iter(self.entries.prefetch(orders));
-            black_box(
-                found.iter().filter_map(|entry| entry.key().last()).fold(0, |all, byte| all ^ byte),
-            );
+            fetch(found.iter().copied());
         }
     }
 
@@ -72,7 +73,7 @@ impl Contents {
     }
 
     pub fn insert(&mut self, place: Place, new: Entry) {
-        self.account(place, (0, None), footprint(&new));
+        self.account(place, Footprint::default(), footprint(&new));
         self.entries.insert(place.rank, place.order, new);
     }
 
@@ -86,7 +87,7 @@ impl Contents {
 
     pub fn remove(&mut self, place: Place) -> Entry {
         let old = self.entries.remove(place.rank);
-        self.account(place, footprint(&old), (0, None));
+        self.account(place, footprint(&old), Footprint::default());
         old
     }
 
@@ -97,8 +98,10 @@ impl Contents {
         outcome
     }
 
-    fn account(&mut self, place: Place, (old_cost, from): Footprint, (cost, to): Footprint) {
-        self.bytes = self.bytes + cost - old_cost;
+    fn account(&mut self, place: Place, old: Footprint, new: Footprint) {
+        self.bytes = self.bytes + new.cost - old.cost;
+        self.stored_bytes = self.stored_bytes + new.stored_bytes - old.stored_bytes;
+        let (from, to) = (old.deadline_ms, new.deadline_ms);
         let before = |order: &u64| *order < place.order;
         if let Some(at) = from.filter(|_| from != to) {
             self.deadlines.remove(self.deadlines.rank(at, before));
@@ -109,9 +112,14 @@ impl Contents {
     }
 }
 
-/// An entry's cost and deadline.
-type Footprint = (usize, Option<u64>);
+/// What is counted or indexed of an entry.
+#[derive(Default)]
+struct Footprint {
+    cost: usize,
+    stored_bytes: usize,
+    deadline_ms: Option<u64>,
+}
 
-fn footprint(entry: &Entry) -> Footprint {
-    (entry.cost(), entry.deadline_ms())
+fn footprint(it: &Entry) -> Footprint {
+    Footprint { cost: it.cost(), stored_bytes: it.stored_bytes(), deadline_ms: it.deadline_ms() }
 }

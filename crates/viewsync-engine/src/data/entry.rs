@@ -1,5 +1,7 @@
 //! One key with what it holds, and the changes that are made to it in place.
 
+use std::hint::black_box;
+
 use triomphe::{Arc, ThinArc};
 
 use super::{Collection, Kind, Member, joined};
@@ -10,8 +12,12 @@ const ENTRY_OVERHEAD_BYTES: usize = 200;
 /// Likewise for the roots of a collection's indexes.
 const COLLECTION_OVERHEAD_BYTES: usize = 200;
 
+/// What an edit's encoding adds to its key and value.
+const EDIT_OVERHEAD_BYTES: usize = 10;
+const CACHE_LINE_BYTES: usize = 64;
+
 /// A string of up to this size is kept with its key.
-const MAX_INLINE_BYTES: usize = 192;
+const MAX_INLINE_BYTES: usize = 1 << 10;
 
 /// Spares each entry the eight bytes of an `Option`.
 const NEVER: u64 = u64::MAX;
@@ -138,6 +144,25 @@ impl Entry {
         self.key().len() + value + ENTRY_OVERHEAD_BYTES
     }
 
+    /// About what it takes in a snapshot, where each member of a collection repeats the key.
+    pub fn stored_bytes(&self) -> usize {
+        let edit_bytes = self.key().len() + EDIT_OVERHEAD_BYTES;
+        match self.value() {
+            Value::String(bytes) => edit_bytes + bytes.len(),
+            Value::Collection(it) => it.len() * edit_bytes + it.member_bytes(),
+        }
+    }
+
+    /// Reads the start of its memory, so that several can be fetched side by side.
+    fn touch(&self) -> u64 {
+        self.header().version
+    }
+
+    /// Likewise for the rest, whose length is known only from the start.
+    fn touch_rest(&self) -> u64 {
+        self.0.slice.rchunks(CACHE_LINE_BYTES).fold(0, |all, it| all ^ u64::from(it[it.len() - 1]))
+    }
+
     /// As `TYPE` gives it.
     pub fn type_name(&self) -> &'static str {
         match self.collection().map(Collection::kind) {
@@ -162,6 +187,12 @@ impl Entry {
             (header.change(change), std::mem::replace(&mut header.version, version))
         })
     }
+}
+
+/// Brings them into the processor's cache. They wait for memory together, and not each in its turn.
+pub fn fetch<'a>(entries: impl Iterator<Item = &'a Entry> + Clone) {
+    black_box(entries.clone().fold(0, |all, it| all ^ it.touch()));
+    black_box(entries.fold(0, |all, it| all ^ it.touch_rest()));
 }
 
 impl Header {

@@ -46,6 +46,10 @@ impl Keyspace {
         self.contents.bytes() + self.script_bytes
     }
 
+    pub fn stored_bytes(&self) -> usize {
+        self.contents.stored_bytes() + self.script_bytes
+    }
+
     pub fn version(&self) -> u64 {
         self.version
     }

@@ -9,9 +9,9 @@ mod tree;
 
 pub use apply::{Undo, UndoLog};
 pub use collection::{Collection, Kind, Member};
-pub use entry::{Entry, Value};
+pub use entry::{Entry, Value, fetch};
 pub use keyspace::{Digest, Keyspace, digest};
-pub use tree::{PREFETCH_BATCH, Tree};
+pub use tree::{Leaf, PREFETCH_BATCH, Tree};
 use triomphe::ThinArc;
 
 /// A cursor of `SCAN` has at most this many bits. A router can put a group's number above them, and
@@ -26,7 +26,8 @@ fn order_of_name(name: &[u8]) -> u64 {
 
 /// A header and two strings, in one allocation.
 fn joined<H>(header: H, first: &[u8], second: &[u8]) -> ThinArc<H, u8> {
-    let mut bytes = smallvec::SmallVec::<[u8; 256]>::with_capacity(first.len() + second.len());
+    let mut bytes = smallvec::SmallVec::<[u8; 1536]>::new();
+    bytes.reserve_exact(first.len() + second.len());
     bytes.extend_from_slice(first);
     bytes.extend_from_slice(second);
     ThinArc::from_header_and_slice(header, &bytes)

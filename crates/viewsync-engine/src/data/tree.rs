@@ -26,9 +26,12 @@ pub struct Tree<T> {
     node: Node<T>,
 }
 
+/// Some consecutive items, each with its order.
+pub type Leaf<T> = EcoVec<(u64, T)>;
+
 #[derive(Clone)]
 enum Node<T> {
-    Leaf(EcoVec<(u64, T)>),
+    Leaf(Leaf<T>),
     Branch(EcoVec<Tree<T>>),
 }
 
@@ -126,7 +129,7 @@ impl<T: Clone> Tree<T> {
     fn touch(&self) -> u64 {
         match &self.node {
             Node::Leaf(items) => {
-                items.iter().rev().step_by(4).fold(items.capacity() as u64, |all, it| all ^ it.0)
+                items.rchunks(4).fold(items.capacity() as u64, |all, it| all ^ it[it.len() - 1].0)
             }
             Node::Branch(children) => children.iter().fold(0, |all, it| all ^ it.first),
         }
@@ -243,16 +246,20 @@ impl<T: Clone> Tree<T> {
             &leaf[rank - start]
         })
     }
+}
 
-    /// Every item. It lets go of each node as it passes it.
-    pub fn into_items(self) -> Box<dyn Iterator<Item = T> + Send>
-    where
-        T: Send + Sync + 'static,
-    {
+impl<T: Clone + Send + Sync + 'static> Tree<T> {
+    /// Every leaf. It lets go of each node as it passes it.
+    pub fn into_leaves(self) -> Box<dyn Iterator<Item = Leaf<T>> + Send> {
         match self.node {
-            Node::Leaf(items) => Box::new(items.into_iter().map(|(_, item)| item)),
-            Node::Branch(children) => Box::new(children.into_iter().flat_map(Tree::into_items)),
+            Node::Leaf(items) => Box::new([items].into_iter()),
+            Node::Branch(children) => Box::new(children.into_iter().flat_map(Tree::into_leaves)),
         }
+    }
+
+    /// Every item, likewise.
+    pub fn into_items(self) -> Box<dyn Iterator<Item = T> + Send> {
+        Box::new(self.into_leaves().flatten().map(|(_, item)| item))
     }
 }
 

@@ -7,7 +7,7 @@ use minicbor::{Decode, Decoder, Encode};
 
 use super::edit::Edit;
 use super::{FormatError, VERSION, append, check_sequence, check_version};
-use crate::data::{Entry, Keyspace, Kind, Member, UndoLog, Value};
+use crate::data::{Entry, Keyspace, Kind, Leaf, Member, UndoLog, Value, fetch};
 use crate::limits::MAX_VALUE_BYTES;
 
 /// No part of a snapshot is larger. One takes well under a millisecond to make.
@@ -41,7 +41,10 @@ pub struct Snapshot {
     /// `None` once the last part is out.
     next_index: Option<u64>,
     scripts: Items<std::sync::Arc<[u8]>>,
-    entries: Items<Entry>,
+    leaves: Items<Leaf<Entry>>,
+    /// The one that is being written, and how far. Its entries are only read, since the engine is using them.
+    leaf: Leaf<Entry>,
+    written: usize,
     /// A collection that is partly written, and the rest of its members.
     unfinished: Option<(Entry, Kind, Enumerate<Items<Member>>)>,
     stream: Vec<u8>,
@@ -55,7 +58,9 @@ impl Snapshot {
             after,
             next_index: Some(0),
             scripts: Box::new(scripts.into_items().map(|(_, source)| source)),
-            entries: entries.into_items(),
+            leaves: entries.into_leaves(),
+            leaf: Leaf::new(),
+            written: 0,
             unfinished: None,
             stream: Vec::new(),
         }
@@ -79,7 +84,8 @@ impl Snapshot {
                 }
                 self.unfinished = None;
             }
-        } else if let Some(entry) = self.entries.next() {
+        } else if let Some((_, entry)) = self.leaf.get(self.written) {
+            self.written += 1;
             match entry.value() {
                 Value::String(value) => {
                     append(
@@ -89,9 +95,12 @@ impl Snapshot {
                 }
                 Value::Collection(it) => {
                     let (kind, members) = (it.kind(), it.to_members().enumerate());
-                    self.unfinished = Some((entry, kind, members));
+                    self.unfinished = Some((entry.clone(), kind, members));
                 }
             }
+        } else if let Some(leaf) = self.leaves.next() {
+            fetch(leaf.iter().map(|(_, entry)| entry));
+            (self.leaf, self.written) = (leaf, 0);
         } else {
             append(Edit::LoadScript { source: &self.scripts.next()? }, &mut self.stream);
         }
