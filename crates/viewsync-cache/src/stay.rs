@@ -132,6 +132,7 @@ impl Stay {
             return;
         }
         self.measure_at_us = now.steady_us + MEASURE_EVERY_US;
+        group.set_snapshot_bytes(replica.snapshot_bytes() as u64);
         self.gauges.measure(&replica.summary());
         self.gauges.set_clock_skew(replica.own_skew(now));
         let health = health::of(group.name(), replica, now);

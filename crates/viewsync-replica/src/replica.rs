@@ -168,6 +168,11 @@ impl Replica {
         self.ownership.snapshot_preface().into_iter().chain(self.state.snapshot(now.steady()))
     }
 
+    /// About how large that would be.
+    pub fn snapshot_bytes(&self) -> usize {
+        self.state.engine.snapshot_bytes()
+    }
+
     /// At the owner, begins a read. Once that is settled, [`Replica::data`] has every write that was answered
     /// before this call. Poll afterwards.
     pub fn begin_backup(&mut self, network: &mut dyn Network, now: Moment) -> Option<Decision> {

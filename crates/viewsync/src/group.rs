@@ -169,6 +169,14 @@ impl Group {
         }
     }
 
+    /// Says about how large a snapshot would now be. A durable group then writes no checkpoint while its state only
+    /// grows, since that would free nothing. Call it several times a second while the size changes.
+    pub fn set_snapshot_bytes(&self, bytes: u64) {
+        if let Some(mut state) = self.0.server.lock() {
+            state.set_snapshot_bytes(self.0.id, bytes);
+        }
+    }
+
     /// How long a member may now take to answer before this server accuses it. That is the group's
     /// `evict_after_ms`, or more while servers or the network are slow.
     pub fn timeout(&self) -> std::time::Duration {

@@ -188,9 +188,10 @@ impl GroupLog {
         lock(&self.meter).shortage.is_none()
     }
 
-    pub fn wants_a_checkpoint(&self) -> bool {
+    pub fn wants_a_checkpoint(&self, snapshot_bytes: u64) -> bool {
         let Books { sizes, checkpoint, is_tight, .. } = &*lock(&self.books);
-        checkpoint.is_none() && (sizes.is_checkpoint_due() || *is_tight && sizes.has_slack())
+        checkpoint.is_none()
+            && (sizes.is_checkpoint_due(snapshot_bytes) || *is_tight && sizes.has_slack())
     }
 
     pub fn write(&self, is_first: bool, records: &[Bytes], is_last: bool) -> io::Result<()> {

@@ -151,11 +151,10 @@ impl Lines {
 
     /// `None` if the server has stopped.
     fn tell_node(&self, news: impl FnOnce(&mut State)) -> Option<()> {
-        let (has_room, wants_a_checkpoint) = (self.log.has_room(), self.log.wants_a_checkpoint());
         let mut state = self.shared.lock()?;
         news(&mut state);
-        state.node.set_log_room(&self.group, has_room);
-        if wants_a_checkpoint {
+        state.node.set_log_room(&self.group, self.log.has_room());
+        if self.log.wants_a_checkpoint(state.snapshot_bytes(&self.group)) {
             state.node.want_checkpoint(&self.group);
         }
         Some(())

@@ -41,15 +41,49 @@ impl Sizes {
 
     /// The disk holds two checkpoints, the log, and room for the second to have grown by the log's records.
     /// This keeps that at 2.6 times a large state, and leaves the rest of 3 for what comes during a checkpoint.
-    pub fn is_checkpoint_due(self) -> bool {
+    ///
+    /// A log whose records have only made the state grow is no larger than a checkpoint would be. That is known only
+    /// if the application gives its `snapshot_bytes`.
+    pub fn is_checkpoint_due(self, snapshot_bytes: u64) -> bool {
+        let state_bytes = snapshot_bytes
+            .clamp(self.checkpoint_bytes, self.checkpoint_bytes + self.appended_bytes);
         let [least, most] = SMALL_LOG_BYTES;
-        let limit = (8 * self.checkpoint_bytes).clamp(least, most);
+        let limit = (8 * state_bytes).clamp(least, most).max(state_bytes / 5 * 3);
         self.replay_bytes.max(self.appended_bytes) + self.appended_bytes
-            >= limit.max(self.checkpoint_bytes / 5 * 3)
+            >= limit + 2 * (state_bytes - self.checkpoint_bytes)
     }
 
     /// Whether a checkpoint would free a segment.
     pub fn has_slack(self) -> bool {
         self.replay_bytes >= 2 * u64::from(SEGMENT_BYTES)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Appends a gibibyte to a state of 100 MiB, which grows by this share of it. Returns the bytes of all checkpoints.
+    fn checkpointed_mib(growth_percent: u64) -> u64 {
+        let (mut state, mut written) = (100 << 20, 0);
+        let mut sizes = Sizes { checkpoint_bytes: state, ..Sizes::default() };
+        for _ in 0..1024 {
+            sizes.appended_bytes += 1 << 20;
+            state += (growth_percent << 20) / 100;
+            let taken = sizes.checkpoint_bytes + sizes.appended_bytes;
+            assert!(taken + sizes.least_room().checkpoint_bytes < state / 10 * 27);
+            if sizes.is_checkpoint_due(state) {
+                sizes = Sizes { checkpoint_bytes: state, ..Sizes::default() };
+                written += state;
+            }
+        }
+        written >> 20
+    }
+
+    #[test]
+    fn only_what_has_been_overwritten_brings_a_checkpoint_nearer_and_the_disk_keeps_its_bound() {
+        let [overwriting, mixed, growing] = [0, 50, 100].map(checkpointed_mib);
+        assert!(overwriting > mixed && mixed > 0, "{overwriting} and {mixed}");
+        assert_eq!(growing, 0);
     }
 }

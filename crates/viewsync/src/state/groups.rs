@@ -45,6 +45,7 @@ pub(super) struct GroupSlot {
     /// The application has dropped its `Events`.
     abandoned: bool,
     app_state: AppState,
+    snapshot_bytes: u64,
     /// Why the saved file cannot be written, while the node keeps trying.
     save_problem: Option<String>,
 }
@@ -75,6 +76,7 @@ impl State {
             leaving: false,
             abandoned: false,
             app_state: AppState::Serving,
+            snapshot_bytes: 0,
             save_problem: None,
         };
         self.groups.insert(id, slot);
@@ -124,6 +126,15 @@ impl State {
             slot.save_problem =
                 error.map(|it| format!("cannot {step} until it can write {group}.saved: {it}"));
         }
+    }
+
+    pub fn set_snapshot_bytes(&mut self, id: GroupId, bytes: u64) {
+        self.tell(id, |slot| slot.snapshot_bytes = bytes);
+    }
+
+    /// As the application last said, or 0.
+    pub fn snapshot_bytes(&self, group: &str) -> u64 {
+        self.find_even_if_leaving(group).map_or(0, |id| self.groups[&id].snapshot_bytes)
     }
 
     pub fn save_problems(&self) -> BTreeMap<Name, String> {
