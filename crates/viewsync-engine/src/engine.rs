@@ -59,6 +59,26 @@ impl Engine {
         self.answer(context, |call| run(call, words))
     }
 
+    /// Likewise, for a caller that has [resolved](Command::resolve) these words already.
+    pub fn execute_resolved(
+        &mut self,
+        context: &Context,
+        command: &Command,
+        words: &[&[u8]],
+    ) -> &[u8] {
+        self.answer(context, |call| call.run(command, words))
+    }
+
+    /// Whether the last request did too little to have taken more than some microseconds.
+    pub fn was_quick(&self) -> bool {
+        self.call.budget.is_barely_spent()
+    }
+
+    /// Whether a request has been refused for taking too long, since the last call.
+    pub fn take_timeout(&mut self) -> bool {
+        std::mem::take(&mut self.call.budget.has_timed_out)
+    }
+
     /// The engine's part of `WATCH`. Like a reply, the version may be used only once all before it is settled.
     ///
     /// # Errors

@@ -54,12 +54,23 @@ pub struct Budget {
     steps: usize,
     next_check: usize,
     refusal: Option<Error>,
+    /// It outlasts the request.
+    pub has_timed_out: bool,
 }
 
 impl Budget {
     pub fn new(host: Arc<dyn Host>) -> Budget {
         let (time_limit, time_used, last_reading, steps, next_check, refusal) = Default::default();
-        Budget { host, time_limit, time_used, last_reading, steps, next_check, refusal }
+        Budget {
+            host,
+            time_limit,
+            time_used,
+            last_reading,
+            steps,
+            next_check,
+            refusal,
+            has_timed_out: false,
+        }
     }
 
     pub fn begin(&mut self, time_limit: Duration) {
@@ -80,10 +91,15 @@ impl Budget {
         self.time_used +=
             if self.steps < SHORT_STEPS { lap.min(self.time_limit / 4 * 3) } else { lap };
         if self.steps > MAX_STEPS || self.time_used > self.time_limit {
+            self.has_timed_out |= self.refusal.is_none();
             return Err(self.refuse(TOO_MUCH_WORK));
         }
         self.next_check = self.steps + STEPS_PER_CHECK;
         Ok(())
+    }
+
+    pub fn is_barely_spent(&self) -> bool {
+        self.steps < STEPS_PER_CHECK / 40
     }
 
     pub fn spend_each(&mut self, count: usize, steps: usize) -> Result {

@@ -14,6 +14,10 @@ use crate::state::State;
 /// A batch ends early once it has run for this long, or its replies or its edits have come to this much.
 const LONGEST_BATCH: Duration = Duration::from_millis(5);
 const BATCH_BYTES: usize = 1 << 20;
+/// The stopwatch is read after every request that may have been slow, and after so many others.
+const QUICK_REQUESTS_UNTIMED: usize = 16;
+/// With this for its time limit, a request that needs more is not refused, but put off.
+pub const BRIEF: Duration = Duration::from_micros(300);
 
 /// What has come of a batch, beside the edits in the engine.
 pub struct Executed {
@@ -22,6 +26,7 @@ pub struct Executed {
     pub lasting: Option<Replies>,
     /// Nothing more may be run until this has been applied.
     pub order: Option<Order>,
+    pub took: Duration,
 }
 
 pub struct Execution<'a> {
@@ -55,58 +60,82 @@ impl<'a> Execution<'a> {
     }
 
     pub fn run(mut self, runs: &[Run]) -> Executed {
-        let ends_at = self.state.host.stopwatch() + LONGEST_BATCH;
+        let began = self.state.host.stopwatch();
         let most_edit_bytes = self.state.engine.unsealed_bytes() + BATCH_BYTES;
-        let mut ahead = runs.iter().flat_map(|run| Request::all(&run.requests));
-        let (mut counts, mut lasting) = (Vec::with_capacity(runs.len()), Vec::new());
-        'batch: for (at, run) in runs.iter().enumerate() {
-            counts.push(0);
-            self.context.protocol =
-                if run.caller.speaks_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
-            for request in Request::all(&run.requests) {
-                if self.lengths.len().is_multiple_of(PREFETCH_BATCH) {
-                    let next = ahead.by_ref().take(PREFETCH_BATCH);
-                    self.state.engine.prefetch(next.filter_map(|it| it.likely_key()));
+        let numbered = runs.iter().enumerate();
+        let mut requests =
+            numbered.flat_map(|(at, run)| Request::all(&run.requests).map(move |it| (at, it)));
+        let (mut counts, mut lasting) = (vec![0; runs.len()], Vec::new());
+        let (mut next, mut put_off) = (Vec::new(), None);
+        'batch: loop {
+            next.clear();
+            next.extend(requests.by_ref().take(PREFETCH_BATCH));
+            self.state.engine.prefetch(next.iter().filter_map(|(_, it)| it.likely_key()));
+            for &(at, ref request) in &next {
+                let version = self.state.engine.version();
+                if put_off == Some(at) {
+                    continue;
+                } else if self.answer(&runs[at].caller, request) {
+                    counts[at] += 1;
+                } else {
+                    put_off = Some(at);
                 }
-                let (version, start) = (self.state.engine.version(), self.bytes.len());
-                match self.check(&run.caller, &request) {
-                    Ok(()) => self.carry_out(&request),
-                    Err(Bar::Refused(why)) => self.write_error(&why),
-                    Err(Bar::OtherEra) => break,
-                }
-                // To find that a key's time is up is to write.
-                if self.is_disk_full && self.state.engine.version() != version {
-                    self.state.engine.discard();
-                    self.bytes.truncate(start);
-                    self.write_error(&refusal::disk_full(self.group));
-                }
-                self.lengths.push((self.bytes.len() - start) as u32);
-                counts[at] += 1;
                 if self.state.engine.version() != version || self.order.is_some() {
                     lasting.resize(at + 1, 0);
                     lasting[at] = counts[at];
                 }
+                let may_be_late = !self.state.engine.was_quick()
+                    || self.lengths.len().is_multiple_of(QUICK_REQUESTS_UNTIMED);
                 if self.order.is_some()
                     || self.bytes.len() >= BATCH_BYTES
                     || self.state.engine.unsealed_bytes() >= most_edit_bytes
-                    || self.state.host.stopwatch() >= ends_at
+                    || may_be_late && self.state.host.stopwatch() >= began + LONGEST_BATCH
                 {
                     break 'batch;
                 }
             }
+            if next.len() < PREFETCH_BATCH {
+                break;
+            }
         }
         let replies = Replies { counts, lengths: self.lengths, bytes: self.bytes.into() };
         let lasting = (!lasting.is_empty()).then(|| replies.cut_to(lasting));
-        Executed { replies, lasting, order: self.order }
+        let took = self.state.host.stopwatch().saturating_sub(began);
+        Executed { replies, lasting, order: self.order, took }
     }
 
-    fn check(&self, caller: &Caller, request: &Request) -> Result<(), Bar> {
+    /// Returns whether it got a reply. If not, it did nothing, and its router sends it again.
+    fn answer(&mut self, caller: &Caller, request: &Request) -> bool {
+        let (version, start) = (self.state.engine.version(), self.bytes.len());
+        self.context.protocol = if caller.speaks_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
+        match self.check(caller, request) {
+            Ok(command) => self.carry_out(request, command),
+            Err(Bar::Refused(why)) => self.write_error(&why),
+            Err(Bar::OtherEra) => return false,
+        }
+        if self.state.engine.take_timeout() && self.context.time_limit == BRIEF {
+            self.bytes.truncate(start);
+            return false;
+        }
+        // To find that a key's time is up is to write.
+        if self.is_disk_full && self.state.engine.version() != version {
+            self.state.engine.discard();
+            self.bytes.truncate(start);
+            self.write_error(&refusal::disk_full(self.group));
+        }
+        self.lengths.push((self.bytes.len() - start) as u32);
+        true
+    }
+
+    /// Gives the request's last command, so that it need not be resolved again.
+    fn check(&self, caller: &Caller, request: &Request) -> Result<Option<&'static Command>, Bar> {
         let (state, refuse) =
             (&*self.state, |why: fn(&Name) -> String| Err(Bar::Refused(why(self.group))));
-        let (mut writes, mut is_served) = (false, true);
+        let (mut writes, mut is_served, mut last) = (false, true, None);
         let mut look_at = |words: &Words| {
             // The engine has the error for one that cannot be resolved.
             if let Ok(command) = Command::resolve(words) {
+                last = Some(command);
                 writes |= command.writes;
                 is_served &= command.keys(words).all(|key| state.host.serves(key));
             }
@@ -115,7 +144,7 @@ impl<'a> Execution<'a> {
             Request::Command(words) => look_at(words),
             Request::Transaction { commands, .. } => commands.iter().for_each(look_at),
             Request::Watch(keys) => is_served = keys.iter().all(|key| state.host.serves(key)),
-            Request::Order(order, epoch) => return self.check_order(*order, *epoch),
+            Request::Order(order, epoch) => return self.check_order(*order, *epoch).map(|()| None),
         }
         if state.is_halted && caller.operator.is_none() {
             return refuse(refusal::halted);
@@ -124,7 +153,7 @@ impl<'a> Execution<'a> {
         } else if writes && self.is_disk_full {
             return refuse(refusal::disk_full);
         }
-        let Some(operator) = caller.operator.filter(|_| writes) else { return Ok(()) };
+        let Some(operator) = caller.operator.filter(|_| writes) else { return Ok(last) };
         match operator.refill {
             _ if operator.era != state.era.id() => Err(Bar::OtherEra),
             _ if operator.is_outdated => refuse(refusal::outdated),
@@ -134,7 +163,7 @@ impl<'a> Execution<'a> {
             _ if state.skipped.may_differ_from_others() => refuse(refusal::halted),
             None => refuse(refusal::unnamed),
             named if named != state.epoch => refuse(refusal::refills_another_epoch),
-            Some(_) => Ok(()),
+            Some(_) => Ok(last),
         }
     }
 
@@ -151,11 +180,14 @@ impl<'a> Execution<'a> {
         }
     }
 
-    fn carry_out(&mut self, request: &Request) {
+    fn carry_out(&mut self, request: &Request, command: Option<&Command>) {
         let (engine, context) = (&mut self.state.engine, &self.context);
         let epoch_nonce = self.state.epoch.unwrap_or_default().nonce;
         let reply = match request {
-            Request::Command(words) => engine.execute(context, words),
+            Request::Command(words) => match command {
+                Some(command) => engine.execute_resolved(context, command, words),
+                None => engine.execute(context, words),
+            },
             Request::Watch(keys) => match engine.watch(context, keys) {
                 Ok(version) => &Watch { epoch_nonce, version }.to_reply(),
                 Err(error) => return self.write_error(&error.to_string()),

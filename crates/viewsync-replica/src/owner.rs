@@ -12,7 +12,7 @@ use viewsync_owners::{Apply, MAX_SPANNING_BYTES, Network, Ownership, Term};
 use viewsync_proto::{Name, Refusal, Time, Uncommitted};
 
 use crate::batch::{Answer, Batch, Replies};
-use crate::execution::{Executed, Execution};
+use crate::execution::{BRIEF, Executed, Execution};
 use crate::format::{self, Decision, Order, Record};
 use crate::group_time::{GroupTime, Moment};
 use crate::interface::Output;
@@ -21,6 +21,8 @@ use crate::state::State;
 
 /// One poll begins no more work after this long, so that the server's other tasks run.
 const TURN: Duration = Duration::from_millis(1);
+/// Only one long request makes a batch take this long.
+const LONG_BATCH: Duration = Duration::from_millis(20);
 /// A round of this size is full: it takes no more, and waits for no earlier one.
 const ROUND_BYTES: usize = 128 << 10;
 const MOST_FULL_ROUNDS: usize = 32;
@@ -96,6 +98,8 @@ pub struct Owner {
     has_settled_a_round: bool,
     /// Until then it changes nothing, and refuses writes.
     disk_full_until: Time,
+    /// Until then it puts off every request that is not brief.
+    brief_until: Time,
     next_round_at: Time,
     next_sweep_at: Time,
 }
@@ -119,6 +123,7 @@ impl Owner {
             must_catch_up,
             has_settled_a_round: false,
             disk_full_until,
+            brief_until: Time::default(),
             next_round_at,
             next_sweep_at,
         }
@@ -254,13 +259,7 @@ impl Owner {
             // Otherwise it waits for a round too, since an earlier owner's decision may not yet be at every member.
             Fate::Happened(replies) => replies.clone(),
             Fate::DidNotHappen => {
-                let Executed { replies, lasting, order } = Execution::new(
-                    turn.state,
-                    turn.group,
-                    context,
-                    turn.now.steady() < self.disk_full_until,
-                )
-                .run(&batch.runs);
+                let Executed { replies, lasting, order, .. } = self.execute(turn, context, batch);
                 if let Some(lasting) = lasting {
                     let used = turn.state.engine.unsealed_bytes() + self.open.record_bytes;
                     let fits = used + 3 * OVERHEAD_BYTES + lasting.size() <= MAX_SPANNING_BYTES;
@@ -274,6 +273,22 @@ impl Owner {
         };
         self.open.reply_bytes += replies.size();
         self.open.held.push(Held { token, session, number, replies });
+    }
+
+    /// While one request runs, nothing else moves on this server, and an answer takes many moves. So a long one is
+    /// followed by half as long for brief ones alone.
+    fn execute(&mut self, turn: &mut Turn, mut context: Context, batch: &Batch) -> Executed {
+        let now = turn.now.steady();
+        if now < self.brief_until {
+            context.time_limit = BRIEF;
+        }
+        let is_disk_full = now < self.disk_full_until;
+        let executed =
+            Execution::new(turn.state, turn.group, context, is_disk_full).run(&batch.runs);
+        if executed.took >= LONG_BATCH {
+            self.brief_until = now + executed.took + executed.took.min(context.time_limit) / 2;
+        }
+        executed
     }
 
     /// Whether an attempt may be acted on: not if its router has since made a later one.

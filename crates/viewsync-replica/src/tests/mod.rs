@@ -8,7 +8,7 @@ mod views;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -72,11 +72,16 @@ impl Network for Wire {
     }
 }
 
-struct Timeless;
+/// Each reading is later than the last by its step, which is zero unless a test sets it.
+#[derive(Default)]
+struct Stopwatch {
+    step_us: AtomicU64,
+    now_us: AtomicU64,
+}
 
-impl Surroundings for Timeless {
+impl Surroundings for Stopwatch {
     fn stopwatch(&self) -> Duration {
-        Duration::ZERO
+        Duration::from_micros(self.now_us.fetch_add(self.step_us.load(Relaxed), Relaxed))
     }
 
     fn subscribers(&self, _: &[u8], _: bool) -> usize {
@@ -117,6 +122,7 @@ struct Group {
     /// How many of the broadcasts each has been given.
     delivered: [usize; 3],
     now: Moment,
+    stopwatch: Arc<Stopwatch>,
     tokens: u64,
     answers: BTreeMap<u64, Answer>,
     /// How many decisions each has told its router of.
@@ -126,8 +132,9 @@ struct Group {
 impl Group {
     fn new() -> Group {
         let now = Moment { wall_us: 1_800_000_000_000_000, steady_us: 1 };
+        let stopwatch = Arc::<Stopwatch>::default();
         let replica = |&server: &usize| {
-            let (server, surroundings) = (name(server), Arc::new(Timeless));
+            let (server, surroundings) = (name(server), stopwatch.clone());
             Replica::new(
                 Config { server, group: group(), seed: 1, read_settings, surroundings },
                 64 << 20,
@@ -138,7 +145,8 @@ impl Group {
         let (replicas, view) =
             (ALL.iter().map(replica).collect(), View::clone(&view_like(&template(), id, 3)));
         let (wire, delivered, tokens, answers, changes) = Default::default();
-        let mut group = Group { replicas, wire, view, delivered, now, tokens, answers, changes };
+        let mut group =
+            Group { replicas, wire, view, delivered, now, stopwatch, tokens, answers, changes };
         group.agree_on("64");
         group
     }

@@ -231,3 +231,19 @@ fn with_a_full_disk_writes_are_refused_with_no_effect_and_reads_go_on() {
     group.wait_ms(250);
     assert_eq!(group.ask(run("INCR n; GET hold")), ":1 $-1");
 }
+
+#[test]
+fn after_a_long_request_another_is_put_off_with_no_effect_and_brief_ones_pass_it() {
+    let mut group = Group::new();
+    group.stopwatch.step_us.store(100, Relaxed);
+    let runaway = encoded(|out| {
+        request::command(out, &["INCR", "n"]);
+        request::command(out, &["EVAL", "redis.call('INCR', 'n') while true do end", "0"]);
+        request::command(out, &["INCR", "n"]);
+    });
+    let both = |group: &Group| group.batch([runaway.clone(), run("GET n")]);
+    assert!(group.send(&both(&group)).starts_with(":1 -ERR request takes too long"));
+    assert_eq!(group.send(&both(&group)), ":2|$1 2");
+    group.wait_ms(150);
+    assert!(group.send(&both(&group)).starts_with(":3 -ERR request takes too long"));
+}
