@@ -79,6 +79,12 @@ fn a_group_that_crashes_whole_comes_back_by_itself_from_its_checkpoints_and_logs
         for seats in [0, 600, 30] {
             sale.sell(1, seats);
             if seats > 500 {
+                // Only what is overwritten brings one about.
+                let mut client = sale.fleet.client(1);
+                for seat in 0..sale.sold {
+                    let again = format!("SET seat:{seat} {} XX", Sale::buyer(seat));
+                    eventually("a write", || client.say(&again) == "OK");
+                }
                 eventually("a checkpoint", || sale.row(0).disk.unwrap().checkpoints > 0);
             }
             sale.crash();

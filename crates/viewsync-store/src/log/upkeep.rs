@@ -69,7 +69,7 @@ impl Upkeep {
     pub fn make_room(&mut self, room: Room) -> io::Result<()> {
         self.shared.check()?;
         let reserved = self.reserve(room.checkpoint_bytes).or_else(|_| {
-            self.remove_spares()?;
+            self.remove_spares(u64::MAX)?;
             self.reserve(room.checkpoint_bytes)
         });
         self.shared.has_room_for_checkpoint.store(reserved.is_ok(), SeqCst);
@@ -85,6 +85,15 @@ impl Upkeep {
             self.shared.segments_end.store(end, SeqCst);
         }
         added
+    }
+
+    /// Deletes some of the spare segments, if they take more than this. Returns whether it is worth calling again.
+    pub fn trim_spares(&mut self, most_bytes: u64) -> io::Result<bool> {
+        let segment_bytes = self.shared.layout.segment_bytes;
+        let spares = self.segments.range(..self.shared.layout.segment_of(self.start.from)).count();
+        let extra = (spares as u64).saturating_sub(most_bytes.div_ceil(segment_bytes));
+        let at_once = FREED_AT_ONCE_BYTES.div_ceil(segment_bytes);
+        self.remove_spares(extra.min(at_once)).map(|()| extra > at_once)
     }
 
     /// Begins a checkpoint, in place of any that is unfinished. It will stand for all that came before `from`.
@@ -118,7 +127,7 @@ impl Upkeep {
     pub fn finish_checkpoint(&mut self) -> io::Result<()> {
         let (start, draft) = self.take_checkpoint()?;
         // They have not been needed since the last checkpoint.
-        self.remove_spares()?;
+        self.remove_spares(u64::MAX)?;
         let (files, is_large) = (&self.shared.files, draft.written_bytes() > FREED_AT_ONCE_BYTES);
         let old = is_large.then(|| files.dir.edit(&files.name(CHECKPOINT)));
         draft.finish_as(CHECKPOINT)?;
@@ -160,8 +169,9 @@ impl Upkeep {
         self.segments.pop_first().map(segment_kind)
     }
 
-    fn remove_spares(&mut self) -> io::Result<()> {
-        while let Some(kind) = self.take_spare() {
+    fn remove_spares(&mut self, most: u64) -> io::Result<()> {
+        for _ in 0..most {
+            let Some(kind) = self.take_spare() else { break };
             self.shared.files.dir.remove(&self.shared.files.name(&kind))?;
         }
         Ok(())

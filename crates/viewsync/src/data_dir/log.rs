@@ -151,7 +151,13 @@ impl GroupLog {
 
     /// Takes the room that the log will soon need.
     pub fn tend(&self) {
-        let Some(upkeep) = &mut *lock(&self.upkeep) else { return };
+        while lock(&self.upkeep).as_mut().is_some_and(|it| self.tend_once(it)) {}
+    }
+
+    /// Returns whether there are more spare segments to delete. Until they are gone, they are the next checkpoint's room.
+    fn tend_once(&self, upkeep: &mut Upkeep) -> bool {
+        let most_spare_bytes = lock(&self.books).sizes.most_spare_bytes();
+        let has_spares = upkeep.trim_spares(most_spare_bytes).unwrap_or(false);
         let mut books = lock(&self.books);
         books.sizes.set_replay_bytes(upkeep.replay_bytes());
         let mut least = books.sizes.least_room();
@@ -161,7 +167,7 @@ impl GroupLog {
             checkpoint_bytes: least.checkpoint_bytes + least.log_bytes,
             log_bytes: if is_low { 2 * least.log_bytes } else { least.log_bytes },
         };
-        if books.checkpoint.is_some() {
+        if books.checkpoint.is_some() || has_spares {
             (least.checkpoint_bytes, ample.checkpoint_bytes) = (0, 0);
         }
         drop(books);
@@ -173,6 +179,7 @@ impl GroupLog {
         self.set_shortage(shortage.as_ref());
         let totals = &mut lock(&self.meter).totals;
         (totals.used_bytes, totals.free_bytes) = (used_bytes, free_bytes);
+        has_spares
     }
 
     fn set_shortage(&self, error: Option<&io::Error>) {

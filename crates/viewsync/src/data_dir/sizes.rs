@@ -47,15 +47,24 @@ impl Sizes {
     pub fn is_checkpoint_due(self, snapshot_bytes: u64) -> bool {
         let state_bytes = snapshot_bytes
             .clamp(self.checkpoint_bytes, self.checkpoint_bytes + self.appended_bytes);
-        let [least, most] = SMALL_LOG_BYTES;
-        let limit = (8 * state_bytes).clamp(least, most).max(state_bytes / 5 * 3);
         self.replay_bytes.max(self.appended_bytes) + self.appended_bytes
-            >= limit + 2 * (state_bytes - self.checkpoint_bytes)
+            >= self.most_waste_bytes(state_bytes) + 2 * (state_bytes - self.checkpoint_bytes)
+    }
+
+    /// What a log that only overwrites the state needs, until its next checkpoint.
+    pub fn most_spare_bytes(self) -> u64 {
+        self.most_waste_bytes(self.checkpoint_bytes) / 2 + 2 * self.ahead_bytes()
     }
 
     /// Whether a checkpoint would free a segment.
     pub fn has_slack(self) -> bool {
         self.replay_bytes >= 2 * u64::from(SEGMENT_BYTES)
+    }
+
+    /// What the disk may hold beyond two copies of the state.
+    fn most_waste_bytes(self, state_bytes: u64) -> u64 {
+        let [least, most] = SMALL_LOG_BYTES;
+        (8 * self.checkpoint_bytes).clamp(least, most).max(state_bytes / 5 * 3)
     }
 }
 
