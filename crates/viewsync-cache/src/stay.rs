@@ -180,3 +180,23 @@ async fn write_snapshot(
         parts = rest;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::metrics::Metrics;
+
+    #[tokio::test]
+    async fn a_group_that_a_reload_has_just_taken_away_does_not_end_the_server() {
+        let port = viewsync_ops::free_ports(2).unwrap();
+        let [a, b] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
+        let fleet = viewsync::Fleet::builder("test").server("a", a).server("b", b);
+        let server =
+            Server::start(fleet.group("moved", ["b"]).build().unwrap(), "a").await.unwrap();
+        for group in ["moved", "deleted"].map(|it| it.parse().unwrap()) {
+            let stay =
+                Stay::join(&server, &group, Arc::new(|_, _| 0), Metrics::default().group(&group));
+            assert!(matches!(stay, Ok(None)), "{group}");
+        }
+    }
+}

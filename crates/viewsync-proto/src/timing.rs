@@ -583,6 +583,30 @@ mod tests {
         assert!(total <= PROMISED, "{total:?}");
     }
 
+    /// A CPU quota stops a server for up to a tenth of a second at a time, of which only so much counts.
+    #[test]
+    fn a_throttled_majority_finds_a_member_silent_within_the_five_seconds() {
+        let (timing, stall) = (Timing::default(), Duration::from_millis(100));
+        for lateness in (0..=100).map(Duration::from_millis) {
+            let timeout = timing.timeout(lateness, lateness);
+            let counted = (timeout / 4).min(LONGEST_COUNTED_STALL).min(stall);
+            let waits = timing.ring_interval(Duration::ZERO)
+                + timing.overdue_after(timeout)
+                + timeout
+                + timing.beat;
+            let total = (waits + flush(timing)).mul_f64(stall.div_duration_f64(counted));
+            assert!(total <= PROMISED, "{total:?} at a timeout of {timeout:?}");
+        }
+    }
+
+    /// Each new connection passes a few small packets, and may be left alone for a respite.
+    #[test]
+    fn a_member_that_passes_no_data_is_dropped_within_the_five_seconds() {
+        let timing = Timing::default();
+        let total = LONGEST_RESPITE + detection(timing) + flush(timing);
+        assert!(total <= PROMISED, "{total:?}");
+    }
+
     #[test]
     fn a_healed_cut_brings_a_view_within_the_five_seconds() {
         let timing = Timing::default();

@@ -219,3 +219,6 @@ fn a_command_that_has_waited_in_the_socket_for_a_silent_group_does_not_wait_in_f
     it.say("SET seat ann\n");
     assert!(it.heard().starts_with("-CLUSTERDOWN"));
 }
+
+/// Backlogs, and other servers that ask or say too much.
+mod limits;

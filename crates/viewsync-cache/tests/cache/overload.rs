@@ -164,6 +164,7 @@ fn a_server_that_hardly_runs_refuses_nothing_if_the_fleet_is_well() {
     let fleet = Fleet::start(9, &groups.collect::<String>());
     let (mut client, reads) = (fleet.client(8), || (0..8).map(|group| format!("GET {group}:a")));
     eventually("every group to be served", || client.pipeline(reads()) == ["nil"; 8]);
+    client.transcript("CLIENT DEADLINE 1 => OK");
     let (stop, began) = (AtomicBool::new(false), Instant::now());
     std::thread::scope(|scope| {
         let _stop = StopOnDrop(&stop);
@@ -237,4 +238,15 @@ fn a_backlog_is_refused_only_beyond_a_deadline_and_what_is_refused_has_no_effect
         assert!(served.iter().zip(1..).all(|(reply, count)| *reply == format!(":{count}")));
         fleet.client(1).transcript(&format!("GET n => {}", served.len()));
     }
+}
+
+/// Its replies fill the socket, and stay there for longer than its deadline.
+#[test]
+fn a_client_that_is_slow_to_read_is_not_refused() {
+    let fleet = Fleet::start(1, "groups.g.roster = ['s0']");
+    let (mut client, value) = (fleet.client(0), "v".repeat(4000));
+    client.transcript(&format!("SET seat {value} => OK \n CLIENT DEADLINE 3000 => OK"));
+    client.0.send_packed_command("GET seat\n".repeat(10_000).as_bytes()).unwrap();
+    std::thread::sleep(Duration::from_secs(4));
+    (0..10_000).for_each(|number| assert!(client.hear() == value, "{number}"));
 }

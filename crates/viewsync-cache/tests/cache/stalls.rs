@@ -109,6 +109,7 @@ fn large_writes_for_a_stuck_group_hold_up_none_for_another() {
     std::thread::sleep(Duration::from_millis(300));
 
     (0..3).for_each(|_| bystander.transcript(&format!("SET other:0 {value} => OK")));
+    assert_eq!(bystander.say(&format!("MGET{}", " other:1".repeat(800))), ["nil"; 800].join(","));
     let metrics = fleet.get(3, "/metrics");
     let error = metrics.lines().find(|it| it.contains("errors_total{") && !it.ends_with(" 0"));
     assert_eq!(error, None, "it waited until the stuck group's writes ran out of time");

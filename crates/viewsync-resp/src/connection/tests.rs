@@ -83,6 +83,20 @@ async fn a_storm_of_strangers_from_one_address_displaces_only_itself() {
 }
 
 #[tokio::test]
+async fn a_storm_beyond_the_default_number_of_places_displaces_only_itself() {
+    let sources: [fn(u64) -> String; 2] = [|_| "192.0.2.2".into(), |id| format!("2001:db8::{id}")];
+    for source in sources {
+        let admission = Arc::new(Admission::new(Limits::default(), Gate::new(with_token())));
+        let early = connect(&admission, 0, "192.0.2.1");
+        let mut storm = Vec::from_iter((1..3000).map(|id| connect(&admission, id, &source(id))));
+        for displaced in storm.drain(..3000 - 2048) {
+            assert_eq!(authenticate(displaced).await, "");
+        }
+        assert_eq!(authenticate(early).await, "+OK\r\n+OK\r\n");
+    }
+}
+
+#[tokio::test]
 async fn a_rush_of_as_many_clients_as_there_are_places_displaces_none() {
     let admission = Arc::new(Admission::new(Limits::default(), Gate::new(with_token())));
     for client in Vec::from_iter((0..2048).map(|id| connect(&admission, id, "192.0.2.1"))) {
