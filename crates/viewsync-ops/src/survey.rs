@@ -171,7 +171,8 @@ impl Survey {
     pub(crate) fn awaited_after_a_stop(&self, group: &Name) -> BTreeSet<&Name> {
         let holders = self.statuses(group).filter(|(_, it)| it.saved_at_ms.is_some());
         let waits = holders.flat_map(|(_, it)| &it.waiting_for);
-        waits.filter(|wait| wait.why == Why::Silent).map(|wait| &wait.server).collect()
+        let awaited = waits.filter(|wait| matches!(wait.why, Why::Silent | Why::BrokenDisk));
+        awaited.map(|wait| &wait.server).collect()
     }
 
     /// What an order might start this group with: a configuration for each `app` table in a file or a note.

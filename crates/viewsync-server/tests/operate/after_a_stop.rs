@@ -89,11 +89,16 @@ fn status_blames_the_disk_of_a_server_that_cannot_resume_and_does_not_call_it_si
     std::fs::create_dir_all(cluster.path("data-c/g.spent/in-the-way")).unwrap();
     cluster.start_all("bcd");
     cluster.start('a');
-    eventually("status blames the disk alone", || {
+    let blames_the_disk_alone = || {
         let text = cluster.run("status").text;
-        (text.contains("waiting for c (broken_disk): g") && !text.contains("c (silent)"))
-            .then_some(())
+        text.contains("waiting for c (broken_disk): g") && !text.contains("c (silent)")
+    };
+    eventually("status blames the disk alone", || blames_the_disk_alone().then_some(()));
+    // It must last, and not only be so while the others start.
+    eventually("c has tried again", || {
+        cluster.log('c').matches("cannot use the file").nth(1).map(drop)
     });
+    assert!(blames_the_disk_alone());
 }
 
 #[test]
