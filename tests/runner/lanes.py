@@ -17,6 +17,7 @@ class Lane:
     command: list[str]
     cores: int = 2
     minutes: float = 1  # a rough length, so that the longest lanes can start first
+    crowd: int = 1  # how many Rust tests run at once for each core
     needs: list[str] = field(default_factory=list)  # Debian packages
     folder: Path = Path()
     env: dict[str, str] = field(default_factory=dict)
@@ -25,11 +26,16 @@ class Lane:
 DOC_TESTS = Lane("rust/doc", ["cargo", "test", "--workspace", "--locked", "--doc", "--no-fail-fast"])
 
 
+def _header(path: Path) -> dict[str, str]:
+    """docs/testing.md explains it."""
+    return dict(re.findall(r"^(?:#|//) (needs|cores|minutes|parts|crowd):(.*)$", path.read_text(), re.MULTILINE))
+
+
 def of_script(path: Path) -> list[Lane]:
-    """One lane, or one for each of its parts. docs/testing.md explains the header."""
-    header = dict(re.findall(r"^# (needs|cores|minutes|parts):(.*)$", path.read_text(), re.MULTILINE))
+    """One lane, or one for each of its parts."""
+    header = _header(path)
     cores, minutes = int(header.get("cores", Lane.cores)), float(header.get("minutes", Lane.minutes))
-    whole = Lane(str(path), [str(path)], cores, minutes, header.get("needs", "").split())
+    whole = Lane(str(path), [str(path)], cores, minutes, needs=header.get("needs", "").split())
     if "parts" not in header:
         return [whole]
     parts = int(header["parts"])
@@ -51,5 +57,8 @@ def test_binaries() -> list[Lane]:
             count = subprocess.check_output([binary, "--list"], text=True).count(": test\n")
             cores, minutes = (6, 3) if "test" in target["kind"] and count >= MANY_TESTS else (4, 0.5)
             env = {"CARGO_MANIFEST_DIR": str(crate)}
-            lanes.append(Lane(name, [binary], cores, minutes, folder=crate, env=env))
+            header = _header(Path(target["src_path"]))
+            cores, minutes = int(header.get("cores", cores)), float(header.get("minutes", minutes))
+            crowd = int(header.get("crowd", Lane.crowd))
+            lanes.append(Lane(name, [binary], cores, minutes, crowd, folder=crate, env=env))
     return lanes

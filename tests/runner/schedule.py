@@ -36,7 +36,7 @@ def _start(lane: Lane, cores: list[int]) -> Run:
         process = subprocess.Popen(
             ["taskset", "--cpu-list", ",".join(map(str, cores)), *lane.command],
             cwd=lane.folder,
-            env=os.environ | lane.env,
+            env={"RUST_TEST_THREADS": str(lane.crowd * len(cores))} | os.environ | lane.env,
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=subprocess.STDOUT,

@@ -1,4 +1,5 @@
 //! A slice of the seeded runs, and the properties that make a failing seed worth having.
+// minutes: 5
 
 use viewsync_sim::{Campaign, Options, hunted_marks, run};
 

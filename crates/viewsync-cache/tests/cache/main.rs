@@ -1,5 +1,6 @@
 //! The cache as real processes on loopback, through a stock client. Cuts need a network of their
 //! own, and are in `viewsync-onsale`.
+// crowd: 2
 
 mod backups;
 mod blocked_io;

@@ -1,4 +1,6 @@
 //! What an operator does, done to real processes with the real commands.
+// cores: 4
+// crowd: 3
 
 mod after_a_stop;
 mod application;

@@ -1,4 +1,5 @@
 //! The sidecar as its clients see it, on real processes.
+// crowd: 2
 
 mod channels;
 mod client;
