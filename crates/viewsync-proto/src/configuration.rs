@@ -8,6 +8,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use crate::format::Format;
 use crate::name::Name;
 use crate::settings::Delivery;
 use crate::timing;
@@ -39,6 +40,10 @@ pub struct Configuration {
     #[serde(default)]
     #[cbor(n(4), default)]
     pub durable: bool,
+    /// What its members may broadcast and store. It rises only in a view that has the whole roster, and never falls.
+    #[serde(default)]
+    #[cbor(n(5), default)]
+    pub format: Format,
 }
 
 impl Configuration {
@@ -54,6 +59,7 @@ impl Configuration {
             evict_after: Self::EVICT_AFTER,
             app,
             durable,
+            format: Format::FIRST,
         };
         empty.with_roster(roster)
     }
@@ -64,6 +70,11 @@ impl Configuration {
         roster.sort();
         roster.dedup();
         Configuration { roster, app: self.app.clone(), ..*self }
+    }
+
+    /// The same, unless its format is older than this one.
+    pub(crate) fn with_at_least(&self, format: Format) -> Configuration {
+        Configuration { format: self.format.max(format), ..self.clone() }
     }
 
     /// Whether the roster lists this server.

@@ -6,6 +6,7 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::configuration::{Configuration, Identity};
+use crate::format::Format;
 use crate::name::Name;
 use crate::view::{Member, View, ViewId};
 
@@ -84,6 +85,8 @@ pub enum Need {
     File,
     /// It has a state, and no room to hold the primary's snapshot beside that. It needs a data directory with room.
     Room,
+    /// The group has taken up a format that this server's build lacks.
+    Upgrade,
 }
 
 /// What a server is doing in a group.
@@ -241,6 +244,9 @@ pub struct PeerStatus {
     pub server: Name,
     /// Whether there is a connection on which it answers.
     pub connected: bool,
+    /// The newest format that both ends of the connection have.
+    #[serde(default)]
+    pub format: Option<Format>,
     /// The server that relays that connection, if the direct path is dead or slow.
     #[serde(default)]
     pub via: Option<Name>,

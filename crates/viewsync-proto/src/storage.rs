@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use crate::configuration::Note;
+use crate::format::Format;
 use crate::group::{Head, Record};
 use crate::name::Name;
 use crate::view::Member;
@@ -64,8 +65,26 @@ pub enum Unsaved {
 
 /// A record of a saved file that this build cannot use.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("a saved record cannot be used: {0}")]
-pub struct BadRecord(pub(crate) String);
+pub enum BadRecord {
+    /// No build can, so its file may be set aside.
+    #[error("a saved record cannot be used: {0}")]
+    Useless(String),
+    /// A later build wrote it, and can read it. Its file must stay as it is.
+    #[error("{0}")]
+    OfLaterBuild(String),
+}
+
+impl BadRecord {
+    /// Refuses what is stored in a format that this build lacks.
+    pub fn check(format: Format) -> Result<(), BadRecord> {
+        if format.is_beyond_this_build() {
+            let why =
+                format!("it has format {format}, and this build's newest is {}", Format::NEWEST);
+            return Err(BadRecord::OfLaterBuild(why));
+        }
+        Ok(())
+    }
+}
 
 /// What a node needs to know of a log at its start. Finding that is slow, and needs no node.
 #[derive(Debug, Clone)]
@@ -86,6 +105,6 @@ impl LogSummary {
         let is_sound = head.view.is_well_formed();
         is_sound
             .then_some(LogSummary(head))
-            .ok_or_else(|| BadRecord("its view is impossible".into()))
+            .ok_or_else(|| BadRecord::Useless("its view is impossible".into()))
     }
 }

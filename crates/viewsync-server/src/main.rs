@@ -9,7 +9,7 @@ use clap::{Parser, Subcommand};
 
 /// View-synchronous group communication: a sidecar for any language, and the tools to operate it.
 #[derive(Parser)]
-#[command(name = "viewsync", version)]
+#[command(name = "viewsync", version = viewsync::BUILD)]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -70,6 +70,22 @@ pub enum Error {
          for good, empty it"
     )]
     ForeignDataDir(std::path::PathBuf, Name),
+    /// This build cannot read the group's files, and has left them as they are.
+    #[error(
+        "the files of group {group} in {dir} are from a later build ({why}), and are unchanged: start \
+         that build again. A group that has taken up a format cannot go back"
+    )]
+    FilesOfLaterBuild {
+        /// Whose files they are.
+        group: Name,
+        /// The data directory.
+        dir: std::path::PathBuf,
+        /// What shows it.
+        why: String,
+    },
+    /// The fleet asks for an older format than this group has.
+    #[error("group {0} has taken up format {1}, and cannot go back: set `format = {1}`")]
+    FormatCannotFall(Name, viewsync_proto::Format),
     /// The file may be the group's only copy, and may be readable later, so a server must not start without it.
     #[error(
         "cannot read the saved state of group {group} in {dir} ({error}): mend that or, to start \

@@ -249,6 +249,7 @@ impl GroupOverview {
                 .or_else(|| Some(Remedy::mend_links(&overview.waiting_for))),
             _ => Remedy::discard_leftovers(group, leftovers.into_iter().map(|(server, _)| server))
                 .or_else(|| Remedy::hand_out_the_roster(group, &overview.roster, survey))
+                .or_else(|| Remedy::upgrade(group, survey))
                 .or_else(|| Remedy::make_room(group, survey)),
         };
         if let Some(remedy) = Remedy::end_contest(group, newest, survey) {

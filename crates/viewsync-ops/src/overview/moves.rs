@@ -53,6 +53,11 @@ pub fn differences(from: &Configuration, to: &Configuration) -> Vec<String> {
         let (old, new) = (from.evict_after.as_millis(), to.evict_after.as_millis());
         changes.push(format!("change evict_after_ms from {old} to {new}"));
     }
+    if from.format < to.format {
+        changes.push(format!("take up format {}, for good", to.format));
+    } else if from.format > to.format {
+        changes.push(format!("go back from format {}, which no group can", from.format));
+    }
     if from.durable != to.durable {
         changes.push(format!("change durable from {} to {}", from.durable, to.durable));
     }

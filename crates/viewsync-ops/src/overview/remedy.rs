@@ -182,6 +182,15 @@ impl Remedy {
         Some(Remedy { advice, command: None, risk: None })
     }
 
+    pub(super) fn upgrade(group: &Name, survey: &Survey) -> Option<Remedy> {
+        let old = survey.statuses(group).filter(|(_, it)| it.needs == Some(Need::Upgrade));
+        let old = Some(few(old.map(|(server, _)| server), 8)).filter(|it| !it.is_empty())?;
+        let advice = format!(
+            "It has a newer format than the build at {old}, so they stay out. Upgrade them."
+        );
+        Some(Remedy { advice, command: None, risk: None })
+    }
+
     /// For servers that keep their state, and stay out, until they can hold a whole snapshot beside it.
     pub(super) fn make_room(group: &Name, survey: &Survey) -> Option<Remedy> {
         let full = survey.statuses(group).filter(|(_, it)| it.needs == Some(Need::Room));

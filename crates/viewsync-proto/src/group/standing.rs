@@ -206,6 +206,7 @@ impl Group {
             waiting_for.append(&mut more);
             let has_no_room = self.stash.rests_until().and(self.recovery.live_primary()).is_some();
             needs = need.or((has_no_room || cx.is_disk_full()).then_some(Need::Room));
+            needs = self.is_outdated.then_some(Need::Upgrade).or(needs);
         }
         let view = self.history.newest().filter(|_| !matches!(phase, Phase::Seeking | Phase::Left));
         let on_disk = cx.saved_head().filter(|_| self.app.inbox.state().is_none());

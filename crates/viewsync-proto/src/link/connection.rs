@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use crate::format::Format;
 use crate::name::Name;
 use crate::time::Uptime;
 use crate::wire::{Deframer, FRAME_TARGET_BYTES, Frame, GroupKey, Hello, probe_bytes};
@@ -48,6 +49,8 @@ pub(super) struct Connection {
     /// The server that relays it.
     pub via: Option<Name>,
     pub generation: u64,
+    /// The newest that both ends have, once the peer's hello has come.
+    pub format: Format,
     /// The caller's hello, while it is unproven.
     pub hello: Option<Hello>,
     /// When our hello was sent, until the peer has shown that it has read it.

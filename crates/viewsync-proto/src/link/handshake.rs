@@ -104,6 +104,7 @@ impl Links {
             dialled: stage == Stage::Dialling,
             via: None,
             generation: 0,
+            format: Default::default(),
             hello: None,
             greeted_at: None,
             deadline,
@@ -152,7 +153,10 @@ impl Links {
     pub(super) fn handle_hello(&mut self, now: Uptime, id: ConnectionId, body: &[u8]) {
         let Some(connection) = self.connections.get(&id) else { return };
         let (dialled, expected) = (connection.dialled, connection.peer.clone());
-        let hello = Hello::decode(body);
+        let hello = Hello::decode(body).map(|(hello, format)| {
+            self.connections.entry(id).and_modify(|it| it.format = format);
+            hello
+        });
         if hello.is_err() && Hello::is_one(body) && !dialled {
             self.note_turned_away(now, expected.clone());
         }

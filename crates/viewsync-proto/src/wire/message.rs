@@ -1,6 +1,6 @@
 //! The messages of the group protocol, but for those of [`recovery`](super::recovery).
 //!
-//! Any of them may be lost or repeated. Variants are numbered by their order, so new ones go last.
+//! Any of them may be lost or repeated. They are [tagged](crate::tagged).
 
 use std::sync::Arc;
 
@@ -9,6 +9,7 @@ use minicbor::{Decode, Encode};
 use super::data::{Data, ShareRequest};
 use super::recovery::Recovery;
 use crate::configuration::Configuration;
+use crate::format::Format;
 use crate::name::Name;
 use crate::ranks::{Rank, Ranks};
 use crate::status::Change;
@@ -24,6 +25,23 @@ pub(crate) enum Message {
     /// With the group's identity, if the author knows it, to show that it is no stranger.
     #[n(2)]
     Recovery(#[n(0)] Recovery),
+}
+
+impl Message {
+    /// The newest format that it shows the group to have, or to be about to. What a file asks for does not count.
+    pub fn group_format(&self) -> Option<Format> {
+        let proposal = match self {
+            Message::InView(_, InView::Accept(_, proposal) | InView::Decided(proposal)) => proposal,
+            Message::InView(_, InView::Promise(_, promise)) => &promise.accepted.as_ref()?.1,
+            Message::Recovery(
+                Recovery::Standing(standing) | Recovery::Promise { standing, .. },
+            ) => {
+                return standing.notes().map(|note| note.configuration.format).max();
+            }
+            _ => return None,
+        };
+        Some(proposal.next.configuration.format)
+    }
 }
 
 /// Between the members of one view.

@@ -16,6 +16,7 @@ use super::spec::{Auth, Plaintext, Settings};
 #[must_use]
 pub struct FleetBuilder {
     cluster: String,
+    format: crate::Format,
     // `FleetFile` and the types of its fields say what each switch gains, and why it is off.
     insecure: bool,
     auto_init: bool,
@@ -133,10 +134,16 @@ impl FleetBuilder {
         FleetBuilder { insecure, ..self }
     }
 
+    /// Sets [`Fleet::format`].
+    pub fn format(self, format: crate::Format) -> Self {
+        FleetBuilder { format, ..self }
+    }
+
     /// Checks the description.
     pub fn build(self) -> Result<Fleet, ConfigError> {
         let mut file = FleetFile {
             cluster: name_at(&["cluster"], &self.cluster)?,
+            format: self.format,
             insecure: self.insecure,
             auto_init: self.auto_init,
             settings: self.settings,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use viewsync_proto::{MAX_APP_BYTES, MAX_MEMBERS};
+use viewsync_proto::{Format, MAX_APP_BYTES, MAX_MEMBERS};
 
 use super::error::ConfigError;
 use super::file::FleetFile;
@@ -14,10 +14,25 @@ const EVICT_AFTER_MS: RangeInclusive<u64> = 10..=3_600_000;
 const GROUP_BUDGET_MIB: RangeInclusive<u64> = 1..=1 << 20;
 
 pub(super) fn check(file: &FleetFile) -> Result<(), ConfigError> {
+    check_format(file.format)?;
     check_settings(file)?;
     check_paths(file)?;
     check_servers(file)?;
     check_groups(file)
+}
+
+fn check_format(format: Format) -> Result<(), ConfigError> {
+    let problem = if format.is_beyond_this_build() {
+        format!(
+            "this build's newest is {}: upgrade every server before you set {format}",
+            Format::NEWEST
+        )
+    } else if format < Format::FIRST {
+        format!("the first is {}, so there is no {format}", Format::FIRST)
+    } else {
+        return Ok(());
+    };
+    Err(ConfigError::at(&["format"], problem))
 }
 
 fn check_settings(file: &FleetFile) -> Result<(), ConfigError> {

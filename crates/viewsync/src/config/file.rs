@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use viewsync_proto::{Delivery, Name};
+use viewsync_proto::{Delivery, Format, Name};
 
 use super::spec::{Auth, GroupSpec, Plaintext, ServerSpec, Settings};
 
@@ -13,6 +13,8 @@ use super::spec::{Auth, GroupSpec, Plaintext, ServerSpec, Settings};
 #[serde(deny_unknown_fields)]
 pub(super) struct FleetFile {
     pub cluster: Name,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub format: Format,
     // Gains: ports off the loopback address open with no certificates or tokens. Doing without TLS
     // saved about 8% of the CPU in a group of 40; what tokens cost was not measured. Off because
     // whoever reaches such a port can read and change everything. Turn it on only for a trial on a

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use tracing::{info, warn};
-use viewsync_proto::{Name, Note, SavedNote};
+use viewsync_proto::{BadRecord, Format, Name, Note, SavedNote};
 use viewsync_store::RealDir;
 
 use super::lock;
@@ -42,6 +42,13 @@ impl Notes {
     pub fn all(&self) -> io::Result<BTreeMap<Name, SavedNote>> {
         let groups = self.files()?.into_iter().map(|(group, _)| group);
         Ok(groups.map(|group| (group.clone(), self.recall(&group))).collect())
+    }
+
+    /// Whether this build has the format in a group's note, whatever else in that it can read.
+    pub fn check_format(&self, group: &Name) -> Result<(), BadRecord> {
+        let note = read_json::<serde_json::Value>(&self.path(group)).unwrap_or_default();
+        let format = note["configuration"]["format"].as_u64().and_then(|it| it.try_into().ok());
+        format.map(Format).map_or(Ok(()), BadRecord::check)
     }
 
     /// The files that some build has written, by group. Any others are the operator's own.
@@ -165,12 +172,20 @@ fn with_checksum(json: &str) -> String {
 }
 
 fn read(path: &Path) -> io::Result<Note> {
+    Some(read_json::<Note>(path)?)
+        .filter(|note| note.configuration.is_well_formed())
+        .ok_or_else(corrupt)
+}
+
+fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> io::Result<T> {
     let mut text = String::new();
     File::open(path)?.take(MAX_FILE_BYTES).read_to_string(&mut text)?;
     let json = text.lines().next().filter(|json| with_checksum(json) == text);
-    let note = json.and_then(|json| serde_json::from_str::<Note>(json).ok());
-    (note.filter(|note| note.configuration.is_well_formed()))
-        .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "the file is empty or corrupt"))
+    json.and_then(|json| serde_json::from_str(json).ok()).ok_or_else(corrupt)
+}
+
+fn corrupt() -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, "the file is empty or corrupt")
 }
 
 #[cfg(test)]

@@ -1,13 +1,13 @@
 //! Each group's saved state and log: found at the start, and then written, read and deleted as the node asks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use tokio::task::spawn_blocking;
 use tracing::{error, warn};
-use viewsync_proto::Name;
+use viewsync_proto::{BadRecord, Name};
 use viewsync_store::log::Log;
 use viewsync_store::{Dir, Found, RealDir, SavedFile};
 
@@ -51,7 +51,16 @@ impl Stores {
                 let is_noted = noted.contains(&group);
                 self.find_saved(&shared, &group, is_noted)
                     .and_then(|()| self.find_log(&shared, &server, &group, is_noted))
-                    .map_err(|error| Error::UnreadState { group, dir: dir.clone(), error })
+                    .map_err(|error| match error.kind() {
+                        ErrorKind::Unsupported if error.raw_os_error().is_none() => {
+                            Error::FilesOfLaterBuild {
+                                group,
+                                dir: dir.clone(),
+                                why: error.to_string(),
+                            }
+                        }
+                        _ => Error::UnreadState { group, dir: dir.clone(), error },
+                    })
             })
         };
         spawn_blocking(find_all).await.unwrap_or(Err(Error::Stopped))
@@ -74,7 +83,10 @@ impl Stores {
             Found::Whole { .. } if !is_noted => Some(NO_NOTE.to_owned()),
             Found::Whole { head, is_spent } => {
                 let node = &mut shared.lock().expect(NOT_STARTED).node;
-                node.know_saved(group.clone(), &head, is_spent).err().map(|it| it.to_string())
+                node.know_saved(group.clone(), &head, is_spent)
+                    .err()
+                    .map(why_set_aside)
+                    .transpose()?
             }
         };
         if let Some(why) = why {
@@ -89,7 +101,7 @@ impl Stores {
         let why = match log.summary(me)? {
             None => return log.discard(false).map(drop),
             Some(_) if !is_noted => NO_NOTE.to_owned(),
-            Some(Err(why)) => why.to_string(),
+            Some(Err(bad)) => why_set_aside(bad)?,
             Some(Ok(summary)) => {
                 shared.lock().expect(NOT_STARTED).node.know_log(group.clone(), summary);
                 return Ok(());
@@ -144,5 +156,12 @@ impl Stores {
         logs.iter()
             .filter_map(|(it, log)| Some((it.clone(), lock(&log.meter).problem()?)))
             .collect()
+    }
+}
+
+fn why_set_aside(bad: BadRecord) -> io::Result<String> {
+    match bad {
+        BadRecord::Useless(_) => Ok(bad.to_string()),
+        BadRecord::OfLaterBuild(why) => Err(io::Error::new(ErrorKind::Unsupported, why)),
     }
 }

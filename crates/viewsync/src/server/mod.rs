@@ -81,6 +81,12 @@ pub struct ServerStatus {
     pub cluster: Name,
     /// The server's name.
     pub server: Name,
+    /// Its [`BUILD`](crate::BUILD).
+    #[serde(default)]
+    pub build: String,
+    /// The newest format that its build has.
+    #[serde(default)]
+    pub newest_format: crate::Format,
     /// Whether it has been told to shut down.
     #[serde(default)]
     pub is_stopping: bool,
@@ -304,6 +310,8 @@ impl Server {
         ServerStatus {
             cluster,
             server,
+            build: crate::BUILD.to_owned(),
+            newest_format: crate::Format::NEWEST,
             is_stopping: self.is_shutting_down(),
             groups,
             peers,

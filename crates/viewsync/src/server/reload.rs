@@ -74,6 +74,10 @@ impl Server {
             return Err(Error::Unprotected(self.local_addr()));
         }
         for status in self.status().groups {
+            let format = status.configuration.as_ref().map(|it| it.format).unwrap_or_default();
+            if new.format() < format {
+                return Err(Error::FormatCannotFall(status.group, format));
+            }
             let wanted = new.group(&status.group).into_iter().flat_map(|spec| &spec.roster);
             let agreed = status.configuration.iter().flat_map(|it| &it.roster);
             if agreed.chain(wanted).collect::<BTreeSet<_>>().len() > MAX_MEMBERS {

@@ -1,6 +1,7 @@
 //! Whether a wanted configuration is approved, and the next safe step towards it. Pure arithmetic.
 //!
-//! Settings change at once. A new server enters the roster in the view change that admits it, so a
+//! Settings change at once, but for the format, which waits for the whole roster.
+//! A new server enters the roster in the view change that admits it, so a
 //! name that nobody answers to never does. Old servers go only when all the new ones have come.
 
 use std::sync::Arc;
@@ -37,7 +38,7 @@ impl Move {
         // A majority's wish is the middle one, however they are sorted.
         let mut wishes: Vec<_> = ranks.clone().map(&wish_of).collect();
         wishes.sort_by_key(|wish| {
-            wish.map(|it| (&it.roster, it.delivery, it.evict_after, &it.app, it.durable))
+            wish.map(|it| (&it.roster, it.delivery, it.evict_after, &it.app, it.durable, it.format))
         });
         wishes[wishes.len() / 2].filter(is_approved).map(|target| Move { target: target.clone() })
     }
@@ -72,7 +73,16 @@ impl Move {
     pub fn step(&self, view: &View, kept: Ranks, members: &[Member]) -> Arc<Configuration> {
         let base = if self.sheds(view, kept) { &self.target } else { &view.configuration };
         let servers = base.roster.iter().chain(members.iter().map(|member| &member.server));
-        Arc::new(self.target.with_roster(servers.cloned()))
+        let mut next = self.target.with_roster(servers.cloned());
+        // Every member that stays has asked for the target, which a build does only if it has the format.
+        let has_asked = |server| {
+            self.target.lists(server)
+                && view.rank_of_server(server).is_some_and(|it| kept.contains(it))
+        };
+        if next.format < view.configuration.format || !next.roster.iter().all(has_asked) {
+            next.format = view.configuration.format;
+        }
+        Arc::new(next)
     }
 
     /// Whether a view change would bring the target nearer even if nobody came or went.
@@ -89,6 +99,7 @@ fn staying(view: &View, target: &Configuration) -> Ranks {
 mod tests {
     use super::*;
     use crate::forced::Forced;
+    use crate::format::Format;
     use crate::view::tests::{configuration, view_of};
 
     /// Each member's wish is a roster, or empty if it is content.
@@ -125,6 +136,36 @@ mod tests {
         assert!(moving.retires(&complete, 0) && !moving.retires(&complete, 3));
         let next = moving.step(&complete, (2..6).collect(), &complete.members[2..]);
         assert_eq!(next, configuration("cxyz"), "a member that has to be kept stays on the roster");
+    }
+
+    fn with_format(roster: &str, format: u16) -> Arc<Configuration> {
+        Arc::new(Configuration {
+            format: Format(format),
+            ..Configuration::clone(&configuration(roster))
+        })
+    }
+
+    #[test]
+    fn a_format_is_taken_up_only_by_a_whole_roster_that_has_asked_for_it() {
+        let after = |members, roster, wanted, kept| {
+            let (view, target) = (view_of(members, roster), with_format(wanted, 7));
+            let moving = Move::approved(&view, |_| Some(&target)).unwrap();
+            moving.step(&view, Ranks::all(kept), &view.members[..kept]).format.0
+        };
+        assert_eq!(after("abc", "abc", "abc", 3), 7);
+        assert_eq!(after("abc", "abc", "abc", 2), 6, "c is dropped by this very change");
+        assert_eq!(after("ab", "abc", "abc", 2), 6, "c is away");
+        assert_eq!(after("abc", "abc", "ab", 3), 6, "c has yet to go, and need not have asked");
+        assert_eq!(after("ab", "abc", "ab", 2), 7);
+
+        let (view, target) = (view_of("abc", "abc"), with_format("abc", 7));
+        assert!(Move::approved(&view, |rank| (rank < 2).then_some(&target)).is_none());
+    }
+
+    #[test]
+    fn a_format_is_never_given_up() {
+        let view = View { configuration: with_format("abc", 7), ..view_of("abc", "abc") };
+        assert!(!approved(&view, &["abc"; 3]).unwrap().has_step(&view));
     }
 
     #[test]

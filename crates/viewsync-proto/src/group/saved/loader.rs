@@ -67,7 +67,7 @@ impl Loader {
         if self.is_reading
             && let Some(reply) = cx.file().take_reply()
         {
-            let records = reply.map_err(BadRecord)?;
+            let records = reply.map_err(BadRecord::Useless)?;
             (self.is_reading, self.has_read_all) = (false, records.is_empty());
             for bytes in records {
                 let record = Record::parse(&bytes)?;
@@ -77,14 +77,16 @@ impl Loader {
                     break;
                 }
                 let taken = self.take(cx, inbox, record);
-                taken.ok_or_else(|| BadRecord("it does not fit those before it".to_owned()))?;
+                taken.ok_or_else(|| {
+                    BadRecord::Useless("it does not fit those before it".to_owned())
+                })?;
             }
         }
         let batch_bytes = cx.settings().file_batch_bytes();
         let file = cx.file();
         let is_written = self.reads > 0 || file.log.is_idle() || file.log.is_failing();
         if self.has_read_all && !(self.has_snapshot && self.head.is_some()) {
-            return Err(BadRecord("the snapshot has no end".to_owned()));
+            return Err(BadRecord::Useless("the snapshot has no end".to_owned()));
         } else if !self.has_read_all && inbox.bytes() <= batch_bytes && file.is_idle() && is_written
         {
             file.read(self.reads == 0, batch_bytes);

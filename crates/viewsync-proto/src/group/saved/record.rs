@@ -134,19 +134,20 @@ fn as_stored<C, W: Write>(
 }
 
 impl Head {
-    /// Raised only by a change that an earlier build would misread.
+    /// A start looks only at a file's head. So this is raised in any file of which an earlier build would misread
+    /// some record, unless the format of `view` says so already.
     pub const VERSION: u32 = 1;
 
     pub fn parse(bytes: &[u8], server: &Name) -> Result<Head, BadRecord> {
         match Record::parse(bytes)? {
-            Record::Head(head) if head.version > Head::VERSION => {
-                Err(BadRecord(format!("version {} is that of a later build", head.version)))
-            }
+            Record::Head(head) if head.version > Head::VERSION => Err(BadRecord::OfLaterBuild(
+                format!("version {} is that of a later build", head.version),
+            )),
             Record::Head(head) if head.server != *server => {
-                Err(BadRecord(format!("it was saved by server {}", head.server)))
+                Err(BadRecord::Useless(format!("it was saved by server {}", head.server)))
             }
             Record::Head(head) if head.view.is_well_formed() => Ok(*head),
-            _ => Err(BadRecord("the file does not begin with a head".to_owned())),
+            _ => Err(BadRecord::Useless("the file does not begin with a head".to_owned())),
         }
     }
 
@@ -237,8 +238,23 @@ impl Record {
         bytes.into()
     }
 
+    /// The bytes have passed a checksum, so if they do not decode, that is not damage.
     pub fn parse(bytes: &[u8]) -> Result<Record, BadRecord> {
-        minicbor::decode(bytes).map_err(|error| BadRecord(error.to_string()))
+        let record: Record = minicbor::decode(bytes).map_err(|error| {
+            BadRecord::OfLaterBuild(format!("a record does not decode: {error}"))
+        })?;
+        record.view().map_or(Ok(()), |view| BadRecord::check(view.configuration.format))?;
+        Ok(record)
+    }
+
+    fn view(&self) -> Option<&View> {
+        Some(match self {
+            Record::Head(head) => &head.view,
+            Record::View(view) | Record::Followed(view) | Record::Entered(view, _) => view,
+            Record::Closed(decision) | Record::Decided(decision) => &decision.next,
+            Record::Member(votes) | Record::Voted(votes) => &votes.accepted.as_ref()?.1.next,
+            _ => return None,
+        })
     }
 
     /// A record of this `kind` for each, after its view where that changes.

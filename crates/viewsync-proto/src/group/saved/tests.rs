@@ -1,4 +1,4 @@
-//! The format of a saved file's records. `samples.txt` has the bytes that every later build must read.
+//! The format of the records of a saved file or a log. `samples.txt` has the bytes that every later build must read.
 
 use std::sync::Arc;
 
@@ -6,10 +6,12 @@ use bytes::Bytes;
 
 use super::*;
 use crate::forced::Forced;
+use crate::format::Format;
 use crate::group::rig::{A, B, Rig, chunk, name};
 use crate::status::Change;
+use crate::storage::BadRecord;
 use crate::view::{Epoch, View};
-use crate::wire::{Ballot, Extent, HeldState, Proposal, Span, Split, StateMark};
+use crate::wire::{Backed, Backings, Ballot, Extent, HeldState, Proposal, Span, Split, StateMark};
 
 const EPOCH: Epoch = Epoch { round: 7, nonce: 8 };
 
@@ -44,6 +46,8 @@ fn one_of_each() -> Vec<Record> {
     let ballot = Ballot { round: 4, coordinator: B, incarnation: 5 };
     let (promised, accepted) = (Some(ballot), Some((ballot, proposal.clone())));
     let (cut, given) = (Some(vec![3, 1]), vec![2, 1]);
+    let mut backings = Backings::default();
+    backings.add(Backed { epoch: EPOCH, keepers: Some(vec![name(A), name(B)]) });
     vec![
         Record::Head(Box::new(head())),
         Record::SnapshotPart(Bytes::from("seats")),
@@ -53,7 +57,7 @@ fn one_of_each() -> Vec<Record> {
         Record::Unread(B, chunk(2)),
         Record::Streams(vec![StreamMarks { discarded: 1, queued: 2, committed: 3 }]),
         Record::Chunk(B, chunk(2)),
-        Record::Closed(Box::new(proposal)),
+        Record::Closed(Box::new(proposal.clone())),
         Record::Remains(RemainsMarks {
             me: Some(A),
             cut,
@@ -64,6 +68,19 @@ fn one_of_each() -> Vec<Record> {
         Record::Installed(rig.view.id),
         Record::Member(Box::new(Votes { promised, accepted, entered_resumed: true })),
         Record::Installer,
+        Record::Learner,
+        Record::Marks(vec![(B, StreamMarks { discarded: 4, queued: 5, committed: 6 })]),
+        Record::Fed(B, 7, chunk(2)),
+        Record::Followed(rig.view.clone()),
+        Record::Voted(Box::new(Votes { promised, ..Votes::default() })),
+        Record::Decided(Box::new(proposal)),
+        Record::Entered(rig.view.clone(), true),
+        Record::GaveUp,
+        Record::Break,
+        Record::Backings(backings.clone()),
+        Record::Split(head().split),
+        Record::Clock(9),
+        Record::Head(Box::new(Head { backings, ..head() })),
     ]
 }
 
@@ -92,4 +109,33 @@ fn the_head_of_another_server_or_of_a_later_version_is_refused() {
     assert!(parse(head(), B).unwrap_err().to_string().contains("saved by server a"));
     let later = Head { version: Head::VERSION + 1, ..head() };
     assert!(parse(later, A).unwrap_err().to_string().contains("later build"));
+}
+
+#[test]
+fn every_kind_of_record_has_a_sample() {
+    let sampled =
+        one_of_each().into_iter().map(|it| minicbor::decode::<u8>(&it.to_bytes()[1..]).unwrap());
+    let sampled = Vec::from_iter(sampled);
+    for kind in (0..=u8::MAX).filter(|it| !sampled.contains(it)) {
+        let read = minicbor::decode::<Record>(&minicbor::to_vec((kind, ())).unwrap());
+        assert!(read.is_err_and(|it| it.is_unknown_variant()), "record {kind} has no sample");
+    }
+}
+
+#[test]
+fn a_record_of_a_later_kind_or_format_is_not_taken_for_damage() {
+    let mut view = View::clone(&head().view);
+    Arc::make_mut(&mut view.configuration).format = Format(Format::NEWEST.0 + 1);
+    let next = Proposal { next: view.into(), ..Rig::new(2, A).proposal(&[3, 1], A) };
+    let accepted = Some((Ballot { round: 4, coordinator: B, incarnation: 5 }, next.clone()));
+    let records = [
+        Record::Head(Box::new(Head { view: next.next.clone(), ..head() })),
+        Record::Followed(next.next.clone()),
+        Record::Voted(Box::new(Votes { accepted, ..Votes::default() })),
+        Record::Decided(Box::new(next)),
+    ];
+    let of_later_kind = Bytes::from(minicbor::to_vec((200, ())).unwrap());
+    for bytes in records.iter().map(Record::to_bytes).chain([of_later_kind]) {
+        assert!(matches!(Record::parse(&bytes), Err(BadRecord::OfLaterBuild(_))), "{bytes:?}");
+    }
 }

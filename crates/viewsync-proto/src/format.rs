@@ -1,0 +1,41 @@
+//! The one number that says what servers may send each other, and what they may store.
+//!
+//! A build has every format up to its newest. A connection has the newest that both ends have. A group has the one
+//! in its [`Configuration`](crate::Configuration), and nothing that an older build would misread is broadcast or
+//! stored until that has risen. `docs/upgrades.md` says how to add one.
+
+use std::fmt;
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+/// A version of the protocol, and of what it stores.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
+pub struct Format(#[n(0)] pub u16);
+
+impl Format {
+    /// That of a group whose file names none. It is the same in every release.
+    pub const FIRST: Format = Format(6);
+    /// The newest that this build has.
+    pub const NEWEST: Format = Format(6);
+
+    /// Whether only a later build has it.
+    pub fn is_beyond_this_build(self) -> bool {
+        self > Format::NEWEST
+    }
+}
+
+impl Default for Format {
+    fn default() -> Format {
+        Format::FIRST
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
