@@ -2,10 +2,10 @@
 
 use std::fmt::Write;
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use tokio::process::Child;
 use tokio::time::{Instant, sleep};
 
@@ -50,11 +50,14 @@ impl Cluster {
         system: System,
         cache_program: PathBuf,
         answer_at: &str,
+        has_operator: bool,
         dir: PathBuf,
     ) -> anyhow::Result<Cluster> {
         network::build().await?;
         match system {
-            System::Cache => fs::write(dir.join("fleet.toml"), fleet_file(answer_at)?)?,
+            System::Cache => {
+                fs::write(dir.join("fleet.toml"), fleet_file(answer_at, has_operator)?)?
+            }
             System::Redis => fs::write(dir.join("redis.conf"), REDIS_CONF)?,
         }
         let probe = FrontEnd::new(Duration::from_secs(1));
@@ -97,6 +100,18 @@ impl Cluster {
     pub fn restart(&mut self, host: usize) -> anyhow::Result<()> {
         self.processes[host] = self.spawn(host)?;
         Ok(())
+    }
+
+    pub async fn stop(&mut self, host: usize) -> anyhow::Result<()> {
+        self.signal(host, "TERM").await?;
+        let status = self.processes[host].wait().await?;
+        ensure!(status.success(), "s{host} stopped with {status}");
+        Ok(())
+    }
+
+    pub fn restart_as(&mut self, host: usize, program: &Path) -> anyhow::Result<()> {
+        self.cache_program = program.into();
+        self.restart(host)
     }
 
     pub async fn signal(&self, host: usize, signal: &str) -> anyhow::Result<()> {
@@ -168,11 +183,15 @@ impl Cluster {
     }
 }
 
-fn fleet_file(answer_at: &str) -> Result<String, std::fmt::Error> {
+fn fleet_file(answer_at: &str, has_operator: bool) -> Result<String, std::fmt::Error> {
     let mut text = String::from("cluster = 'onsale'\ninsecure = true\nauto_init = true\n");
     for host in 0..HOSTS {
         let at = address(host);
-        writeln!(text, "servers.s{host} = {{ address = '{at}:7000', client = '{at}:{PORT}' }}")?;
+        writeln!(text, "servers.s{host}.address = '{at}:7000'")?;
+        writeln!(text, "servers.s{host}.client = '{at}:{PORT}'")?;
+        if has_operator {
+            writeln!(text, "servers.s{host}.http = '{at}:7100'")?;
+        }
     }
     for (group, roster) in ROSTERS.iter().enumerate() {
         let names: Vec<_> = roster.iter().map(|host| format!("s{host}")).collect();

@@ -59,6 +59,13 @@ const DONOR_PAUSED_FOR: Duration = Duration::from_millis(100);
 pub struct Victim(Arc<AtomicUsize>);
 
 impl Victim {
+    pub const NOBODY: usize = HOSTS;
+    pub const EVERYONE: usize = HOSTS + 1;
+
+    pub fn set(&self, host: usize) {
+        self.0.store(host, Ordering::Relaxed);
+    }
+
     pub fn get(&self) -> usize {
         self.0.load(Ordering::Relaxed)
     }
@@ -87,7 +94,7 @@ pub async fn inflict(
         let hold = Duration::from_millis(random.u64(hold_ms.clone()));
         // A donor is one of the younger members, and the last victim is the youngest.
         let donor = Some(aim.get()).filter(|&last| last != victim).unwrap_or(others[0]);
-        aim.0.store(victim, Ordering::Relaxed);
+        aim.set(victim);
 
         let at = began.elapsed().as_secs_f64();
         match fault {

@@ -11,6 +11,7 @@ mod front_end;
 mod history;
 mod load;
 mod network;
+mod roll;
 mod sale;
 
 use std::path::PathBuf;
@@ -29,6 +30,13 @@ use crate::load::Load;
 enum Test {
     /// Race buyers for seats, and check that none is sold twice or lost
     Sale(Args),
+    /// Race buyers while the servers roll to another build, back, and forward for good. No request may fail at a running server
+    Roll {
+        /// A cache that has the format after this build's newest
+        next: PathBuf,
+        #[command(flatten)]
+        args: Args,
+    },
     /// Hold, extend, release and buy baskets with the scripts of examples/checkout, and check every order
     Checkout(Args),
     /// Record mixed reads and writes in DIR/history.jsonl, for Porcupine
@@ -52,6 +60,7 @@ enum Test {
 
 enum Clients {
     Sale,
+    Roll(PathBuf),
     Checkout,
     History(Workload),
 }
@@ -100,6 +109,7 @@ struct Args {
 fn main() -> anyhow::Result<()> {
     let (args, kind) = match Test::parse() {
         Test::Sale(args) => (args, Clients::Sale),
+        Test::Roll { next, args } => (args, Clients::Roll(std::path::absolute(next)?)),
         Test::Checkout(args) => (args, Clients::Checkout),
         Test::History { atomic: true, args, .. } => (args, Clients::History(Workload::Atomic)),
         Test::History { mostly_reads: true, args, .. } => {
@@ -119,8 +129,10 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
     let program = std::path::absolute(args.program.unwrap_or(beside))?;
     std::fs::create_dir(&args.dir)
         .with_context(|| format!("cannot make {}", args.dir.display()))?;
+    let is_roll = matches!(kind, Clients::Roll(_));
     let mut cluster =
-        Cluster::start(args.system, program, &args.answer_at, args.dir.clone()).await?;
+        Cluster::start(args.system, program.clone(), &args.answer_at, is_roll, args.dir.clone())
+            .await?;
 
     let victim = Victim::default();
     let mix = match (args.cold, args.brief) {
@@ -128,7 +140,13 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
         (_, true) => Mix::Brief,
         _ => Mix::Usual,
     };
-    let faults = faults::inflict(&mut cluster, args.faults, mix, args.seed, &victim);
+    let faults = async {
+        if let Clients::Roll(next) = &kind {
+            return roll::play(&mut cluster, &args.dir, [&program, next], args.rate, &victim).await;
+        }
+        println!("{:?}, {} faults, seed {}", args.system, args.faults, args.seed);
+        faults::inflict(&mut cluster, args.faults, mix, args.seed, &victim).await
+    };
     let load = |front_ends, patience| Load {
         threads: clients.clone(),
         rate: args.flat_out.is_none().then_some(args.rate),
@@ -137,10 +155,12 @@ async fn run(args: Args, kind: Clients, clients: &Handle) -> anyhow::Result<()> 
         front_ends,
         patience,
     };
-    println!("{:?}, {} faults, seed {}", args.system, args.faults, args.seed);
     let buyers = load(sale::FRONT_ENDS, sale::PATIENCE);
     match kind {
-        Clients::Sale => sale::run(&buyers, args.seed, args.cold, &victim, faults).await?,
+        Clients::Sale | Clients::Roll(_) => {
+            let failed = sale::run(&buyers, args.seed, args.cold, &victim, faults).await?;
+            anyhow::ensure!(failed == 0 || !is_roll, "requests failed at running servers");
+        }
         Clients::Checkout => checkout::run(&buyers, args.seed, faults).await?,
         Clients::History(workload) => {
             let (load, path) =

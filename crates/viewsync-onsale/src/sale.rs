@@ -127,7 +127,8 @@ async fn claim(
             (_, Ok(holder)) if retry => won = Some(holder.is_none_or(|holder| holder == name)),
             (_, Ok(status)) => won = Some(status.is_some()),
             (host, Err(failure)) => {
-                failures.push((host == victim || host == aim.get(), failure));
+                let is_harmed = |victim| victim == host || victim == Victim::EVERYONE;
+                failures.push((is_harmed(victim) || is_harmed(aim.get()), failure));
                 sleep(RETRY_AFTER).await;
             }
         }
@@ -147,14 +148,15 @@ async fn holder(via: &FrontEnd, seat: Seat) -> anyhow::Result<Option<Buyer>> {
     }
 }
 
-/// Prints a report, and fails if any buyer was misled or left without an answer.
+/// Prints a report, and fails if any buyer was misled or left without an answer. Returns how many attempts
+/// failed at a server that was not being harmed.
 pub async fn run(
     load: &Load,
     seed: u64,
     cold: bool,
     aim: &Victim,
     faults: impl Future<Output = anyhow::Result<()>>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<u64> {
     let mut random = fastrand::Rng::with_seed(seed);
     let mut seats: HashMap<Seat, Told> = HashMap::new();
     let mut micros = Histogram::<u64>::new(3)?;
@@ -205,7 +207,7 @@ pub async fn run(
     println!("seats: {}; confirmed sales: {sales}; never answered: {unanswered}", seats.len());
     verdict.print();
     ensure!(verdict == Verdict::default() && unanswered == 0, "the on-sale went wrong");
-    Ok(())
+    Ok(failures[0].values().sum())
 }
 
 #[cfg(test)]
