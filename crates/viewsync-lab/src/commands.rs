@@ -9,6 +9,7 @@ use clap::Args;
 use nix::sys::statvfs::statvfs;
 use tempfile::TempDir;
 
+use crate::account::Timings;
 use crate::clock::{Clock, MILLISECOND, Micros, from_seconds, to_millis};
 use crate::paths::{self, Offset, Survey};
 use crate::plan::layout::Layout;
@@ -107,6 +108,11 @@ pub struct Run {
     /// Keeps each process's log and records there. RUST_LOG says what is logged
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
+    // Gains: the tail can be put down to its causes, as bench/slowest-sends does. Off because it takes 16 bytes
+    // of memory for each send. Turn it on to explain a percentile. See journal/2027-01-08-the-slowest-sends.md.
+    /// Writes a line for each of the slowest 1% of sends: when it was due and how long it took, in µs
+    #[arg(long, value_name = "FILE")]
+    slowest: Option<PathBuf>,
 }
 
 impl Run {
@@ -134,9 +140,20 @@ impl Run {
         };
         announce(&site.layout);
         let (window, finished) = supervisor::run_alone(&site)?;
-        let parts = [account::settle(&site, window, finished)?];
+        let mut timings = self.slowest.as_ref().map(|_| Timings::new());
+        let parts = [account::settle(&site, window, finished, timings.as_mut())?];
+        if let Some((path, timings)) = self.slowest.zip(timings) {
+            write_slowest(&path, timings)?;
+        }
         self.outputs.write(&site.layout, &parts, &report::timeline_of(&parts), &[], 0)
     }
+}
+
+fn write_slowest(path: &Path, mut timings: Timings) -> Result<()> {
+    timings.sort_unstable();
+    let slowest = timings.iter().rev().take(timings.len().div_ceil(100));
+    let lines: String = slowest.map(|(took, due)| format!("{due} {took}\n")).collect();
+    fs::write(path, lines).with_context(|| format!("cannot write {}", path.display()))
 }
 
 #[derive(Args)]
@@ -251,7 +268,7 @@ impl Share {
         };
         announce(&site.layout);
         let finished = supervisor::run_share(&site, window)?;
-        account::settle(&site, window, finished)?.save(&self.out.join(PART))
+        account::settle(&site, window, finished, None)?.save(&self.out.join(PART))
     }
 }
 
