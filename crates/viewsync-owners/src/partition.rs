@@ -217,7 +217,12 @@ impl Partition {
     }
 
     pub fn suspect(&mut self, out: &mut impl Outlet, now: Time) {
-        self.watch.iter_mut().for_each(|watch| watch.suspect(out, now));
+        match &mut self.watch {
+            Some(watch) => watch.suspect(out, now),
+            // The group evicts a member that keeps a direct message waiting.
+            None if self.tenure.is_none() => out.tell(self.panel.owner, self.term, Note::Ping),
+            None => {}
+        }
     }
 
     /// Does nothing unless this member is the successor, or an owner that [watches](Self::watch_successor) that.

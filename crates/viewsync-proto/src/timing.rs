@@ -66,7 +66,7 @@ pub(crate) const YOUNG_CONNECTION: Duration = Duration::from_secs(2);
 pub(crate) const UNHEARD_IN_USE: Duration = Duration::from_millis(500);
 /// It is pinged this often even if it is heard, since a slow path is never silent.
 pub(crate) const UNTESTED_IN_USE: Duration = Duration::from_secs(1);
-/// Peers that no group watches are pinged this often, so that a flush finds the path to them warm.
+/// Peers that no group watches are pinged at least this often, so that a flush finds the path to them warm.
 pub(crate) const KEEPALIVE: Duration = Duration::from_secs(16);
 
 /// How long a server may go on starting a group by itself after its neighbours knew nothing of it.

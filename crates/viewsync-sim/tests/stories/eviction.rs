@@ -71,6 +71,20 @@ fn a_group_that_has_long_been_idle_drops_a_silent_member_in_little_over_a_second
     }
 }
 
+/// In a cache only the owner sends, so nobody else has a chunk for it to hold up.
+#[test]
+fn a_silent_member_that_keeps_a_direct_message_waiting_is_dropped_within_300_ms() {
+    for phase in 0..10 {
+        let (mut stage, [owner, a, b]) = Stage::of();
+        stage.wait(10 * SECOND + phase * 97 * MS);
+        stage.vanish(owner);
+        stage.wait(100 * MS);
+        stage.call(a, owner);
+        stage.wait(300 * MS);
+        assert_eq!(stage.views()[1..], [[a, b]]);
+    }
+}
+
 fn with_timeout<const N: usize>(evict_after: Micros) -> (Stage, [usize; N]) {
     let mut layout = Layout::plain(N, Delivery::OnReceipt);
     (layout.wiring.latency, layout.timeouts) = (MS / 5, vec![evict_after]);

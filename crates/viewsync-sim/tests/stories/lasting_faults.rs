@@ -502,8 +502,7 @@ fn a_slow_frame_gets_across_paths_that_are_thinner_or_nearer() {
 
 /// The sender's answers to a majority wait behind the frame, for longer than any patience.
 #[test]
-#[should_panic(expected = "the send is never stable")]
-fn known_issue_a_sender_in_a_small_view_outlasts_its_slow_frame() {
+fn a_sender_in_a_small_view_outlasts_its_slow_frame() {
     let took = time_to_stable_over::<5>(0..5, 4 << 10, 50 * MS);
     assert!(took < 20 * SECOND, "the send is never stable");
 }
