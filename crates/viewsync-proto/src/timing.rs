@@ -55,12 +55,8 @@ pub(crate) const QUICKEST_RETURN: Duration = Duration::from_millis(100);
 pub(crate) const REDIAL_UNANSWERED: Duration = Duration::from_secs(1);
 /// Under load that grows up to this. Promise 5 has no room for more.
 pub(crate) const LONGEST_UNANSWERED: Duration = Duration::from_millis(2500);
-/// Once two connections in a row have failed, the next is kept until no frame has moved on it for this long.
-/// It doubles with each further failure, from the first of these to the second.
-pub(crate) const FIRST_RESPITE: Duration = Duration::from_millis(250);
-pub(crate) const LONGEST_RESPITE: Duration = REDIAL_UNANSWERED;
-/// On a connection that is younger than this, that wait also runs from a ping, in case a frame is ahead of it.
-pub(crate) const YOUNG_CONNECTION: Duration = Duration::from_secs(2);
+/// A slow frame that has not moved for this long has stopped.
+pub(crate) const FRAME_STOPPED_AFTER: Duration = REDIAL_UNANSWERED;
 /// A peer that there is data for is pinged once nothing has come from it for this long. It does not
 /// grow with patience, since it leads to a relay and not to an eviction.
 pub(crate) const UNHEARD_IN_USE: Duration = Duration::from_millis(500);
@@ -599,11 +595,11 @@ mod tests {
         }
     }
 
-    /// Each new connection passes a few small packets, and may be left alone for a respite.
+    /// Each new connection passes a few small packets, and is left alone if they begin a frame.
     #[test]
     fn a_member_that_passes_no_data_is_dropped_within_the_five_seconds() {
         let timing = Timing::default();
-        let total = LONGEST_RESPITE + detection(timing) + flush(timing);
+        let total = FRAME_STOPPED_AFTER + detection(timing) + flush(timing);
         assert!(total <= PROMISED, "{total:?}");
     }
 

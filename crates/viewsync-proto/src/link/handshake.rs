@@ -320,9 +320,8 @@ impl Links {
 
     /// The open connection to this server, if there is one, is about to be lost or replaced.
     fn note_end_of_connection(&mut self, now: Uptime, server: &Name) {
-        let is_overdue = self.is_overdue(server);
         if let Some(peer) = self.peers.get_mut(server).filter(|it| it.current.is_some()) {
-            peer.respite.handle_end_of_connection(now, is_overdue);
+            (peer.frame_moved_at, peer.has_carried_slow_frame) = Default::default();
             if peer.via.is_some() {
                 peer.left_relay_at = Some(now);
             }
