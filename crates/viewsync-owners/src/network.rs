@@ -31,6 +31,11 @@ pub trait Network {
     /// The round trip that the path to a server needs.
     fn distance(&self, server: &Name) -> Duration;
 
+    /// How late this server and its peers have lately been, for want of CPU or network.
+    fn lateness(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Gives up this server's place, or the snapshot that it is being given.
     fn resign(&mut self);
 

@@ -14,6 +14,8 @@ use crate::state::State;
 /// A batch ends early once it has run for this long, or its replies or its edits have come to this much.
 const LONGEST_BATCH: Duration = Duration::from_millis(5);
 const BATCH_BYTES: usize = 1 << 20;
+/// What is left of a batch waits for a whole round, so ordinary requests earn it more time, up to three times as much.
+const TIME_PER_REQUEST: Duration = Duration::from_micros(4);
 /// The stopwatch is read after every request that may have been slow, and after so many others.
 const QUICK_REQUESTS_UNTIMED: usize = 16;
 /// With this for its time limit, a request that needs more is not refused, but put off.
@@ -89,7 +91,7 @@ impl<'a> Execution<'a> {
                 if self.order.is_some()
                     || self.bytes.len() >= BATCH_BYTES
                     || self.state.engine.unsealed_bytes() >= most_edit_bytes
-                    || may_be_late && self.state.host.stopwatch() >= began + LONGEST_BATCH
+                    || may_be_late && self.state.host.stopwatch() >= began + self.time_allowed()
                 {
                     break 'batch;
                 }
@@ -102,6 +104,10 @@ impl<'a> Execution<'a> {
         let lasting = (!lasting.is_empty()).then(|| replies.cut_to(lasting));
         let took = self.state.host.stopwatch().saturating_sub(began);
         Executed { replies, lasting, order: self.order, took }
+    }
+
+    fn time_allowed(&self) -> Duration {
+        (LONGEST_BATCH + TIME_PER_REQUEST * self.lengths.len() as u32).min(3 * LONGEST_BATCH)
     }
 
     /// Returns whether it got a reply. If not, it did nothing, and its router sends it again.

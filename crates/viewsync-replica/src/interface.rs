@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use viewsync_proto::{Configuration, Epoch, Name};
+use viewsync_proto::{Configuration, Epoch, Name, Time};
 
 use crate::{Answer, GroupSettings, Route};
 
@@ -85,6 +85,8 @@ pub struct Summary {
     pub max_memory_bytes: usize,
     /// The end of the last [`Changes`].
     pub position: Position,
+    /// At the owner, no batch is answered any sooner for being submitted before this.
+    pub next_round_at: Time,
 }
 
 /// Why a replica does not simply serve.

@@ -7,6 +7,7 @@
 //! ```text
 //! replica.rs     the interface: handle_* and submit in, poll, poll_output out
 //! owner.rs       the owner's rounds, and expiry
+//! pace.rs        how far apart those rounds begin
 //! execution.rs   one batch: what may be run, and the replies
 //! state.rs       what is the same on every member, and applying a decision to it
 //! ledger.rs      the replies to each session's latest write, so that a batch happens once
@@ -24,6 +25,7 @@ mod host;
 mod interface;
 mod ledger;
 mod owner;
+mod pace;
 pub mod refusal;
 mod replica;
 pub mod request;

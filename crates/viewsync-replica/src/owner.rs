@@ -17,6 +17,7 @@ use crate::format::{self, Decision, Order, Record};
 use crate::group_time::{GroupTime, Moment};
 use crate::interface::Output;
 use crate::ledger::{Fate, reply_bytes};
+use crate::pace::Pace;
 use crate::state::State;
 
 /// One poll begins no more work after this long, so that the server's other tasks run.
@@ -25,13 +26,7 @@ const TURN: Duration = Duration::from_millis(1);
 const LONG_BATCH: Duration = Duration::from_millis(20);
 /// A round of this size is full: it takes no more, and waits for no earlier one.
 const ROUND_BYTES: usize = 128 << 10;
-const MOST_FULL_ROUNDS: usize = 32;
-/// In a view of up to this many members, several rounds may be under way. A larger one has one at a time.
-const SMALL_VIEW: usize = 5;
-const SMALL_VIEWS_ROUNDS: usize = 4;
-/// A round wakes every member, so in a view of at least this many they begin some time apart.
-const LARGE_VIEW: usize = 10;
-const GAP_PER_MEMBER: Duration = Duration::from_micros(250);
+const MOST_ROUNDS: usize = 32;
 /// Keys that nobody reads are removed this often, so that they share rounds.
 const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// A write is tried again this long after the disk had no room for one.
@@ -79,13 +74,14 @@ struct Round {
     apply: Apply,
     /// Where its edits end.
     end: Version,
+    /// When it was sealed, unless it was full or is the first of its term.
+    paced_at: Option<Time>,
     /// `None` until there has been room to send it.
     decision: Option<viewsync_owners::Decision>,
 }
 
 pub struct Owner {
     pub term: Term,
-    members: usize,
     /// With their tokens.
     waiting: VecDeque<(u64, Batch)>,
     /// For each session, the number and the attempt of the latest batch.
@@ -100,22 +96,27 @@ pub struct Owner {
     disk_full_until: Time,
     /// Until then it puts off every request that is not brief.
     brief_until: Time,
-    next_round_at: Time,
+    pace: Pace,
     next_sweep_at: Time,
 }
 
 impl Owner {
     pub fn new(term: Term, members: usize) -> Owner {
         // At stable a term's first round is a broadcast, even if it is empty. So no read has to be.
-        let (held, encoded, decision) = Default::default();
-        let rounds =
-            [Round { held, encoded, apply: Apply::OnDelivery, end: Version(0), decision }].into();
-        let (waiting, latest, open, disk_full_until, next_round_at, next_sweep_at) =
-            Default::default();
+        let (held, encoded, paced_at, decision) = Default::default();
+        let rounds = [Round {
+            held,
+            encoded,
+            apply: Apply::OnDelivery,
+            end: Version(0),
+            paced_at,
+            decision,
+        }]
+        .into();
+        let (waiting, latest, open, disk_full_until, next_sweep_at) = Default::default();
         let must_catch_up = true;
         Owner {
             term,
-            members,
             waiting,
             latest,
             open,
@@ -124,9 +125,13 @@ impl Owner {
             has_settled_a_round: false,
             disk_full_until,
             brief_until: Time::default(),
-            next_round_at,
+            pace: Pace::new(members),
             next_sweep_at,
         }
+    }
+
+    pub fn next_round_at(&self) -> Time {
+        self.pace.next_at()
     }
 
     pub fn submit(&mut self, token: u64, batch: Batch) {
@@ -166,6 +171,9 @@ impl Owner {
             && let Some(round) = self.rounds.pop_front()
         {
             self.has_settled_a_round = true;
+            if let Some(began) = round.paced_at {
+                self.pace.end_round(began, now, round.held.len() + self.open.held.len());
+            }
             let era = state.era.age(now);
             let answer =
                 |held: Held| Output::Answer(held.token, Answer::Replies(held.replies, era));
@@ -189,7 +197,9 @@ impl Owner {
             self.must_catch_up = turn.ownership.unapplied(self.term).next().is_some();
         }
         let ends_at = turn.state.host.stopwatch() + TURN;
-        self.send(turn);
+        if self.is_full(turn) {
+            self.send(turn);
+        }
         let mut again_at = self.sweep(turn);
         let is_nearly_full = turn.state.max_memory_bytes.unwrap_or_default()
             < turn.state.engine.memory_bytes() + MAX_WRITE_BYTES;
@@ -207,6 +217,9 @@ impl Owner {
             }
             if turn.state.host.stopwatch() >= ends_at {
                 again_at = turn.now.steady();
+                if !self.waiting.is_empty() {
+                    self.pace.expect_more(again_at);
+                }
                 break;
             }
         }
@@ -311,24 +324,24 @@ impl Owner {
     fn send(&mut self, turn: &mut Turn) -> Time {
         let now = turn.now.steady();
         let is_empty = self.open.held.is_empty() && turn.state.engine.unsealed_bytes() == 0;
-        let (most_rounds, due_at) = match self.members {
-            _ if self.is_full(turn) => (MOST_FULL_ROUNDS, now),
-            ..=SMALL_VIEW => (SMALL_VIEWS_ROUNDS, now),
-            LARGE_VIEW.. => (1, self.next_round_at),
-            _ => (1, now),
-        };
-        if !self.send_last(turn) || is_empty || self.rounds.len() >= most_rounds {
+        let is_full = self.is_full(turn);
+        if !self.send_last(turn) || is_empty || self.rounds.len() >= MOST_ROUNDS {
             return Time::NEVER;
-        } else if now < due_at {
-            return due_at;
         }
-        self.next_round_at = now + GAP_PER_MEMBER * self.members as u32;
-        self.seal(turn.state);
+        if !is_full {
+            let under_way = self.rounds.iter().filter(|it| it.paced_at.is_some()).count();
+            if let Some(due_at) = self.pace.put_off(now, under_way) {
+                return due_at;
+            }
+            let requests = self.open.held.iter().map(|it| it.replies.lengths.len()).sum();
+            self.pace.begin_round(now, requests, turn.network.lateness());
+        }
+        self.seal(turn.state, (!is_full).then_some(now));
         self.send_last(turn);
         Time::NEVER
     }
 
-    fn seal(&mut self, state: &mut State) {
+    fn seal(&mut self, state: &mut State, paced_at: Option<Time>) {
         let Open { held, records, order, record_bytes, .. } = std::mem::take(&mut self.open);
         let (bytes, edits) = (state.engine.unsealed_bytes() + record_bytes, state.engine.seal());
         let encoded = match edits.is_some() || order.is_some() {
@@ -342,7 +355,7 @@ impl Owner {
             Apply::OnDelivery
         };
         let end = state.engine.version();
-        self.rounds.push_back(Round { held, encoded, apply, end, decision: None });
+        self.rounds.push_back(Round { held, encoded, apply, end, paced_at, decision: None });
     }
 
     /// Returns whether every round that is sealed has been sent.

@@ -200,6 +200,7 @@ impl Replica {
             memory_bytes: self.state.engine.memory_bytes(),
             max_memory_bytes: self.settings.max_memory_bytes(),
             position: self.state.position(),
+            next_round_at: self.owner.as_ref().map(Owner::next_round_at).unwrap_or_default(),
         }
     }
 

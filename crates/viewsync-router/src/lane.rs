@@ -1,7 +1,8 @@
 //! Gathers clients' requests for one group into batches, and sees each through to its owner.
 //!
 //! Whatever arrives while batches are under way makes up the next. So the further behind a server is, the less each
-//! request costs it. A connection has requests in one batch at a time, which keeps their order.
+//! request costs it. What does not fit goes in another at once, so slow rounds do not limit a group's rate.
+//! A connection has requests in one batch at a time, which keeps their order.
 //!
 //! A batch that surely did nothing is taken apart again. One that may have happened is sent, unchanged, to whoever
 //! owns the group, until one of them answers.
@@ -12,7 +13,7 @@ use viewsync_proto::Time;
 use viewsync_replica::{Answer, Batch, Replies};
 
 use crate::client::Clients;
-use crate::limits::{BATCH_BYTES, SESSIONS, TURN_BYTES};
+use crate::limits::{BATCH_BYTES, SESSIONS, SMALL_BATCHES, TURN_BYTES};
 use crate::net::{GroupId, Net, Purpose};
 use crate::timing::{LAST_CHANCE, NEWS_LASTS, TICK};
 use crate::wire::{Question, Reply};
@@ -41,6 +42,8 @@ struct Trip {
     batch: Batch,
     /// Whose each run is.
     clients: Vec<ClientId>,
+    /// Of their requests.
+    bytes: usize,
     has_writes: bool,
     began: Time,
     /// For the attempt that is under way.
@@ -123,6 +126,18 @@ impl Lane {
         if self.waiting.is_empty() || !is_fence && self.sessions.iter().any(|it| it.needs_fence) {
             return;
         }
+        let trips = || self.sessions.iter().filter_map(|it| it.trip.as_ref());
+        let small = trips().filter(|it| it.bytes < BATCH_BYTES / 2).count();
+        let clients_each = self.waiting.len().div_ceil(SESSIONS - trips().count());
+        if small >= SMALL_BATCHES && !is_fence {
+            return;
+        }
+        // A connection has one run under way, so an early batch would keep its later requests out of the round.
+        if let Some(member) = &net.groups[self.id].membership
+            && net.clock.now < member.summary.next_round_at
+        {
+            return net.clock.wake_in(member.summary.next_round_at - net.clock.now);
+        }
         let may_write = || self.waiting.iter().any(|client| clients.has_writes(*client));
         let Some(term) = net.open_term(self.id, net.groups[self.id].is_outside() && may_write())
         else {
@@ -133,17 +148,19 @@ impl Lane {
         let mut trip = Trip {
             batch,
             clients: Vec::new(),
+            bytes: 0,
             has_writes: false,
             began: net.clock.running,
             ticket: None,
         };
-        let turn = (self.batch_bytes / self.waiting.len().max(1)).max(TURN_BYTES);
-        let mut room = if is_fence { 0 } else { self.batch_bytes };
-        while room > 0
-            && let Some(client) = self.waiting.pop_front()
+        let turn = (self.batch_bytes / clients_each).max(TURN_BYTES);
+        while !is_fence
+            && let Some(&client) = self.waiting.front()
+            && trip.bytes + clients.backlog_bytes(client, self.id).min(turn) <= self.batch_bytes
         {
+            self.waiting.pop_front();
             if let Some((run, has_writes)) = clients.take_run(net, client, self.id, turn) {
-                room = room.saturating_sub(run.requests.len());
+                trip.bytes += run.requests.len();
                 trip.has_writes |= has_writes;
                 trip.batch.runs.push(run);
                 trip.clients.push(client);
@@ -205,9 +222,8 @@ impl Lane {
             }
         }
         self.take_apart(clients, passed_over);
-        let sent_bytes = trip.batch.runs.iter().map(|run| run.requests.len()).sum();
         let has_fitted =
-            if answered_bytes < sent_bytes { answered_bytes } else { self.batch_bytes };
+            if answered_bytes < trip.bytes { answered_bytes } else { self.batch_bytes };
         self.batch_bytes = (2 * has_fitted).clamp(2 * TURN_BYTES, BATCH_BYTES);
     }
 

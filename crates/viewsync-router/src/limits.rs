@@ -9,8 +9,8 @@ pub const MAX_PEER_MESSAGE_BYTES: usize = 24 << 20;
 pub(crate) const MODEST_BYTES: usize = 16 << 10;
 /// A connection with nothing unanswered can send a command of this size, whatever the others hold.
 pub(crate) const SPARE_BYTES: usize = 320 << 10;
-/// A connection with this much unanswered is not read from.
-pub(crate) const WINDOW_BYTES: usize = 256 << 10;
+/// A connection with this much unanswered is not read from. It holds a full batch of small commands, and the next.
+pub(crate) const WINDOW_BYTES: usize = 1 << 20;
 /// The unanswered commands of all connections together.
 pub(crate) const SHARED_BYTES: usize = 64 << 20;
 
@@ -25,8 +25,9 @@ pub(crate) const UNREAD_PUSH_BYTES: usize = 32 << 20;
 pub(crate) const BATCH_BYTES: usize = 192 << 10;
 /// The least that a connection may add to a batch at its turn.
 pub(crate) const TURN_BYTES: usize = 4 << 10;
-/// The batches that one server has under way for one group.
-pub(crate) const SESSIONS: usize = 2;
+/// The batches that one server has under way for one group, and how many of them may be less than half full.
+pub(crate) const SESSIONS: usize = 8;
+pub(crate) const SMALL_BATCHES: usize = 2;
 /// Other servers' batches that wait for one replica.
 pub(crate) const IN_HAND_BYTES: usize = 64 << 20;
 

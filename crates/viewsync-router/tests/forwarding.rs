@@ -7,7 +7,7 @@ use std::time::Duration;
 use viewsync::owners::{Owners, Update};
 use viewsync::{Fleet, Server, View};
 use viewsync_replica::{Answer, Batch, EraAge, Placement, Route};
-use viewsync_resp::Handshake;
+use viewsync_resp::{Flow, Handshake};
 use viewsync_router::wire::{Lead, Question, Reply, encode};
 use viewsync_router::{Action, AskFailure, Config, FiledGroup, Layout, Router, Time};
 
@@ -222,3 +222,46 @@ fn a_command_that_has_waited_in_the_socket_for_a_silent_group_does_not_wait_in_f
 
 /// Backlogs, and other servers that ask or say too much.
 mod limits;
+
+fn writes(count: usize) -> String {
+    format!("SET seat {}\n", "v".repeat(100)).repeat(count)
+}
+
+#[test]
+fn all_that_waits_is_sent_at_once_though_it_fills_several_batches() {
+    let mut it = Outsider::new();
+    for client in 2..=7 {
+        it.router.open(it.now, Handshake::unguarded(client, Router::commands()));
+        it.router.handle_input(it.now, client, writes(1200).as_bytes(), false);
+    }
+    it.poll();
+    let runs = it.batches.iter().flat_map(|(_, batch)| &batch.runs);
+    assert_eq!(Vec::from_iter(runs.map(|run| run.requests.len() > 1200 * 100)), [true; 6]);
+}
+
+/// Each millisecond its client has written more than one read takes, and then the socket is empty for a moment.
+fn flood(it: &mut Outsider, milliseconds: usize, commands: usize) {
+    for is_behind in [true, false].repeat(milliseconds) {
+        assert_eq!(it.router.flow(1), Flow::Read, "the client is held back");
+        it.now = it.now + Duration::from_micros(500);
+        it.router.handle_input(it.now, 1, writes(commands).as_bytes(), is_behind);
+        it.poll();
+    }
+}
+
+#[test]
+fn a_connection_that_stays_behind_is_refused_only_what_there_is_no_room_for() {
+    let mut it = Outsider::new();
+    it.say("CLIENT DEADLINE 100\n");
+    for _ in 0..300 {
+        flood(&mut it, 1, 1);
+        while !it.batches.is_empty() {
+            it.serve();
+        }
+    }
+    assert_eq!(it.heard(), "+OK\r\n".repeat(601));
+
+    flood(&mut it, 50, 200);
+    let refused = it.router.stats().errors().find(|(code, _)| *code == "BUSY").unwrap().1;
+    assert!((15_000..18_000).contains(&refused), "{refused} of 20,000");
+}

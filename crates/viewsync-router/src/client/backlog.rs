@@ -1,7 +1,6 @@
 //! One connection's unanswered requests for one group, and the ways in which each can end.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use viewsync_engine::Command;
@@ -9,12 +8,10 @@ use viewsync_proto::Time;
 use viewsync_replica::{Caller, Run, RunReplies};
 use viewsync_resp::Protocol;
 
-use super::connection::{Connection, Context};
+use super::connection::Connection;
 use crate::Stats;
-use crate::limits::MODEST_BYTES;
 use crate::net::{GroupId, Net};
 
-const BUSY: &[u8] = b"-BUSY overloaded\r\n";
 const IN_DOUBT: &[u8] = b"-INDOUBT the write may or may not have happened\r\n";
 const ORDER_IN_DOUBT: &[u8] = b"-INDOUBT the command may have taken effect, or may yet: \
                                 do not refill the group again, but repeat this command\r\n";
@@ -59,7 +56,7 @@ impl Request {
 }
 
 impl Backlog {
-    fn pop(&mut self) -> Option<Request> {
+    pub(super) fn pop(&mut self) -> Option<Request> {
         let request = self.requests.pop_front()?;
         self.encoded.advance(request.encoded_bytes as usize);
         Some(request)
@@ -67,35 +64,6 @@ impl Backlog {
 }
 
 impl Connection {
-    /// The one rule for overload: what has waited beyond the deadline is refused, but not from a modest connection.
-    fn is_late(&self, net: &Net, id: GroupId, arrived: Time) -> bool {
-        let deadline_ms = self.deadline_ms.unwrap_or(net.groups[id].deadline_ms());
-        deadline_ms > 0
-            && net.clock.running > arrived + Duration::from_millis(deadline_ms)
-            && !self.handshake.is_operator()
-    }
-
-    /// Applies that to the present command before it costs any more. A connection that is behind is not modest.
-    pub(super) fn refuses_unread(&mut self, cx: &mut Context, id: GroupId) -> bool {
-        let is_refused = self.is_behind && self.is_late(cx.net, id, self.arrived);
-        if is_refused {
-            cx.stats.note_reply(BUSY);
-            self.outbox.push(BUSY);
-        }
-        is_refused
-    }
-
-    /// Applies it to the requests that are about to be sent.
-    pub(super) fn shed(&mut self, net: &Net, stats: &mut Stats, id: GroupId) {
-        while self.unanswered_bytes >= MODEST_BYTES
-            && let Some(oldest) = self.backlogs.get(&id).and_then(|it| it.requests.front())
-            && self.is_late(net, id, oldest.arrived)
-            && let Some(request) = self.backlogs.get_mut(&id).and_then(Backlog::pop)
-        {
-            self.finish(net, stats, id, request, BUSY);
-        }
-    }
-
     /// Also says whether any of them writes. They stay in the backlog until they are answered.
     pub(super) fn take_run(
         &mut self,
@@ -201,7 +169,7 @@ impl Connection {
         }
     }
 
-    fn finish(
+    pub(super) fn finish(
         &mut self,
         net: &Net,
         stats: &mut Stats,

@@ -11,11 +11,11 @@ use super::listening::Listening;
 use super::memory::Usage;
 use super::orders::Orders;
 use super::outbox::Outbox;
+use super::overload::Lag;
 use super::transaction::Transaction;
 use crate::feed::Feeds;
 use crate::limits::{REQUEST_BYTES, SPARE_BYTES};
 use crate::net::{GroupId, Net};
-use crate::timing::CAUGHT_UP_AFTER;
 use crate::{ClientId, Stats};
 
 /// All that a command can use outside its connection.
@@ -67,11 +67,7 @@ pub struct Connection {
     /// A command that could not start yet, and since when.
     pub held: Option<Vec<Bytes>>,
     pub held_since: Option<Time>,
-    /// The earliest that the input may have reached the socket, and whether more is waiting there.
-    pub arrived: Time,
-    pub is_behind: bool,
-    /// When its latest spell of that began, and when it was last seen.
-    behind: Option<(Time, Time)>,
+    pub lag: Lag,
     pub read_at: Time,
     /// When the client last took some output, or had none to take.
     pub written_at: Time,
@@ -103,8 +99,7 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(handshake: Handshake, now: Time) -> Connection {
-        let (stage, input, parser, held, held_since, arrived, is_behind, read_at, written_at) =
-            Default::default();
+        let (stage, input, parser, held, held_since, lag, read_at, written_at) = Default::default();
         let (slow_lookup_at, deadline_ms, backlogs, outbox, queued_bytes, unanswered_bytes) =
             Default::default();
         let (unanswered_writes, possible_writes, last_slot, last_group) = Default::default();
@@ -116,9 +111,7 @@ impl Connection {
             parser,
             held,
             held_since,
-            arrived,
-            is_behind,
-            behind: None,
+            lag,
             read_at,
             written_at,
             slow_lookup_at,
@@ -156,18 +149,11 @@ impl Connection {
     }
 
     pub fn has_unstarted_input(&self) -> bool {
-        self.held.is_some() || self.is_behind || self.parser.is_inside_a_command(&self.input)
+        self.held.is_some() || self.lag.is_behind || self.parser.is_inside_a_command(&self.input)
     }
 
     pub fn receive(&mut self, input: &[u8], is_behind: bool, now: Time) {
-        // A socket is empty for a moment whenever it is read faster than its client can write a backlog.
-        let spell = self
-            .behind
-            .filter(|(_, last)| self.is_behind || is_behind && now - *last < CAUGHT_UP_AFTER);
-        self.arrived = spell.map_or(now, |(since, _)| since);
-        if is_behind || self.is_behind {
-            (self.behind, self.is_behind) = (Some((self.arrived, now)), is_behind);
-        }
+        self.lag.note_read(now, is_behind);
         self.read_at = now;
         self.input.extend_from_slice(input);
     }
@@ -284,7 +270,7 @@ impl Connection {
             part: 0,
             encoded_bytes: 0,
             sent_bytes: words.iter().map(|word| word.len() as u32 + 1).sum(),
-            arrived: self.arrived,
+            arrived: self.lag.arrived,
             started: cx.net.clock.now,
             writes,
             is_first: self.outbox.is_next(self.last_slot),

@@ -7,6 +7,7 @@ mod listening;
 mod memory;
 mod orders;
 mod outbox;
+mod overload;
 mod own;
 mod scatter;
 mod sentinel;
@@ -136,6 +137,11 @@ impl Clients {
 impl Clients {
     pub fn has_writes(&self, id: ClientId) -> bool {
         self.connections.get(&id).is_some_and(|it| it.unanswered_writes > 0)
+    }
+
+    pub fn backlog_bytes(&self, id: ClientId, group: GroupId) -> usize {
+        let backlog = self.connections.get(&id).and_then(|it| it.backlogs.get(&group));
+        backlog.map_or(0, |it| it.encoded.len())
     }
 
     /// With `None`, the lane hears of the connection again when it has something to send.

@@ -304,6 +304,10 @@ impl Network for Outlet<'_, '_> {
         direct::tell(self.at.node, self.at.clock, server, &note);
     }
 
+    fn lateness(&self) -> Duration {
+        self.at.node.lateness(self.at.clock)
+    }
+
     fn distance(&self, server: &Name) -> Duration {
         self.at.node.distance(server)
     }

@@ -151,6 +151,10 @@ impl Network for Outlet {
         self.channel.send(server, note);
     }
 
+    fn lateness(&self) -> Duration {
+        self.channel.lateness()
+    }
+
     fn distance(&self, server: &Name) -> Duration {
         self.channel.distance(server)
     }
