@@ -4,6 +4,7 @@
 
 use bytes::Bytes;
 
+use crate::ranks::Rank;
 use crate::settings::MAX_MESSAGE_BYTES;
 
 const PREFIX_BYTES: usize = size_of::<u32>();
@@ -11,8 +12,11 @@ const PREFIX_BYTES: usize = size_of::<u32>();
 /// messages fills a window too.
 const OVERHEAD_BYTES: usize = 192;
 pub(crate) const MAX_CHUNK_BYTES: usize = MAX_MESSAGE_BYTES + PREFIX_BYTES;
+/// No message is this long. An ordering begins with it, and goes on with pairs of a rank and a chunk's number.
+const ORDERING_PREFIX: [u8; PREFIX_BYTES] = [u8::MAX; PREFIX_BYTES];
+const ORDERING_ENTRY_BYTES: usize = 1 + size_of::<u64>();
 
-/// Messages, each behind its length.
+/// Messages, each behind its length. Or a sequencer's ordering, which has none: see `group/app/order.rs`.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Chunk {
     bytes: Bytes,
@@ -26,12 +30,30 @@ impl Chunk {
         if bytes.len() > MAX_CHUNK_BYTES {
             return None;
         }
-        let (mut rest, mut count) = (bytes, 0);
+        let (mut rest, mut count) =
+            (if bytes.starts_with(&ORDERING_PREFIX) { &[] } else { bytes }, 0);
         while !rest.is_empty() {
             (_, rest) = split_message(rest)?;
             count += 1;
         }
         Some(Chunk { bytes: keep(bytes), count })
+    }
+
+    /// An ordering that covers these senders' chunks, up to these numbers.
+    pub fn ordering(covers: impl Iterator<Item = (Rank, u64)>) -> Chunk {
+        let mut bytes = ORDERING_PREFIX.to_vec();
+        for (sender, last) in covers {
+            bytes.push(sender as u8);
+            bytes.extend_from_slice(&last.to_le_bytes());
+        }
+        OpenChunk { bytes, count: 0 }.close()
+    }
+
+    /// Nothing, unless it is an ordering.
+    pub fn covers(&self) -> impl Iterator<Item = (Rank, u64)> {
+        let entries = self.bytes.strip_prefix(&ORDERING_PREFIX).unwrap_or_default();
+        let entries = entries.as_chunks::<ORDERING_ENTRY_BYTES>().0.iter();
+        entries.map(|&[sender, last @ ..]| (sender.into(), u64::from_le_bytes(last)))
     }
 
     pub fn bytes(&self) -> &Bytes {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::Format;
 use crate::name::Name;
-use crate::settings::Delivery;
+use crate::settings::{Delivery, MessageOrder};
 use crate::timing;
 use crate::view::{MAX_MEMBERS, View, ViewId};
 
@@ -44,6 +44,10 @@ pub struct Configuration {
     #[serde(default)]
     #[cbor(n(5), default)]
     pub format: Format,
+    /// The order of deliveries. [`MessageOrder::Total`] needs [`Delivery::Safe`].
+    #[serde(default)]
+    #[cbor(n(8), skip_if = "MessageOrder::is_by_sender")]
+    pub order: MessageOrder,
 }
 
 impl Configuration {
@@ -52,7 +56,7 @@ impl Configuration {
 
     /// This roster, with the default settings.
     pub fn new(roster: impl IntoIterator<Item = Name>) -> Configuration {
-        let (delivery, app, durable) = Default::default();
+        let (delivery, app, durable, order) = Default::default();
         let empty = Configuration {
             roster: Vec::new(),
             delivery,
@@ -60,6 +64,7 @@ impl Configuration {
             app,
             durable,
             format: Format::FIRST,
+            order,
         };
         empty.with_roster(roster)
     }
@@ -93,6 +98,7 @@ impl Configuration {
             && (timing::SHORTEST_EVICT_AFTER..=timing::LONGEST_EVICT_AFTER)
                 .contains(&self.evict_after)
             && self.app.len() <= MAX_APP_BYTES
+            && (self.order.is_by_sender() || self.delivery == Delivery::Safe)
     }
 }
 

@@ -149,6 +149,43 @@ pub enum Delivery {
     Safe,
 }
 
+/// The order in which members deliver a view's messages.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+)]
+#[serde(rename_all = "snake_case")]
+#[cbor(index_only)]
+pub enum MessageOrder {
+    /// Each sender's are in the order sent. Members may interleave the senders differently.
+    #[default]
+    #[n(0)]
+    Sender,
+    // Gains: any member can settle a race by itself, since the first claim is the same everywhere. Off
+    // because each delivery waits one more round, and none is made while the first member in rank is
+    // stalled. Turn it on if messages of different senders conflict. See journal/2027-01-08-total-order.md.
+    /// The same at every member, even one that is about to be dropped. It implies [`Delivery::Safe`].
+    #[n(1)]
+    Total,
+}
+
+impl MessageOrder {
+    pub(crate) fn is_by_sender(&self) -> bool {
+        *self == MessageOrder::Sender
+    }
+}
+
 /// A group for a [`Node`](crate::Node) to take part in.
 pub struct GroupConfig {
     /// The group's name.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use viewsync_proto::{Configuration, Delivery, Name, Settings};
+use viewsync_proto::{Configuration, Delivery, MessageOrder, Name, Settings};
 
 use crate::agenda::{MS, Micros};
 use crate::dice::Dice;
@@ -56,6 +56,8 @@ pub struct Layout {
     pub disks_hang: Arc<AtomicBool>,
     /// Whether applications allow a quick return.
     pub quick_return: bool,
+    /// Whether a file that asks for safe delivery asks for total order too.
+    pub total_order: bool,
     /// Whether servers have somewhere to save their states.
     pub saves: bool,
     /// The longest that a disk takes to carry out a request on a saved file, and again to answer it.
@@ -87,6 +89,7 @@ impl Layout {
             read_ahead_bytes: 0,
             disks_hang: Arc::default(),
             quick_return: false,
+            total_order: false,
             saves: true,
             disk_delay: MS,
             stops_for_each_bad_disk: None,
@@ -105,9 +108,17 @@ impl Layout {
         let evict_after = Duration::from_micros(self.timeouts[0]);
         Configuration {
             delivery: *delivery,
+            order: self.order_with(*delivery),
             evict_after,
             durable: self.durable,
             ..Configuration::new(names(roster))
+        }
+    }
+
+    pub(crate) fn order_with(&self, delivery: Delivery) -> MessageOrder {
+        match delivery {
+            Delivery::Safe if self.total_order => MessageOrder::Total,
+            _ => MessageOrder::Sender,
         }
     }
 
@@ -187,6 +198,7 @@ impl Layout {
             read_ahead_bytes: 0,
             disks_hang: Arc::default(),
             quick_return: false,
+            total_order: false,
             saves: true,
             disk_delay: MS,
             stops_for_each_bad_disk: None,

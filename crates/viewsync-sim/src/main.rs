@@ -27,6 +27,9 @@ struct Arguments {
     /// Make the groups durable.
     #[arg(long, conflicts_with = "without_stops")]
     durable: bool,
+    /// Have every group begin with total order, instead of one in six.
+    #[arg(long)]
+    total_order: bool,
     /// Run the seat cache in the first group, and check what its buyers are told.
     #[arg(long)]
     cache: bool,
@@ -56,6 +59,7 @@ fn main() -> ExitCode {
         cache: arguments.cache,
         without_stops: arguments.without_stops,
         durable: arguments.durable,
+        total_order: arguments.total_order,
     };
     let campaign = Campaign::run(seeds, threads, arguments.max_failures.get(), options);
     let _closed = writeln!(stdout(), "{campaign}");
@@ -63,9 +67,10 @@ fn main() -> ExitCode {
     let members = arguments.members.map(|n| format!(" --members {n}")).unwrap_or_default();
     let stops = if arguments.without_stops { " --without-stops" } else { "" };
     let durable = if arguments.durable { " --durable" } else { "" };
+    let order = if arguments.total_order { " --total-order" } else { "" };
     let cache = if arguments.cache { " --cache" } else { "" };
     eprintln!(
-        "To replay the first failure: viewsync-sim --from {seed}{members}{stops}{durable}{cache} --trace"
+        "To replay the first failure: viewsync-sim --from {seed}{members}{stops}{durable}{order}{cache} --trace"
     );
     ExitCode::FAILURE
 }

@@ -119,6 +119,7 @@ impl Operator {
         }
         if dice.one_in(3) {
             plan.delivery = dice.pick(&[Delivery::OnReceipt, Delivery::Safe]);
+            plan.order = world.layout().order_with(plan.delivery);
             plan.app = Bytes::from_static(dice.pick(&[b"", b"halt"]));
             plan.evict_after = Duration::from_micros(dice.pick(&world.layout().timeouts));
         }

@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use viewsync_owners::Stage;
-use viewsync_proto::{Origin, View};
+use viewsync_proto::{Delivery, Origin, View};
 
 use crate::agenda::{MS, Micros, SECOND};
 use crate::calm::Calm;
@@ -57,6 +57,8 @@ pub struct Options {
     pub without_stops: bool,
     /// Makes the groups durable.
     pub durable: bool,
+    /// Has every group begin with total order, as one in six does otherwise.
+    pub total_order: bool,
     /// Has the first group hold the seat cache, with buyers at every server.
     pub cache: bool,
     /// How much to print. It changes nothing else.
@@ -76,6 +78,10 @@ pub fn run(seed: u64, options: Options) -> Report {
     }
     // It takes nothing from the dice, so the other seeds play as they would without it.
     layout.quick_return = seed % 3 == 1 || options.cache;
+    layout.total_order = seed % 2 == 1 && !options.without_stops || options.total_order;
+    if options.total_order {
+        layout.groups.iter_mut().for_each(|(_, delivery)| *delivery = Delivery::Safe);
+    }
     layout.cache = options.cache.then(|| dice.pick(&[Stage::Stable, Stage::Committed]));
     let mut world = World::new(layout, dice.any(), options.verbosity);
     tell!("== seed {seed}: {:?}", world.layout());

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use fastrand::Rng;
-use viewsync::{Delivery, Member};
+use viewsync::{Delivery, Member, MessageOrder};
 
 use super::arrivals::Traffic;
 use super::derive_seed;
@@ -23,6 +23,7 @@ pub struct GroupPlan {
     /// Its servers, the busiest first.
     pub roster: Vec<usize>,
     pub delivery: Delivery,
+    pub order: MessageOrder,
     pub durable: bool,
     /// Its part of the scenario's rate.
     share: f64,
@@ -43,6 +44,7 @@ impl Layout {
             groups.push(GroupPlan {
                 roster,
                 delivery: shape.delivery,
+                order: shape.order,
                 durable: shape.durable,
                 share,
             });

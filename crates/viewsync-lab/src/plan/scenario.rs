@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
-use viewsync::{Delivery, Settings};
+use viewsync::{Delivery, MessageOrder, Settings};
 
 use crate::clock::{Micros, Window, from_seconds};
 
@@ -64,6 +64,8 @@ pub struct GroupShape {
     pub size: usize,
     #[serde(default)]
     pub delivery: Delivery,
+    #[serde(default)]
+    pub order: MessageOrder,
     // As `GroupSpec::durable`, which says what it gains and why it is off.
     #[serde(default)]
     pub durable: bool,

@@ -10,7 +10,7 @@ pub mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use viewsync::Delivery;
+use viewsync::{Delivery, MessageOrder};
 
 use self::format::{FaultLine, Memory, Quantiles, Report, SecondLine, ViewLine, Views};
 use crate::clock::{Micros, NEVER, SECOND, Window, to_millis, to_seconds};
@@ -76,7 +76,8 @@ pub fn build(
             plan.roster.iter().flat_map(|&server| &lives[server]).copied().collect();
         let mut story = Story::new(group, &own, timeline.among(&plan.roster), times);
         story.is_durable = plan.durable;
-        report.violations.extend(judge_group(&story, plan.delivery == Delivery::Safe));
+        let is_safe = plan.delivery == Delivery::Safe || plan.order == MessageOrder::Total;
+        report.violations.extend(judge_group(&story, is_safe));
         report.stable_checked += stability::cases(&story).len();
         for firing in guessed.iter().filter(|firing| firing.group == Some(group)) {
             let fired = story.timeline.0.iter().find(|fault| fault.id == firing.id);

@@ -74,8 +74,11 @@ impl Site {
             let plan = &layout.groups[group];
             let roster: BTreeSet<String> = layout.server_names(&plan.roster).into_iter().collect();
             let name = &group_name(group);
-            fleet =
-                fleet.group(name, roster).delivery(name, plan.delivery).durable(name, plan.durable);
+            fleet = fleet
+                .group(name, roster)
+                .delivery(name, plan.delivery)
+                .order(name, plan.order)
+                .durable(name, plan.durable);
             peers.extend(&plan.roster);
         }
         for peer in peers {

@@ -49,6 +49,9 @@ pub fn differences(from: &Configuration, to: &Configuration) -> Vec<String> {
         let (old, new) = (word(from.delivery), word(to.delivery));
         changes.push(format!("change delivery from {old} to {new}"));
     }
+    if from.order != to.order {
+        changes.push(format!("change order from {} to {}", word(from.order), word(to.order)));
+    }
     if from.evict_after != to.evict_after {
         let (old, new) = (from.evict_after.as_millis(), to.evict_after.as_millis());
         changes.push(format!("change evict_after_ms from {old} to {new}"));

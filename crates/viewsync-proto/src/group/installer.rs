@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::app::App;
+use super::app::{App, order};
 use super::context::Context;
 use super::failure::{Paces, Progress};
 use super::flush::{ClosedView, Repair};
@@ -139,7 +139,7 @@ impl Installer {
             return false;
         }
         assert!(streams.is_stable_within(&decision.cut), "a cut covers all that is stable");
-        for (sender, &last) in decision.cut.iter().enumerate() {
+        for (sender, last) in order::runs(streams, &streams.all_queued(), &decision.cut) {
             while let Some((number, chunk)) = streams.next_to_queue(sender, last) {
                 if self.as_joiner {
                     app.inbox.push_replay(cx.now, view, sender, chunk);

@@ -33,8 +33,8 @@ impl Journal {
         let before = self.configuration.replace(view.configuration.clone());
         let reconfigured = before.is_some_and(|before| before != view.configuration);
         if reconfigured {
-            let Configuration { roster, delivery, evict_after, .. } = &*view.configuration;
-            tracing::info!(group = %cx.group(), ?roster, ?delivery, ?evict_after, "took up another configuration");
+            let Configuration { roster, delivery, order, evict_after, .. } = &*view.configuration;
+            tracing::info!(group = %cx.group(), ?roster, ?delivery, ?order, ?evict_after, "took up another configuration");
         }
         let cause = || match changes {
             [] if view.id.number == 1 => format!("founded: {:?}", view.origin),

@@ -5,9 +5,11 @@
 
 mod committed;
 mod epochs;
+mod order;
 mod record;
 mod sends;
 mod views;
 
 pub(crate) use epochs::{Presence, is_lone_and_durable};
+pub(crate) use order::Replayed;
 pub(crate) use record::{Oracle, StayId};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use viewsync_proto::{Epoch, Member, Name, Origin, Outcome, View, ViewId};
 
+use super::order::Sequences;
 use crate::state::{MessageId, State};
 
 pub(crate) struct Oracle {
@@ -32,6 +33,7 @@ pub(crate) struct Oracle {
     pub has_had_full_disk: bool,
     /// The views in which an application's barrier has passed.
     pub confirmed: BTreeSet<ViewId>,
+    pub sequences: Sequences,
     /// In the order in which applications first heard of them.
     pub(super) epochs: Vec<EpochRecord>,
     pub(super) stays: Vec<Stay>,
@@ -103,6 +105,7 @@ impl Oracle {
             is_on_disk: false,
             has_had_full_disk: false,
             confirmed: BTreeSet::new(),
+            sequences: Sequences::default(),
             views: BTreeMap::new(),
             decided: BTreeMap::new(),
             epochs: Vec::new(),

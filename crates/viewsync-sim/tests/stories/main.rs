@@ -41,4 +41,5 @@ mod stage;
 mod starvation;
 mod stragglers;
 mod survivors;
+mod total_order;
 mod waves;

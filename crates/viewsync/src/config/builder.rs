@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use viewsync_proto::{BadName, Delivery, Name};
+use viewsync_proto::{BadName, Delivery, MessageOrder, Name};
 
 use super::Fleet;
 use super::error::ConfigError;
@@ -77,6 +77,12 @@ impl FleetBuilder {
     /// Sets when a group's messages are handed to the application.
     pub fn delivery(mut self, group: impl AsRef<str>, delivery: Delivery) -> Self {
         self.group_entry(group).1.delivery = delivery;
+        self
+    }
+
+    /// Sets the order in which a group's members deliver its messages.
+    pub fn order(mut self, group: impl AsRef<str>, order: MessageOrder) -> Self {
+        self.group_entry(group).1.order = order;
         self
     }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use viewsync_proto::{Delivery, Format, Name};
+use viewsync_proto::{Delivery, Format, MessageOrder, Name};
 
 use super::spec::{Auth, GroupSpec, Plaintext, ServerSpec, Settings};
 
@@ -69,6 +69,8 @@ pub(super) struct GroupEntry {
     pub roster: Vec<Name>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub delivery: Delivery,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub order: MessageOrder,
     pub evict_after_ms: Option<u64>,
     pub durable: Option<bool>,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -109,14 +111,15 @@ impl From<&ServerSpec> for ServerEntry {
 
 impl GroupEntry {
     pub fn named(self, name: Name) -> GroupSpec {
-        let GroupEntry { roster, delivery, evict_after_ms, durable, app } = self;
-        GroupSpec { name, roster, delivery, evict_after_ms, durable, app }
+        let GroupEntry { roster, delivery, order, evict_after_ms, durable, app } = self;
+        GroupSpec { name, roster, delivery, order, evict_after_ms, durable, app }
     }
 }
 
 impl From<&GroupSpec> for GroupEntry {
     fn from(spec: &GroupSpec) -> GroupEntry {
-        let GroupSpec { name: _, roster, delivery, evict_after_ms, durable, app } = spec.clone();
-        GroupEntry { roster, delivery, evict_after_ms, durable, app }
+        let GroupSpec { name: _, roster, delivery, order, evict_after_ms, durable, app } =
+            spec.clone();
+        GroupEntry { roster, delivery, order, evict_after_ms, durable, app }
     }
 }

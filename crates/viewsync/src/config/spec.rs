@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use viewsync_proto::{Delivery, Name};
+use viewsync_proto::{Delivery, MessageOrder, Name};
 
 use super::error::ConfigError;
 use super::token::Token;
@@ -114,6 +114,8 @@ pub struct GroupSpec {
     pub roster: Vec<Name>,
     /// When a message is handed to the application.
     pub delivery: Delivery,
+    /// The order of deliveries. With [`MessageOrder::Total`] they are safe, whatever `delivery` says.
+    pub order: MessageOrder,
     /// Overrides [`Settings::evict_after_ms`] for this group.
     pub evict_after_ms: Option<u64>,
     // Gains: no crash or power cut loses a committed send or needs an operator. Off in the library and

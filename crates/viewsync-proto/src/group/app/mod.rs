@@ -3,6 +3,7 @@
 mod barrier;
 mod inbox;
 mod minority;
+pub(crate) mod order;
 mod outbox;
 mod service_time;
 

@@ -9,9 +9,11 @@ use tracing::debug;
 
 use super::item::{Encoded, Item};
 use crate::chunk::cost_of;
+use crate::group::app::order;
 use crate::group::context::Context;
 use crate::group::flush::ClosedView;
 use crate::group::stream::Streams;
+use crate::settings::MessageOrder;
 use crate::status::Change;
 use crate::time::Time;
 use crate::timing::TRAIL_LASTS;
@@ -49,16 +51,15 @@ impl Segment {
         }
     }
 
-    /// What `streams` still has up to `lasts`. Senders take turns, as they do in a delivery.
+    /// What `streams` still has up to `lasts`. As in a delivery, senders take turns unless the order is total.
     fn of(view: &View, streams: &Streams, lasts: &[u64]) -> Segment {
         let mut segment = Segment::new(view, streams.all_discarded());
-        let mut chunks = Vec::new();
-        for (sender, (&start, &last)) in segment.start.iter().zip(lasts).enumerate() {
-            let own = (start..last).map_while(|before| streams.get(sender, before + 1));
-            chunks.extend(own.enumerate().map(|(turn, chunk)| (turn, sender, chunk)));
+        let mut chunks = order::chunks(streams, &segment.start, lasts);
+        if view.configuration.order == MessageOrder::Sender {
+            chunks.sort_by_key(|&(sender, number)| number - segment.start[sender]);
         }
-        chunks.sort_by_key(|&(turn, ..)| turn);
-        for (_, sender, chunk) in chunks {
+        for (sender, number) in chunks {
+            let Some(chunk) = streams.get(sender, number) else { continue };
             segment.push(Item::Chunk(sender, chunk.clone()).encode());
         }
         segment

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use tracing::debug;
 
 use crate::event::Messages;
-use crate::group::app::{Inbox, Unread};
+use crate::group::app::{Inbox, Unread, order};
 use crate::group::context::Context;
 use crate::group::flush::{ClosedView, serve_fetch, take_fetched};
 use crate::group::join::{Foothold, Learnt};
@@ -24,7 +24,7 @@ use crate::ranks::Rank;
 use crate::settings::Delivery;
 use crate::time::Time;
 use crate::view::{Origin, View, ViewId};
-use crate::wire::{Holdings, InView, Malformed, Pieces, Reach, Span, Want};
+use crate::wire::{Ballot, Holdings, InView, Malformed, Pieces, Reach, Span, Want};
 
 /// What each participant has said that it holds.
 pub(super) type Reports = BTreeMap<Name, Vec<Holdings>>;
@@ -173,6 +173,11 @@ pub(crate) struct Remains {
     shared_bytes: usize,
     /// How the view ended, if this server has heard.
     cut: Option<Vec<u64>>,
+    /// The last cut that this server accepted, and its ballot.
+    accepted: Option<(Ballot, Vec<u64>)>,
+    /// For a founder, the only cut that may have been decided. Somebody may have delivered all of that, in the
+    /// order of a view that ends there.
+    possible_cut: Option<Vec<u64>>,
     /// Whether these chunks follow on from the application's state without a gap.
     is_reached: bool,
     /// Whether they do so only after what was queued for the application and not taken.
@@ -195,8 +200,19 @@ impl Remains {
         // Half of a view may go on without a learner that has applied some of it.
         let follows_unread = inbox.is_one_view_short_of(view.id);
         let is_reached = follows_unread || inbox.has_reached(view.id);
-        let marks = RemainsMarks { me: Some(me), cut: None, is_reached, follows_unread, given };
+        let marks = RemainsMarks {
+            me: Some(me),
+            cut: None,
+            accepted: None,
+            is_reached,
+            follows_unread,
+            given,
+        };
         Remains::restore(view, streams, marks, None)
+    }
+
+    pub fn with_accepted(self, accepted: Option<(Ballot, Vec<u64>)>) -> Remains {
+        Remains { accepted, ..self }
     }
 
     /// If this server was a member of that view, and still has its chunks.
@@ -219,6 +235,8 @@ impl Remains {
                 .and_then(ClosedView::streams)
                 .map_or(0, |it| streams.bytes_also_in(it)),
             cut: closed.map(|it| it.decision().cut.clone()),
+            accepted: None,
+            possible_cut: None,
             is_reached: fed.is_some(),
             // A learner counts as given all that was queued.
             follows_unread: true,
@@ -234,9 +252,16 @@ impl Remains {
 
     fn records(&self) -> Vec<Record> {
         let Remains { me, is_reached, follows_unread, .. } = *self;
-        let (cut, given) = (self.cut.clone(), self.given.clone());
+        let (cut, accepted, given) = (self.cut.clone(), self.accepted.clone(), self.given.clone());
         let mut records = self.streams.records(&self.view, []);
-        records.push(Record::Remains(RemainsMarks { me, cut, is_reached, follows_unread, given }));
+        records.push(Record::Remains(RemainsMarks {
+            me,
+            cut,
+            accepted,
+            is_reached,
+            follows_unread,
+            given,
+        }));
         records
     }
 
@@ -244,7 +269,7 @@ impl Remains {
     pub fn restore(
         view: Arc<View>,
         streams: Streams,
-        RemainsMarks { me, cut, is_reached, follows_unread, given }: RemainsMarks,
+        RemainsMarks { me, cut, accepted, is_reached, follows_unread, given }: RemainsMarks,
         closed: Option<&ClosedView>,
     ) -> Remains {
         let shared = closed.filter(|it| it.view().id == view.id).and_then(ClosedView::streams);
@@ -254,6 +279,8 @@ impl Remains {
             me,
             streams,
             cut,
+            accepted,
+            possible_cut: None,
             is_reached,
             follows_unread,
             goal: given.clone(),
@@ -280,6 +307,7 @@ impl Remains {
             discarded: self.streams.all_discarded(),
             committed: senders.map(|sender| self.committed(sender)).collect(),
             cut: self.cut.clone(),
+            accepted: self.accepted.clone(),
         }
     }
 
@@ -307,6 +335,8 @@ impl Remains {
             }
         }
         self.goal = lesser(&own.held, &bound);
+        let latest_accepted = || Some(known.iter().filter_map(|it| it.accepted.clone()).max()?.1);
+        self.possible_cut = known.iter().find_map(|it| it.cut.clone()).or_else(latest_accepted);
         true
     }
 
@@ -335,8 +365,11 @@ impl Remains {
     }
 
     fn replay(&self, now: Time, inbox: &mut Inbox) {
-        for (sender, (&given, &goal)) in self.given.iter().zip(&self.goal).enumerate() {
-            for number in given + 1..=goal {
+        let cut = lesser(self.possible_cut.as_ref().unwrap_or(&self.goal), &self.goal);
+        let past_cut: Vec<_> =
+            self.given.iter().zip(&cut).map(|(one, other)| *one.max(other)).collect();
+        for (given, lasts) in [(&self.given, &cut), (&past_cut, &self.goal)] {
+            for (sender, number) in order::chunks(&self.streams, given, lasts) {
                 let chunk = self.streams.get(sender, number);
                 let chunk = chunk.expect("a chunk is kept until every member has delivered it");
                 inbox.push_replay(now, &self.view, sender, chunk);

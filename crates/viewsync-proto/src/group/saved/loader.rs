@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::record::{Head, Record, StreamMarks, Votes};
 use crate::chunk::Chunk;
 use crate::event::{Event, Messages};
-use crate::group::app::Inbox;
+use crate::group::app::{Inbox, order};
 use crate::group::context::Context;
 use crate::group::flush::ClosedView;
 use crate::group::recovery::{Remains, Salvage};
@@ -168,10 +168,14 @@ impl Loader {
                 replay(view, streams, sender, number)?;
             }
             Record::Marks(all) => {
-                for &(sender, marks) in &all {
-                    let (view, streams) = loaded.last_streams(sender)?;
-                    replay(view, streams, sender, marks.queued)?;
-                    streams.restore_marks(sender, marks);
+                if let Some(highest) = all.iter().map(|&(sender, _)| sender).max() {
+                    let (view, streams) = loaded.last_streams(highest)?;
+                    let mut lasts = streams.all_queued();
+                    all.iter().for_each(|&(sender, marks)| lasts[sender] = marks.queued);
+                    for (sender, last) in order::runs(streams, &streams.all_queued(), &lasts) {
+                        replay(view, streams, sender, last)?;
+                    }
+                    all.iter().for_each(|&(sender, marks)| streams.restore_marks(sender, marks));
                 }
                 let is_stable = |(_, it): &(Rank, StreamMarks)| it.discarded > Streams::VIEW_CHUNK;
                 if matches!(loaded.place, Some(Place::Member(..))) && all.iter().any(is_stable) {
@@ -195,8 +199,9 @@ impl Loader {
                 if let Some(Place::Learner(_, fed)) = &loaded.place {
                     streams.restore_queued(&fed.all_queued());
                 }
-                let mut cut = decision.cut.iter().enumerate();
-                cut.try_for_each(|(sender, &last)| replay(view, streams, sender, last))?;
+                for (sender, last) in order::runs(streams, &streams.all_queued(), &decision.cut) {
+                    replay(view, streams, sender, last)?;
+                }
                 let streams = Box::new(Streams::new(&next, next.window_bytes));
                 let votes = Box::new(Votes { entered_resumed, ..Votes::default() });
                 loaded.place = Some(Place::Member(next, me, streams, votes));

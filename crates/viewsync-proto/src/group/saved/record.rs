@@ -202,6 +202,8 @@ pub(crate) struct RemainsMarks {
     pub follows_unread: bool,
     #[n(4)]
     pub given: Vec<u64>,
+    #[n(5)]
+    pub accepted: Option<(Ballot, Vec<u64>)>,
 }
 
 /// What a member has undertaken in its view's flush.

@@ -61,6 +61,7 @@ fn one_of_each() -> Vec<Record> {
         Record::Remains(RemainsMarks {
             me: Some(A),
             cut,
+            accepted: None,
             is_reached: true,
             follows_unread: false,
             given,

@@ -1,0 +1,71 @@
+//! Total order: whatever anyone has applied of a view is a prefix of one sequence.
+
+use std::collections::BTreeMap;
+
+use viewsync_proto::{MessageOrder, Origin, View, ViewId};
+
+use super::is_lone_and_durable;
+use crate::state::{MessageId, State};
+use crate::violation::{Checked, require};
+
+/// The longest sequence that any application has applied, for each view with total order.
+#[derive(Default)]
+pub(crate) struct Sequences {
+    last: BTreeMap<ViewId, MessageId>,
+    before: BTreeMap<MessageId, Option<MessageId>>,
+}
+
+/// What an application has been replayed since its last view or reset. It is judged with the next view.
+#[derive(Default)]
+pub(crate) struct Replayed {
+    state_at_first: State,
+    messages: Vec<(ViewId, MessageId)>,
+}
+
+impl Replayed {
+    /// `state` has the message already.
+    pub fn push(&mut self, view: &View, message: MessageId, state: &State) {
+        if view.configuration.order == MessageOrder::Total {
+            if self.messages.is_empty() {
+                self.state_at_first = state.clone();
+            }
+            self.messages.push((view.id, message));
+        }
+    }
+}
+
+impl Sequences {
+    pub fn delivered(&mut self, view: &View, message: MessageId, state: &State) -> Checked {
+        match view.configuration.order {
+            MessageOrder::Sender => Ok(()),
+            MessageOrder::Total => self.follow(view.id, message, state),
+        }
+    }
+
+    /// The application is handed `view`. An epoch that may have lost sends may also have lost their order.
+    pub fn entered(&mut self, view: &View, replayed: &mut Replayed) -> Checked {
+        // Such a founder's state is not final, since neither its sends nor its barriers pass.
+        if is_lone_and_durable(view) {
+            return Ok(());
+        }
+        let Replayed { state_at_first: mut state, messages } = std::mem::take(replayed);
+        for (of, message) in messages {
+            state.insert(message);
+            if of.epoch == view.id.epoch || view.origin == Origin::NothingLost {
+                self.follow(of, message, &state)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Every state holds a prefix, so one that has the message before has all before.
+    fn follow(&mut self, view: ViewId, message: MessageId, state: &State) -> Checked {
+        let before = *self.before.entry(message).or_insert_with(|| self.last.insert(view, message));
+        require!(
+            before.is_none_or(|it| state.contains(it)),
+            "total-order",
+            "{message:?} of {view} is applied before {before:?}, and elsewhere after it"
+        );
+        Ok(())
+    }
+}
