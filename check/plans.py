@@ -15,6 +15,7 @@ class Group:
     carry_on: bool = False  # whether a cache group serves on after a loss
     answer_at: str = "committed"  # a cache group's file always spells it out
     durable: bool = False
+    total: bool = False  # whether it has total order, which is safe too
 
 
 @dataclass(frozen=True)
@@ -50,7 +51,7 @@ class Plan:
 
 def _group(name: str, first: int, size: int) -> Group:
     roster = tuple(f"s{n:02}" for n in range(first, first + size))
-    return Group(name, roster, safe=name.endswith("-safe"))
+    return Group(name, roster, safe=name.endswith(("-safe", "-total")), total=name.endswith("-total"))
 
 
 def _stable(groups: tuple[Group, ...], *names: str) -> tuple[Group, ...]:
@@ -92,6 +93,8 @@ _DURABLE = (
     Plan("durable", False, _LOGGED, 40, bouts=_CUTS),
     Plan("cache-durable", True, _stable(_LOGGED, "three"), 60, bouts=_CUTS),
 )
+_ORDERED = (_group("five-total", 1, 5), _group("three-total", 1, 3))
+_ORDERED_LOGS = tuple(replace(group, durable=True) for group in (_ORDERED[1], _group("five-total", 4, 5)))
 
 _FULL = (
     Plan("small", False, _SMALL + _MORE, 80),
@@ -110,11 +113,14 @@ _FULL = (
     Plan("patient", False, _PATIENT, 8, bouts=_STRAGGLERS),
     # The other fleets see so many stalls that their servers are seldom at their least patient.
     Plan("quiet", False, (_group("five", 1, 5), _group("three-safe", 1, 3)), 40, bouts=_HARMLESS),
+    Plan("ordered", False, (*_ORDERED, _group("eleven-total", 1, 11)), 20),
+    Plan("ordered-durable", False, _ORDERED_LOGS, 40, bouts=_CUTS),
     *_STOPPING,
     *_DURABLE,
     Plan("cache-joins", True, _JOINED, 10, bouts=("join_beside_a_pause",) * 16),
 )
 _OVER_ROWS = ("kill", "pause", "partial", "crash_in_flush", "slow_link")
+_REORDERING = ("kill", "pause", "split", "partial", "crash_in_flush", "lose_half")
 _DELAYS = ("slow_link", "overload")  # these take long, so the short form gives them fleets of their own
 _LATER = ("dead_path", "join_past_dead_path", "hiccup", "lose_half")  # and these a batch of their own
 _FEW_EDITED = (_group("moving-changing", 1, 3), _group(MISFORCED, 3, 3))
@@ -154,6 +160,8 @@ _SHORT = (
     Plan("quiet", False, _SMALL, 20, bouts=_HARMLESS, batch=3),
     Plan("quiet-large", False, (_group("eleven", 1, 11),), 5, bouts=_HARMLESS, batch=3),
     replace(_FULL[-1], batch=4),
+    Plan("ordered", False, _ORDERED, 40, bouts=_REORDERING, batch=4),
+    Plan("ordered-durable", False, _ORDERED_LOGS, 40, bouts=_CUTS, batch=4),
     *(replace(plan, batch=5) for plan in _STOPPING),
     *(replace(plan, batch=6) for plan in _DURABLE),
 )

@@ -31,7 +31,7 @@ def text(plan: Plan, groups: Iterable[Group]) -> str:
         lines += [f'servers.{server}.{key} = "{address(server)}:{port}"' for key, port in ports.items()]
     for group in groups:
         lines += [f"[groups.{group.name}]", f"roster = {list(group.roster)}"]
-        lines += ['delivery = "safe"'] * group.safe
+        lines += ['order = "total"'] if group.total else ['delivery = "safe"'] * group.safe
         if group.durable != plan.cache:  # or else it is the program's default
             lines.append(f"durable = {str(group.durable).lower()}")
         if group.evict_after_ms != shared:

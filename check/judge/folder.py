@@ -16,6 +16,7 @@ from . import (
     keys,
     messages,
     operations,
+    order,
     paths,
     servers,
     slow_links,
@@ -66,7 +67,7 @@ def read_history(group: Group, folder: Path) -> History:
 def judge_group(plan: Plan, group: Group, folder: Path) -> dict[str, Verdict]:
     history = read_history(group, folder)
     verdicts = rule(views.JUDGES + messages.JUDGES + commits.JUDGES + paths.JUDGES, history)
-    verdicts |= rule(operations.GROUP_JUDGES + stops.GROUP_JUDGES, history)
+    verdicts |= rule(order.JUDGES + operations.GROUP_JUDGES + stops.GROUP_JUDGES, history)
     history.timeline.lines["path"] = list(_changes_of_path(folder, history.timeline))
     verdicts |= rule(slow_links.JUDGES, history)
     if plan.padding and len(group.roster) >= heavy.SMALLEST:

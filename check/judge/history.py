@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from array import array
 from bisect import bisect_left
 from collections import Counter, defaultdict
@@ -87,6 +88,7 @@ class Stay:
     origin: str
     tally: dict[str, list[int]]
     streams: dict[str, Stream] = field(default_factory=lambda: defaultdict(Stream))
+    senders: list[str] = field(default_factory=list)  # of each delivery, if the group has total order
     next: Stay | None = None  # in the same epoch
     survived: bool = False  # moved on to the next view, or finished the run in the last
 
@@ -173,6 +175,8 @@ class History:
                 stream.seqs.append(line["seq"])
                 stream.sums.append(line["sum"])
                 stream.times.append(t)
+                if self.group.total:
+                    stay.senders.append(sys.intern(line["from"]))
             elif ev in OUTCOMES:
                 self.members[line["me"]].sends[line["seq"] - 1].outcomes.append((ev, t, line["detail"]))
             elif ev == "send":
