@@ -37,11 +37,7 @@ async fn main() -> anyhow::Result<()> {
             Event::Message { payload, .. } | Event::Replay { payload, .. } => {
                 count += u64::from_le_bytes(payload.try_into()?);
             }
-            Event::SnapshotWanted(mut writer) => {
-                if writer.write(count.to_le_bytes().to_vec()).await.is_ok() {
-                    writer.finish();
-                }
-            }
+            Event::SnapshotWanted(writer) => writer.send(vec![count.to_le_bytes().to_vec().into()]),
             Event::Reset => count = 0,
             Event::SnapshotPart(part) => count = u64::from_le_bytes(part.try_into()?),
             Event::SnapshotEnd | Event::Minority | Event::Primary | Event::Excluded => {}

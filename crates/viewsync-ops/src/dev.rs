@@ -41,9 +41,13 @@ impl DevArgs {
     ///
     /// Each is a child process, `CURRENT_EXE serve --fleet FILE --name NAME --data-dir DIR`, whose `serve` takes
     /// [`ServeArgs`](crate::ServeArgs). None outlives this process, and one that ends does not end
-    /// the others. Every server is on the roster of each of `groups`. `more_toml` is appended to
-    /// the fleet file, for tables such as `[app]`.
-    pub async fn run(&self, groups: &[&str], more_toml: &str) -> Result<(), Error> {
+    /// the others. Every server is on the roster of each of `groups`. `settings_of` gives
+    /// any further lines of a group's table.
+    pub async fn run(
+        &self,
+        groups: &[&str],
+        settings_of: impl Fn(&str) -> String,
+    ) -> Result<(), Error> {
         let mut termination = Termination::catch().map_err(Error::io("catch signals"))?;
         let servers = self.choose_ports()?;
         let temporary = tempfile::Builder::new().prefix("viewsync-dev-").tempdir();
@@ -51,7 +55,7 @@ impl DevArgs {
         let dir = self.dir.as_deref().unwrap_or(temporary.path());
         let file = dir.join("fleet.toml");
         std::fs::create_dir_all(dir)
-            .and_then(|()| write_over_our_own(&file, &(fleet_toml(&servers, groups) + more_toml)))
+            .and_then(|()| write_over_our_own(&file, &fleet_toml(&servers, groups, settings_of)))
             .map_err(Error::io(format!("write {}", file.display())))?;
         Fleet::load(&file)?;
 
@@ -127,7 +131,11 @@ fn hold(first: Option<u16>, count: u16) -> Result<(u16, Vec<TcpListener>), Error
     Ok((first, (0..count).map(listen).collect::<Result<_, _>>()?))
 }
 
-fn fleet_toml(servers: &[DevServer], groups: &[&str]) -> String {
+fn fleet_toml(
+    servers: &[DevServer],
+    groups: &[&str],
+    settings_of: impl Fn(&str) -> String,
+) -> String {
     let mut toml = format!("{HEADING}\ncluster = \"dev\"\nauto_init = true\n\n");
     for DevServer { name, peer, client, http } in servers {
         let _ = writeln!(toml, "[servers.{name}]\naddress = \"127.0.0.1:{peer}\"");
@@ -135,7 +143,7 @@ fn fleet_toml(servers: &[DevServer], groups: &[&str]) -> String {
     }
     let roster: Vec<_> = servers.iter().map(|server| &server.name).collect();
     for group in groups {
-        let _ = writeln!(toml, "[groups.{group:?}]\nroster = {roster:?}\n");
+        let _ = writeln!(toml, "[groups.{group:?}]\nroster = {roster:?}\n{}", settings_of(group));
     }
     toml
 }

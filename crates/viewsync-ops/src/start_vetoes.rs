@@ -4,8 +4,8 @@
 //! watch each other's groups, so only a command that has surveyed the fleet can tell.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
+pub use viewsync::SECOND_LOOK_AFTER;
 use viewsync::{Name, Order, Plan, ServerStatus};
 
 use crate::census::Census;
@@ -13,10 +13,6 @@ use crate::client::{Client, RequestError};
 use crate::reload::Preview;
 use crate::survey::Survey;
 use crate::words::{as_argument, few};
-
-/// A plan is given only if a second look, this much later, leads to it too. A server that is running
-/// the group out of sight calls at least once a second, so by then it has been seen at the door.
-pub const SECOND_LOOK_AFTER: Duration = Duration::from_millis(1200);
 
 /// For each of these groups that may not be started, why not. Call it on the survey that the order
 /// rests on. Give only groups that have a plan, since each is taken not to be running anywhere.

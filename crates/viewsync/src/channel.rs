@@ -63,12 +63,20 @@ pub enum AskError {
 
 impl Channel {
     pub(crate) fn open(server: Hold, me: Name, name: &str) -> (Channel, Inbox) {
-        let key = Envelope::channel(name);
-        let arrivals = match server.lock() {
-            Some(mut state) => state.open_channel(key),
+        let channel = Channel::new(server, me, name);
+        (channel.clone(), channel.listen())
+    }
+
+    pub(crate) fn new(server: Hold, me: Name, name: &str) -> Channel {
+        Channel { server, me, key: Envelope::channel(name) }
+    }
+
+    pub(crate) fn listen(&self) -> Inbox {
+        let arrivals = match self.server.lock() {
+            Some(mut state) => state.open_channel(self.key),
             None => mpsc::unbounded_channel().1,
         };
-        (Channel { server: server.clone(), me, key }, Inbox { server, arrivals })
+        Inbox { server: self.server.clone(), arrivals }
     }
 
     /// Sends a request, and waits for the reply for as long as the other server answers pings. One that

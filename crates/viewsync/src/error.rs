@@ -111,6 +111,12 @@ pub enum Error {
     /// The group was started or forced, but did not form.
     #[error("the group has not formed{}", waiting_for(.0))]
     NotFormed(Vec<Wait>),
+    /// The group is ready to start, and this server is the one to start it.
+    #[error("server {0} has not started the group: call `init` at every server of its roster")]
+    InitNotCalled(Name),
+    /// This server was named as absent, and has answered.
+    #[error("server {0} is running: do not name it as absent")]
+    NotAbsent(Name),
     /// The server has been shut down.
     #[error("the server has been shut down")]
     Stopped,

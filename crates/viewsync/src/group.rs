@@ -4,11 +4,13 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use tokio::sync::watch;
 use tokio::task::coop;
 use viewsync_proto::{GroupId, Name, Outcome, Refusal, SendError, ViewId};
 
 use crate::answer::Answer;
 use crate::app_state::AppState;
+use crate::calls::Seen;
 use crate::pace;
 use crate::receipt::{Barrier, Receipt};
 use crate::state::{Hold, Signals, State};
@@ -25,10 +27,12 @@ pub struct Group(pub(crate) Arc<Inner>);
 #[derive(Debug)]
 pub(crate) struct Inner {
     pub server: Hold,
+    pub server_name: Name,
     pub id: GroupId,
     /// Unlike `id`, this differs between the servers of one process.
     pub serial: u64,
     pub signals: Arc<Signals>,
+    pub seen: watch::Sender<Seen>,
     name: Name,
     /// Sends that have had to wait pass through here one by one, in the order that they came.
     turnstile: tokio::sync::Mutex<()>,
@@ -46,12 +50,20 @@ pub struct Mark {
 }
 
 impl Group {
-    pub(crate) fn new(server: Hold, id: GroupId, name: Name, signals: Arc<Signals>) -> Group {
+    pub(crate) fn new(
+        server: Hold,
+        server_name: Name,
+        id: GroupId,
+        name: Name,
+        signals: Arc<Signals>,
+    ) -> Group {
         static JOINS: AtomicU64 = AtomicU64::new(0);
         let serial = JOINS.fetch_add(1, Relaxed);
-        let (turnstile, queued, acknowledged) = Default::default();
+        let (seen, turnstile, queued, acknowledged) = Default::default();
         Group(Arc::new(Inner {
             server,
+            server_name,
+            seen,
             id,
             serial,
             signals,

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use viewsync_proto::{SnapshotError, SnapshotId};
 
 use crate::group::Group;
+use crate::large_parts;
 
 /// Takes a snapshot to a joiner or to the disk, part by part. It can be moved to another task, so that the
 /// group's events keep flowing while it is written. Dropping it unfinished makes a joiner start over, and
@@ -16,22 +17,42 @@ pub struct SnapshotWriter {
     group: Group,
     id: SnapshotId,
     finished: bool,
+    is_inside_a_part: bool,
     /// Parts that go ahead of the application's.
     pub(crate) preface: VecDeque<Bytes>,
 }
 
 impl SnapshotWriter {
     pub(crate) fn new(group: Group, id: SnapshotId) -> SnapshotWriter {
-        SnapshotWriter { group, id, finished: false, preface: VecDeque::new() }
+        SnapshotWriter {
+            group,
+            id,
+            finished: false,
+            is_inside_a_part: false,
+            preface: VecDeque::new(),
+        }
     }
 
-    /// Adds one part, of at most [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES), which the joiner
-    /// gets as one [`Event::SnapshotPart`](crate::Event::SnapshotPart). Waits while the joiner is
-    /// behind, so it never says [`SnapshotError::Full`]. If dropped early, it has written nothing.
+    /// Adds one part, of any size, which the joiner gets as one [`Event::SnapshotPart`](crate::Event::SnapshotPart).
+    /// It waits while the joiner is behind, and fails only with [`SnapshotError::Cancelled`].
+    ///
+    /// If dropped early, it has written nothing. But if that is half way through a part of more than
+    /// [`MAX_MESSAGE_BYTES`](crate::MAX_MESSAGE_BYTES), the snapshot is cancelled.
     pub async fn write(&mut self, part: impl Into<Bytes>) -> Result<(), SnapshotError> {
         let part = part.into();
+        if self.is_inside_a_part {
+            return Err(SnapshotError::Cancelled);
+        }
         self.write_preface().await?;
-        self.write_part(part).await
+        let Some(pieces) = large_parts::split(&part).map(Vec::from_iter) else {
+            return self.write_part(part).await;
+        };
+        for piece in pieces {
+            self.write_part(piece).await?;
+            self.is_inside_a_part = true;
+        }
+        self.is_inside_a_part = false;
+        Ok(())
     }
 
     async fn write_preface(&mut self) -> Result<(), SnapshotError> {
@@ -56,7 +77,7 @@ impl SnapshotWriter {
         }
     }
 
-    /// Writes these parts and finishes, in a task of its own.
+    /// Writes these parts and finishes, in a task of its own. That ends early only if the snapshot is no longer wanted.
     pub fn send(mut self, parts: Vec<Bytes>) {
         tokio::spawn(async move {
             for part in parts {
@@ -70,7 +91,7 @@ impl SnapshotWriter {
     /// Says that the snapshot is complete.
     pub fn finish(mut self) {
         if self.preface.is_empty() {
-            self.finished = true;
+            self.finished = !self.is_inside_a_part;
         } else if let Ok(runtime) = tokio::runtime::Handle::try_current() {
             runtime.spawn(async move {
                 if self.write_preface().await.is_ok() {

@@ -1,7 +1,7 @@
 //! Groups in which the sidecar itself is the member, so that people at terminals can use them.
 //!
 //! A person takes longer to type than a member may take to acknowledge, and has no state to give a
-//! joiner. So the sidecar acknowledges, gives snapshots with no state, and keeps a short backlog that
+//! joiner. So the sidecar acknowledges, gives snapshots with no state, and keeps a backlog that
 //! any connection may read at its own pace. The promises then end at the sidecar.
 
 use std::collections::{HashMap, VecDeque};
@@ -19,8 +19,8 @@ use super::seat::Seats;
 /// The only part of a sidecar's snapshot, which no client must take for a state.
 pub const NO_STATE: &[u8] = b"\0viewsync-channel-has-no-state\0";
 
-const BACKLOG_EVENTS: usize = 1024;
-const BACKLOG_BYTES: usize = 1 << 20;
+/// What an event in the backlog takes beside its payload.
+const EVENT_OVERHEAD_BYTES: usize = 256;
 
 /// The channels that this server is in.
 pub struct Channels {
@@ -40,6 +40,7 @@ struct Channel {
 struct Backlog {
     events: VecDeque<(Value, usize)>,
     bytes: usize,
+    limit_bytes: usize,
     /// The events of this server's earlier times in the channel, which count as forgotten too.
     earlier: u64,
     forgotten: u64,
@@ -83,8 +84,10 @@ impl Channels {
         for name in wanted {
             running.entry(name.clone()).or_insert_with(|| {
                 let earlier = ended_at.remove(&name).unwrap_or(0);
-                let (record, backlog) =
-                    watch::channel(Backlog { earlier, forgotten: earlier, ..Backlog::default() });
+                let limit_bytes = ((server.fleet().settings().group_budget_mib as usize) << 20) / 2;
+                let empty =
+                    Backlog { earlier, forgotten: earlier, limit_bytes, ..Backlog::default() };
+                let (record, backlog) = watch::channel(empty);
                 let task = tokio::spawn(host(self.seats.clone(), name.clone(), record));
                 Channel { backlog, task: task.abort_handle() }
             });
@@ -177,10 +180,12 @@ async fn take_part(
 
 impl Backlog {
     fn push(&mut self, event: (Value, usize)) {
-        self.bytes += event.1;
+        self.bytes += event.1 + EVENT_OVERHEAD_BYTES;
         self.events.push_back(event);
-        while self.events.len() > BACKLOG_EVENTS || self.bytes > BACKLOG_BYTES {
-            self.bytes -= self.events.pop_front().map_or(0, |(_, bytes)| bytes);
+        while self.bytes > self.limit_bytes
+            && let Some((_, bytes)) = self.events.pop_front()
+        {
+            self.bytes -= bytes + EVENT_OVERHEAD_BYTES;
             self.forgotten += 1;
         }
     }

@@ -8,11 +8,11 @@ use viewsync::{Name, Phase, Refusal, SendError};
 use viewsync_resp::{Account, Command, CommandSpec, Reply, Reserve, Session, Value};
 
 use super::channel::{Channels, Cursor};
-use super::request::{self, Batch, Message, Request};
+use super::request::{self, Batch, Call, Message, Request};
 use super::seat::{Membership, Seats};
 use super::stream::{Stream, not_joined};
 use super::waiting::Queue;
-use super::{replies, snapshots};
+use super::{calls, replies, snapshots};
 
 /// A client that has just restarted may join before its old connection is seen to have closed.
 const SEAT_PATIENCE: Duration = Duration::from_secs(1);
@@ -77,7 +77,16 @@ impl Client {
                 return Ok(Reply::later(answer));
             }
             Request::Report(state) => self.membership(&group)?.group.report(state),
-            Request::Join { quick_return } => self.join(group, quick_return).await?,
+            Request::Call(call) => return self.call_members(group, call).await.map(Reply::Now),
+            Request::Reply(id, payload) => self
+                .seats
+                .membership(&group)
+                .ok_or_else(calls::cancelled)?
+                .requests
+                .reply(id, payload)?,
+            Request::Join { quick_return, with_order } => {
+                self.join(group, quick_return, with_order).await?
+            }
             Request::Leave => self.stream(&group)?.leave(),
             Request::Ack(position) => self.stream(&group)?.acknowledge(position)?,
             Request::Snapshot(id, step) => {
@@ -90,7 +99,12 @@ impl Client {
         Ok(Value::OK.into())
     }
 
-    async fn join(&mut self, group: Name, quick_return: bool) -> Result<(), Value> {
+    async fn join(
+        &mut self,
+        group: Name,
+        quick_return: bool,
+        with_order: bool,
+    ) -> Result<(), Value> {
         if self.channels.contains(&group) {
             self.left.remove(&group);
         }
@@ -106,7 +120,8 @@ impl Client {
         if quick_return {
             membership.group.allow_quick_return();
         }
-        let stream = Stream::new(self.seats.clone(), membership, events, claim, self.reserve());
+        let stream =
+            Stream::new(self.seats.clone(), membership, events, claim, self.reserve(), with_order);
         self.streams.insert(group, stream);
         Ok(())
     }
@@ -164,6 +179,20 @@ impl Client {
                 (true, true) => replies::commitment(receipt.commit_resolved().await),
             }
         }))
+    }
+
+    /// Waits here, so that a connection holds one call's replies at a time.
+    async fn call_members(&mut self, group: Name, call: Call) -> Result<Value, Value> {
+        if self.streams.contains_key(&group) {
+            return Err(Value::error(
+                "ERR this connection must go on reading events and requests: use another",
+            ));
+        }
+        self.check_joinable(&group)?;
+        let (membership, bytes) = (self.membership(&group)?, call.payload.len());
+        let called = calls::make(&membership.group, call);
+        let called = self.seats.waiting.hold(Queue::Calls(group), bytes, called).await;
+        called.ok_or(Value::error("FULL too many large requests are waiting: retry"))?
     }
 
     fn stream(&mut self, group: &Name) -> Result<&mut Stream, Value> {

@@ -4,6 +4,7 @@
 //! answers; a [`client`] is one connection. A connection that joins takes the server's [`seat`] in
 //! that group and reads its [`stream`]. In a [`channel`], the sidecar takes the seat itself.
 
+mod calls;
 mod channel;
 mod client;
 mod replies;
@@ -54,6 +55,9 @@ pub struct DevArgs {
     /// Also make a group for programs to join, with every server on its roster (repeatable)
     #[arg(long = "group", value_name = "NAME")]
     groups: Vec<Name>,
+    /// The order of those groups' messages
+    #[arg(long, default_value = "sender", value_parser = ["sender", "total"])]
+    order: String,
 }
 
 pub async fn serve(args: ServeArgs) -> anyhow::Result<ExitCode> {
@@ -97,15 +101,17 @@ pub async fn serve(args: ServeArgs) -> anyhow::Result<ExitCode> {
     Ok(status)
 }
 
-pub async fn dev(DevArgs { cluster, groups }: DevArgs) -> anyhow::Result<()> {
+pub async fn dev(DevArgs { cluster, groups, order }: DevArgs) -> anyhow::Result<()> {
     let groups: Vec<&str> = groups.iter().map(|name| &**name).collect();
     ensure!(!groups.contains(&"chat"), "`chat` is the channel: give the group another name");
     let (first, last) = (cluster.port, cluster.port.saturating_add(cluster.servers - 1));
     print_line(format!("listen:  redis-cli -p {last} -r -1 NEXT chat"));
     print_line(format!("talk:    redis-cli -p {first} SEND chat hello"));
-    Ok(cluster
-        .run(&[&["chat"], &groups[..]].concat(), "[groups.chat.app]\nchannel = true\n")
-        .await?)
+    let settings_of = |group: &str| match group {
+        "chat" => "app.channel = true\n".to_owned(),
+        _ => format!("order = {order:?}\n"),
+    };
+    Ok(cluster.run(&[&["chat"], &groups[..]].concat(), settings_of).await?)
 }
 
 fn security(server: &Server, secrets: &Secrets) -> anyhow::Result<Security> {

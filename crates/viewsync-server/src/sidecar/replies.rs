@@ -24,10 +24,7 @@ pub fn event(event: Event<'_>, wanted: impl FnOnce(SnapshotWriter) -> u64) -> (V
             return (tagged("replay", [member(from), copy(payload)]), payload.len());
         }
         Event::SnapshotPart(part) => return (tagged("snapshot-part", [copy(part)]), part.len()),
-        Event::View { view, me } => {
-            let id = Value::bulk(view.id.to_string());
-            tagged("view", [id, member(me), Value::bulk(origin(view.origin)), members(view)])
-        }
+        Event::View { view, me } => view_event(view, me, false),
         Event::SnapshotWanted(writer) => tagged("snapshot-wanted", [number(wanted(writer))]),
         Event::SnapshotEnd => tagged("snapshot-end", []),
         Event::Reset => tagged("reset", []),
@@ -36,6 +33,14 @@ pub fn event(event: Event<'_>, wanted: impl FnOnce(SnapshotWriter) -> u64) -> (V
         Event::Excluded => tagged("excluded", []),
     };
     (value, 0)
+}
+
+pub fn view_event(view: &View, me: &Member, with_order: bool) -> Value {
+    let (id, origin) = (Value::bulk(view.id.to_string()), Value::bulk(origin(view.origin)));
+    let order = with_order.then(|| Value::bulk(viewsync_ops::word(view.configuration.order)));
+    Value::array(
+        [Value::bulk("view"), id, member(me), origin, members(view)].into_iter().chain(order),
+    )
 }
 
 /// A member's last event.
@@ -106,7 +111,7 @@ pub fn phase(phase: Phase) -> &'static str {
     }
 }
 
-fn member(member: &Member) -> Value {
+pub fn member(member: &Member) -> Value {
     Value::bulk(member.to_string())
 }
 

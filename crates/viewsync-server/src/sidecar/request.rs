@@ -4,16 +4,19 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use viewsync::{AppState, Epoch, Name, ViewId};
+use viewsync::{AppState, Epoch, MAX_MESSAGE_BYTES, Name, ViewId};
 use viewsync_resp::{Command, CommandSpec, Value};
 
+use super::replies;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const READING: &str = "group [COUNT n] [TIMEOUT ms]";
 
 pub const COMMANDS: &[CommandSpec] = &[
     CommandSpec::new(
         "join",
         -2,
-        "group [QUICKRETURN]",
+        "group [QUICKRETURN] [WITHORDER]",
         "Makes this connection the server's member",
     ),
     CommandSpec::new("leave", 2, "group", "Starts leaving the group"),
@@ -32,6 +35,9 @@ pub const COMMANDS: &[CommandSpec] = &[
         "group payload [VIEW id] [COMMITTED]",
         "Sends; the outcome is an event",
     ),
+    CommandSpec::new("ask", -4, "group member payload [TIMEOUT ms]", "Asks one member for a reply"),
+    CommandSpec::new("call", -3, "group payload [VIEW id] [TIMEOUT ms]", "Asks every member"),
+    CommandSpec::new("reply", 4, "group id payload", "Answers a request"),
     CommandSpec::new("barrier", 3, "group view", "Confirms that a view is still current"),
     CommandSpec::new("snapshot", -4, "group id PART bytes|END parts|ABORT", "Gives a snapshot"),
     CommandSpec::new(
@@ -49,6 +55,8 @@ pub enum Request {
     /// See [`viewsync::Group::allow_quick_return`] for what the option gains, and why it is off.
     Join {
         quick_return: bool,
+        /// Whether `view` events end with the view's order.
+        with_order: bool,
     },
     Leave,
     Next(Batch),
@@ -59,6 +67,8 @@ pub enum Request {
         resolve: bool,
     },
     Submit(Message),
+    Call(Call),
+    Reply(u64, Bytes),
     Barrier(ViewId),
     Snapshot(u64, SnapshotStep),
     Report(AppState),
@@ -73,6 +83,19 @@ pub struct Message {
     // wait matters more than that. See journal/2027-01-05-committed-sends.md.
     /// Whether the client wants to hear when the message is committed.
     pub committed: bool,
+}
+
+pub struct Call {
+    pub callee: Callee,
+    pub payload: Bytes,
+    pub within: Duration,
+}
+
+pub enum Callee {
+    /// By its own name, or its server's.
+    Member(String),
+    /// Of the present view, provided that it is this one.
+    All(Option<ViewId>),
 }
 
 pub enum SnapshotStep {
@@ -118,11 +141,13 @@ pub fn parse(command: Command) -> Result<(Name, Request), Value> {
     let mut args = Args(command.args.into_iter());
     let group = args.parse("the group must be a name")?;
     let request = match command.name {
-        "join" => match args.keyword().as_deref() {
-            None => Request::Join { quick_return: false },
-            Some(b"quickreturn") => Request::Join { quick_return: true },
-            Some(_) => return Err(syntax("expected QUICKRETURN")),
-        },
+        "join" => args.join()?,
+        "ask" => {
+            let member = args.parse("give a member as a view's event gave it, or its server")?;
+            args.call(Callee::Member(member))?
+        }
+        "call" => args.call(Callee::All(None))?,
+        "reply" => Request::Reply(args.parse("the id must be a number")?, args.payload()?),
         "leave" => Request::Leave,
         "next" => Request::Next(args.batch()?),
         "read" => Request::Read(args.batch()?),
@@ -163,6 +188,41 @@ impl Args {
         parse_view(&self.bytes()?).ok_or_else(|| syntax("give a view's id as its event gave it"))
     }
 
+    fn payload(&mut self) -> Result<Bytes, Value> {
+        Some(self.bytes()?)
+            .filter(|it| it.len() <= MAX_MESSAGE_BYTES)
+            .ok_or_else(replies::too_large)
+    }
+
+    fn timeout(&mut self) -> Result<Duration, Value> {
+        let millis: u32 = self.parse("TIMEOUT must be a number of milliseconds")?;
+        Ok(Duration::from_millis(millis.into()))
+    }
+
+    fn join(&mut self) -> Result<Request, Value> {
+        let (mut quick_return, mut with_order) = (false, false);
+        while let Some(option) = self.keyword() {
+            match &option[..] {
+                b"quickreturn" => quick_return = true,
+                b"withorder" => with_order = true,
+                _ => return Err(syntax("expected QUICKRETURN or WITHORDER")),
+            }
+        }
+        Ok(Request::Join { quick_return, with_order })
+    }
+
+    fn call(&mut self, callee: Callee) -> Result<Request, Value> {
+        let mut call = Call { callee, payload: self.payload()?, within: CALL_TIMEOUT };
+        while let Some(option) = self.keyword() {
+            match (&option[..], &mut call.callee) {
+                (b"timeout", _) => call.within = self.timeout()?,
+                (b"view", Callee::All(view)) => *view = Some(self.view()?),
+                _ => return Err(syntax("unknown option (quote a payload that has spaces)")),
+            }
+        }
+        Ok(Request::Call(call))
+    }
+
     fn batch(&mut self) -> Result<Batch, Value> {
         let mut batch = Batch { count: Batch::MAX_EVENTS, timeout: None };
         while let Some(option) = self.keyword() {
@@ -171,10 +231,7 @@ impl Args {
                     let count: std::num::NonZeroUsize = self.parse("COUNT must be positive")?;
                     batch.count = count.get().min(Batch::MAX_EVENTS);
                 }
-                b"timeout" => {
-                    let millis: u32 = self.parse("TIMEOUT must be a number of milliseconds")?;
-                    batch.timeout = Some(Duration::from_millis(millis.into()));
-                }
+                b"timeout" => batch.timeout = Some(self.timeout()?),
                 _ => return Err(syntax("expected COUNT or TIMEOUT")),
             }
         }

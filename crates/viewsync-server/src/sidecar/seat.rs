@@ -8,6 +8,7 @@ use tokio::sync::OwnedMutexGuard;
 use viewsync::{Events, Group, Name, Server};
 use viewsync_resp::{Limits, Reserve};
 
+use super::calls::Unanswered;
 use super::snapshots::Snapshots;
 use super::waiting::Waiting;
 
@@ -29,6 +30,7 @@ struct Seat {
 pub struct Membership {
     pub group: Group,
     pub snapshots: Snapshots,
+    pub requests: Unanswered,
 }
 
 /// The right to a seat, until this is dropped.
@@ -71,7 +73,8 @@ impl Seats {
             previous.group.leave().await;
         }
         let (group, events) = self.server.join(&claim.group)?;
-        let membership = Arc::new(Membership { group, snapshots: Snapshots::default() });
+        let (snapshots, requests) = Default::default();
+        let membership = Arc::new(Membership { group, snapshots, requests });
         let mut seats = self.seats.lock().unwrap();
         seats.entry(claim.group.clone()).and_modify(|seat| seat.latest = Some(membership.clone()));
         Ok((membership, events))

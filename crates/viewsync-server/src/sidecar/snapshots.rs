@@ -5,18 +5,22 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 
 use bytes::Bytes;
-use viewsync::{MAX_MEMBERS, SnapshotError, SnapshotWriter};
+use viewsync::{MAX_MEMBERS, MAX_MESSAGE_BYTES, SnapshotWriter};
 use viewsync_resp::Value;
 
 use super::channel::NO_STATE;
 use super::replies;
 use super::request::SnapshotStep;
 
-/// Never reused, so that a late part cannot land in a later member's snapshot. A client can outlive
+/// Never reused, so that a late part or reply cannot be taken for a later member's. A client can outlive
 /// this process, so ids begin at a random number. They stay below 2^53, which JavaScript can hold.
 static NEXT_ID: LazyLock<AtomicU64> = LazyLock::new(|| {
     AtomicU64::new(getrandom::u64().expect("the operating system has randomness") >> 12)
 });
+
+pub fn next_id() -> u64 {
+    NEXT_ID.fetch_add(1, Ordering::Relaxed)
+}
 
 #[derive(Default)]
 pub struct Snapshots {
@@ -31,7 +35,7 @@ struct Progress {
 
 impl Snapshots {
     pub fn open(&self, writer: SnapshotWriter) -> u64 {
-        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
+        let id = next_id();
         let mut open = self.open.lock().unwrap();
         open.insert(id, Arc::new(Progress { writer: Some(writer), parts: 0 }.into()));
         // There cannot be this many learners, so the oldest is one that the client ignored.
@@ -76,10 +80,11 @@ impl Progress {
     async fn add(&mut self, part: Bytes) -> Result<(), Value> {
         if part == NO_STATE {
             return Err(Value::error("ERR this part is reserved for channels"));
+        } else if part.len() > MAX_MESSAGE_BYTES {
+            return Err(replies::too_large());
         }
         match self.writer.as_mut().ok_or_else(cancelled)?.write(part).await {
             Ok(()) => self.parts += 1,
-            Err(SnapshotError::TooLarge) => return Err(replies::too_large()),
             Err(_) => {
                 self.writer = None;
                 return Err(cancelled());

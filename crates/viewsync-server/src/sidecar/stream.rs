@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, Weak};
 use futures_util::FutureExt;
 use futures_util::stream::{self, BoxStream, SelectAll, StreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use viewsync::{Event, Events, Mark, Outcome, Receipt, SendError};
+use viewsync::{Event, Events, Mark, Outcome, Receipt, Requests, SendError};
 use viewsync_resp::{Reply, Reserve, Value};
 
 use super::channel::{NO_STATE, is_channel};
@@ -38,6 +38,7 @@ struct Shared {
     seats: Arc<Seats>,
     membership: Arc<Membership>,
     reserve: Reserve,
+    with_order: bool,
     ledger: Mutex<Ledger>,
     source: tokio::sync::Mutex<Source>,
 }
@@ -58,6 +59,8 @@ struct Source {
     seated: Option<(Events, Claim)>,
     submitted: mpsc::UnboundedReceiver<Outcomes>,
     outcomes: SelectAll<Outcomes>,
+    requests: Requests,
+    favours_request: bool,
 }
 
 impl Stream {
@@ -67,16 +70,23 @@ impl Stream {
         events: Events,
         claim: Claim,
         other_reserve: Option<Reserve>,
+        with_order: bool,
     ) -> Stream {
         let (sender, submitted) = mpsc::unbounded_channel();
         let reserve = claim.reserve().beside(other_reserve);
-        let source =
-            Source { seated: Some((events, claim)), submitted, outcomes: SelectAll::new() };
+        let source = Source {
+            seated: Some((events, claim)),
+            submitted,
+            outcomes: SelectAll::new(),
+            requests: membership.group.requests(),
+            favours_request: false,
+        };
         Stream {
             shared: Arc::new(Shared {
                 seats,
                 membership,
                 reserve,
+                with_order,
                 ledger: Mutex::default(),
                 source: source.into(),
             }),
@@ -185,7 +195,7 @@ impl Shared {
         let mut source = self.source.lock().await;
         let mut taken = tokio::select! {
             biased;
-            first = self.take(&mut source) => Some(first.ok_or_else(not_joined)?),
+            first = self.take(&mut source, true) => Some(first.ok_or_else(not_joined)?),
             () = batch.expired() => None,
             // The next event may be waiting for an `ACK` that cannot be read until this is answered.
             () = self.reserve.exhausted(), if unacknowledged > 0 => {
@@ -197,15 +207,19 @@ impl Shared {
             events.push(event);
             bytes += size;
             if batch.has_room(events.len(), bytes) {
-                taken = self.take(&mut source).now_or_never().flatten();
+                taken = self.take(&mut source, false).now_or_never().flatten();
             }
         }
         Ok(events)
     }
 
     /// The next event and its payload's size; or `None` if there will be no more. Cancel-safe.
-    async fn take(&self, source: &mut Source) -> Option<(Value, usize)> {
-        let Source { seated, submitted, outcomes } = source;
+    ///
+    /// A request waits behind the group's events, but for one at the head of every second reply. So neither
+    /// can starve the other.
+    async fn take(&self, source: &mut Source, is_first: bool) -> Option<(Value, usize)> {
+        let Source { seated, submitted, outcomes, requests, favours_request } = source;
+        *favours_request ^= is_first;
         let (event, mark) = loop {
             let Some((events, _)) = seated else {
                 outcomes.extend(std::iter::from_fn(|| submitted.try_recv().ok()));
@@ -216,6 +230,12 @@ impl Shared {
                 };
                 break ((event, 0), None);
             };
+            if is_first
+                && *favours_request
+                && let Some(Some(request)) = requests.next().now_or_never()
+            {
+                break (self.membership.requests.open(request), None);
+            }
             // Outcomes go first because there are only so many, while messages may never stop.
             tokio::select! {
                 biased;
@@ -227,9 +247,9 @@ impl Shared {
                 read = events.read_ahead() => if let Some((mark, event)) = read
                     && !self.is_state_of_a_channel(&event)
                 {
-                    let snapshots = &self.membership.snapshots;
-                    break (replies::event(event, |writer| snapshots.open(writer)), Some(mark));
-                }
+                    break (self.word(event), Some(mark));
+                },
+                Some(request) = requests.next() => break (self.membership.requests.open(request), None),
             }
             *seated = None;
         };
@@ -237,6 +257,13 @@ impl Shared {
         ledger.position += 1;
         ledger.unacknowledged.extend(mark.map(|mark| (ledger.position, mark)));
         Some(event)
+    }
+
+    fn word(&self, event: Event<'_>) -> (Value, usize) {
+        match event {
+            Event::View { view, me } => (replies::view_event(view, me, self.with_order), 0),
+            event => replies::event(event, |writer| self.membership.snapshots.open(writer)),
+        }
     }
 
     /// A client keeps its seat when its group becomes a channel. But the donor may then be a sidecar, and

@@ -17,6 +17,7 @@ const SMALL_BYTES: usize = 16 << 10;
 pub enum Queue {
     Sends(Name),
     Snapshots(Name),
+    Calls(Name),
 }
 
 #[derive(Default)]

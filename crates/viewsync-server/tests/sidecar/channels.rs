@@ -7,6 +7,11 @@ use crate::client::{Client, STABLE, assert_error, eventually, words};
 use crate::cluster::{Cluster, NO_EVICTION};
 use crate::replica::{Replica, three};
 
+/// A channel then keeps 512 KiB, which is 1,024 messages of 256 bytes.
+fn with_a_small_budget() -> String {
+    format!("{NO_EVICTION}group_budget_mib = 1\n")
+}
+
 fn talker(cluster: &Cluster, index: u16, group: &str) -> Client {
     let mut client = cluster.connect(index);
     let line = format!("SEND {group} anyone");
@@ -16,18 +21,33 @@ fn talker(cluster: &Cluster, index: u16, group: &str) -> Client {
 
 #[test]
 fn a_slow_reader_holds_nobody_up_and_is_told_what_it_missed() {
-    let cluster = Cluster::start(3, NO_EVICTION);
+    let cluster = Cluster::start(3, &with_a_small_budget());
     let mut talker = talker(&cluster, 0, "chat");
     let mut reader = cluster.connect(2);
     assert_error(reader.call("JOIN chat"), "ERR chat is a channel");
     assert_eq!(reader.read_until("chat", "message").pop().unwrap()[2], "anyone");
     assert!(reader.events("NEXT chat TIMEOUT 10").is_empty());
 
-    (0..1500).for_each(|number| talker.start(&format!("SEND chat {number}")));
+    (0..1500).for_each(|number| talker.start(&format!("SEND chat {number:0256}")));
     (0..1500).for_each(|_| assert_eq!(talker.reply(), Some(STABLE)));
     assert_eq!(reader.events("NEXT chat COUNT 1"), [["missed", "476"]]);
     let kept = reader.events("NEXT chat").into_iter().map(|event| event[2].parse::<u32>().unwrap());
     assert!(kept.eq(476..1500));
+}
+
+#[test]
+fn a_reader_that_pauses_for_a_second_of_the_peak_misses_nothing() {
+    let cluster = Cluster::start(1, NO_EVICTION);
+    let (mut talker, mut reader) = (talker(&cluster, 0, "chat"), cluster.connect(0));
+    reader.read_until("chat", "message");
+    for first in (0..80_000).step_by(1000) {
+        let sends: String =
+            (first..first + 1000).map(|it| format!("SEND chat {it:064}\r\n")).collect();
+        talker.write(sends.as_bytes());
+        (0..1000).for_each(|_| assert_eq!(talker.reply(), Some(STABLE)));
+    }
+    let read = std::iter::repeat_with(|| reader.events("NEXT chat")).flatten().take(80_000);
+    assert!(read.map(|event| event.last().unwrap().parse::<u32>().unwrap()).eq(0..80_000));
 }
 
 #[test]
@@ -201,7 +221,7 @@ fn off_the_roster_a_channel_is_read_to_its_end_and_no_further() {
 
 #[test]
 fn a_reader_is_told_what_it_missed_after_its_server_was_put_back_on_the_roster() {
-    let cluster = Cluster::start(3, NO_EVICTION);
+    let cluster = Cluster::start(3, &with_a_small_budget());
     let (mut other, mut reader) = (talker(&cluster, 2, "chat"), cluster.connect(2));
     reader.read_until("chat", "message");
     cluster.edit("\"s1\", \"s2\"]\napp.channel", "\"s1\"]\napp.channel");
@@ -212,10 +232,10 @@ fn a_reader_is_told_what_it_missed_after_its_server_was_put_back_on_the_roster()
     });
     eventually("the end", || matches!(reader.call("NEXT chat"), Value::Error(_)).then_some(()));
 
-    cluster.configure(NO_EVICTION);
+    cluster.configure(&with_a_small_budget());
     (0..3).for_each(|index| cluster.signal(index, Signal::HUP));
     let mut talker = talker(&cluster, 2, "chat");
-    (0..1500).for_each(|number| talker.start(&format!("SEND chat {number}")));
+    (0..1500).for_each(|number| talker.start(&format!("SEND chat {number:0256}")));
     (0..1500).for_each(|_| assert_eq!(talker.reply(), Some(STABLE)));
     assert_eq!(reader.events("NEXT chat COUNT 1")[0][0], "missed");
 }

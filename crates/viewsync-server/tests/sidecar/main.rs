@@ -1,6 +1,7 @@
 //! The sidecar as its clients see it, on real processes.
 // crowd: 2
 
+mod calls;
 mod channels;
 mod client;
 mod cluster;

@@ -89,6 +89,9 @@ impl Shared {
             "message" | "replay" => state.push(event[2].clone()),
             "snapshot-part" => state.push(event[1].clone()),
             "reset" => state.clear(),
+            "request" if event[3] != "ignore" => {
+                client.call(&format!("REPLY g {} {}:{}", event[1], event[2], event[3]));
+            }
             "snapshot-wanted" => {
                 for part in &*state {
                     client.call(&format!("SNAPSHOT g {} PART {part}", event[1]));

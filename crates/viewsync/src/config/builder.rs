@@ -180,6 +180,38 @@ impl FleetBuilder {
     }
 }
 
+impl Fleet {
+    /// A builder that starts from this fleet, as for adding a group before a [reload](crate::Server::reload).
+    pub fn edit(&self) -> FleetBuilder {
+        let FleetFile {
+            cluster,
+            insecure,
+            auto_init,
+            settings,
+            tls: _,
+            auth,
+            servers,
+            groups,
+            app,
+        } = self.to_file();
+        let with_roster = |(name, mut entry): (Name, GroupEntry)| {
+            (name.to_string(), (entry.roster.drain(..).map(|it| it.to_string()).collect(), entry))
+        };
+        FleetBuilder {
+            cluster: cluster.to_string(),
+            tls_dir: self.tls_dir.clone(),
+            allow_plaintext: self.allow_plaintext,
+            servers: servers.into_iter().map(|(name, entry)| (name.to_string(), entry)).collect(),
+            groups: groups.into_iter().map(with_roster).collect(),
+            insecure,
+            auto_init,
+            settings,
+            auth,
+            app,
+        }
+    }
+}
+
 fn name_at(key: &[&str], text: &str) -> Result<Name, ConfigError> {
     text.parse().map_err(|bad: BadName| ConfigError::at(key, bad.to_string()))
 }

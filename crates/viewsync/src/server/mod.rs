@@ -1,5 +1,6 @@
 //! One process's part in a fleet.
 
+mod init;
 mod kept;
 mod moves;
 mod orders;
@@ -31,6 +32,7 @@ use crate::group::Group;
 use crate::net::Network;
 use crate::state::{Hold, State};
 use crate::tls::Credentials;
+pub use init::SECOND_LOOK_AFTER;
 use past_files::{PastFiles, Summary};
 pub use past_rosters::PastRosters;
 pub use start::ServerBuilder;
@@ -196,7 +198,7 @@ impl Server {
     /// state, and joins again whenever it is excluded; [`Events`] tells the story. The events end when
     /// the group has moved to a roster without this server.
     ///
-    /// A group that has never run waits for [`Server::found`], unless [`Fleet::auto_init`] is set.
+    /// A group that has never run waits for [`Server::init`] or `viewsync init`, unless [`Fleet::auto_init`] is set.
     pub fn join(&self, group: &str) -> Result<(Group, Events), Error> {
         let unknown = || Error::UnknownGroup(group.to_owned());
         let name: Name = group.parse().map_err(|_| unknown())?;
@@ -218,7 +220,7 @@ impl Server {
             state.node.allow_newcomers(self.0.hold.now(), id, self.0.moves.allowed(&name));
         }
         self.0.news.notify_one();
-        let group = Group::new(self.0.hold.clone(), id, name, signals);
+        let group = Group::new(self.0.hold.clone(), self.0.name.clone(), id, name, signals);
         Ok((group.clone(), Events::new(group)))
     }
 

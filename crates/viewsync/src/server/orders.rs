@@ -13,9 +13,9 @@ use crate::error::Error;
 const CHECK_EVERY: Duration = Duration::from_millis(20);
 
 impl Server {
-    /// What this server knows of a group, joined or not. To start a group or force it, gather these from
+    /// What this server knows of a group, joined or not. To force a group, gather these from
     /// the whole fleet, make a plan with [`Answers`](crate::Answers), and give that to [`Server::found`].
-    /// `viewsync init` and `viewsync force` do so over the operator ports. If some servers give no answer,
+    /// `viewsync force` does so over the operator ports, and [`Server::init`] for a new group. If some servers give no answer,
     /// mind [`Plan::unheard`].
     pub fn standing(&self, group: &Name) -> Result<Standing, Error> {
         let mut state = self.0.hold.lock().ok_or(Error::Stopped)?;

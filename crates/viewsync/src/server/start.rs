@@ -170,6 +170,7 @@ impl ServerBuilder {
             };
             tokio::spawn(writer.run());
         }
+        tokio::spawn(super::init::answer_for_standings(Hold::weak(shared.clone()), name.clone()));
         let hold = Hold::new(shared);
         let server = Server(Arc::new(Inner {
             name,

@@ -39,6 +39,17 @@ fn stable(_: &View) -> Policy {
 
 impl App {
     async fn start(cluster: &mut Cluster, name: &'static str, policy: fn(&View) -> Policy) -> App {
+        let mut app = App::start_watchful(cluster, name, policy).await;
+        // Or keys would move whenever a test left their owner waiting.
+        app.owners.suspect_only_when_told();
+        app
+    }
+
+    async fn start_watchful(
+        cluster: &mut Cluster,
+        name: &'static str,
+        policy: fn(&View) -> Policy,
+    ) -> App {
         let server = cluster.boot(name, cluster.fleet_of(name)).await.unwrap();
         let owners = Owners::join_with(&server, GROUP, policy).unwrap();
         let (applied, is_in_minority, withholds_snapshots, snapshots) = Default::default();
@@ -175,6 +186,21 @@ async fn a_stalled_owner_is_replaced_inside_the_view_and_settles_nothing_when_it
     }
     run_until(&mut apps, |apps| apps.iter().all(|it| it.applied == ["1", "2"])).await;
     assert!(apps.iter().all(|it| it.term().unwrap().view == old.view));
+}
+
+#[tokio::test]
+async fn a_stalled_owner_loses_its_keys_although_nobody_calls_suspect() {
+    let names = ["a", "b", "c"];
+    let (mut cluster, mut apps) = (Cluster::of(&names).with_settings(PATIENT_MS, 64), Vec::new());
+    for name in names {
+        apps.push(App::start_watchful(&mut cluster, name, committed).await);
+    }
+    run_until(&mut apps, |apps| share_a_view(apps) && apps.iter().any(App::is_owner)).await;
+    apps.sort_by_key(|app| !app.is_owner());
+    let old = apps[0].term().unwrap();
+    run_until(&mut apps[1..], |awake| awake.iter().any(App::is_owner)).await;
+    let new = apps[1..].iter().find(|it| it.is_owner()).and_then(App::term).unwrap();
+    assert!(new.view == old.view && new != old);
 }
 
 #[tokio::test]

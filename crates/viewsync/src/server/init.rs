@@ -1,0 +1,143 @@
+//! The first start of a group, ordered by its own servers' applications.
+//!
+//! Servers only tell each other their standings. No order crosses the network, so a peer cannot give one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use tokio::time::{Instant, sleep};
+use viewsync_proto::{Answers, Cause, Name, Order, OrderError, Plan, Standing, Wait, Why};
+
+use super::Server;
+use crate::channel::{Channel, Inbox};
+use crate::error::Error;
+use crate::state::Hold;
+
+/// A plan is given only if a second look, this much later, leads to it too. A server that is running
+/// the group out of sight calls at least once a second, so by then it has been seen at the door.
+pub const SECOND_LOOK_AFTER: Duration = Duration::from_millis(1200);
+
+const CHANNEL: &str = "viewsync: standings";
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_secs(10);
+const MOST_AT_ONCE: usize = 16;
+
+impl Server {
+    /// Starts a group that **has never run**, as `viewsync init GROUP` does. Call it at every server of the roster,
+    /// once that has [joined](Server::join). It returns when the group is running, at once if it was already.
+    ///
+    /// ```no_run
+    /// # async fn example(server: viewsync::Server) -> anyhow::Result<()> {
+    /// server.reload(server.fleet().edit().group("event-42", ["a", "b", "c"]).build()?)?;
+    /// let (group, events) = server.join("event-42")?;
+    /// server.init("event-42", &[]).await?;
+    /// # Ok(())
+    /// # }
+    /// ```
+    ///
+    /// Every server of the fleet must answer within ten seconds, but for those in `absent`. That is your word that
+    /// they are stopped, and stay so until this returns. They must be a minority of the roster. It fails if any
+    /// server remembers the group. It does not look for [rivals](super::ServerBuilder::rivals).
+    ///
+    /// **Do not call it at every start.** A group that has lost every disk would begin empty, as if it were new.
+    pub async fn init(&self, group: &str, absent: &[&str]) -> Result<(), Error> {
+        let fleet = self.fleet();
+        let spec = fleet.group(group).ok_or_else(|| Error::UnknownGroup(group.to_owned()))?;
+        self.0.hold.lock().ok_or(Error::Stopped)?.find(group).ok_or(OrderError::NotJoined)?;
+        let past = self.past_rosters(std::slice::from_ref(&spec.name));
+        let present = fleet.servers().iter().map(|it| &it.name);
+        let everyone =
+            BTreeSet::from_iter(present.chain(past.values().flat_map(|it| it.servers())));
+        let named = |name: &&str| {
+            let known = everyone.iter().find(|it| &****it == *name);
+            known.map(|&it| it.clone()).ok_or_else(|| Error::UnknownServer(name.to_string()))
+        };
+        let order = Order::Init { absent: absent.iter().map(named).collect::<Result<_, _>>()? };
+
+        let (roster, deadline) = (spec.roster.iter().collect(), Instant::now() + PATIENCE);
+        loop {
+            let error = match self.look(&spec.name, &order, &roster).await {
+                Ok(None) => return Ok(()),
+                Ok(Some(plan)) if plan.founder == *self.name() => {
+                    let Err(error) = self.lead(&spec.name, &order, &everyone).await else {
+                        return Ok(());
+                    };
+                    error
+                }
+                // Only the founder asks the whole fleet, until there is a failure to explain.
+                Ok(Some(_)) if Instant::now() < deadline => Error::NotFormed(Vec::new()),
+                Ok(Some(plan)) => {
+                    let is_running = self.look(&spec.name, &order, &everyone).await?.is_none();
+                    return is_running.then_some(()).ok_or(Error::InitNotCalled(plan.founder));
+                }
+                Err(error) => error,
+            };
+            if Instant::now() >= deadline || self.has_stopped() {
+                return Err(error);
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn lead(
+        &self,
+        group: &Name,
+        order: &Order,
+        everyone: &BTreeSet<&Name>,
+    ) -> Result<(), Error> {
+        let first = self.look(group, order, everyone).await?;
+        sleep(SECOND_LOOK_AFTER).await;
+        match self.look(group, order, everyone).await? {
+            None => Ok(()),
+            Some(plan) if first.as_ref() == Some(&plan) => self.found(group, plan).await,
+            Some(_) => Err(Error::PlanChanged),
+        }
+    }
+
+    /// The plan that these servers' answers lead to, or `None` if the group is running.
+    async fn look(
+        &self,
+        group: &Name,
+        order: &Order,
+        servers: &BTreeSet<&Name>,
+    ) -> Result<Option<Plan>, Error> {
+        let channel = Channel::new(self.0.hold.clone(), self.name().clone(), CHANNEL);
+        let questions = Vec::from_iter(servers.iter().map(|it| ask_standing(&channel, it, group)));
+        let replies: Vec<_> =
+            stream::iter(questions).buffer_unordered(MOST_AT_ONCE).collect().await;
+        let standings = Vec::from_iter(replies.into_iter().flatten());
+        let has_answered = |server: &Name| standings.iter().any(|it| it.server() == server);
+        let silent =
+            servers.iter().filter(|it| !has_answered(it) && !order.excused().contains(**it));
+        let silent =
+            Vec::from_iter(silent.map(|&it| Wait { server: it.clone(), why: Why::Silent }));
+        match Answers::gather(&standings).judge(Some(order)) {
+            Err(it) if it.cause == Cause::Running => Ok(None),
+            Err(it) => Err(Error::NotFormed(it.waiting_for)),
+            Ok(plan) => match order.excused().iter().find(|it| has_answered(it)) {
+                Some(server) => Err(Error::NotAbsent(server.clone())),
+                None if silent.is_empty() => Ok(Some(plan)),
+                None => Err(Error::NotFormed(silent)),
+            },
+        }
+    }
+}
+
+async fn ask_standing(channel: &Channel, server: &Name, group: &Name) -> Option<Standing> {
+    let reply = channel.ask(server, group.to_string()).await.ok()?;
+    serde_json::from_slice(&reply).ok().filter(|it: &Standing| it.is_sound_for(server))
+}
+
+pub(super) fn answer_for_standings(hold: Hold, me: Name) -> impl Future<Output = ()> {
+    let mut questions: Inbox = Channel::new(hold.clone(), me, CHANNEL).listen();
+    async move {
+        while let Some(question) = questions.next().await {
+            let group = str::from_utf8(&question.payload).ok().and_then(|it| it.parse().ok());
+            if let Some(it) = group.and_then(|it| Some(hold.lock()?.node.standing(hold.now(), &it)))
+            {
+                question.reply(serde_json::to_vec(&it).expect("a standing is plain data"));
+            }
+        }
+    }
+}
