@@ -1,0 +1,21 @@
+"""Why a call on a replica has no result."""
+
+
+class Error(Exception):
+    """Any of the errors below."""
+
+
+class Unavailable(Error):
+    """The time ran out. The command has not been applied, and never will be."""
+
+
+class InDoubt(Error):
+    """The time ran out. The command may have been applied, or may be yet, but at most once."""
+
+
+class Rejected(Error):
+    """`apply` raised an exception, as it did at every member."""
+
+
+class Halted(Error):
+    """The group may have lost commands that it had answered, and applies none until `resume` is called."""
