@@ -83,7 +83,7 @@ def pause(fleet, name, seconds):
 
 def block(port, verdict):
     rules = f"type filter hook input priority 0; tcp dport {port} {verdict}; tcp sport {port} {verdict};"
-    subprocess.run(["nft", "-f", "-"], input=f"table ip cut {{\nchain all {{ {rules} }}\n}}\n", text=True, check=True)
+    subprocess.run(["nft", "-f", "-"], input=f"table ip cut {{\nchain arrivals {{ {rules} }}\n}}\n", text=True, check=True)
     time.sleep(random.uniform(0.1, 0.4))
     subprocess.run(["nft", "delete table ip cut"], check=True)
 

@@ -2,6 +2,7 @@
 
 import json
 import unittest
+from contextlib import ExitStack
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 import msgspec
@@ -23,6 +24,8 @@ def append(lines: dict[int, str], line: str) -> int:
 
 class WithSidecars(unittest.TestCase):
     def start(self, settings):
+        # They close after the sidecars have gone, since the last two members of a group are slow to leave.
+        self.replicas = self.enterContext(ExitStack())
         self.fleet = self.enterContext(Fleet(settings))
         replicas = [self.join(n) for n in SERVERS]
         for replica in replicas if settings == ORDERED else ():
@@ -30,9 +33,7 @@ class WithSidecars(unittest.TestCase):
         return replicas
 
     def join(self, server):
-        replica = Replica(url(server), "seats", {}, append)
-        self.addCleanup(replica.close)
-        return replica
+        return self.replicas.enter_context(Replica(url(server), "seats", {}, append))
 
     def test_a_state_of_many_parts_outlives_a_stop_of_everything_with_its_types(self):
         replicas = self.start(ORDERED)

@@ -31,8 +31,8 @@ fn a_slow_reader_holds_nobody_up_and_is_told_what_it_missed() {
     (0..1500).for_each(|number| talker.start(&format!("SEND chat {number:0256}")));
     (0..1500).for_each(|_| assert_eq!(talker.reply(), Some(STABLE)));
     assert_eq!(reader.events("NEXT chat COUNT 1"), [["missed", "476"]]);
-    let kept = reader.events("NEXT chat").into_iter().map(|event| event[2].parse::<u32>().unwrap());
-    assert!(kept.eq(476..1500));
+    let kept = (0..4).flat_map(|_| reader.events("NEXT chat"));
+    assert!(kept.map(|event| event[2].parse::<u32>().unwrap()).eq(476..1500));
 }
 
 #[test]

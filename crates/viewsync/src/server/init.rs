@@ -90,8 +90,18 @@ impl Server {
         sleep(SECOND_LOOK_AFTER).await;
         match self.look(group, order, everyone).await? {
             None => Ok(()),
-            Some(plan) if first.as_ref() == Some(&plan) => self.found(group, plan).await,
+            Some(plan) if first.as_ref() == Some(&plan) => tokio::select! {
+                founded = self.found(group, plan) => founded,
+                // `found` also waits for the application to take that view, and it may be waiting for this.
+                () = self.first_view(group) => Ok(()),
+            },
             Some(_) => Err(Error::PlanChanged),
+        }
+    }
+
+    async fn first_view(&self, group: &Name) {
+        while !self.status().groups.iter().any(|it| it.group == *group && it.view.is_some()) {
+            sleep(LOOK_EVERY / 10).await;
         }
     }
 
