@@ -5,6 +5,8 @@
 //! any connection may read at its own pace. The promises then end at the sidecar.
 
 use std::collections::{HashMap, VecDeque};
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 
 use tokio::sync::watch;
@@ -153,6 +155,7 @@ async fn host(seats: Arc<Seats>, group: Name, record: watch::Sender<Backlog>) {
             Err(viewsync::Error::Stopped) => return,
             Err(error) => return tracing::error!(%group, %error, "cannot join the channel"),
         }
+        record.send_modify(|_| ());
     }
 }
 
@@ -164,7 +167,17 @@ async fn take_part(
     mut events: Events,
     record: &watch::Sender<Backlog>,
 ) {
-    while let Some(event) = events.next().await {
+    loop {
+        // Readers are woken once for each run of events.
+        let mut next = pin!(events.next());
+        let event = poll_fn(|cx| {
+            let polled = next.as_mut().poll(cx);
+            if polled.is_pending() {
+                record.send_modify(|_| ());
+            }
+            polled
+        });
+        let Some(event) = event.await else { return };
         match event {
             Event::View { view, .. } if !agrees_on_channel(&view.configuration) => return,
             Event::Reset | Event::SnapshotEnd if !is_channel(server, group) => return,
@@ -172,7 +185,10 @@ async fn take_part(
             Event::Reset | Event::SnapshotPart(_) | Event::SnapshotEnd | Event::Replay { .. } => {}
             event => {
                 let event = replies::event(event, |_| unreachable!("answered above"));
-                record.send_modify(|backlog| backlog.push(event));
+                record.send_if_modified(|backlog| {
+                    backlog.push(event);
+                    false
+                });
             }
         }
     }

@@ -38,7 +38,9 @@ impl Move {
         // A majority's wish is the middle one, however they are sorted.
         let mut wishes: Vec<_> = ranks.clone().map(&wish_of).collect();
         wishes.sort_by_key(|wish| {
-            wish.map(|it| (&it.roster, it.delivery, it.evict_after, &it.app, it.durable, it.format, it.order))
+            wish.map(|it| {
+                (&it.roster, it.delivery, it.evict_after, &it.app, it.durable, it.format, it.order)
+            })
         });
         wishes[wishes.len() / 2].filter(is_approved).map(|target| Move { target: target.clone() })
     }
