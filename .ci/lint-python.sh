@@ -6,7 +6,7 @@ set -euo pipefail
 
 tools=target/lint-python
 [ -d $tools ] || python3 -m venv $tools
-$tools/bin/pip install --quiet --disable-pip-version-check ruff==0.17.9 mypy==2.5.0
+$tools/bin/pip install --quiet --disable-pip-version-check ruff==0.17.9 mypy==2.5.0 msgspec
 
 python_files() {
   git ls-files --cached --others --exclude-standard '*.py'

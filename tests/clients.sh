@@ -15,9 +15,6 @@ export VIEWSYNC GO_INVENTORY=$deps/app/inventory PYTHONDONTWRITEBYTECODE=1
 python() { tests/lib/private-network "$deps/venv/bin/python" "$@"; }
 
 if [ "$language" = python ]; then
-  # With its dependencies' types in sight, which the lint of all Python files lacks.
-  "$deps/venv/bin/pip" install --quiet --disable-pip-version-check "$(grep -o 'mypy==[0-9.]*' .ci/lint-python.sh)"
-  "$deps/venv/bin/mypy" --strict --allow-untyped-calls --cache-dir "$deps/mypy" clients/python
   python tests/clients/test_python.py
   python tests/clients/sale.py 50 python python python
 else
