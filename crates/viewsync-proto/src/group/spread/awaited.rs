@@ -8,24 +8,30 @@ pub(crate) struct Awaited {
     /// For each member: how far it is known to have got, and since when it has owed
     /// more. Each has its own time, so that word from the others buys a silent one no more.
     members: Vec<(u64, Time)>,
+    owing: Ranks,
     earliest: Time,
 }
 
 impl Awaited {
     pub fn new(size: usize) -> Awaited {
-        Awaited { members: vec![(0, Time::NEVER); size], earliest: Time::NEVER }
+        Awaited { members: vec![(0, Time::NEVER); size], owing: Ranks::NONE, earliest: Time::NEVER }
     }
 
     /// `progress` is a count that changes whenever a member does something, or nothing if it owes nothing.
-    pub fn update(&mut self, now: Time, progress: impl Fn(Rank) -> Option<u64>) {
+    /// Only the `suspects` may have begun to.
+    pub fn update(&mut self, now: Time, suspects: Ranks, progress: impl Fn(Rank) -> Option<u64>) {
         self.earliest = Time::NEVER;
-        for (member, (last, since)) in self.members.iter_mut().enumerate() {
+        for member in (std::mem::take(&mut self.owing) | suspects).iter() {
+            let (last, since) = &mut self.members[member];
             *since = match progress(member) {
                 None => Time::NEVER,
                 Some(count) if std::mem::replace(last, count) != count => now,
                 Some(_) => now.min(*since),
             };
-            self.earliest = self.earliest.min(*since);
+            if *since != Time::NEVER {
+                self.owing.insert(member);
+                self.earliest = self.earliest.min(*since);
+            }
         }
     }
 

@@ -29,6 +29,8 @@ pub(super) struct Follower {
     /// This member's latest acknowledgement, and the latest wave that it has answered for its whole branch.
     told: Ack,
     answered: u64,
+    /// Whether that acknowledgement was of all that any wave has brought.
+    has_told_all: bool,
     /// The acknowledgements that go with the next answer.
     gathered: Vec<Ack>,
     /// Since when that has been held back.
@@ -52,6 +54,7 @@ impl Follower {
             gap,
             told,
             answered,
+            has_told_all: true,
             gathered,
             held_since,
         }
@@ -68,6 +71,7 @@ impl Follower {
         let children = (wave.branch.awaited | wave.branch.late) - Ranks::only(self.me);
         tree.pass_to(children.iter().map(|it| (it, Branch::default())));
         (self.awaited, self.wave_at, self.gap) = (wave.branch.awaited, now, None);
+        self.has_told_all = false;
         for news in &wave.news {
             let sender = Rank::from(news.sender);
             tree.senders.insert(sender);
@@ -105,7 +109,7 @@ impl Follower {
         }
         if member == self.to_parent.to {
             self.to_parent.sent.fill(0);
-            self.told = Ack::default();
+            (self.told, self.has_told_all) = Default::default();
         }
     }
 
@@ -133,6 +137,9 @@ impl Follower {
         streams: &Streams,
         busy_since: Option<Time>,
     ) -> bool {
+        if self.is_done() {
+            return false;
+        }
         let answered = self.tree.answered_by(self.awaited);
         let is_first = answered > self.answered;
         let has_progressed = || !self.progress(streams).eq(self.told.progress.iter().copied());
@@ -153,6 +160,23 @@ impl Follower {
             && cursor::has_room(cx, view, self.to_parent.to)
     }
 
+    /// Whether there is nothing more to acknowledge until another frame comes.
+    fn is_done(&self) -> bool {
+        self.has_told_all && self.answered == self.tree.header.stamp && self.gathered.is_empty()
+    }
+
+    /// Whether it needs no poll until a frame comes, or this member has a chunk for the root.
+    pub fn is_at_rest(&mut self) -> bool {
+        self.is_done()
+            && self.gap.is_none()
+            && self.tree.is_written()
+            && (self.tree.header.is_followed || !self.has_unposted())
+    }
+
+    fn has_unposted(&mut self) -> bool {
+        self.tree.posters().iter().any(|it| self.to_root.sent[it] < self.tree.posted[it])
+    }
+
     /// Whether to post a send now. The first in each beat goes at once, and the rest together just before its end.
     pub fn is_post_due(&mut self, cx: &mut Context) -> bool {
         let beat = Duration::from_micros(self.tree.header.beat_micros.into());
@@ -167,9 +191,14 @@ impl Follower {
         let (root, parent) = (self.tree.root, self.to_parent.to);
         let mut answer = Answer::default();
         if answers {
-            let mut progress = Vec::with_capacity(self.tree.senders.len());
+            let mut progress = std::mem::take(&mut self.told.progress);
+            progress.clear();
             progress.extend(self.progress(streams));
             let (stamp, senders) = (self.tree.header.stamp, self.tree.senders);
+            self.has_told_all = senders
+                .iter()
+                .zip(&progress)
+                .all(|(sender, it)| it.held.min(it.delivered) == self.tree.last[sender]);
             self.told = Ack { members: Ranks::only(self.me), stamp, senders, progress };
             self.gather(self.told.clone());
             (self.answered, self.held_since) = (self.tree.answered_by(self.awaited), None);
@@ -181,7 +210,7 @@ impl Follower {
         }
         // What a relay could not fit into its answer follows at once.
         while (!self.tree.header.is_followed || answers && parent == root)
-            && self.tree.posters().iter().any(|it| self.to_root.sent[it] < self.tree.posted[it])
+            && self.has_unposted()
             && cursor::has_room(cx, view, root)
         {
             self.posted_at = cx.now;

@@ -101,6 +101,10 @@ impl Tree {
         children.map(|it| it.answered).fold(self.header.stamp, u64::min)
     }
 
+    pub fn is_written(&self) -> bool {
+        self.children.iter().all(|it| !it.is_due)
+    }
+
     /// A frame shows this member whether it has missed any.
     pub fn repeat_to(&mut self, member: Rank) {
         self.children.iter_mut().for_each(|it| it.is_due |= it.cursor.to == member);
