@@ -46,6 +46,10 @@ struct Trail {
 }
 
 impl Logging {
+    pub fn is_on(&self) -> bool {
+        self.is_on
+    }
+
     pub fn is_asking_for(&self, id: SnapshotId) -> bool {
         self.checkpoint.as_ref().is_some_and(|it| it.is_asking_for(id))
     }

@@ -65,6 +65,9 @@ impl Group {
     }
 
     pub fn timing(&self) -> Timing {
+        if let Some(steady) = self.steady {
+            return steady.timing;
+        }
         let of_view = self.membership().map(|member| &member.view().configuration);
         let configuration = of_view.or(self.history.configuration()).or(self.wanted.as_ref());
         configuration.map_or_else(Timing::default, |it| Timing::new(it.evict_after))

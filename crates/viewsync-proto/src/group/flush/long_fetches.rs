@@ -30,6 +30,10 @@ struct LongFetch {
 pub(crate) struct LongFetches(Vec<LongFetch>);
 
 impl LongFetches {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Returns false if one frame is the whole answer. So it is for a search, which asks for one chunk of each.
     pub fn take(
         &mut self,
